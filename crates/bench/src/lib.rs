@@ -1,0 +1,1 @@
+//! Freight change generator and open-loop load driver.

@@ -1,0 +1,1 @@
+//! Raft groups with a write-ahead log and safe rejoin.

@@ -1,0 +1,1 @@
+//! The coordinator role: catalog, placement, cuts and the oracle.

@@ -1,0 +1,1 @@
+//! Peeks and update streams: both ends of each protocol.

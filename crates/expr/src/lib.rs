@@ -1,0 +1,1 @@
+//! Scalar expressions, accumulators and relational plans.

@@ -1,0 +1,1 @@
+//! The frontend role: the PostgreSQL wire protocol and sessions.

@@ -1,0 +1,1 @@
+//! The ingest role: replicated logs and tables.

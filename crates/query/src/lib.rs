@@ -1,0 +1,1 @@
+//! Plan optimizer and one-shot executor.

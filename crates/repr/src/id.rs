@@ -1,0 +1,58 @@
+//! Identifiers. The coordinator assigns them and never reuses one.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u32);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_id!(
+    /// A table or a materialized view. Other catalog items share this number space.
+    CollectionId
+);
+define_id!(
+    /// A pool of compute workers.
+    ClusterId
+);
+define_id!(
+    /// One process of a deployment. The identifier belongs to the node's name and survives restarts.
+    NodeId
+);
+define_id!(
+    /// A replicated log: one Raft group of ingest workers.
+    LogId
+);
+
+/// One partition of a collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartitionId {
+    /// The collection.
+    pub collection: CollectionId,
+    /// The zero-based index among the collection's partitions.
+    pub index: u32,
+}
+
+/// The identity of a Raft log entry. Two replicas that hold the same position hold the same prefix.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogPosition {
+    /// The term of the leader that appended the entry.
+    pub term: u64,
+    /// The leader that appended the entry.
+    pub leader: NodeId,
+    /// The index of the entry.
+    pub index: u64,
+}

@@ -1,0 +1,1 @@
+//! Connections between nodes, and the client of the coordinator.

@@ -1,0 +1,1 @@
+//! SQL parser, catalog and binder.

@@ -1,0 +1,1 @@
+//! Multi-version indexes and their compaction.

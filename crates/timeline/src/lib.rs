@@ -1,0 +1,1 @@
+//! Timestamp selection, the oracle, pacing, holds and frontier merging as pure state machines.
