@@ -1,0 +1,75 @@
+//! Typed, framed TCP connections between nodes.
+//!
+//! A node has one listening port. Each connection belongs to one [`Service`], so bulk traffic of one
+//! service never queues in front of another's. A frame is a 32-bit little-endian length followed by
+//! a `postcard` message; an empty frame is a heartbeat. Messages of one connection arrive in order,
+//! and a connection that loses a message is closed.
+
+mod network;
+mod receiver;
+mod request;
+mod sender;
+mod tls;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use network::{Connection, Listener, Network, NetworkConfig};
+pub use receiver::Receiver;
+pub use request::{RpcClient, RpcPool, serve_requests};
+pub use sender::{Frame, Sender};
+pub use tls::NodeCredentials;
+
+/// The largest frame, and the most bytes that may wait to be written to one connection.
+const MAX_FRAME_BYTES: usize = 1 << 30;
+const FRAME_HEADER_BYTES: usize = size_of::<u32>();
+
+/// A value that can be sent over a connection.
+pub trait Message: Serialize + DeserializeOwned + Send + 'static {}
+
+impl<T: Serialize + DeserializeOwned + Send + 'static> Message for T {}
+
+/// A protocol that a node serves on its port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Service {
+    /// Raft votes and log replication.
+    Raft,
+    /// Raft snapshot transfer.
+    RaftSnapshot,
+    /// Requests to the coordinator.
+    Control,
+    /// The coordinator's broadcast, and the reports that answer it.
+    Feed,
+    /// The timestamp oracle's registers.
+    Oracle,
+    /// Reads of a partition at one timestamp.
+    Peek,
+    /// Peeks that may return many rows.
+    Scan,
+    /// Update streams.
+    Stream,
+    /// Writes to a log.
+    Write,
+    /// Checkpoint transfer between the replicas of a log.
+    Checkpoint,
+    /// Requests between frontends.
+    Frontend,
+    /// Introspection of one node.
+    Introspection,
+    /// Operator commands to one node.
+    Admin,
+}
+
+/// A failure of a connection or of a request.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RpcError {
+    /// The message never left this node.
+    #[error("cannot reach the peer: {0}")]
+    NotSent(String),
+    /// The connection ended. The peer may have received earlier messages.
+    #[error("the connection was lost: {0}")]
+    Disconnected(String),
+}
+
+#[cfg(test)]
+mod tests;

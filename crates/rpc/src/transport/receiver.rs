@@ -1,0 +1,121 @@
+//! The receiving half of a connection.
+
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::{Interval, MissedTickBehavior};
+
+use super::sender::Outbox;
+use super::{FRAME_HEADER_BYTES, MAX_FRAME_BYTES, RpcError};
+
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The connection fails after this many consecutive checks without a byte. Counting checks instead
+/// of elapsed time keeps a pause of this process from being blamed on the peer.
+const MAX_SILENT_CHECKS: u32 = 5;
+const READ_BUFFER_BYTES: usize = 16 << 10;
+
+/// Reads messages. Nothing is read unless [`Receiver::receive`] is polled, so a slow consumer
+/// applies backpressure through TCP.
+pub struct Receiver<T> {
+    stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
+    buffer: BytesMut,
+    outbox: Arc<Outbox>,
+    closed: Pin<Box<dyn Future<Output = ()> + Send + Sync>>,
+    failure: Option<RpcError>,
+    silence_check: Interval,
+    silent_check_count: u32,
+    message_type: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    pub(super) fn new(
+        outbox: Arc<Outbox>,
+        stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
+    ) -> Self {
+        let mut silence_check = tokio::time::interval(SILENCE_CHECK_INTERVAL);
+        silence_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let watched = outbox.clone();
+        Self {
+            stream,
+            buffer: BytesMut::new(),
+            outbox,
+            closed: Box::pin(async move { watched.wait_until_closed().await }),
+            failure: None,
+            silence_check,
+            silent_check_count: 0,
+            message_type: PhantomData,
+        }
+    }
+
+    /// Waits for the next message. Cancel safe. An error is final and closes the sending half too.
+    pub async fn receive(&mut self) -> Result<T, RpcError> {
+        loop {
+            if let Some(message) = self.try_receive()? {
+                return Ok(message);
+            }
+            self.buffer.reserve(READ_BUFFER_BYTES);
+            let cause = tokio::select! {
+                biased;
+                result = self.stream.read_buf(&mut self.buffer) => match result {
+                    Ok(0) => "closed by the peer".to_owned(),
+                    Ok(_) => {
+                        self.silent_check_count = 0;
+                        continue;
+                    }
+                    Err(error) => error.to_string(),
+                },
+                () = &mut self.closed => "closed by this node".to_owned(),
+                _ = self.silence_check.tick() => {
+                    self.silent_check_count += 1;
+                    if self.silent_check_count < MAX_SILENT_CHECKS {
+                        continue;
+                    }
+                    format!("no heartbeat for {:?}", SILENCE_CHECK_INTERVAL * MAX_SILENT_CHECKS)
+                }
+            };
+            return Err(self.record_failure(cause));
+        }
+    }
+
+    /// Returns the next message if it was already read from the socket.
+    pub fn try_receive(&mut self) -> Result<Option<T>, RpcError> {
+        if let Some(error) = &self.failure {
+            return Err(error.clone());
+        }
+        while let Some(header) = self.buffer.first_chunk::<FRAME_HEADER_BYTES>() {
+            let length = u32::from_le_bytes(*header) as usize;
+            if length > MAX_FRAME_BYTES {
+                let cause = format!("a frame has {length} bytes; the limit is {MAX_FRAME_BYTES}");
+                return Err(self.record_failure(cause));
+            }
+            let end = FRAME_HEADER_BYTES + length;
+            if self.buffer.len() < end {
+                self.buffer.reserve(end - self.buffer.len());
+                break;
+            }
+            let decoded = (length > 0)
+                .then(|| postcard::from_bytes::<(u8, T)>(&self.buffer[FRAME_HEADER_BYTES..end]));
+            self.buffer.advance(end);
+            match decoded {
+                None => {}
+                Some(Ok((_, message))) => return Ok(Some(message)),
+                Some(Err(error)) => {
+                    let message_type = std::any::type_name::<T>();
+                    tracing::warn!(%error, message_type, "cannot decode a frame");
+                    return Err(self.record_failure(format!("cannot decode a frame: {error}")));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn record_failure(&mut self, cause: String) -> RpcError {
+        self.outbox.close();
+        self.failure.insert(RpcError::Disconnected(cause)).clone()
+    }
+}

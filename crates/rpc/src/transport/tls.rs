@@ -1,0 +1,46 @@
+//! Mutual TLS between nodes.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// The certificate with which a node proves that it belongs to a deployment, and the authority that
+/// it requires of its peers.
+#[derive(Clone)]
+pub struct NodeCredentials {
+    pub(super) acceptor: TlsAcceptor,
+    pub(super) connector: TlsConnector,
+}
+
+impl NodeCredentials {
+    /// The DNS name in every node certificate. The authority, not the name, identifies the deployment.
+    pub const SERVER_NAME: &str = "node.tidemark.internal";
+
+    /// Reads `ca.crt`, `node.crt` and `node.key` from `directory`.
+    pub fn load(directory: &Path) -> anyhow::Result<Self> {
+        let read_certificate = |name: &str| {
+            let path = directory.join(name);
+            CertificateDer::from_pem_file(&path)
+                .with_context(|| format!("cannot read the certificate {}", path.display()))
+        };
+        let key_path = directory.join("node.key");
+        let key = PrivateKeyDer::from_pem_file(&key_path)
+            .with_context(|| format!("cannot read the private key {}", key_path.display()))?;
+        let chain = vec![read_certificate("node.crt")?];
+        let mut roots = RootCertStore::empty();
+        roots.add(read_certificate("ca.crt")?)?;
+        let roots = Arc::new(roots);
+        let server = ServerConfig::builder()
+            .with_client_cert_verifier(WebPkiClientVerifier::builder(roots.clone()).build()?)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        let client =
+            ClientConfig::builder().with_root_certificates(roots).with_client_auth_cert(chain, key)?;
+        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+    }
+}

@@ -1,0 +1,1 @@
+//! The write protocol between frontends and logs.
