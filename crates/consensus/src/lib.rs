@@ -1,1 +1,24 @@
 //! Raft groups with a write-ahead log and safe rejoin.
+//!
+//! A node runs one [`RaftHost`], which multiplexes any number of groups over shared connections.
+//! A [`Group`] is a replicated log of opaque entries that its user reads at its own pace. A
+//! [`ReplicatedMachine`] applies the committed entries of a group to a [`StateMachine`].
+//!
+//! # Invariant
+//!
+//! A committed entry is fsynced on a majority and is never replaced, even if one member at a time
+//! restarts from an empty, rolled-back or corrupt disk.
+
+mod config;
+mod error;
+mod group;
+mod host;
+mod machine;
+mod status;
+
+pub use config::{GroupConfig, GroupId, GroupOptions};
+pub use error::{Error, Result};
+pub use group::{Entry, Group, PendingAppend, Snapshot};
+pub use host::{AddressResolver, HostConfig, RaftHost};
+pub use machine::{Leadership, ReplicatedMachine, StateMachine};
+pub use status::{GroupStatus, Term};
