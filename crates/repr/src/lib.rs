@@ -1,11 +1,32 @@
 //! Timestamps, identifiers, datums, rows and updates.
 
+mod batch;
+mod binary;
+pub mod datetime;
+mod datum;
+mod encoding;
 mod error;
 mod id;
+pub mod jsonb;
+mod key;
+mod numeric;
 pub mod planted;
+mod row;
+mod scalar_type;
+mod small_bytes;
+mod text;
 
+pub use batch::{RowBatch, RowBatchBuilder, RowBatchIter, UpdateBatch, consolidate};
+pub use binary::{parse_binary, write_binary};
+pub use datetime::{Interval, TimeZone};
+pub use datum::{Arena, Datum, DatumBuffer};
 pub use error::{SqlError, SqlErrorFields, SqlResult, SqlState};
 pub use id::{ClusterId, CollectionId, LogId, LogPosition, NodeId, PartitionId};
+pub use key::{Key, KeyPacker, compute_partition};
+pub use numeric::Numeric;
+pub use row::{Datums, Row, RowPacker, RowRef};
+pub use scalar_type::{Column, ElementType, ScalarType, TYPE_DESCRIPTORS, TypeDescriptor};
+pub use text::{decode_utf8, parse_text, to_text, write_text};
 
 /// Milliseconds on the single timeline of a deployment.
 pub type Timestamp = u64;

@@ -1,0 +1,230 @@
+//! The byte encoding of datums in rows. It is stored on disk, so a tag never changes its meaning.
+//!
+//! A datum is one tag and a little-endian payload. Integers use the fewest bytes, so identical
+//! values have identical bytes. Decoding checks every length and never panics.
+//!
+//! | Tag | Datum | Payload |
+//! |---|---|---|
+//! | 0, 1, 2 | NULL, FALSE, TRUE | none |
+//! | 3 | float | 8 bytes |
+//! | 4 | date | 4 bytes |
+//! | 5, 6, 7 | time, timestamp, timestamptz | 8 bytes |
+//! | 8 | interval | months (4), days (4), microseconds (8) |
+//! | 9 | uuid | 16 bytes |
+//! | 10 to 13 | text, jsonb, bytea, array | varint length, contents |
+//! | 16 to 23 | integer | 1 to 8 bytes |
+//! | 32 to 47 | numeric | scale (1), coefficient (1 to 16) |
+//! | 64 to 127 | text | 0 to 63 bytes |
+//! | 128 to 255 | integer 0 to 127 | none |
+
+use crate::{Datum, Interval, Numeric, RowRef};
+
+const NULL: u8 = 0;
+const FALSE: u8 = 1;
+const TRUE: u8 = 2;
+const FLOAT: u8 = 3;
+const DATE: u8 = 4;
+const TIME: u8 = 5;
+const TIMESTAMP: u8 = 6;
+const TIMESTAMP_TZ: u8 = 7;
+const INTERVAL: u8 = 8;
+const UUID: u8 = 9;
+const TEXT: u8 = 10;
+const JSONB: u8 = 11;
+const BYTES: u8 = 12;
+const ARRAY: u8 = 13;
+const INT: u8 = 16;
+const INT_LAST: u8 = 23;
+const NUMERIC: u8 = 32;
+const NUMERIC_LAST: u8 = 47;
+const SHORT_TEXT: u8 = 64;
+const SHORT_TEXT_LAST: u8 = 127;
+const SMALL_INT: u8 = 128;
+
+/// Marks a tag whose payload starts with its length, or an unassigned tag.
+const VARIABLE_LENGTH: u8 = u8::MAX;
+
+const PAYLOAD_LENGTHS: [u8; 256] = {
+    let mut lengths = [0; 256];
+    let mut tag = 0;
+    while tag < SMALL_INT {
+        lengths[tag as usize] = match tag {
+            NULL | FALSE | TRUE => 0,
+            DATE => 4,
+            FLOAT | TIME | TIMESTAMP | TIMESTAMP_TZ => 8,
+            INTERVAL | UUID => 16,
+            INT..=INT_LAST => tag - INT + 1,
+            NUMERIC..=NUMERIC_LAST => tag - NUMERIC + 2,
+            SHORT_TEXT..=SHORT_TEXT_LAST => tag - SHORT_TEXT,
+            _ => VARIABLE_LENGTH,
+        };
+        tag += 1;
+    }
+    lengths
+};
+
+#[inline]
+pub(crate) fn write_varint(mut value: u64, output: &mut Vec<u8>) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+#[inline]
+pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    let mut shift = 0;
+    while shift < u64::BITS {
+        let byte = *input.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+        shift += 7;
+    }
+    None
+}
+
+/// Appends the first `length` of `bytes`. A fixed-size copy and a truncation avoid a `memcpy` call.
+#[inline]
+pub(crate) fn write_prefix<const N: usize>(bytes: [u8; N], length: usize, output: &mut Vec<u8>) {
+    let end = output.len() + length;
+    output.extend_from_slice(&bytes);
+    output.truncate(end);
+}
+
+#[inline]
+fn write_fixed<const N: usize>(tag: u8, payload: [u8; N], output: &mut Vec<u8>) {
+    output.push(tag);
+    output.extend_from_slice(&payload);
+}
+
+fn write_variable(tag: u8, payload: &[u8], output: &mut Vec<u8>) {
+    output.push(tag);
+    write_varint(payload.len() as u64, output);
+    output.extend_from_slice(payload);
+}
+
+/// Appends the encoding of `datum`.
+#[inline]
+pub(crate) fn write_datum(datum: Datum<'_>, output: &mut Vec<u8>) {
+    match datum {
+        Datum::Null => output.push(NULL),
+        Datum::Bool(value) => output.push(FALSE + u8::from(value)),
+        Datum::Int(value @ 0..=127) => output.push(SMALL_INT + value as u8),
+        Datum::Int(value) => {
+            let length = (72 - (value ^ (value >> 63)).leading_zeros()) as usize / 8;
+            output.push(INT + length as u8 - 1);
+            write_prefix(value.to_le_bytes(), length, output);
+        }
+        Datum::Float(value) => {
+            let value = if value.is_nan() { f64::NAN } else { value };
+            write_fixed(FLOAT, value.to_le_bytes(), output);
+        }
+        Datum::Numeric(value) => {
+            let (coefficient, scale) = value.to_parts();
+            let length = (136 - (coefficient ^ (coefficient >> 127)).leading_zeros()) as usize / 8;
+            output.extend_from_slice(&[NUMERIC + length as u8 - 1, scale]);
+            write_prefix(coefficient.to_le_bytes(), length, output);
+        }
+        Datum::Text(value) if value.len() <= usize::from(SHORT_TEXT_LAST - SHORT_TEXT) => {
+            output.push(SHORT_TEXT + value.len() as u8);
+            output.extend_from_slice(value.as_bytes());
+        }
+        Datum::Text(value) => write_variable(TEXT, value.as_bytes(), output),
+        Datum::Date(value) => write_fixed(DATE, value.to_le_bytes(), output),
+        Datum::Time(value) => write_fixed(TIME, value.to_le_bytes(), output),
+        Datum::Timestamp(value) => write_fixed(TIMESTAMP, value.to_le_bytes(), output),
+        Datum::TimestampTz(value) => write_fixed(TIMESTAMP_TZ, value.to_le_bytes(), output),
+        Datum::Interval(value) => {
+            write_fixed(INTERVAL, value.months.to_le_bytes(), output);
+            output.extend_from_slice(&value.days.to_le_bytes());
+            output.extend_from_slice(&value.microseconds.to_le_bytes());
+        }
+        Datum::Uuid(value) => write_fixed(UUID, value, output),
+        Datum::Jsonb(value) => write_variable(JSONB, value.as_bytes(), output),
+        Datum::Bytes(value) => write_variable(BYTES, value, output),
+        Datum::Array(value) => write_variable(ARRAY, value.as_bytes(), output),
+    }
+}
+
+/// Consumes one datum without decoding it, and returns its tag and payload.
+#[inline(always)]
+pub(crate) fn split_datum<'a>(input: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let (&tag, mut rest) = input.split_first()?;
+    let length = match PAYLOAD_LENGTHS[usize::from(tag)] {
+        VARIABLE_LENGTH => usize::try_from(read_varint(&mut rest)?).ok()?,
+        length => usize::from(length),
+    };
+    let (payload, rest) = rest.split_at_checked(length)?;
+    *input = rest;
+    Some((tag, payload))
+}
+
+/// Sign-extends 1 to 8 little-endian bytes with at most three loads.
+#[inline(always)]
+fn read_signed(payload: &[u8]) -> Option<i64> {
+    let length = payload.len();
+    let bits = if let (Some(low), Some(high)) = (payload.first_chunk(), payload.last_chunk()) {
+        let high = u64::from(u32::from_le_bytes(*high)) << (8 * (length - 4));
+        u64::from(u32::from_le_bytes(*low)) | high
+    } else {
+        let load = |index: usize| Some(u64::from(*payload.get(index)?) << (8 * index));
+        load(0)? | load(length / 2)? | load(length - 1)?
+    };
+    let shift = 64 - 8 * length;
+    Some(((bits << shift) as i64) >> shift)
+}
+
+#[inline]
+fn read_numeric(payload: &[u8]) -> Option<Numeric> {
+    let (&scale, bytes) = payload.split_first()?;
+    let coefficient = match bytes.split_first_chunk::<8>() {
+        Some((low, high)) if !high.is_empty() => {
+            i128::from(read_signed(high)?) << 64 | i128::from(u64::from_le_bytes(*low))
+        }
+        _ => i128::from(read_signed(bytes)?),
+    };
+    Numeric::from_parts(coefficient, scale)
+}
+
+#[inline(always)]
+fn read_text(payload: &[u8]) -> Option<&str> {
+    if payload.is_ascii() {
+        // SAFETY: every ASCII string is valid UTF-8.
+        return Some(unsafe { std::str::from_utf8_unchecked(payload) });
+    }
+    std::str::from_utf8(payload).ok()
+}
+
+/// Consumes and decodes one datum. Returns `None` at the end of `input` or for malformed bytes.
+#[inline(always)]
+pub(crate) fn read_datum<'a>(input: &mut &'a [u8]) -> Option<Datum<'a>> {
+    let (tag, payload) = split_datum(input)?;
+    let read_word = || Some(i64::from_le_bytes(*payload.last_chunk()?));
+    Some(match tag {
+        SMALL_INT.. => Datum::Int(i64::from(tag - SMALL_INT)),
+        INT..=INT_LAST => Datum::Int(read_signed(payload)?),
+        SHORT_TEXT..=SHORT_TEXT_LAST | TEXT => Datum::Text(read_text(payload)?),
+        NUMERIC..=NUMERIC_LAST => Datum::Numeric(read_numeric(payload)?),
+        NULL => Datum::Null,
+        FALSE | TRUE => Datum::Bool(tag == TRUE),
+        FLOAT => Datum::Float(f64::from_bits(read_word()? as u64)),
+        DATE => Datum::Date(i32::from_le_bytes(*payload.first_chunk()?)),
+        TIME => Datum::Time(read_word()?),
+        TIMESTAMP => Datum::Timestamp(read_word()?),
+        TIMESTAMP_TZ => Datum::TimestampTz(read_word()?),
+        INTERVAL => Datum::Interval(Interval {
+            months: i32::from_le_bytes(*payload.first_chunk()?),
+            days: i32::from_le_bytes(*payload.get(4..)?.first_chunk()?),
+            microseconds: read_word()?,
+        }),
+        UUID => Datum::Uuid(*payload.first_chunk()?),
+        JSONB => Datum::Jsonb(read_text(payload)?),
+        BYTES => Datum::Bytes(payload),
+        ARRAY => Datum::Array(RowRef::from_bytes(payload)),
+        _ => return None,
+    })
+}

@@ -1,0 +1,285 @@
+//! Rows: sequences of self-describing datums.
+//!
+//! Rows compare and hash by their bytes. That is identity, which retractions need: `1.0` and
+//! `1.00` are different rows. Use [`Key`](crate::Key) or the datums for SQL equality and order.
+//! The concatenation of the bytes of two rows is a row.
+
+use std::borrow::Borrow;
+use std::fmt;
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{read_datum, split_datum, write_datum};
+use crate::small_bytes::{SmallBytes, compare_through_deref};
+use crate::{Datum, SqlError, SqlResult};
+
+/// A borrowed row.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(transparent)]
+pub struct RowRef([u8]);
+
+impl RowRef {
+    /// Wraps `bytes` without checking them. Iteration ends at the first malformed datum.
+    #[inline]
+    pub const fn from_bytes(bytes: &[u8]) -> &RowRef {
+        // SAFETY: `RowRef` is a transparent wrapper of `[u8]`.
+        unsafe { &*(bytes as *const [u8] as *const RowRef) }
+    }
+
+    /// Returns the encoded bytes.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Returns whether the row has no columns.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Decodes the columns in order.
+    #[inline]
+    pub fn iter(&self) -> Datums<'_> {
+        Datums(&self.0)
+    }
+
+    /// Decodes all columns.
+    pub fn unpack(&self) -> Vec<Datum<'_>> {
+        self.iter().collect()
+    }
+
+    /// Decodes the column at `index`, or returns NULL if the row is shorter.
+    #[inline]
+    pub fn get_datum(&self, index: usize) -> Datum<'_> {
+        self.iter().nth(index).unwrap_or_default()
+    }
+
+    /// Counts the columns without decoding them.
+    #[inline]
+    pub fn count_columns(&self) -> usize {
+        self.iter().count()
+    }
+
+    /// Splits the row after `column_count` columns, or at its end if it is shorter.
+    #[inline]
+    pub fn split_at(&self, column_count: usize) -> (&RowRef, &RowRef) {
+        let mut datums = self.iter();
+        datums.skip_columns(column_count);
+        let (head, tail) = self.0.split_at(self.0.len() - datums.0.len());
+        (RowRef::from_bytes(head), RowRef::from_bytes(tail))
+    }
+
+    /// Copies the row.
+    #[inline]
+    pub fn to_row(&self) -> Row {
+        Row(SmallBytes::new(&self.0))
+    }
+
+    /// Checks that every top-level column decodes.
+    pub fn validate(&self) -> SqlResult<()> {
+        let mut input = &self.0;
+        while !input.is_empty() {
+            let offset = self.0.len() - input.len();
+            read_datum(&mut input).ok_or_else(|| {
+                SqlError::internal(format!("malformed datum at row offset {offset}"))
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for RowRef {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self).finish()
+    }
+}
+
+impl ToOwned for RowRef {
+    type Owned = Row;
+
+    #[inline]
+    fn to_owned(&self) -> Row {
+        self.to_row()
+    }
+}
+
+impl<'a> IntoIterator for &'a RowRef {
+    type Item = Datum<'a>;
+    type IntoIter = Datums<'a>;
+
+    #[inline]
+    fn into_iter(self) -> Datums<'a> {
+        self.iter()
+    }
+}
+
+/// An iterator over the columns of a row. `nth` and `count` skip columns without decoding them.
+#[derive(Clone, Debug)]
+pub struct Datums<'a>(&'a [u8]);
+
+impl<'a> Datums<'a> {
+    /// Skips up to `column_count` columns.
+    #[inline]
+    pub fn skip_columns(&mut self, column_count: usize) {
+        for _ in 0..column_count {
+            if split_datum(&mut self.0).is_none() {
+                break;
+            }
+        }
+    }
+
+    /// Consumes the next column and returns it undecoded, as a row of one column.
+    #[inline]
+    pub fn next_encoded(&mut self) -> Option<&'a RowRef> {
+        let start = self.0;
+        split_datum(&mut self.0)?;
+        Some(RowRef::from_bytes(&start[..start.len() - self.0.len()]))
+    }
+
+    /// Returns the columns that are not consumed yet.
+    #[inline]
+    pub fn as_row(&self) -> &'a RowRef {
+        RowRef::from_bytes(self.0)
+    }
+}
+
+impl<'a> Iterator for Datums<'a> {
+    type Item = Datum<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Datum<'a>> {
+        read_datum(&mut self.0)
+    }
+
+    #[inline]
+    fn nth(&mut self, index: usize) -> Option<Datum<'a>> {
+        self.skip_columns(index);
+        self.next()
+    }
+
+    #[inline]
+    fn count(mut self) -> usize {
+        std::iter::from_fn(|| split_datum(&mut self.0)).count()
+    }
+}
+
+/// An owned row of 24 bytes. Up to 22 encoded bytes are inline; a clone never allocates.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Row(SmallBytes);
+
+impl Row {
+    /// The row without columns.
+    pub const EMPTY: Row = Row(SmallBytes::EMPTY);
+
+    /// Encodes `datums`. In a loop, a reused [`RowPacker`] saves an allocation per row.
+    pub fn pack<'a>(datums: impl IntoIterator<Item = Datum<'a>>) -> Row {
+        let mut packer = RowPacker(Vec::with_capacity(64));
+        packer.extend(datums);
+        packer.finish()
+    }
+
+    /// Returns the number of heap bytes that the row references.
+    #[inline]
+    pub fn get_heap_size(&self) -> usize {
+        self.0.get_heap_size()
+    }
+}
+
+impl Deref for Row {
+    type Target = RowRef;
+
+    #[inline]
+    fn deref(&self) -> &RowRef {
+        RowRef::from_bytes(self.0.as_slice())
+    }
+}
+
+impl Borrow<RowRef> for Row {
+    #[inline]
+    fn borrow(&self) -> &RowRef {
+        self
+    }
+}
+
+impl From<&RowRef> for Row {
+    #[inline]
+    fn from(row: &RowRef) -> Row {
+        row.to_row()
+    }
+}
+
+impl<'a> FromIterator<Datum<'a>> for Row {
+    fn from_iter<I: IntoIterator<Item = Datum<'a>>>(datums: I) -> Row {
+        Row::pack(datums)
+    }
+}
+
+impl fmt::Debug for Row {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (**self).fmt(formatter)
+    }
+}
+
+compare_through_deref!(Row);
+
+/// A reusable buffer in which rows are encoded.
+#[derive(Clone, Debug, Default)]
+pub struct RowPacker(Vec<u8>);
+
+impl RowPacker {
+    /// Creates an empty packer.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Removes all columns.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// Appends one column.
+    #[inline]
+    pub fn push(&mut self, datum: Datum<'_>) {
+        write_datum(datum, &mut self.0);
+    }
+
+    /// Appends several columns.
+    #[inline]
+    pub fn extend<'a>(&mut self, datums: impl IntoIterator<Item = Datum<'a>>) {
+        for datum in datums {
+            self.push(datum);
+        }
+    }
+
+    /// Appends all columns of `row` by copying its bytes.
+    #[inline]
+    pub fn push_row(&mut self, row: &RowRef) {
+        self.0.extend_from_slice(row.as_bytes());
+    }
+
+    /// Returns the columns appended so far.
+    #[inline]
+    pub fn as_row(&self) -> &RowRef {
+        RowRef::from_bytes(&self.0)
+    }
+
+    /// Replaces the contents with `datums` and returns them as a row.
+    #[inline]
+    pub fn pack<'a>(&mut self, datums: impl IntoIterator<Item = Datum<'a>>) -> &RowRef {
+        self.clear();
+        self.extend(datums);
+        self.as_row()
+    }
+
+    /// Returns the row and clears the packer.
+    #[inline]
+    pub fn finish(&mut self) -> Row {
+        let row = self.as_row().to_row();
+        self.clear();
+        row
+    }
+}
