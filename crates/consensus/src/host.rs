@@ -1,7 +1,6 @@
 //! The per-node owner of all groups.
 #![allow(unused_variables)]
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tidemark_repr::NodeId;
@@ -9,14 +8,16 @@ use tidemark_repr::NodeId;
 use crate::{Group, GroupConfig, Result};
 
 /// Returns the current RPC address of a node. It is called for every request, so it must be cheap.
-pub type AddressResolver = Arc<dyn Fn(NodeId) -> Option<SocketAddr> + Send + Sync>;
+pub type AddressResolver = Arc<dyn Fn(NodeId) -> Option<String> + Send + Sync>;
 
 /// The parameters of [`RaftHost::start`].
 pub struct HostConfig {
     /// This node.
     pub node_id: NodeId,
     /// Written into every file. A replica refuses the files of another deployment.
-    pub deployment_id: u64,
+    pub deployment_id: String,
+    /// The node's port.
+    pub network: tidemark_rpc::Network,
     /// Maps peers to addresses.
     pub resolve_address: AddressResolver,
 }
