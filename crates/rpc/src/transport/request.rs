@@ -73,11 +73,16 @@ impl<Request: Message, Response: Message> RpcClient<Request, Response> {
         };
         let _guard = CallGuard(&channel.calls, id);
         channel.sender.send(&(id, request))?;
-        response.await.map_err(|_| RpcError::Disconnected(format!("{}: no response", self.address)))
+        response
+            .await
+            .map_err(|_| RpcError::Disconnected(format!("{}: no response", self.address)))
     }
 
     fn get_open_channel(&self) -> Option<Arc<Channel<Request, Response>>> {
-        self.channel.lock().clone().filter(|channel| !channel.sender.is_closed())
+        self.channel
+            .lock()
+            .clone()
+            .filter(|channel| !channel.sender.is_closed())
     }
 
     async fn open_channel(&self) -> Result<Arc<Channel<Request, Response>>, RpcError> {
@@ -86,9 +91,16 @@ impl<Request: Message, Response: Message> RpcClient<Request, Response> {
             return Ok(channel);
         }
         let (sender, receiver) = self.network.connect(&self.address, self.service).await?;
-        let calls = Arc::new(Mutex::new(PendingCalls { next_id: 0, responders: HashMap::new() }));
+        let calls = Arc::new(Mutex::new(PendingCalls {
+            next_id: 0,
+            responders: HashMap::new(),
+        }));
         tokio::spawn(dispatch_responses(receiver, calls.clone()));
-        Ok(self.channel.lock().insert(Arc::new(Channel { sender, calls })).clone())
+        Ok(self
+            .channel
+            .lock()
+            .insert(Arc::new(Channel { sender, calls }))
+            .clone())
     }
 }
 
@@ -115,7 +127,11 @@ pub struct RpcPool<Request, Response> {
 impl<Request: Message, Response: Message> RpcPool<Request, Response> {
     /// Creates an empty pool.
     pub fn new(network: &Network, service: Service) -> Self {
-        Self { network: network.clone(), service, clients: Mutex::default() }
+        Self {
+            network: network.clone(),
+            service,
+            clients: Mutex::default(),
+        }
     }
 
     /// Returns the client for `address`.
@@ -167,7 +183,9 @@ async fn serve_connection<Request: Message, Response: Message, Reply>(
 {
     let capacity = Arc::new(Semaphore::new(MAX_REQUESTS_PER_CONNECTION));
     while let Ok(permit) = capacity.clone().acquire_owned().await {
-        let Ok((id, request)) = receiver.receive().await else { break };
+        let Ok((id, request)) = receiver.receive().await else {
+            break;
+        };
         let (reply, sender) = (handler(request), sender.clone());
         tokio::spawn(async move {
             if sender.send(&(id, reply.await)).is_err() {

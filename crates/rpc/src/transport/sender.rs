@@ -121,7 +121,9 @@ fn append_frame<T: Serialize>(buffer: &mut Vec<u8>, message: &T) -> Result<(), R
     // The leading byte keeps a zero-sized message distinct from a heartbeat.
     if let Err(error) = postcard::to_io(&(0u8, message), &mut *buffer) {
         buffer.truncate(start);
-        return Err(RpcError::NotSent(format!("cannot encode the message: {error}")));
+        return Err(RpcError::NotSent(format!(
+            "cannot encode the message: {error}"
+        )));
     }
     let length = (buffer.len() - start - FRAME_HEADER_BYTES) as u32;
     buffer[start..start + FRAME_HEADER_BYTES].copy_from_slice(&length.to_le_bytes());

@@ -39,8 +39,12 @@ impl NodeCredentials {
         let server = ServerConfig::builder()
             .with_client_cert_verifier(WebPkiClientVerifier::builder(roots.clone()).build()?)
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let client =
-            ClientConfig::builder().with_root_certificates(roots).with_client_auth_cert(chain, key)?;
-        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        let client = ClientConfig::builder()
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        Ok(Self {
+            acceptor: Arc::new(server).into(),
+            connector: Arc::new(client).into(),
+        })
     }
 }
