@@ -1,1 +1,30 @@
 //! Scalar expressions, accumulators and relational plans.
+
+mod aggregate;
+#[allow(dead_code)]
+mod builtin;
+mod cast;
+mod evaluate;
+mod function;
+mod mfp;
+mod mfp_evaluator;
+mod overload;
+pub mod relation;
+mod resolve;
+mod scalar;
+mod table_function;
+
+pub use aggregate::{
+    Accumulator, AggregateFunction, AggregateKind, SortDirection, is_aggregate, resolve_aggregate,
+};
+pub use builtin::{Builtin, list_signatures};
+pub use cast::{Cast, CastContext, can_cast_implicitly, resolve_cast};
+pub use function::{Comparison, Function};
+pub use mfp::Mfp;
+pub use mfp_evaluator::MfpEvaluator;
+pub use relation::*;
+pub use resolve::{Resolution, find_common_type, resolve_function, resolve_operator};
+pub use scalar::{Context, ContextValue, ScalarExpr};
+pub use table_function::{
+    TableFunction, TableResolution, is_table_function, resolve_table_function,
+};

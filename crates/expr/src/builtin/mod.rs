@@ -1,0 +1,245 @@
+//! The table of built-in functions and operators.
+//!
+//! An overload is one entry: its signature and its implementation. Plans serialize the signature,
+//! so stored views survive changes to the order of the tables. A signature is never changed.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use tidemark_repr::{
+    Arena, Datum, Interval, Numeric, RowRef, SqlError, SqlResult, SqlState, TimeZone,
+};
+
+use crate::function::report_bad_arguments;
+use crate::overload::Signature;
+
+const TABLES: &[&[Definition]] = &[];
+
+type Implementation = for<'a, 's> fn(&Call<'a, 's>) -> SqlResult<Datum<'a>>;
+
+/// One overload.
+pub(crate) struct Definition {
+    declaration: &'static str,
+    implementation: Implementation,
+    is_strict: bool,
+    is_volatile: bool,
+}
+
+/// Defines an overload whose result is NULL if any argument is NULL.
+const fn define(declaration: &'static str, implementation: Implementation) -> Definition {
+    Definition {
+        declaration,
+        implementation,
+        is_strict: true,
+        is_volatile: false,
+    }
+}
+
+/// Defines an overload whose implementation also receives NULL arguments.
+const fn define_nullable(declaration: &'static str, implementation: Implementation) -> Definition {
+    Definition {
+        is_strict: false,
+        ..define(declaration, implementation)
+    }
+}
+
+/// Defines an overload that is never folded and that views cannot use.
+const fn define_volatile(declaration: &'static str, implementation: Implementation) -> Definition {
+    Definition {
+        is_volatile: true,
+        ..define(declaration, implementation)
+    }
+}
+
+type Overloads = Vec<(Signature, &'static Definition)>;
+
+static OVERLOADS_BY_NAME: LazyLock<HashMap<&'static str, Overloads>> = LazyLock::new(|| {
+    let mut overloads = HashMap::<_, Overloads>::new();
+    for definition in TABLES.iter().copied().flatten() {
+        let signature = Signature::parse(definition.declaration);
+        overloads
+            .entry(signature.name)
+            .or_default()
+            .push((signature, definition));
+    }
+    overloads
+});
+
+pub(crate) fn list_overloads(
+    name: &str,
+) -> impl Iterator<Item = (&'static Signature, &'static Definition)> + use<> {
+    let overloads = OVERLOADS_BY_NAME.get(name).into_iter().flatten();
+    overloads.map(|(signature, definition)| (signature, *definition))
+}
+
+/// Returns the signature of every scalar function and operator, such as `abs(int4) -> int4`.
+pub fn list_signatures() -> impl Iterator<Item = &'static str> {
+    TABLES
+        .iter()
+        .copied()
+        .flatten()
+        .map(|definition| definition.declaration)
+}
+
+/// An overload together with the time zone in which it was resolved.
+#[derive(Clone, Copy)]
+pub struct Builtin {
+    definition: &'static Definition,
+    zone: TimeZone,
+}
+
+fn strip_parameters(declaration: &str) -> &str {
+    declaration
+        .split_once('(')
+        .map_or(declaration, |(name, _)| name)
+}
+
+impl Builtin {
+    pub(crate) fn new(definition: &'static Definition, zone: TimeZone) -> Self {
+        Self { definition, zone }
+    }
+
+    /// Returns the function name or the operator symbol.
+    pub fn get_name(&self) -> &'static str {
+        strip_parameters(self.definition.declaration)
+    }
+
+    pub(crate) fn is_strict(&self) -> bool {
+        self.definition.is_strict
+    }
+
+    pub(crate) fn is_volatile(&self) -> bool {
+        self.definition.is_volatile
+    }
+
+    #[inline]
+    pub(crate) fn apply<'a>(
+        &self,
+        arguments: &[Datum<'a>],
+        arena: &'a Arena,
+    ) -> SqlResult<Datum<'a>> {
+        if self.is_strict() && arguments.iter().any(Datum::is_null) {
+            return Ok(Datum::Null);
+        }
+        (self.definition.implementation)(&Call {
+            arguments,
+            arena,
+            zone: self.zone,
+        })
+    }
+
+    fn get_identity(&self) -> (&'static str, TimeZone) {
+        (self.definition.declaration, self.zone)
+    }
+}
+
+impl PartialEq for Builtin {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_identity() == other.get_identity()
+    }
+}
+
+impl Eq for Builtin {}
+
+impl Hash for Builtin {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.get_identity().hash(state);
+    }
+}
+
+impl fmt::Debug for Builtin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.definition.declaration)
+    }
+}
+
+impl Serialize for Builtin {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.get_identity().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Builtin {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (declaration, zone) = <(String, TimeZone)>::deserialize(deserializer)?;
+        list_overloads(strip_parameters(&declaration))
+            .find(|(_, definition)| definition.declaration == declaration)
+            .map(|(_, definition)| Self { definition, zone })
+            .ok_or_else(|| de::Error::custom(format!("unknown function {declaration}")))
+    }
+}
+
+/// The inputs of one call of an implementation.
+pub(crate) struct Call<'a, 's> {
+    pub arguments: &'s [Datum<'a>],
+    pub arena: &'a Arena,
+    pub zone: TimeZone,
+}
+
+macro_rules! define_accessors {
+    ($($name:ident -> $result:ty: $($variant:ident)|+;)*) => {$(
+        #[inline]
+        pub fn $name(&self, index: usize) -> SqlResult<$result> {
+            match self.arguments.get(index) {
+                Some($(Datum::$variant(value))|+) => Ok(*value),
+                _ => Err(report_bad_arguments(&stringify!($name), self.arguments)),
+            }
+        }
+    )*};
+}
+
+impl<'a> Call<'a, '_> {
+    define_accessors! {
+        get_bool -> bool: Bool;
+        get_int -> i64: Int;
+        get_float -> f64: Float;
+        get_numeric -> Numeric: Numeric;
+        get_text -> &'a str: Text;
+        get_date -> i32: Date;
+        get_microseconds -> i64: Time | Timestamp | TimestampTz;
+        get_interval -> Interval: Interval;
+        get_jsonb -> &'a str: Jsonb;
+        get_bytes -> &'a [u8]: Bytes;
+        get_array -> &'a RowRef: Array;
+    }
+
+    /// Returns the argument at `index`, or NULL if the call has fewer arguments.
+    pub fn get_datum(&self, index: usize) -> Datum<'a> {
+        self.arguments.get(index).copied().unwrap_or_default()
+    }
+
+    /// Returns the optional text argument at `index`, or `default`.
+    pub fn get_text_or(&self, index: usize, default: &'a str) -> &'a str {
+        self.get_datum(index).as_text().unwrap_or(default)
+    }
+
+    /// Returns the optional integer argument at `index`, or `default`.
+    pub fn get_int_or(&self, index: usize, default: i64) -> i64 {
+        self.get_datum(index).as_int().unwrap_or(default)
+    }
+
+    /// Copies a result into the arena.
+    pub fn store_text(&self, text: &str) -> SqlResult<Datum<'a>> {
+        check_value_size(text.len())?;
+        Ok(Datum::Text(self.arena.store_text(text)))
+    }
+}
+
+/// The greatest size of a value that a function builds.
+const MAX_VALUE_BYTES: usize = 64 << 20;
+
+pub(crate) fn check_value_size(byte_count: usize) -> SqlResult<()> {
+    if byte_count <= MAX_VALUE_BYTES {
+        return Ok(());
+    }
+    let message =
+        format!("value of {byte_count} bytes exceeds the limit of {MAX_VALUE_BYTES} bytes");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+}
+
+pub(crate) fn report_invalid_parameter(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}

@@ -1,0 +1,145 @@
+//! Evaluation of scalar expressions. It allocates only for variable-length results.
+
+use smallvec::SmallVec;
+use tidemark_repr::{Arena, Datum, SqlError, SqlResult, SqlState};
+
+use crate::{Function, ScalarExpr};
+
+impl ScalarExpr {
+    /// Evaluates the expression on a row's `columns`.
+    #[inline]
+    pub fn evaluate<'a>(&'a self, columns: &[Datum<'a>], arena: &'a Arena) -> SqlResult<Datum<'a>> {
+        self.evaluate_with_parameters(columns, &[], arena)
+    }
+
+    /// Evaluates an expression that still refers to `parameters`, without copying it.
+    #[inline]
+    pub fn evaluate_with_parameters<'a>(
+        &'a self,
+        columns: &[Datum<'a>],
+        parameters: &[Datum<'a>],
+        arena: &'a Arena,
+    ) -> SqlResult<Datum<'a>> {
+        Scope {
+            columns,
+            parameters,
+            arena,
+        }
+        .evaluate(self)
+    }
+}
+
+pub(crate) fn get_parameter<'a>(parameters: &[Datum<'a>], index: usize) -> SqlResult<Datum<'a>> {
+    parameters.get(index).copied().ok_or_else(|| {
+        let message = format!("there is no parameter ${}", index + 1);
+        SqlError::new(SqlState::UNDEFINED_PARAMETER, message)
+    })
+}
+
+struct Scope<'a, 's> {
+    columns: &'s [Datum<'a>],
+    parameters: &'s [Datum<'a>],
+    arena: &'a Arena,
+}
+
+impl<'a> Scope<'a, '_> {
+    /// Reads a column without a function call, because columns are the most frequent operands.
+    #[inline(always)]
+    fn evaluate(&self, expression: &'a ScalarExpr) -> SqlResult<Datum<'a>> {
+        if let ScalarExpr::Column(index) = expression
+            && let Some(datum) = self.columns.get(*index)
+        {
+            return Ok(*datum);
+        }
+        if let ScalarExpr::Literal(row) = expression {
+            return Ok(row.iter().next().unwrap_or_default());
+        }
+        self.evaluate_compound(expression)
+    }
+
+    fn evaluate_compound(&self, expression: &'a ScalarExpr) -> SqlResult<Datum<'a>> {
+        match expression {
+            ScalarExpr::Call {
+                function,
+                arguments,
+            } => match arguments.as_slice() {
+                [left, right] => {
+                    let operands = [self.evaluate(left)?, self.evaluate(right)?];
+                    match function {
+                        Function::Compare(comparison) => {
+                            Ok(comparison.apply(&operands[0], &operands[1]))
+                        }
+                        _ => function.apply(&operands, self.arena),
+                    }
+                }
+                _ => self.evaluate_call(function, arguments),
+            },
+            ScalarExpr::If {
+                condition,
+                then,
+                otherwise,
+            } => {
+                let is_true = self.evaluate_operand(condition)?.is_true();
+                self.evaluate_operand(if is_true { then } else { otherwise })
+            }
+            ScalarExpr::And(operands) => self.evaluate_connective(operands, false),
+            ScalarExpr::Or(operands) => self.evaluate_connective(operands, true),
+            ScalarExpr::Coalesce(operands) => {
+                let mut results = operands
+                    .iter()
+                    .map(|operand| self.evaluate_operand(operand));
+                results
+                    .find(|result| !matches!(result, Ok(Datum::Null)))
+                    .unwrap_or(Ok(Datum::Null))
+            }
+            ScalarExpr::Parameter(index) => get_parameter(self.parameters, *index),
+            ScalarExpr::Error(error) => Err(error.clone()),
+            _ => Err(self.report_unbound(expression)),
+        }
+    }
+
+    /// The out-of-line form of `evaluate`, which keeps the frame of `evaluate_compound` small.
+    #[inline(never)]
+    fn evaluate_operand(&self, expression: &'a ScalarExpr) -> SqlResult<Datum<'a>> {
+        self.evaluate(expression)
+    }
+
+    #[cold]
+    fn report_unbound(&self, expression: &ScalarExpr) -> SqlError {
+        let column_count = self.columns.len();
+        SqlError::internal(format!(
+            "{expression} has no value in a row of {column_count} columns"
+        ))
+    }
+
+    #[inline(never)]
+    fn evaluate_call(
+        &self,
+        function: &Function,
+        arguments: &'a [ScalarExpr],
+    ) -> SqlResult<Datum<'a>> {
+        let mut operands = SmallVec::<[Datum<'a>; 4]>::new();
+        for argument in arguments {
+            operands.push(self.evaluate(argument)?);
+        }
+        function.apply(&operands, self.arena)
+    }
+
+    #[inline(never)]
+    fn evaluate_connective(
+        &self,
+        operands: &'a [ScalarExpr],
+        absorbing: bool,
+    ) -> SqlResult<Datum<'a>> {
+        let mut result = Ok(Datum::Bool(!absorbing));
+        for operand in operands {
+            match self.evaluate(operand) {
+                Ok(Datum::Bool(value)) if value == absorbing => return Ok(Datum::Bool(value)),
+                Ok(Datum::Bool(_)) => {}
+                null_or_error if result.is_ok() => result = null_or_error,
+                _ => {}
+            }
+        }
+        result
+    }
+}
