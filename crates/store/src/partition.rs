@@ -1,0 +1,436 @@
+//! One partition of a collection: its frontiers, and the locking between its writer and readers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use tidemark_repr::{
+    Diff, Key, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch, planted,
+};
+
+use crate::changelog::Changelog;
+use crate::cursor::{Cursor, ReadStep};
+use crate::error_history::ErrorHistory;
+use crate::ordered_index::OrderedIndex;
+use crate::retention::Retention;
+use crate::scan::Scan;
+use crate::selection::Selection;
+use crate::table::Table;
+
+/// The most entries that are changed under one acquisition of the write lock.
+const WRITE_CHUNK_ENTRY_COUNT: usize = 128;
+
+/// A write to a table, by primary key.
+#[derive(Clone, Copy, Debug)]
+pub enum Change<'a> {
+    /// Inserts the row, replacing the one with the same key.
+    Upsert(&'a RowRef),
+    /// Deletes the row with this key, if there is one.
+    Delete(&'a Key),
+}
+
+/// Why a partition cannot answer at a timestamp.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The timestamp is not complete yet.
+    #[error("the timestamp is not below the upper {upper}")]
+    Incomplete {
+        /// The partition's upper.
+        upper: Timestamp,
+    },
+    /// The timestamp is no longer readable.
+    #[error("the timestamp is below the since {since}")]
+    Compacted {
+        /// The time from which the partition is readable.
+        since: Timestamp,
+    },
+}
+
+/// A contiguous part of the changelog.
+#[derive(Debug)]
+pub struct Changes {
+    /// All batches after the requested time and below `upper`, in timestamp order.
+    pub batches: Vec<Arc<UpdateBatch>>,
+    /// The first time that `batches` does not cover.
+    pub upper: Timestamp,
+}
+
+/// The size of a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PartitionStats {
+    /// The number of distinct current rows.
+    pub row_count: usize,
+    /// The bytes of the current rows, without index overhead.
+    pub live_bytes: usize,
+    /// The bytes of superseded versions that the indexes keep.
+    pub version_bytes: usize,
+    /// The bytes of the changelog.
+    pub changelog_bytes: usize,
+}
+
+impl PartitionStats {
+    /// Returns the bytes that compaction to the upper would free.
+    pub fn get_history_bytes(&self) -> usize {
+        self.version_bytes + self.changelog_bytes
+    }
+}
+
+pub(crate) struct State {
+    pub table: Table,
+    pub changelog: Changelog,
+    pub errors: ErrorHistory,
+    pub retention: Retention,
+    /// The timestamp of the latest write.
+    written_timestamp: Timestamp,
+}
+
+/// The rows of one partition at every readable time. See the crate documentation for the invariant.
+///
+/// One thread at a time may call [`Partition::append`], [`Partition::apply_upserts`] and
+/// [`Partition::advance_upper`]. All other methods may run concurrently with them and each other.
+pub struct Partition {
+    pub(crate) state: RwLock<State>,
+    as_of: Timestamp,
+    upper: AtomicU64,
+    /// The timestamps of running scans. One is added only under the state's lock.
+    pub(crate) pins: Mutex<Vec<Timestamp>>,
+    /// Serializes compactions, each of which works from its own list of snapshots.
+    compaction_lock: Mutex<()>,
+}
+
+impl Partition {
+    /// Creates an empty partition with `since = upper = as_of`. Updates at `as_of` are its initial
+    /// contents. `key_columns` is empty for a keyless collection; keys need not be unique.
+    pub fn new(key_columns: Vec<usize>, as_of: Timestamp) -> Self {
+        let state = State {
+            table: Table::new(&key_columns),
+            changelog: Changelog::default(),
+            errors: ErrorHistory::default(),
+            retention: Retention {
+                since: as_of,
+                index_since: as_of,
+                snapshots: Vec::new(),
+            },
+            written_timestamp: as_of,
+        };
+        Self {
+            state: RwLock::new(state),
+            as_of,
+            upper: AtomicU64::new(as_of),
+            pins: Mutex::default(),
+            compaction_lock: Mutex::default(),
+        }
+    }
+
+    /// Returns the time of the partition's initial contents.
+    pub fn get_as_of(&self) -> Timestamp {
+        self.as_of
+    }
+
+    /// Returns the first incomplete time.
+    pub fn get_upper(&self) -> Timestamp {
+        self.upper.load(Ordering::Acquire)
+    }
+
+    /// Returns the time after which the changelog has every update.
+    pub fn get_since(&self) -> Timestamp {
+        self.state.read().retention.since
+    }
+
+    /// Returns the partition's size.
+    pub fn get_stats(&self) -> PartitionStats {
+        let state = self.state.read();
+        PartitionStats {
+            row_count: state.table.live_row_count,
+            live_bytes: state.table.live_bytes,
+            version_bytes: state.table.superseded_bytes,
+            changelog_bytes: state.changelog.get_byte_count(),
+        }
+    }
+
+    fn begin_write(&self, timestamp: Timestamp) -> RwLockWriteGuard<'_, State> {
+        let mut state = self.state.write();
+        let lower = state.written_timestamp.max(self.get_upper());
+        assert!(
+            timestamp >= lower,
+            "a write at {timestamp} is below the write frontier {lower}"
+        );
+        state.written_timestamp = timestamp;
+        state
+    }
+
+    /// Adds the diffs of `batch`. Several batches may have the same timestamp.
+    ///
+    /// # Panics
+    ///
+    /// If the timestamp is below the upper or below that of an earlier write.
+    pub fn append(&self, batch: UpdateBatch) {
+        let mut state = self.begin_write(batch.timestamp);
+        for_each_chunked(&mut state, batch.rows.iter(), |table, (row, diff)| {
+            table.apply_diff(row, batch.timestamp, diff);
+        });
+        state.errors.append(batch.timestamp, &batch.errors);
+        state.record_batch(batch);
+    }
+
+    /// Applies `changes` in order, and records their net diffs. All changes of a timestamp after the
+    /// initial one must come in one call.
+    ///
+    /// # Panics
+    ///
+    /// If `timestamp` is below the upper or below that of an earlier write.
+    pub fn apply_upserts<'a>(
+        &self,
+        timestamp: Timestamp,
+        changes: impl IntoIterator<Item = Change<'a>>,
+    ) {
+        let changes = changes.into_iter();
+        let mut slots = Vec::with_capacity(changes.size_hint().0);
+        let mut state = self.begin_write(timestamp);
+        for_each_chunked(&mut state, changes, |table, change| match change {
+            Change::Upsert(row) => slots.push(table.upsert_row(row, timestamp)),
+            Change::Delete(key) => slots.extend(table.delete_key(key, timestamp)),
+        });
+        RwLockWriteGuard::unlocked(&mut state, || {
+            slots.sort_unstable();
+            slots.dedup();
+        });
+        let mut diffs = RowBatchBuilder::default();
+        for_each_chunked(&mut state, slots.into_iter(), |table, slot| {
+            table.finish_upsert(slot, timestamp, &mut diffs);
+        });
+        let rows = RwLockWriteGuard::unlocked(&mut state, || diffs.finish());
+        state.record_batch(UpdateBatch {
+            timestamp,
+            rows,
+            errors: Vec::new(),
+        });
+    }
+
+    /// Declares the times below `upper` complete. A lower value than the current one has no effect.
+    pub fn advance_upper(&self, upper: Timestamp) {
+        self.upper.fetch_max(upper, Ordering::AcqRel);
+    }
+
+    /// Extends the changelog back to `since`. `batches` must be, in timestamp order, all updates after
+    /// `since` through the partition's `as_of`; others are ignored. It has no effect once compaction
+    /// has passed `as_of`.
+    pub fn restore_history(&self, since: Timestamp, batches: Vec<Arc<UpdateBatch>>) {
+        let mut state = self.state.write();
+        if state.retention.since > self.as_of {
+            return;
+        }
+        let missing_times = since + 1..=state.retention.since;
+        for batch in batches
+            .into_iter()
+            .rev()
+            .filter(|batch| missing_times.contains(&batch.timestamp))
+        {
+            state.changelog.push_front(batch);
+        }
+        state.retention.since = state.retention.since.min(since);
+    }
+
+    /// Returns the updates after `after`. It stops at the first timestamp boundary past `limit_bytes`.
+    pub fn get_changes(&self, after: Timestamp, limit_bytes: usize) -> Result<Changes, ReadError> {
+        let state = self.state.read();
+        if after < state.retention.since && !planted::is_active("skipped-since-check") {
+            return Err(ReadError::Compacted {
+                since: state.retention.since,
+            });
+        }
+        let mut changes = Changes {
+            batches: Vec::new(),
+            upper: self.get_upper(),
+        };
+        let mut byte_count = 0;
+        for batch in state.changelog.iter_between(after, changes.upper) {
+            if byte_count >= limit_bytes
+                && changes
+                    .batches
+                    .last()
+                    .is_some_and(|last| last.timestamp < batch.timestamp)
+            {
+                changes.upper = batch.timestamp;
+                break;
+            }
+            byte_count += batch.get_byte_size();
+            changes.batches.push(batch.clone());
+        }
+        Ok(changes)
+    }
+
+    /// Checks that `timestamp` is readable, and returns the time at which to read the indexes. If that
+    /// is later, the changes in between must be undone.
+    pub(crate) fn check_readable(
+        &self,
+        state: &State,
+        timestamp: Timestamp,
+    ) -> Result<Timestamp, ReadError> {
+        let Retention {
+            since, index_since, ..
+        } = state.retention;
+        let upper = self.get_upper();
+        let is_index_readable = state.retention.is_index_readable(timestamp)
+            || planted::is_active("skipped-since-check");
+        if !is_index_readable && timestamp < since {
+            return Err(ReadError::Compacted {
+                since: since.min(index_since),
+            });
+        }
+        let index_timestamp = if is_index_readable {
+            timestamp
+        } else {
+            index_since
+        };
+        if index_timestamp >= upper && !planted::is_active("skipped-upper-check") {
+            return Err(ReadError::Incomplete { upper });
+        }
+        Ok(index_timestamp)
+    }
+
+    /// Reads `selection` under one short lock, if that takes at most `entry_limit` index entries and
+    /// the partition has no recent errors. Returns `None` if a [`Scan`] is needed instead.
+    pub fn try_lookup(
+        &self,
+        timestamp: Timestamp,
+        selection: &Selection,
+        entry_limit: usize,
+    ) -> Result<Option<RowBatch>, ReadError> {
+        let state = self.state.read();
+        if self.check_readable(&state, timestamp)? != timestamp || !state.errors.is_empty() {
+            return Ok(None);
+        }
+        let mut cursor = Cursor::new(&state.table, selection);
+        let is_small = state.table.entries.get_slot_count() as usize <= entry_limit;
+        if cursor.is_sequential() && !(is_small && *selection == Selection::All) {
+            return Ok(None);
+        }
+        let mut rows = RowBatchBuilder::default();
+        let visit = |row: &RowRef, count| rows.push(row, count);
+        let mut step = ReadStep {
+            table: &state.table,
+            timestamp,
+            entry_budget: entry_limit,
+            visit,
+        };
+        let is_complete = cursor.advance(selection, &mut step);
+        drop(state);
+        Ok(is_complete.then(|| rows.finish()))
+    }
+
+    /// Starts reading `selection` at `timestamp`, which stays readable until the scan is dropped.
+    pub fn scan(
+        self: &Arc<Self>,
+        timestamp: Timestamp,
+        selection: Selection,
+    ) -> Result<Scan, ReadError> {
+        Scan::start(self.clone(), timestamp, selection)
+    }
+
+    /// Calls `visit` with each row of `selection` at `timestamp` and its multiplicity, holding no
+    /// lock. Returns the evaluation errors at that time.
+    pub fn read(
+        &self,
+        timestamp: Timestamp,
+        selection: &Selection,
+        mut visit: impl FnMut(&RowRef, Diff),
+    ) -> Result<Vec<(SqlError, Diff)>, ReadError> {
+        let mut scan = Scan::start(self, timestamp, selection.clone())?;
+        for chunk in &mut scan {
+            chunk.iter().for_each(|(row, count)| visit(row, count));
+        }
+        Ok(scan.get_errors().to_vec())
+    }
+
+    /// Frees the history that `target` and the running scans do not need. The work is proportional to
+    /// the number of changes that leave the retained history.
+    pub fn compact(&self, target: &Retention) {
+        let _exclusive = self.compaction_lock.lock();
+        let mut state = self.state.write();
+        state.retention.advance(target, self.get_upper());
+        let Retention {
+            since,
+            index_since,
+            mut snapshots,
+        } = state.retention.clone();
+        state
+            .errors
+            .compact(snapshots.first().copied().unwrap_or(index_since));
+        snapshots.extend(self.pins.lock().iter());
+        snapshots.sort_unstable();
+        let truncated_batches = state.changelog.truncate(since);
+        let mut released = state.table.find_released_snapshots(&snapshots);
+        while state.table.collect_garbage(
+            index_since,
+            &snapshots,
+            &mut released,
+            WRITE_CHUNK_ENTRY_COUNT,
+        ) {
+            RwLockWriteGuard::bump(&mut state);
+        }
+        drop(state);
+        drop(truncated_batches);
+    }
+
+    /// Makes `column_lists` the set of ordered indexes. A new index is used once
+    /// [`Partition::build_indexes`] has completed it; one that a scan uses is dropped by a later call.
+    pub fn set_indexes(&self, column_lists: &[Vec<usize>]) {
+        let is_listed = |index: &OrderedIndex| {
+            column_lists
+                .iter()
+                .any(|columns| **columns == *index.columns)
+        };
+        let mut state = self.state.write();
+        let indexes = &mut state.table.indexes;
+        let dropped: Vec<_> = indexes
+            .extract_if(.., |index| !is_listed(index) && !index.is_in_use())
+            .collect();
+        for columns in column_lists {
+            if !indexes.iter().any(|index| **columns == *index.columns) {
+                indexes.push(OrderedIndex::new(columns));
+            }
+        }
+        drop(state);
+        drop(dropped);
+    }
+
+    /// Adds about `entry_limit` existing entries to the incomplete indexes. Returns whether all
+    /// indexes are complete.
+    pub fn build_indexes(&self, entry_limit: usize) -> bool {
+        let mut state = self.state.write();
+        for _ in 0..entry_limit.div_ceil(WRITE_CHUNK_ENTRY_COUNT) {
+            let Table {
+                indexes, entries, ..
+            } = &mut state.table;
+            let Some(index) = indexes.iter_mut().find(|index| !index.is_complete()) else {
+                break;
+            };
+            index.continue_build(entries, WRITE_CHUNK_ENTRY_COUNT as u32);
+            RwLockWriteGuard::bump(&mut state);
+        }
+        state.table.indexes.iter().all(OrderedIndex::is_complete)
+    }
+}
+
+impl State {
+    fn record_batch(&mut self, batch: UpdateBatch) {
+        if batch.timestamp > self.retention.since && !batch.is_empty() {
+            self.changelog.push_back(Arc::new(batch));
+        }
+    }
+}
+
+/// Applies each item to the table, and lets waiting readers in after every chunk.
+fn for_each_chunked<T>(
+    state: &mut RwLockWriteGuard<'_, State>,
+    items: impl Iterator<Item = T>,
+    mut apply: impl FnMut(&mut Table, T),
+) {
+    for (position, item) in items.enumerate() {
+        apply(&mut state.table, item);
+        if (position + 1) % WRITE_CHUNK_ENTRY_COUNT == 0 {
+            RwLockWriteGuard::bump(state);
+        }
+    }
+}

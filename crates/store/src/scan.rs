@@ -1,0 +1,196 @@
+//! Reads of any size, in chunks that hold the partition's lock briefly.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use tidemark_repr::{
+    Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch,
+};
+
+use crate::cursor::{Cursor, ReadStep};
+use crate::error_history::add_error;
+use crate::partition::{Partition, ReadError};
+use crate::selection::{ScanOrder, Selection, extract_key};
+
+/// The entries that [`Iterator::next`] examines under one acquisition of the read lock.
+const CHUNK_ENTRY_COUNT: usize = 512;
+
+/// A read in progress. It yields chunks of `(row, multiplicity)`, some of them empty, in which each
+/// row appears once.
+///
+/// The scan pins its timestamp, so it completes whatever is written or compacted meanwhile.
+pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
+    partition: P,
+    /// The pinned time at which the indexes are read.
+    index_timestamp: Timestamp,
+    selection: Selection,
+    errors: Vec<(SqlError, Diff)>,
+    /// The batches between the requested time and `index_timestamp` that are not in `corrections` yet.
+    undo_batches: Vec<Arc<UpdateBatch>>,
+    /// What to add to a row's multiplicity in the index.
+    corrections: HashMap<Row, Diff>,
+    /// `None` once the index is exhausted.
+    cursor: Option<Cursor>,
+    /// Whether the order is requested and not provided by the cursor.
+    needs_sort: bool,
+    /// Rows that are returned after the index is exhausted, from the back.
+    deferred_rows: Vec<(Key, Row, Diff)>,
+}
+
+impl<P: Deref<Target = Partition>> Scan<P> {
+    pub(crate) fn start(
+        partition: P,
+        timestamp: Timestamp,
+        mut selection: Selection,
+    ) -> Result<Self, ReadError> {
+        selection.sort_keys();
+        let state = partition.state.read();
+        let index_timestamp = partition.check_readable(&state, timestamp)?;
+        partition.pins.lock().push(index_timestamp);
+        let cursor = Cursor::new(&state.table, &selection);
+        let undo_batches: Vec<_> = state
+            .changelog
+            .iter_between(timestamp, index_timestamp + 1)
+            .cloned()
+            .collect();
+        let mut errors = state.errors.get_errors(index_timestamp);
+        drop(state);
+        for (error, diff) in undo_batches.iter().flat_map(|batch| &batch.errors) {
+            add_error(&mut errors, error, -diff);
+        }
+        let is_cursor_ordered = !cursor.is_sequential() && undo_batches.is_empty();
+        Ok(Self {
+            partition,
+            index_timestamp,
+            needs_sort: selection.get_order() != ScanOrder::Any && !is_cursor_ordered,
+            selection,
+            errors: errors.into_iter().collect(),
+            undo_batches,
+            corrections: HashMap::new(),
+            cursor: Some(cursor),
+            deferred_rows: Vec::new(),
+        })
+    }
+
+    /// Returns the partition's evaluation errors at the scan's timestamp, in ascending order.
+    pub fn get_errors(&self) -> &[(SqlError, Diff)] {
+        &self.errors
+    }
+
+    /// Returns whether the scan visits every row of the partition or replays history.
+    pub fn is_unindexed(&self) -> bool {
+        !self.undo_batches.is_empty() || self.cursor.as_ref().is_some_and(Cursor::is_sequential)
+    }
+
+    /// Returns the next chunk, which comes from at most `entry_limit` keys, or `None` at the end.
+    pub fn read_chunk(&mut self, entry_limit: usize) -> Option<RowBatch> {
+        let entry_limit = entry_limit.max(1);
+        let mut rows = RowBatchBuilder::default();
+        if let Some(batch) = self.undo_batches.pop() {
+            self.undo_batch(&batch);
+        } else if self.cursor.is_some() {
+            self.read_index(entry_limit, &mut rows);
+        } else if self.deferred_rows.is_empty() {
+            return None;
+        } else {
+            let start = self.deferred_rows.len().saturating_sub(entry_limit);
+            self.deferred_rows
+                .drain(start..)
+                .rev()
+                .for_each(|(_, row, count)| rows.push(&row, count));
+        }
+        Some(rows.finish())
+    }
+
+    fn undo_batch(&mut self, batch: &UpdateBatch) {
+        for (row, diff) in batch
+            .rows
+            .iter()
+            .filter(|(row, _)| self.selection.matches_row(row))
+        {
+            match self.corrections.get_mut(row) {
+                Some(correction) if *correction == diff => drop(self.corrections.remove(row)),
+                Some(correction) => *correction -= diff,
+                None => drop(self.corrections.insert(row.to_owned(), -diff)),
+            }
+        }
+    }
+
+    fn read_index(&mut self, entry_budget: usize, rows: &mut RowBatchBuilder) {
+        let Self {
+            selection,
+            corrections,
+            deferred_rows,
+            needs_sort,
+            cursor: Some(cursor),
+            ..
+        } = self
+        else {
+            return;
+        };
+        let visit = |row: &RowRef, mut count: Diff| {
+            if !corrections.is_empty() {
+                count += corrections.remove(row).unwrap_or(0);
+            }
+            if count != 0 && *needs_sort {
+                deferred_rows.push((
+                    extract_key(row, selection.get_columns()),
+                    row.to_owned(),
+                    count,
+                ));
+            } else if count != 0 {
+                rows.push(row, count);
+            }
+        };
+        let state = self.partition.state.read();
+        let mut step = ReadStep {
+            table: &state.table,
+            timestamp: self.index_timestamp,
+            entry_budget,
+            visit,
+        };
+        let is_exhausted = cursor.advance(selection, &mut step);
+        drop(state);
+        if is_exhausted {
+            self.cursor = None;
+            self.prepare_deferred_rows();
+        }
+    }
+
+    /// Adds the rows that exist at the requested time but not in the index, and sorts if needed.
+    fn prepare_deferred_rows(&mut self) {
+        let columns = self.selection.get_columns();
+        let removed_rows = std::mem::take(&mut self.corrections)
+            .into_iter()
+            .filter(|(_, count)| *count != 0);
+        self.deferred_rows
+            .extend(removed_rows.map(|(row, count)| (extract_key(&row, columns), row, count)));
+        match self.selection.get_order() {
+            ScanOrder::Any => {}
+            ScanOrder::Ascending => self
+                .deferred_rows
+                .sort_unstable_by(|left, right| right.0.cmp(&left.0)),
+            ScanOrder::Descending => self
+                .deferred_rows
+                .sort_unstable_by(|left, right| left.0.cmp(&right.0)),
+        }
+    }
+}
+
+impl<P: Deref<Target = Partition>> Iterator for Scan<P> {
+    type Item = RowBatch;
+
+    fn next(&mut self) -> Option<RowBatch> {
+        self.read_chunk(CHUNK_ENTRY_COUNT)
+    }
+}
+
+impl<P: Deref<Target = Partition>> Drop for Scan<P> {
+    fn drop(&mut self) {
+        let mut pins = self.partition.pins.lock();
+        if let Some(position) = pins.iter().position(|pin| *pin == self.index_timestamp) {
+            pins.swap_remove(position);
+        }
+    }
+}
