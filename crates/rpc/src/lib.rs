@@ -1,9 +1,31 @@
 //! Connections between nodes, and the client of the coordinator.
 
+pub mod control;
 mod transport;
 pub mod write;
 
-pub use transport::{
-    Connection, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver,
-    RpcClient, RpcError, RpcPool, Sender, Service, serve_requests,
+use std::path::PathBuf;
+
+pub use control::{
+    CommitDecision, CommitOutcome, ControlClient, Cut, CutHistory, LogAdvance, LogDescriptor, LogHead, LogStatus,
+    Metadata, NodeDescriptor, NodeStatus, ReadCoordinator, ReadSnapshot, Role, TransactionId,
 };
+pub use transport::{
+    Connection, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver, RpcClient, RpcError,
+    RpcPool, Sender, Service, serve_requests,
+};
+
+/// What a role needs from its process.
+#[derive(Clone)]
+pub struct NodeContext {
+    /// The node's name, which is unique in the deployment.
+    pub name: String,
+    /// An existing directory for this node alone.
+    pub data_directory: PathBuf,
+    /// Identifies the deployment in files and handshakes.
+    pub deployment_id: String,
+    /// The node's port.
+    pub network: Network,
+    /// The registered connection to the coordinators.
+    pub control: ControlClient,
+}

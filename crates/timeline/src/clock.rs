@@ -35,9 +35,7 @@ impl CutClock {
 
     /// Starts at the timestamp of the last committed cut.
     pub fn new(last_cut: Timestamp, now_ms: u64) -> Self {
-        Self {
-            anchor: (last_cut, now_ms),
-        }
+        Self { anchor: (last_cut, now_ms) }
     }
 
     /// Returns the time of the cut that follows `last_cut`.
@@ -49,11 +47,7 @@ impl CutClock {
         }
         CutTime {
             timestamp: (running + lead_ms).max(last_cut + Self::MIN_STEP_MS),
-            skipped_ms: if lead_ms >= MIN_RECORDED_JUMP_MS {
-                lead_ms
-            } else {
-                0
-            },
+            skipped_ms: if lead_ms >= MIN_RECORDED_JUMP_MS { lead_ms } else { 0 },
         }
     }
 }
@@ -75,17 +69,9 @@ impl SkippedTime {
 
     /// Returns the timestamp that lies `duration_ms` of running time before `timestamp`.
     pub fn subtract_duration(&self, timestamp: Timestamp, duration_ms: u64) -> Timestamp {
-        let jumps = self
-            .0
-            .iter()
-            .rev()
-            .skip_while(|jump| jump.timestamp > timestamp);
+        let jumps = self.0.iter().rev().skip_while(|jump| jump.timestamp > timestamp);
         jumps.fold(timestamp.saturating_sub(duration_ms), |earlier, jump| {
-            if earlier < jump.timestamp {
-                earlier.saturating_sub(jump.skipped_ms)
-            } else {
-                earlier
-            }
+            if earlier < jump.timestamp { earlier.saturating_sub(jump.skipped_ms) } else { earlier }
         })
     }
 }
@@ -107,13 +93,7 @@ mod tests {
     fn a_forward_jump_erases_no_history() {
         let mut clock = CutClock::new(50_000, 0);
         let cut = clock.choose_time(50_000, 1_050_010, 10);
-        assert_eq!(
-            cut,
-            CutTime {
-                timestamp: 1_050_010,
-                skipped_ms: 1_000_000
-            }
-        );
+        assert_eq!(cut, CutTime { timestamp: 1_050_010, skipped_ms: 1_000_000 });
         let mut skipped = SkippedTime::default();
         skipped.record_cut(cut);
         assert_eq!(skipped.subtract_duration(1_050_110, 50), 1_050_060);

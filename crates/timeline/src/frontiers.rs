@@ -60,9 +60,7 @@ impl FrontierSummary {
 
     /// Returns whether the replica of `partition` on `node` is known to be loading its snapshot.
     pub fn is_hydrating(&self, partition: PartitionId, node: NodeId) -> bool {
-        self.exceptions
-            .get(&(partition, node))
-            .is_some_and(|exception| !exception.is_hydrated)
+        self.exceptions.get(&(partition, node)).is_some_and(|exception| !exception.is_hydrated)
     }
 }
 
@@ -92,19 +90,8 @@ impl FrontierMerger {
 
     /// Adds a worker that has not reported yet, as lagging. Only paced workers delay publication.
     pub fn add_worker(&mut self, node: NodeId, is_paced: bool) {
-        let report = FrontierReport {
-            metadata_version: 0,
-            upper: 0,
-            exceptions: Vec::new(),
-        };
-        self.workers.insert(
-            node,
-            WorkerState {
-                report,
-                is_paced,
-                missed_count: MAX_MISSED_PUBLICATIONS,
-            },
-        );
+        let report = FrontierReport { metadata_version: 0, upper: 0, exceptions: Vec::new() };
+        self.workers.insert(node, WorkerState { report, is_paced, missed_count: MAX_MISSED_PUBLICATIONS });
     }
 
     /// Forgets a worker.
@@ -125,25 +112,15 @@ impl FrontierMerger {
     /// Counts a miss for each worker that has not passed the newly published `timestamp`.
     pub fn record_publication(&mut self, timestamp: Timestamp) {
         self.published = timestamp;
-        for worker in self
-            .workers
-            .values_mut()
-            .filter(|worker| worker.report.upper <= timestamp)
-        {
+        for worker in self.workers.values_mut().filter(|worker| worker.report.upper <= timestamp) {
             worker.missed_count = worker.missed_count.saturating_add(1);
         }
     }
 
     /// Returns the least upper of the partitions that pacing waits for.
     pub fn get_paced_upper(&self) -> Timestamp {
-        let paced = self
-            .workers
-            .values()
-            .filter(|worker| worker.is_paced && !worker.is_lagging());
-        paced
-            .map(|worker| worker.report.upper)
-            .min()
-            .unwrap_or(Timestamp::MAX)
+        let paced = self.workers.values().filter(|worker| worker.is_paced && !worker.is_lagging());
+        paced.map(|worker| worker.report.upper).min().unwrap_or(Timestamp::MAX)
     }
 
     /// Returns the last report of `node`.
@@ -156,14 +133,10 @@ impl FrontierMerger {
         let mut summary = FrontierSummary::default();
         for (&node, worker) in &self.workers {
             if worker.is_lagging() {
-                summary
-                    .lagging_nodes
-                    .insert(node, worker.report.upper.min(self.published));
+                summary.lagging_nodes.insert(node, worker.report.upper.min(self.published));
             }
             let exceptions = worker.report.exceptions.iter();
-            summary
-                .exceptions
-                .extend(exceptions.map(|entry| ((entry.partition, node), *entry)));
+            summary.exceptions.extend(exceptions.map(|entry| ((entry.partition, node), *entry)));
         }
         summary
     }
@@ -174,11 +147,7 @@ mod tests {
     use super::*;
 
     fn build_report(upper: Timestamp) -> FrontierReport {
-        FrontierReport {
-            metadata_version: 1,
-            upper,
-            exceptions: Vec::new(),
-        }
+        FrontierReport { metadata_version: 1, upper, exceptions: Vec::new() }
     }
 
     #[test]
@@ -194,10 +163,7 @@ mod tests {
             merger.record_publication(cut + 1);
         }
         assert_eq!(merger.get_paced_upper(), 132);
-        assert_eq!(
-            merger.build_summary().lagging_nodes,
-            BTreeMap::from([(NodeId(2), 102)])
-        );
+        assert_eq!(merger.build_summary().lagging_nodes, BTreeMap::from([(NodeId(2), 102)]));
         merger.record_report(NodeId(2), build_report(122));
         assert_eq!(merger.get_paced_upper(), 122);
         assert!(merger.build_summary().is_empty());

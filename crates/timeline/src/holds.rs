@@ -53,39 +53,28 @@ pub struct LocalHolds {
 impl LocalHolds {
     /// Holds `timestamp`. A time that is already compacted is not revived.
     pub fn hold_snapshot(&mut self, timestamp: Timestamp) -> SnapshotHold {
-        self.snapshots
-            .entry(timestamp)
-            .or_insert_with(|| SnapshotHold(timestamp.into()))
-            .clone()
+        self.snapshots.entry(timestamp).or_insert_with(|| SnapshotHold(timestamp.into())).clone()
     }
 
     /// Marks `collection` as subscribed.
     pub fn hold_subscription(&mut self, collection: CollectionId) -> SubscriptionHold {
         let entry = self.subscriptions.entry(collection);
-        entry
-            .or_insert_with(|| SubscriptionHold(collection.into()))
-            .clone()
+        entry.or_insert_with(|| SubscriptionHold(collection.into())).clone()
     }
 
     /// Summarizes the holds and forgets the released ones.
     pub fn build_summary(&mut self, published: Timestamp) -> HoldSummary {
         // A subscription shorter than the report interval is still reported once, for its resume.
         let subscribed = self.subscriptions.keys().copied().collect();
-        self.subscriptions
-            .retain(|_, hold| Arc::strong_count(&hold.0) > 1);
-        self.snapshots
-            .retain(|_, hold| Arc::strong_count(&hold.0) > 1);
+        self.subscriptions.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
+        self.snapshots.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
         // Trailing the previous value covers oracle answers that are in flight when time jumps.
         let previous = std::mem::replace(&mut self.previous_published, published);
         let since = previous.saturating_sub(STANDING_HOLD_MS);
         let newest = self.snapshots.range(..since).rev().take(MAX_SNAPSHOTS);
         let mut snapshots: Vec<Timestamp> = newest.map(|(timestamp, _)| *timestamp).collect();
         snapshots.reverse();
-        HoldSummary {
-            since,
-            snapshots,
-            subscribed,
-        }
+        HoldSummary { since, snapshots, subscribed }
     }
 }
 

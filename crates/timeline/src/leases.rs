@@ -27,10 +27,7 @@ pub struct Compaction {
 impl Compaction {
     /// Returns the time after which every change of `collection` must be kept.
     pub fn get_since(&self, collection: CollectionId) -> Timestamp {
-        self.sinces
-            .get(&collection)
-            .copied()
-            .unwrap_or(self.default_since)
+        self.sinces.get(&collection).copied().unwrap_or(self.default_since)
     }
 }
 
@@ -51,43 +48,23 @@ pub struct LeaseTable {
 impl LeaseTable {
     /// Starts a term. Until each of `frontends` has reported or expired, nothing is compacted.
     pub fn new(lease_ms: u64, frontends: impl IntoIterator<Item = NodeId>, now_ms: u64) -> Self {
-        let unknown = |node| {
-            (
-                node,
-                Lease {
-                    summary: None,
-                    renewed_ms: now_ms,
-                },
-            )
-        };
-        Self {
-            lease_ms,
-            leases: frontends.into_iter().map(unknown).collect(),
-        }
+        let unknown = |node| (node, Lease { summary: None, renewed_ms: now_ms });
+        Self { lease_ms, leases: frontends.into_iter().map(unknown).collect() }
     }
 
     /// Replaces the holds of `frontend` and renews its lease.
     pub fn renew_lease(&mut self, frontend: NodeId, summary: HoldSummary, now_ms: u64) {
-        self.leases.insert(
-            frontend,
-            Lease {
-                summary: Some(summary),
-                renewed_ms: now_ms,
-            },
-        );
+        self.leases.insert(frontend, Lease { summary: Some(summary), renewed_ms: now_ms });
     }
 
     /// Drops the holds of frontends that have not reported within the lease.
     pub fn expire_leases(&mut self, now_ms: u64) {
-        self.leases
-            .retain(|_, lease| now_ms < lease.renewed_ms + self.lease_ms);
+        self.leases.retain(|_, lease| now_ms < lease.renewed_ms + self.lease_ms);
     }
 
     /// Lists the reported holds.
     pub fn list_summaries(&self) -> impl Iterator<Item = (NodeId, &HoldSummary)> {
-        self.leases
-            .iter()
-            .filter_map(|(node, lease)| Some((*node, lease.summary.as_ref()?)))
+        self.leases.iter().filter_map(|(node, lease)| Some((*node, lease.summary.as_ref()?)))
     }
 
     /// Merges the leases with `ranges`. Returns `None` while a frontend's holds are unknown.
@@ -96,9 +73,7 @@ impl LeaseTable {
             return None;
         }
         let summaries = || self.list_summaries().map(|(_, summary)| summary);
-        let index_since = summaries()
-            .map(|summary| summary.since)
-            .fold(published, Ord::min);
+        let index_since = summaries().map(|summary| summary.since).fold(published, Ord::min);
         let snapshots = summaries().flat_map(|summary| &summary.snapshots).copied();
         let snapshots: BTreeSet<Timestamp> = snapshots.filter(|time| *time < index_since).collect();
         Some(Compaction {
@@ -124,10 +99,7 @@ impl RangeHolds {
 
     /// Starts with the history that every collection keeps.
     pub fn new(default_since: Timestamp) -> Self {
-        Self {
-            default_since,
-            sinces: BTreeMap::new(),
-        }
+        Self { default_since, sinces: BTreeMap::new() }
     }
 
     /// Keeps the changes of `collection` after `since`.
@@ -143,19 +115,12 @@ impl RangeHolds {
         &mut self,
         get_inputs: impl Fn(CollectionId) -> Inputs,
     ) {
-        let mut next = self
-            .sinces
-            .last_key_value()
-            .map(|(id, since)| (*id, *since));
+        let mut next = self.sinces.last_key_value().map(|(id, since)| (*id, *since));
         while let Some((collection, since)) = next {
             for input in get_inputs(collection) {
                 self.hold_range(input, since.saturating_sub(Self::INPUT_MARGIN_MS));
             }
-            next = self
-                .sinces
-                .range(..collection)
-                .next_back()
-                .map(|(id, since)| (*id, *since));
+            next = self.sinces.range(..collection).next_back().map(|(id, since)| (*id, *since));
         }
     }
 }
@@ -167,26 +132,16 @@ mod tests {
     #[test]
     fn a_new_leader_compacts_only_after_every_frontend_reported_or_expired() {
         let mut table = LeaseTable::new(5_000, [NodeId(1), NodeId(2)], 0);
-        let summary = HoldSummary {
-            since: 900,
-            snapshots: vec![40],
-            subscribed: Vec::new(),
-        };
+        let summary = HoldSummary { since: 900, snapshots: vec![40], subscribed: Vec::new() };
         table.renew_lease(NodeId(1), summary, 4_000);
         table.expire_leases(4_999);
         assert_eq!(table.build_compaction(1_000, RangeHolds::new(0)), None);
         table.expire_leases(5_000);
         let compaction = table.build_compaction(1_000, RangeHolds::new(0)).unwrap();
-        assert_eq!(
-            (compaction.index_since, compaction.snapshots),
-            (900, vec![40])
-        );
+        assert_eq!((compaction.index_since, compaction.snapshots), (900, vec![40]));
         table.expire_leases(9_000);
         let compaction = table.build_compaction(1_000, RangeHolds::new(0)).unwrap();
-        assert_eq!(
-            (compaction.index_since, compaction.snapshots),
-            (1_000, vec![])
-        );
+        assert_eq!((compaction.index_since, compaction.snapshots), (1_000, vec![]));
     }
 
     #[test]

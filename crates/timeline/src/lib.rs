@@ -18,7 +18,5 @@ pub use holds::{HoldSummary, LocalHolds, SnapshotHold, SubscriptionHold};
 pub use leases::{Compaction, LeaseTable, RangeHolds};
 pub use oracle::{OracleValue, QuorumRound, QuorumStep, Register};
 pub use pacing::{CutSchedule, Pacer};
-pub use selection::{
-    Bound, InputFrontier, Isolation, Selection, SelectionError, SelectionRequest, select_timestamp,
-};
+pub use selection::{Bound, InputFrontier, Isolation, Selection, SelectionError, SelectionRequest, select_timestamp};
 pub use worker_frontiers::WorkerFrontiers;

@@ -9,9 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{Timestamp, planted};
 
 /// A read timestamp with the version of the metadata, and so of the catalog, at that time.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OracleValue {
     /// The time that strict reads use.
     pub timestamp: Timestamp,
@@ -67,10 +65,7 @@ pub struct QuorumRound {
 impl QuorumRound {
     /// Starts a round over `register_count` registers.
     pub fn new(register_count: usize) -> Self {
-        Self {
-            replies: vec![None; register_count],
-            target: None,
-        }
+        Self { replies: vec![None; register_count], target: None }
     }
 
     /// Returns the value that is being written back, once a majority has replied.
@@ -87,9 +82,7 @@ impl QuorumRound {
             return QuorumStep::Wait;
         }
         let is_first_majority = self.target.is_none();
-        let target = *self
-            .target
-            .get_or_insert(values.clone().fold(value, Ord::max));
+        let target = *self.target.get_or_insert(values.clone().fold(value, Ord::max));
         let holder_count = values.filter(|held| *held >= target).count();
         if holder_count >= majority || planted::is_active("missing-write-back") {
             QuorumStep::Done(target)

@@ -22,10 +22,7 @@ pub struct Pacer {
 impl Pacer {
     /// Creates a pacer. A limit of 0 releases every cut at once: the eager oracle.
     pub fn new(pace_limit_ms: u64) -> Self {
-        Self {
-            pace_limit_ms,
-            pending: VecDeque::new(),
-        }
+        Self { pace_limit_ms, pending: VecDeque::new() }
     }
 
     /// Adds a committed cut.
@@ -35,13 +32,10 @@ impl Pacer {
 
     /// Removes the cuts that are below `paced_upper` or overdue, and returns the last of them.
     pub fn release_cuts(&mut self, paced_upper: Timestamp, now_ms: u64) -> Option<OracleValue> {
-        let ready_count = self.pending.partition_point(|(value, deadline_ms)| {
-            value.timestamp < paced_upper || *deadline_ms <= now_ms
-        });
-        self.pending
-            .drain(..ready_count)
-            .next_back()
-            .map(|(value, _)| value)
+        let ready_count = self
+            .pending
+            .partition_point(|(value, deadline_ms)| value.timestamp < paced_upper || *deadline_ms <= now_ms);
+        self.pending.drain(..ready_count).next_back().map(|(value, _)| value)
     }
 
     /// Returns when the oldest pending cut becomes overdue.
@@ -66,13 +60,7 @@ pub struct CutSchedule {
 impl CutSchedule {
     /// Creates a schedule whose first cut is due at once.
     pub fn new(tick_ms: u64) -> Self {
-        Self {
-            tick_ms,
-            last_cut_ms: 0,
-            busy_until_ms: 0,
-            has_pending_work: true,
-            unpublished_write: None,
-        }
+        Self { tick_ms, last_cut_ms: 0, busy_until_ms: 0, has_pending_work: true, unpublished_write: None }
     }
 
     /// Notes that a write or a metadata change waits for the next cut.
@@ -87,11 +75,7 @@ impl CutSchedule {
     pub fn record_cut(&mut self, timestamp: Timestamp, now_ms: u64) {
         // A timer that fires late must not stretch the tick.
         let tick_ms = self.last_cut_ms + self.tick_ms;
-        self.last_cut_ms = if (tick_ms..tick_ms + 3).contains(&now_ms) {
-            tick_ms
-        } else {
-            now_ms
-        };
+        self.last_cut_ms = if (tick_ms..tick_ms + 3).contains(&now_ms) { tick_ms } else { now_ms };
         if std::mem::take(&mut self.has_pending_work) {
             self.unpublished_write = Some(timestamp);
         }
@@ -108,9 +92,7 @@ impl CutSchedule {
         if !self.has_pending_work {
             return tick_ms;
         }
-        (self.last_cut_ms + CutClock::MIN_STEP_MS)
-            .max(self.busy_until_ms)
-            .min(tick_ms)
+        (self.last_cut_ms + CutClock::MIN_STEP_MS).max(self.busy_until_ms).min(tick_ms)
     }
 }
 
@@ -119,10 +101,7 @@ mod tests {
     use super::*;
 
     fn build_value(timestamp: Timestamp) -> OracleValue {
-        OracleValue {
-            timestamp,
-            metadata_version: 0,
-        }
+        OracleValue { timestamp, metadata_version: 0 }
     }
 
     #[test]

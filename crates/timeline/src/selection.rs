@@ -129,10 +129,7 @@ pub fn select_timestamp(request: &SelectionRequest) -> Result<Selection, Selecti
             if let Some(input) = request.inputs.iter().find(|input| timestamp < input.since) {
                 return Err(SelectionError::Compacted(*input));
             }
-            Selection {
-                timestamp,
-                bound: Bound::AsOf,
-            }
+            Selection { timestamp, bound: Bound::AsOf }
         }
         None => select_within_bounds(request)?,
     };
@@ -143,17 +140,10 @@ pub fn select_timestamp(request: &SelectionRequest) -> Result<Selection, Selecti
 }
 
 fn select_within_bounds(request: &SelectionRequest) -> Result<Selection, SelectionError> {
-    let mut selection = Selection {
-        timestamp: request.read_timestamp,
-        bound: Bound::ReadTimestamp,
-    };
-    let slowest = request
-        .inputs
-        .iter()
-        .min_by_key(|input| input.upper)
-        .filter(|input| {
-            request.isolation != Isolation::StrictSerializable
-                && input.upper <= request.read_timestamp
+    let mut selection = Selection { timestamp: request.read_timestamp, bound: Bound::ReadTimestamp };
+    let slowest =
+        request.inputs.iter().min_by_key(|input| input.upper).filter(|input| {
+            request.isolation != Isolation::StrictSerializable && input.upper <= request.read_timestamp
         });
     if let Some(input) = slowest {
         let timestamp = input.upper.saturating_sub(1);
@@ -162,15 +152,9 @@ fn select_within_bounds(request: &SelectionRequest) -> Result<Selection, Selecti
         {
             return Err(SelectionError::TooStale(*input));
         }
-        selection = Selection {
-            timestamp,
-            bound: Bound::Upper(input.collection),
-        };
+        selection = Selection { timestamp, bound: Bound::Upper(input.collection) };
     }
-    let sinces = request
-        .inputs
-        .iter()
-        .map(|input| (input.since, Bound::Since(input.collection)));
+    let sinces = request.inputs.iter().map(|input| (input.since, Bound::Since(input.collection)));
     for (timestamp, bound) in sinces.chain([(request.session_floor, Bound::SessionFloor)]) {
         if timestamp > selection.timestamp {
             selection = Selection { timestamp, bound };

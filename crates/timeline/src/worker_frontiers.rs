@@ -48,13 +48,7 @@ impl WorkerFrontiers {
     /// Adds `partition`, or resets it, as hydrating. Its inputs are held at `upper - 1`.
     pub fn insert_partition(&mut self, partition: PartitionId, upper: Timestamp) {
         self.remove_partition(partition);
-        self.partitions.insert(
-            partition,
-            PartitionState {
-                upper,
-                health: Health::Hydrating,
-            },
-        );
+        self.partitions.insert(partition, PartitionState { upper, health: Health::Hydrating });
     }
 
     /// Removes `partition`.
@@ -73,9 +67,7 @@ impl WorkerFrontiers {
         state.uncount(&mut self.healthy_counts);
         state.upper = upper;
         if state.health == Health::Hydrating {
-            state.health = Health::Lagging {
-                timely_count: RECOVERY_PUBLICATIONS - 1,
-            };
+            state.health = Health::Lagging { timely_count: RECOVERY_PUBLICATIONS - 1 };
             self.have_exceptions_changed = true;
         }
         state.count(&mut self.healthy_counts);
@@ -101,30 +93,18 @@ impl WorkerFrontiers {
 
     /// Returns a report if the healthy upper or the exceptions have changed since the last one.
     pub fn take_report(&mut self) -> Option<FrontierReport> {
-        let upper = self
-            .healthy_counts
-            .keys()
-            .next()
-            .copied()
-            .unwrap_or(Timestamp::MAX);
+        let upper = self.healthy_counts.keys().next().copied().unwrap_or(Timestamp::MAX);
         let has_upper_changed = self.reported_upper.replace(upper) != Some(upper);
         if !std::mem::take(&mut self.have_exceptions_changed) && !has_upper_changed {
             return None;
         }
-        let exceptions = self
-            .partitions
-            .iter()
-            .filter(|(_, state)| !state.is_healthy());
+        let exceptions = self.partitions.iter().filter(|(_, state)| !state.is_healthy());
         let exceptions = exceptions.map(|(&partition, state)| FrontierException {
             partition,
             upper: state.upper,
             is_hydrated: state.health != Health::Hydrating,
         });
-        Some(FrontierReport {
-            metadata_version: self.metadata_version,
-            upper,
-            exceptions: exceptions.collect(),
-        })
+        Some(FrontierReport { metadata_version: self.metadata_version, upper, exceptions: exceptions.collect() })
     }
 }
 
@@ -140,10 +120,7 @@ impl PartitionState {
     }
 
     fn uncount(&self, healthy_counts: &mut BTreeMap<Timestamp, usize>) {
-        if let Some(count) = healthy_counts
-            .get_mut(&self.upper)
-            .filter(|_| self.is_healthy())
-        {
+        if let Some(count) = healthy_counts.get_mut(&self.upper).filter(|_| self.is_healthy()) {
             *count -= 1;
             if *count == 0 {
                 healthy_counts.remove(&self.upper);
@@ -157,9 +134,7 @@ impl PartitionState {
             Health::Hydrating => Health::Hydrating,
             Health::Healthy { .. } if self.upper > published => Health::Healthy { missed_count: 0 },
             Health::Healthy { missed_count } if missed_count + 1 < MAX_MISSED_PUBLICATIONS => {
-                Health::Healthy {
-                    missed_count: missed_count + 1,
-                }
+                Health::Healthy { missed_count: missed_count + 1 }
             }
             Health::Lagging { timely_count } if is_close => match timely_count + 1 {
                 RECOVERY_PUBLICATIONS => Health::Healthy { missed_count: 0 },
@@ -178,29 +153,17 @@ mod tests {
 
     #[test]
     fn a_stalled_partition_becomes_an_exception_and_recovers() {
-        let [fast, slow] = [1, 2].map(|id| PartitionId {
-            collection: CollectionId(id),
-            index: 0,
-        });
+        let [fast, slow] = [1, 2].map(|id| PartitionId { collection: CollectionId(id), index: 0 });
         let mut frontiers = WorkerFrontiers::default();
         frontiers.insert_partition(fast, 0);
         frontiers.insert_partition(slow, 0);
-        assert!(
-            frontiers
-                .take_report()
-                .unwrap()
-                .exceptions
-                .iter()
-                .all(|e| !e.is_hydrated)
-        );
+        assert!(frontiers.take_report().unwrap().exceptions.iter().all(|e| !e.is_hydrated));
         let mut run_cut = |cut: Timestamp, advancing: &[PartitionId]| {
             for &partition in advancing {
                 frontiers.advance_partition(partition, cut + 2);
             }
             frontiers.record_publication(cut + 1);
-            frontiers
-                .take_report()
-                .map(|report| (report.upper, report.exceptions.len()))
+            frontiers.take_report().map(|report| (report.upper, report.exceptions.len()))
         };
         assert_eq!(run_cut(100, &[fast, slow]), Some((102, 0)));
         assert_eq!(run_cut(110, &[fast]), None);

@@ -66,26 +66,18 @@ struct Socket {
 impl Socket {
     fn from_tcp(stream: TcpStream) -> Self {
         let (reader, writer) = stream.into_split();
-        Self {
-            reader: Box::new(reader),
-            writer: Box::new(writer),
-        }
+        Self { reader: Box::new(reader), writer: Box::new(writer) }
     }
 
     fn from_tls(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> Self {
         let (reader, writer) = tokio::io::split(stream);
-        Self {
-            reader: Box::new(reader),
-            writer: Box::new(writer),
-        }
+        Self { reader: Box::new(reader), writer: Box::new(writer) }
     }
 
     async fn write_handshake(&mut self, message: &impl Serialize) -> anyhow::Result<()> {
         let body = postcard::to_stdvec(message)?;
         let length = u16::try_from(body.len())?.to_be_bytes();
-        self.writer
-            .write_all(&[&length[..], &body].concat())
-            .await?;
+        self.writer.write_all(&[&length[..], &body].concat()).await?;
         Ok(self.writer.flush().await?)
     }
 
@@ -97,10 +89,7 @@ impl Socket {
 
     fn into_connection<Out: Message, In: Message>(self) -> Connection<Out, In> {
         let outbox = Arc::new(Outbox::default());
-        (
-            Sender::spawn(outbox.clone(), self.writer),
-            Receiver::new(outbox, self.reader),
-        )
+        (Sender::spawn(outbox.clone(), self.writer), Receiver::new(outbox, self.reader))
     }
 }
 
@@ -129,9 +118,7 @@ impl Network {
     pub async fn bind(config: NetworkConfig) -> anyhow::Result<Self> {
         let socket = create_socket(config.listen_address)?;
         socket.set_reuseaddr(true)?;
-        socket
-            .bind(config.listen_address)
-            .with_context(|| format!("cannot listen on {}", config.listen_address))?;
+        socket.bind(config.listen_address).with_context(|| format!("cannot listen on {}", config.listen_address))?;
         let listener = socket.listen(ACCEPT_BACKLOG as u32)?;
         let bound_address = listener.local_addr()?.to_string();
         Ok(Self(Arc::new_cyclic(|state| NetworkState {
@@ -152,10 +139,7 @@ impl Network {
     pub fn listen<Out: Message, In: Message>(&self, service: Service) -> Listener<Out, In> {
         let (sender, sockets) = mpsc::channel(ACCEPT_BACKLOG);
         self.0.services.lock().insert(service, sender);
-        Listener {
-            sockets,
-            message_types: PhantomData,
-        }
+        Listener { sockets, message_types: PhantomData }
     }
 
     /// Opens a connection to `service` at `address`, within 2 s.
@@ -167,18 +151,13 @@ impl Network {
         match tokio::time::timeout(HANDSHAKE_TIMEOUT, self.dial(address, service)).await {
             Ok(Ok(socket)) => Ok(socket.into_connection()),
             Ok(Err(error)) => Err(RpcError::NotSent(format!("{address}: {error:#}"))),
-            Err(_) => Err(RpcError::NotSent(format!(
-                "{address}: no handshake within {HANDSHAKE_TIMEOUT:?}"
-            ))),
+            Err(_) => Err(RpcError::NotSent(format!("{address}: no handshake within {HANDSHAKE_TIMEOUT:?}"))),
         }
     }
 
     async fn dial(&self, address: &str, service: Service) -> anyhow::Result<Socket> {
         let config = &self.0.config;
-        let peer = tokio::net::lookup_host(address)
-            .await?
-            .next()
-            .context("no address found")?;
+        let peer = tokio::net::lookup_host(address).await?.next().context("no address found")?;
         let socket = create_socket(peer)?;
         // A node on its own loopback address also dials from it, so that packet filters and proxies
         // on one machine can tell the nodes apart.
@@ -210,11 +189,7 @@ impl Network {
 }
 
 fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
-    if address.is_ipv4() {
-        TcpSocket::new_v4()
-    } else {
-        TcpSocket::new_v6()
-    }
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
 impl NetworkState {
@@ -226,21 +201,13 @@ impl NetworkState {
         };
         let hello: Hello = socket.read_handshake().await?;
         let admission = self.admit_peer(&hello);
-        socket
-            .write_handshake(&admission.as_ref().map(|_| ()).map_err(|e| e.to_string()))
-            .await?;
-        admission
-            .with_context(|| format!("refused {}", hello.name))?
-            .send(socket);
+        socket.write_handshake(&admission.as_ref().map(|_| ()).map_err(|e| e.to_string())).await?;
+        admission.with_context(|| format!("refused {}", hello.name))?.send(socket);
         Ok(())
     }
 
     fn admit_peer(&self, hello: &Hello) -> anyhow::Result<mpsc::OwnedPermit<Socket>> {
-        let NetworkConfig {
-            name,
-            deployment_id,
-            ..
-        } = &self.config;
+        let NetworkConfig { name, deployment_id, .. } = &self.config;
         ensure!(
             hello.protocol_version == PROTOCOL_VERSION,
             "{name} speaks protocol version {PROTOCOL_VERSION}, not {}",

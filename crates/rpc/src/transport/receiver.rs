@@ -33,10 +33,7 @@ pub struct Receiver<T> {
 }
 
 impl<T: DeserializeOwned> Receiver<T> {
-    pub(super) fn new(
-        outbox: Arc<Outbox>,
-        stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
-    ) -> Self {
+    pub(super) fn new(outbox: Arc<Outbox>, stream: Box<dyn AsyncRead + Unpin + Send + Sync>) -> Self {
         let mut silence_check = tokio::time::interval(SILENCE_CHECK_INTERVAL);
         silence_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let watched = outbox.clone();
@@ -98,8 +95,7 @@ impl<T: DeserializeOwned> Receiver<T> {
                 self.buffer.reserve(end - self.buffer.len());
                 break;
             }
-            let decoded = (length > 0)
-                .then(|| postcard::from_bytes::<(u8, T)>(&self.buffer[FRAME_HEADER_BYTES..end]));
+            let decoded = (length > 0).then(|| postcard::from_bytes::<(u8, T)>(&self.buffer[FRAME_HEADER_BYTES..end]));
             self.buffer.advance(end);
             match decoded {
                 None => {}

@@ -73,16 +73,11 @@ impl<Request: Message, Response: Message> RpcClient<Request, Response> {
         };
         let _guard = CallGuard(&channel.calls, id);
         channel.sender.send(&(id, request))?;
-        response
-            .await
-            .map_err(|_| RpcError::Disconnected(format!("{}: no response", self.address)))
+        response.await.map_err(|_| RpcError::Disconnected(format!("{}: no response", self.address)))
     }
 
     fn get_open_channel(&self) -> Option<Arc<Channel<Request, Response>>> {
-        self.channel
-            .lock()
-            .clone()
-            .filter(|channel| !channel.sender.is_closed())
+        self.channel.lock().clone().filter(|channel| !channel.sender.is_closed())
     }
 
     async fn open_channel(&self) -> Result<Arc<Channel<Request, Response>>, RpcError> {
@@ -91,23 +86,13 @@ impl<Request: Message, Response: Message> RpcClient<Request, Response> {
             return Ok(channel);
         }
         let (sender, receiver) = self.network.connect(&self.address, self.service).await?;
-        let calls = Arc::new(Mutex::new(PendingCalls {
-            next_id: 0,
-            responders: HashMap::new(),
-        }));
+        let calls = Arc::new(Mutex::new(PendingCalls { next_id: 0, responders: HashMap::new() }));
         tokio::spawn(dispatch_responses(receiver, calls.clone()));
-        Ok(self
-            .channel
-            .lock()
-            .insert(Arc::new(Channel { sender, calls }))
-            .clone())
+        Ok(self.channel.lock().insert(Arc::new(Channel { sender, calls })).clone())
     }
 }
 
-async fn dispatch_responses<Response: Message>(
-    mut receiver: Receiver<(u64, Response)>,
-    calls: SharedCalls<Response>,
-) {
+async fn dispatch_responses<Response: Message>(mut receiver: Receiver<(u64, Response)>, calls: SharedCalls<Response>) {
     while let Ok((id, response)) = receiver.receive().await {
         if let Some(responder) = calls.lock().responders.remove(&id) {
             responder.send(response).ok();
@@ -127,11 +112,7 @@ pub struct RpcPool<Request, Response> {
 impl<Request: Message, Response: Message> RpcPool<Request, Response> {
     /// Creates an empty pool.
     pub fn new(network: &Network, service: Service) -> Self {
-        Self {
-            network: network.clone(),
-            service,
-            clients: Mutex::default(),
-        }
+        Self { network: network.clone(), service, clients: Mutex::default() }
     }
 
     /// Returns the client for `address`.

@@ -121,9 +121,7 @@ fn append_frame<T: Serialize>(buffer: &mut Vec<u8>, message: &T) -> Result<(), R
     // The leading byte keeps a zero-sized message distinct from a heartbeat.
     if let Err(error) = postcard::to_io(&(0u8, message), &mut *buffer) {
         buffer.truncate(start);
-        return Err(RpcError::NotSent(format!(
-            "cannot encode the message: {error}"
-        )));
+        return Err(RpcError::NotSent(format!("cannot encode the message: {error}")));
     }
     let length = (buffer.len() - start - FRAME_HEADER_BYTES) as u32;
     buffer[start..start + FRAME_HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
@@ -143,10 +141,7 @@ impl<T> Clone for Sender<T> {
 }
 
 impl<T: Serialize> Sender<T> {
-    pub(super) fn spawn(
-        outbox: Arc<Outbox>,
-        mut stream: impl AsyncWrite + Unpin + Send + 'static,
-    ) -> Self {
+    pub(super) fn spawn(outbox: Arc<Outbox>, mut stream: impl AsyncWrite + Unpin + Send + 'static) -> Self {
         let sender = Self(Arc::new(FinishOnDrop(outbox.clone())), PhantomData);
         tokio::spawn(async move {
             let result = tokio::select! {
@@ -175,10 +170,7 @@ impl<T: Serialize> Sender<T> {
         })
     }
 
-    fn enqueue(
-        &self,
-        append: impl FnOnce(&mut Vec<u8>) -> Result<(), RpcError>,
-    ) -> Result<(), RpcError> {
+    fn enqueue(&self, append: impl FnOnce(&mut Vec<u8>) -> Result<(), RpcError>) -> Result<(), RpcError> {
         let outbox = &self.0.0;
         let mut queue = outbox.queue.lock();
         if queue.is_closed {
@@ -192,9 +184,7 @@ impl<T: Serialize> Sender<T> {
             queue.is_closed = true;
             drop(queue);
             outbox.close();
-            return Err(RpcError::NotSent(format!(
-                "{queued_bytes} bytes are queued; the limit is {MAX_FRAME_BYTES}"
-            )));
+            return Err(RpcError::NotSent(format!("{queued_bytes} bytes are queued; the limit is {MAX_FRAME_BYTES}")));
         }
         drop(queue);
         if is_writer_idle {

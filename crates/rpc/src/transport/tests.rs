@@ -1,22 +1,15 @@
 use super::*;
 
 async fn bind_network(name: &str, deployment_id: &str) -> Network {
-    Network::bind(NetworkConfig::for_loopback(name, deployment_id))
-        .await
-        .unwrap()
+    Network::bind(NetworkConfig::for_loopback(name, deployment_id)).await.unwrap()
 }
 
 #[tokio::test]
 async fn messages_arrive_in_order_and_queued_ones_precede_the_close() {
     let (server, client) = (bind_network("a", "d").await, bind_network("b", "d").await);
     let mut listener = server.listen::<(), String>(Service::Stream);
-    let (sender, _receiver) = client
-        .connect::<String, ()>(server.get_address(), Service::Stream)
-        .await
-        .unwrap();
-    let messages: Vec<String> = (0..200)
-        .map(|index| "x".repeat(index * index * 3))
-        .collect();
+    let (sender, _receiver) = client.connect::<String, ()>(server.get_address(), Service::Stream).await.unwrap();
+    let messages: Vec<String> = (0..200).map(|index| "x".repeat(index * index * 3)).collect();
     for message in &messages {
         sender.send(message).unwrap();
     }
@@ -25,30 +18,15 @@ async fn messages_arrive_in_order_and_queued_ones_precede_the_close() {
     for expected in &messages {
         assert_eq!(&receiver.receive().await.unwrap(), expected);
     }
-    assert!(matches!(
-        receiver.receive().await,
-        Err(RpcError::Disconnected(_))
-    ));
+    assert!(matches!(receiver.receive().await, Err(RpcError::Disconnected(_))));
 }
 
 #[tokio::test]
 async fn another_deployment_is_refused_by_name() {
-    let (server, client) = (
-        bind_network("a", "blue").await,
-        bind_network("b", "green").await,
-    );
+    let (server, client) = (bind_network("a", "blue").await, bind_network("b", "green").await);
     let _listener = server.listen::<(), ()>(Service::Peek);
-    let error = client
-        .connect::<(), ()>(server.get_address(), Service::Peek)
-        .await
-        .err()
-        .unwrap();
-    assert!(
-        error
-            .to_string()
-            .contains(r#"belongs to deployment "blue", not "green""#),
-        "{error}"
-    );
+    let error = client.connect::<(), ()>(server.get_address(), Service::Peek).await.err().unwrap();
+    assert!(error.to_string().contains(r#"belongs to deployment "blue", not "green""#), "{error}");
 }
 
 #[tokio::test]
@@ -65,11 +43,7 @@ async fn a_client_fails_pending_calls_and_reconnects() {
     });
     assert!(matches!(result, Err(RpcError::Disconnected(_))));
 
-    tokio::spawn(serve_requests(
-        &server,
-        Service::Control,
-        |value: u32| async move { value * 2 },
-    ));
+    tokio::spawn(serve_requests(&server, Service::Control, |value: u32| async move { value * 2 }));
     let (first, second) = tokio::join!(client.call(3), client.call(4));
     assert_eq!((first.unwrap(), second.unwrap()), (6, 8));
 }

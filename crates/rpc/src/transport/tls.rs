@@ -36,15 +36,16 @@ impl NodeCredentials {
         let mut roots = RootCertStore::empty();
         roots.add(read_certificate("ca.crt")?)?;
         let roots = Arc::new(roots);
-        let server = ServerConfig::builder()
-            .with_client_cert_verifier(WebPkiClientVerifier::builder(roots.clone()).build()?)
+        let provider = Arc::new(tokio_rustls::rustls::crypto::ring::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let server = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let client = ClientConfig::builder()
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        Ok(Self {
-            acceptor: Arc::new(server).into(),
-            connector: Arc::new(client).into(),
-        })
+        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 }

@@ -1,0 +1,135 @@
+//! Read timestamps and holds for a frontend.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_repr::{CollectionId, Timestamp, planted};
+use tidemark_sql::catalog::Catalog;
+use tidemark_timeline::{LocalHolds, OracleValue, SnapshotHold, SubscriptionHold};
+
+use super::{ControlClient, Metadata, OracleClient, Report};
+use crate::Network;
+
+const HOLD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// The number of metadata versions kept for reads that trail the latest one.
+const MAX_METADATA_VERSIONS: usize = 32;
+
+/// A time at which a transaction may read, with the catalog of that time.
+#[derive(Clone)]
+pub struct ReadSnapshot {
+    /// A published timestamp.
+    pub timestamp: Timestamp,
+    /// The catalog as of `timestamp`.
+    pub catalog: Arc<Catalog>,
+    /// Keeps `timestamp` readable.
+    pub hold: SnapshotHold,
+}
+
+#[derive(Default)]
+struct ReadState {
+    holds: LocalHolds,
+    /// Recent metadata, ascending. Versions may be missing.
+    versions: VecDeque<Arc<Metadata>>,
+}
+
+impl ReadState {
+    fn record_metadata(&mut self, metadata: Arc<Metadata>) {
+        if self.versions.back().is_none_or(|latest| latest.version < metadata.version) {
+            if self.versions.len() == MAX_METADATA_VERSIONS {
+                self.versions.pop_front();
+            }
+            self.versions.push_back(metadata);
+        }
+    }
+
+    fn build_snapshot(&mut self, value: OracleValue) -> Option<ReadSnapshot> {
+        let metadata = self.versions.iter().rev().find(|metadata| metadata.version == value.metadata_version)?;
+        let (timestamp, catalog) = (value.timestamp, metadata.catalog.clone());
+        Some(ReadSnapshot { timestamp, catalog, hold: self.holds.hold_snapshot(timestamp) })
+    }
+}
+
+/// Hands out read timestamps and reports the frontend's holds under its lease.
+#[derive(Clone)]
+pub struct ReadCoordinator {
+    control: ControlClient,
+    oracle: OracleClient,
+    state: Arc<Mutex<ReadState>>,
+}
+
+impl ReadCoordinator {
+    /// Starts the background tasks on the current runtime. A frontend calls it once.
+    pub fn start(network: &Network, control: &ControlClient) -> Self {
+        let oracle = OracleClient::start(network, control.get_coordinator_addresses());
+        let coordinator = Self { control: control.clone(), oracle, state: Arc::default() };
+        tokio::spawn(coordinator.clone().report_holds());
+        tokio::spawn(coordinator.clone().record_metadata_versions());
+        coordinator
+    }
+
+    /// Returns the oracle's read timestamp, as strict reads require: it reflects every write that was
+    /// acknowledged before this call. Concurrent calls share a round trip. It waits for as long as no
+    /// majority of the coordinators answers; cancel it by dropping the future.
+    pub async fn acquire_read_snapshot(&self) -> ReadSnapshot {
+        let published = self.control.get_published();
+        if planted::is_active("cached-oracle-answer") {
+            return self.resolve_catalog(published).await;
+        }
+        let value = self.oracle.advance(published).await;
+        self.control.get_feed().record_published(value);
+        self.resolve_catalog(value).await
+    }
+
+    /// Returns the latest published time that this node knows and that is at least `floor`, without a
+    /// round trip. It can miss other sessions' acknowledged writes, so it serves stale modes only.
+    pub async fn acquire_stale_snapshot(&self, floor: Timestamp) -> ReadSnapshot {
+        self.resolve_catalog(self.control.wait_until_published(floor).await).await
+    }
+
+    /// Holds a time other than a snapshot's own, such as that of `AS OF`.
+    pub fn hold_snapshot(&self, timestamp: Timestamp) -> SnapshotHold {
+        self.state.lock().holds.hold_snapshot(timestamp)
+    }
+
+    /// Keeps 60 s of the history of `collection`, until 60 s after the hold is dropped.
+    pub fn hold_subscription(&self, collection: CollectionId) -> SubscriptionHold {
+        self.state.lock().holds.hold_subscription(collection)
+    }
+
+    /// Pairs `value` with its catalog. If that version was skipped here, it uses a later published
+    /// value, which is at least as fresh.
+    async fn resolve_catalog(&self, mut value: OracleValue) -> ReadSnapshot {
+        loop {
+            if let Some(snapshot) = self.state.lock().build_snapshot(value) {
+                return snapshot;
+            }
+            let latest = self.control.wait_for_metadata(value.metadata_version).await;
+            self.state.lock().record_metadata(latest.clone());
+            if latest.version > value.metadata_version {
+                value = self.control.wait_until_published(latest.timestamp).await;
+            }
+        }
+    }
+
+    async fn record_metadata_versions(self) {
+        let mut metadata = self.control.watch_metadata();
+        loop {
+            let latest = metadata.borrow_and_update().clone();
+            self.state.lock().record_metadata(latest);
+            if metadata.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn report_holds(self) {
+        loop {
+            let published = self.control.get_published().timestamp;
+            let summary = self.state.lock().holds.build_summary(published);
+            self.control.send_report(Report::Holds(summary));
+            tokio::time::sleep(HOLD_REPORT_INTERVAL).await;
+        }
+    }
+}
