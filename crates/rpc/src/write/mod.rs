@@ -1,1 +1,15 @@
 //! The write protocol between frontends and logs.
+//!
+//! A transaction that touches one log is one submission to that log's leader. One that touches
+//! several is prepared in each and then committed by the coordinator in a cut. Either way it commits
+//! at most once per [`TransactionId`](crate::TransactionId), and never after that identifier's
+//! deadline, which is what makes retries safe.
+
+mod client;
+mod protocol;
+mod request;
+mod route;
+
+pub use client::WriteClient;
+pub use protocol::{MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteOperation, WriteRequest, WriteResponse};
+pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT};

@@ -1,0 +1,72 @@
+//! The contents of log entries. This is an on-disk format.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{Key, PartitionId};
+use tidemark_rpc::TransactionId;
+use tidemark_rpc::write::{PartitionReads, PartitionWrites, Submission, SubmissionKind};
+
+/// One log's part of a validated transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// The transaction.
+    pub id: TransactionId,
+    /// `None` for a single-log transaction. For a prepare, the reads that later leaders protect.
+    pub prepared_reads: Option<Vec<StoredReads>>,
+    /// The upserts and deletes.
+    pub writes: Vec<PartitionWrites>,
+}
+
+/// A read set without expressions, which keeps their encoding out of the on-disk format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredReads {
+    partition: PartitionId,
+    /// `None` stands for the whole partition.
+    keys: Option<Vec<Key>>,
+}
+
+impl StoredReads {
+    /// Returns a read set that covers at least the original one.
+    pub fn to_reads(&self) -> PartitionReads {
+        PartitionReads {
+            keys: self.keys.clone().unwrap_or_default(),
+            is_whole: self.keys.is_none(),
+            ..PartitionReads::new(self.partition)
+        }
+    }
+}
+
+impl Record {
+    /// Builds the record of a submission that passed validation.
+    pub fn from_submission(submission: &Submission) -> Self {
+        let store_reads = |reads: &PartitionReads| StoredReads {
+            partition: reads.partition,
+            keys: (!reads.is_whole && reads.filters.is_empty()).then(|| reads.keys.clone()),
+        };
+        let request = &submission.request;
+        let is_prepare = submission.kind != SubmissionKind::Commit;
+        Self {
+            id: submission.id,
+            prepared_reads: is_prepare.then(|| request.reads.iter().map(store_reads).collect()),
+            writes: request.writes.clone(),
+        }
+    }
+
+    /// Returns the size of the written rows.
+    pub fn get_byte_size(&self) -> usize {
+        let writes = self.writes.iter();
+        writes.map(|writes| writes.changes.get_byte_size()).sum()
+    }
+}
+
+/// Encodes the payload of one log entry.
+pub fn encode_records(records: &[Record]) -> postcard::Result<Bytes> {
+    let estimate = |record: &Record| record.get_byte_size() + 32 * (1 + record.writes.len());
+    let buffer = Vec::with_capacity(records.iter().map(estimate).sum());
+    postcard::to_extend(records, buffer).map(Bytes::from)
+}
+
+/// Decodes the payload of one log entry.
+pub fn decode_records(payload: &[u8]) -> postcard::Result<Vec<Record>> {
+    postcard::from_bytes(payload)
+}

@@ -1,0 +1,337 @@
+//! The leader of one term: admission, validation, deduplication and responses.
+//!
+//! # Invariant
+//!
+//! Every record of the log that no applied cut has decided is in `transactions` and in `pending`,
+//! except for prepares that their client has aborted. The caller must append the batches in the
+//! order in which they are taken, and only in the term for which the sequencer was created.
+//!
+//! Only blind transactions wait for a protected read set, and they protect nothing, so waiting
+//! cannot deadlock.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use smallvec::{SmallVec, smallvec};
+use tidemark_repr::{LogPosition, SqlError, SqlState, planted};
+use tidemark_rpc::TransactionId;
+use tidemark_rpc::write::{Submission, SubmissionKind, WriteResponse};
+
+use super::pending::PendingIndex;
+use super::validation::has_applied_conflict;
+use super::{LogState, Outcome, Record, TableReader};
+
+/// The memory that a transaction is charged in addition to its rows and keys.
+const TRANSACTION_OVERHEAD_BYTES: usize = 512;
+/// The most copies of one submission that wait for a response. Older ones are interrupted.
+const MAX_RESPONDERS: usize = 4;
+
+/// Bounds on the work that a leader accepts. One transaction may exceed each of them.
+#[derive(Clone, Copy, Debug)]
+pub struct AdmissionLimits {
+    /// The size of one log entry.
+    pub entry_bytes: usize,
+    /// Submissions wait while this much is appended and not yet covered by an applied cut.
+    pub uncut_bytes: usize,
+    /// Submissions are refused while this much is waiting.
+    pub queued_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Not in the log.
+    Queued,
+    /// Handed to the log.
+    Appended,
+    /// A prepare that is committed at or before this position.
+    Prepared(LogPosition),
+}
+
+struct Transaction<Responder> {
+    phase: Phase,
+    is_prepare: bool,
+    byte_size: usize,
+    responders: SmallVec<[Responder; 1]>,
+}
+
+enum Verdict {
+    Append,
+    Wait,
+    Reject(WriteResponse),
+}
+
+/// Orders the submissions of one log. A `Responder` identifies a request that awaits its response.
+pub struct Sequencer<Responder> {
+    limits: AdmissionLimits,
+    transactions: HashMap<TransactionId, Transaction<Responder>>,
+    pending: PendingIndex,
+    /// Queued submissions that have not been examined since the last cut or abort.
+    ready: VecDeque<Submission>,
+    /// Queued submissions that wait for a cut or an abort.
+    blocked: Vec<Submission>,
+    /// The size of the transactions in [`Phase::Queued`].
+    queued_bytes: usize,
+    /// The size of the transactions in [`Phase::Appended`].
+    appended_bytes: usize,
+    responses: Vec<(Responder, WriteResponse)>,
+}
+
+impl<Responder> Sequencer<Responder> {
+    /// Starts a term. `last_position` is committed and is the end of the log; `uncut_records` are
+    /// the records after the position of `state`.
+    pub fn new(
+        limits: AdmissionLimits,
+        state: &LogState,
+        uncut_records: &[Record],
+        last_position: LogPosition,
+    ) -> Self {
+        let mut sequencer = Self {
+            limits,
+            transactions: HashMap::default(),
+            pending: PendingIndex::default(),
+            ready: VecDeque::new(),
+            blocked: Vec::new(),
+            queued_bytes: 0,
+            appended_bytes: 0,
+            responses: Vec::new(),
+        };
+        for record in state.get_prepared().chain(uncut_records) {
+            if state.get_outcome(record.id).is_none() {
+                sequencer.inherit_record(record, last_position);
+            }
+        }
+        sequencer
+    }
+
+    fn inherit_record(&mut self, record: &Record, last_position: LogPosition) {
+        let stored_reads = record.prepared_reads.iter().flatten();
+        let reads: Vec<_> = stored_reads.map(|reads| reads.to_reads()).collect();
+        self.pending.insert_transaction(record.id, &reads, &record.writes);
+        let is_prepare = record.prepared_reads.is_some();
+        let transaction = Transaction {
+            phase: if is_prepare { Phase::Prepared(last_position) } else { Phase::Appended },
+            is_prepare,
+            byte_size: 0,
+            responders: SmallVec::new(),
+        };
+        self.transactions.insert(record.id, transaction);
+    }
+
+    /// Queues `submission`, or attaches `responder` to an earlier copy of it.
+    pub fn submit(&mut self, submission: Submission, responder: Responder, state: &LogState) {
+        if let Some(outcome) = state.get_outcome(submission.id) {
+            return self.responses.push((responder, to_response(outcome)));
+        }
+        if let Some(transaction) = self.transactions.get_mut(&submission.id) {
+            if let Phase::Prepared(position) = transaction.phase {
+                return self.responses.push((responder, WriteResponse::Prepared(position)));
+            }
+            if transaction.responders.len() == MAX_RESPONDERS {
+                self.responses.push((transaction.responders.remove(0), WriteResponse::Interrupted));
+            }
+            return transaction.responders.push(responder);
+        }
+        if self.queued_bytes >= self.limits.queued_bytes {
+            return self.responses.push((responder, self.build_overload_response()));
+        }
+        let transaction = Transaction {
+            phase: Phase::Queued,
+            is_prepare: submission.kind != SubmissionKind::Commit,
+            byte_size: submission.request.get_byte_size() + TRANSACTION_OVERHEAD_BYTES,
+            responders: smallvec![responder],
+        };
+        self.queued_bytes += transaction.byte_size;
+        self.transactions.insert(submission.id, transaction);
+        self.ready.push_back(submission);
+    }
+
+    fn build_overload_response(&self) -> WriteResponse {
+        let message = format!(
+            "the log is overloaded: {} bytes of writes are queued and the limit is {} bytes",
+            self.queued_bytes, self.limits.queued_bytes
+        );
+        let error = SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message);
+        WriteResponse::Refused(error.with_hint("Retry later, or partition the table."))
+    }
+
+    /// Releases the prepare `id`. Its record stays in the log and expires at its deadline.
+    pub fn abort_prepare(&mut self, id: TransactionId) {
+        let Some(transaction) = self.transactions.get(&id).filter(|found| found.is_prepare) else {
+            return;
+        };
+        if transaction.phase == Phase::Queued {
+            self.ready.retain(|submission| submission.id != id);
+            self.blocked.retain(|submission| submission.id != id);
+        }
+        self.finish_transaction(id, &WriteResponse::Aborted);
+        self.unblock_submissions();
+    }
+
+    /// Validates queued submissions and returns the records of the next log entry, if any.
+    pub fn take_batch(&mut self, state: &LogState, tables: &impl TableReader) -> Vec<Record> {
+        let mut records = Vec::new();
+        let mut batch_bytes = 0;
+        while self.appended_bytes < self.limits.uncut_bytes
+            && let Some(submission) = self.ready.pop_front()
+        {
+            let id = submission.id;
+            let Some(byte_size) = self.transactions.get(&id).map(|found| found.byte_size) else {
+                continue;
+            };
+            if batch_bytes > 0 && batch_bytes + byte_size > self.limits.entry_bytes {
+                self.ready.push_front(submission);
+                break;
+            }
+            match self.validate_submission(&submission, state, tables) {
+                Verdict::Reject(response) => self.finish_transaction(id, &response),
+                Verdict::Wait => self.blocked.push(submission),
+                Verdict::Append => {
+                    self.register_submission(&submission);
+                    self.set_phase(id, Phase::Appended);
+                    records.push(Record::from_submission(&submission));
+                    batch_bytes += byte_size;
+                }
+            }
+        }
+        records
+    }
+
+    fn validate_submission(&mut self, submission: &Submission, state: &LogState, tables: &impl TableReader) -> Verdict {
+        let request = &submission.request;
+        if let Some(outcome) = state.get_outcome(submission.id) {
+            return Verdict::Reject(to_response(outcome));
+        }
+        if planted::is_active("skipped-validation") {
+            return Verdict::Append;
+        }
+        if !request.reads.is_empty() && request.read_timestamp >= state.get_upper() {
+            // Writes that the transaction has seen still look pending.
+            return Verdict::Wait;
+        }
+        let is_stale = request.reads.iter().any(|reads| {
+            has_applied_conflict(reads, request.read_timestamp, tables)
+                || self.pending.has_conflicting_write(reads, tables)
+        });
+        if is_stale {
+            return Verdict::Reject(WriteResponse::Conflict);
+        }
+        let mut writes = request.writes.iter();
+        if !writes.any(|writes| self.pending.has_conflicting_read(writes, tables)) {
+            Verdict::Append
+        } else if submission.is_blind() {
+            // Later readers now conflict with these writes, so they cannot prolong the wait.
+            self.register_submission(submission);
+            Verdict::Wait
+        } else {
+            Verdict::Reject(WriteResponse::Conflict)
+        }
+    }
+
+    fn register_submission(&mut self, submission: &Submission) {
+        let request = &submission.request;
+        let protected_reads = match submission.kind {
+            SubmissionKind::Commit => &[][..],
+            SubmissionKind::Prepare { .. } => &request.reads,
+        };
+        self.pending.insert_transaction(submission.id, protected_reads, &request.writes);
+    }
+
+    /// Records that the entry with the transactions `ids` is committed at `position`.
+    pub fn record_commit(&mut self, ids: &[TransactionId], position: LogPosition) {
+        for &id in ids {
+            if let Some(transaction) = self.transactions.get_mut(&id)
+                && transaction.is_prepare
+                && transaction.phase == Phase::Appended
+            {
+                let responders = transaction.responders.drain(..);
+                self.responses.extend(responders.map(|responder| (responder, WriteResponse::Prepared(position))));
+                self.set_phase(id, Phase::Prepared(position));
+            }
+        }
+    }
+
+    /// Records that the entry with the transactions `ids` is certainly not in the log.
+    pub fn record_refusal(&mut self, ids: &[TransactionId], error: SqlError) {
+        let response = WriteResponse::Refused(error);
+        for &id in ids {
+            // A prepare that was aborted and submitted again may be in the queue or in the log.
+            if self.transactions.get(&id).is_some_and(|found| found.phase == Phase::Appended) {
+                self.finish_transaction(id, &response);
+            }
+        }
+    }
+
+    /// Records the `outcomes` of a cut that has been applied to the tables.
+    pub fn record_cut(&mut self, outcomes: &[(TransactionId, Outcome)]) {
+        for &(id, outcome) in outcomes {
+            self.finish_transaction(id, &to_response(outcome));
+        }
+        self.unblock_submissions();
+    }
+
+    /// Removes the responses that are ready to be sent.
+    pub fn drain_responses(&mut self) -> impl Iterator<Item = (Responder, WriteResponse)> {
+        self.responses.drain(..)
+    }
+
+    /// Returns the size of the submissions that wait to be appended.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    /// Ends the term and returns a response for every open request.
+    pub fn resign(mut self) -> Vec<(Responder, WriteResponse)> {
+        for transaction in self.transactions.into_values() {
+            let response = match transaction.phase {
+                Phase::Queued => WriteResponse::NotLeader,
+                Phase::Appended | Phase::Prepared(_) => WriteResponse::Interrupted,
+            };
+            let responders = transaction.responders.into_iter();
+            self.responses.extend(responders.map(|responder| (responder, response.clone())));
+        }
+        self.responses
+    }
+
+    fn unblock_submissions(&mut self) {
+        for submission in self.blocked.drain(..).rev() {
+            self.ready.push_front(submission);
+        }
+    }
+
+    fn set_phase(&mut self, id: TransactionId, phase: Phase) {
+        if let Some(transaction) = self.transactions.get_mut(&id) {
+            let previous_phase = std::mem::replace(&mut transaction.phase, phase);
+            let byte_size = transaction.byte_size;
+            self.release_bytes(previous_phase, byte_size);
+            if phase == Phase::Appended {
+                self.appended_bytes += byte_size;
+            }
+        }
+    }
+
+    fn release_bytes(&mut self, phase: Phase, byte_size: usize) {
+        match phase {
+            Phase::Queued => self.queued_bytes -= byte_size,
+            Phase::Appended => self.appended_bytes -= byte_size,
+            // Counting these would let prepares in two logs wait for each other.
+            Phase::Prepared(_) => {}
+        }
+    }
+
+    fn finish_transaction(&mut self, id: TransactionId, response: &WriteResponse) {
+        if let Some(transaction) = self.transactions.remove(&id) {
+            self.pending.remove_transaction(id);
+            self.release_bytes(transaction.phase, transaction.byte_size);
+            let responders = transaction.responders.into_iter();
+            self.responses.extend(responders.map(|responder| (responder, response.clone())));
+        }
+    }
+}
+
+fn to_response(outcome: Outcome) -> WriteResponse {
+    match outcome {
+        Outcome::Committed(timestamp) => WriteResponse::Committed(timestamp),
+        Outcome::Aborted => WriteResponse::Aborted,
+        Outcome::Forgotten => WriteResponse::Forgotten,
+    }
+}

@@ -1,0 +1,122 @@
+//! Conflict tests between a read set and changes to its partition.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use tidemark_expr::{Mfp, MfpEvaluator};
+use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowRef, Timestamp, UpdateBatch};
+use tidemark_rpc::write::{DELETE, PartitionReads, PartitionWrites};
+
+/// Read access to the tables of a replica, as of its last applied cut. A partition that was never
+/// written is empty.
+pub trait TableReader {
+    /// Returns a timestamp at or after the last change to `partition`.
+    fn get_last_write(&self, partition: PartitionId) -> Timestamp;
+
+    /// Returns the current row with the primary key `key`.
+    fn get_current_row(&self, partition: PartitionId, key: &Key) -> Option<Row>;
+
+    /// Returns whether the rows with the primary keys `keys` are known to be the same at
+    /// `timestamp` and now.
+    fn are_keys_unchanged(&self, partition: PartitionId, keys: &[Key], timestamp: Timestamp) -> bool;
+
+    /// Returns batches whose sum is the difference between the rows at `timestamp` and now, or
+    /// `None` if that is no longer known.
+    fn get_changes(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<Arc<UpdateBatch>>>;
+}
+
+/// Returns whether an applied cut after `read_timestamp` may have changed what `reads` covers.
+pub fn has_applied_conflict(
+    reads: &PartitionReads,
+    read_timestamp: Timestamp,
+    tables: &impl TableReader,
+) -> bool {
+    let partition = reads.partition;
+    if tables.get_last_write(partition) <= read_timestamp {
+        return false;
+    }
+    if reads.is_whole || !tables.are_keys_unchanged(partition, &reads.keys, read_timestamp) {
+        return true;
+    }
+    if reads.filters.is_empty() {
+        return false;
+    }
+    let mut matcher = RowMatcher::new(&reads.filters);
+    tables.get_changes(partition, read_timestamp).is_none_or(|batches| {
+        let mut rows = batches.iter().flat_map(|batch| &batch.rows);
+        rows.any(|(row, _)| matcher.is_match(row))
+    })
+}
+
+/// Returns whether `writes` adds, replaces or deletes a row that passes one of `filters`.
+///
+/// The old row is taken from the tables. If another pending write replaces it first, that write is
+/// tested against the same filters, so no matching row is missed.
+pub fn has_filter_conflict(filters: &[Mfp], writes: &PartitionWrites, tables: &impl TableReader) -> bool {
+    if filters.is_empty() {
+        return false;
+    }
+    let mut matcher = RowMatcher::new(filters);
+    let mut changes = writes.changes.iter().zip(extract_keys(writes));
+    changes.any(|((row, diff), key)| {
+        (diff != DELETE && matcher.is_match(row))
+            || tables
+                .get_current_row(writes.partition, &key)
+                .is_some_and(|old_row| matcher.is_match(&old_row))
+    })
+}
+
+/// Returns the primary key of each change in `writes`.
+pub fn extract_keys(writes: &PartitionWrites) -> impl Iterator<Item = Key> {
+    let mut packer = KeyPacker::new();
+    writes.changes.iter().map(move |(row, diff)| {
+        Key::from_bytes(if diff == DELETE {
+            packer.pack(row)
+        } else {
+            packer.pack_columns(row, &writes.key_columns)
+        })
+    })
+}
+
+/// A read set that must not change until its transaction is decided.
+pub struct ProtectedReads {
+    keys: HashSet<Key>,
+    filters: Vec<Mfp>,
+    is_whole: bool,
+}
+
+impl ProtectedReads {
+    /// Indexes `reads`.
+    pub fn new(reads: &PartitionReads) -> Self {
+        Self {
+            keys: reads.keys.iter().cloned().collect(),
+            filters: reads.filters.clone(),
+            is_whole: reads.is_whole,
+        }
+    }
+
+    /// Returns whether `writes`, whose keys are `keys`, may change the read set.
+    pub fn is_changed_by(&self, writes: &PartitionWrites, keys: &[Key], tables: &impl TableReader) -> bool {
+        self.is_whole
+            || keys.iter().any(|key| self.keys.contains(key))
+            || has_filter_conflict(&self.filters, writes, tables)
+    }
+}
+
+/// Tests rows against the filters of a read set.
+struct RowMatcher {
+    evaluators: Vec<MfpEvaluator>,
+}
+
+impl RowMatcher {
+    fn new(filters: &[Mfp]) -> Self {
+        let compile = |filter: &Mfp| MfpEvaluator::new(filter.clone());
+        Self { evaluators: filters.iter().map(compile).collect() }
+    }
+
+    /// Returns whether `row` passes a filter or makes one fail.
+    fn is_match(&mut self, row: &RowRef) -> bool {
+        let mut evaluators = self.evaluators.iter_mut();
+        evaluators.any(|evaluator| !matches!(evaluator.evaluate(row), Ok(None)))
+    }
+}
