@@ -9,7 +9,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// unless the error is [`Error::OutcomeUnknown`].
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// This replica is not the leader, or not in the given term.
+    /// This replica is not the leader, not in the given term, or has lost contact with its quorum.
+    /// In the last case a later append in the same term can succeed.
     #[error("this replica is not the leader (last known leader: {leader:?})")]
     NotLeader {
         /// The leader that this replica last heard from.

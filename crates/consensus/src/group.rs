@@ -1,16 +1,22 @@
 //! The public handle of a replica.
-#![allow(unused_variables)]
 
 use std::fs::File;
+use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tempfile::NamedTempFile;
 use tidemark_repr::{LogPosition, NodeId};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
-use crate::{GroupStatus, Result, Term};
+use crate::proposal::ProposalQueue;
+use crate::replica::{Replica, run_blocking};
+use crate::snapshot::StagedSnapshot;
+use crate::transport::{Request, Response};
+use crate::wal::{Body, LogEntry, READ_BATCH_BYTES};
+use crate::{Error, GroupStatus, RaftHost, Result, Term};
 
 /// One entry of a log. The first entry has index 0 and never has a payload.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +25,13 @@ pub struct Entry {
     pub position: LogPosition,
     /// `None` for Raft's own entries: membership changes and the first entry of each term.
     pub payload: Option<Bytes>,
+}
+
+impl Entry {
+    fn from_stored(entry: LogEntry) -> Self {
+        let payload = if let Body::Payload(payload) = entry.body { Some(payload) } else { None };
+        Self { position: entry.position, payload }
+    }
 }
 
 /// A snapshot whose checksum has been verified. It stays readable after it is replaced.
@@ -31,26 +44,36 @@ pub struct Snapshot {
 }
 
 /// Resolves to the position of an appended entry once it is committed. Dropping it does not cancel
-/// the append.
-pub struct PendingAppend {}
+/// the append. While the leader is cut off from its quorum, it stays pending.
+pub struct PendingAppend(oneshot::Receiver<Result<LogPosition>>);
 
 impl Future for PendingAppend {
     type Output = Result<LogPosition>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        todo!()
+        let outcome = Pin::new(&mut self.get_mut().0).poll(context);
+outcome.map(|outcome| outcome.unwrap_or(Err(Error::OutcomeUnknown)))
     }
 }
 
 /// The local replica of a replicated log. Clones share the replica.
 #[derive(Clone)]
-pub struct Group {}
+pub struct Group {
+    host: RaftHost,
+    pub(crate) replica: Arc<Replica>,
+    proposals: ProposalQueue,
+}
 
 impl Group {
+    pub(crate) fn new(host: RaftHost, replica: Arc<Replica>) -> Self {
+        let proposals = ProposalQueue::start(host.get_runtime(), replica.clone());
+        Self { host, replica, proposals }
+    }
+
     /// Appends `payload` if this replica still leads in `term`. It never blocks, and entries enter
     /// the log in call order.
     pub fn append(&self, term: Term, payload: Bytes) -> PendingAppend {
-        todo!()
+        PendingAppend(self.proposals.enqueue(term, payload))
     }
 
     /// Returns consecutive entries from `first_index` up to at most `through`, which the caller
@@ -60,38 +83,70 @@ impl Group {
     ///
     /// After [`Error::Compacted`](crate::Error), continue from [`Group::open_snapshot`].
     pub async fn read_entries(&self, first_index: u64, through: LogPosition) -> Result<Vec<Entry>> {
-        todo!()
+        if first_index > through.index {
+    return Ok(Vec::new());
+}
+let wal = &self.replica.wal;
+loop {
+    let has_changed = wal.has_changed.notified();
+    let (purged, held) = {
+        let index = wal.lock_index();
+        (index.purged, index.get_position(through.index))
+    };
+    if let Some(purged) = purged.filter(|purged| first_index <= purged.index) {
+        return Err(Error::Compacted { through: purged });
+    }
+    if held != Some(through) {
+        self.replica.run_until_closed(has_changed).await?;
+        continue;
+    }
+    let entries = wal.read_entries(first_index..through.index + 1, READ_BATCH_BYTES).await?;
+    // Otherwise a purge has intervened, which the next iteration reports.
+    if entries.first().is_some_and(|entry| entry.position.index == first_index) {
+        return Ok(entries.into_iter().map(Entry::from_stored).collect());
+    }
+}
     }
 
     /// Returns the last entry that this replica knows to be committed.
     pub fn get_committed(&self) -> Option<LogPosition> {
-        todo!()
+        *self.replica.committed.borrow()
     }
 
     /// Watches [`Group::get_committed`].
     pub fn watch_committed(&self) -> watch::Receiver<Option<LogPosition>> {
-        todo!()
+        self.replica.committed.subscribe()
     }
 
     /// Returns the current status.
     pub fn get_status(&self) -> GroupStatus {
-        todo!()
+        self.replica.status.borrow().clone()
     }
 
     /// Watches the status.
     pub fn watch_status(&self) -> watch::Receiver<GroupStatus> {
-        todo!()
+        self.replica.status.subscribe()
     }
 
     /// Returns a committed position at or after every entry that was committed before the call, as
     /// confirmed by the leader with a quorum. It works on any replica and makes one attempt.
     pub async fn confirm_committed(&self) -> Result<LogPosition> {
-        todo!()
+        let leader = self.replica.status.borrow().leader.ok_or(Error::NotLeader { leader: None })?;
+let replica = self.replica.clone();
+self.run_on_host(async move {
+    if leader == replica.node_id {
+        return replica.confirm_as_leader().await;
+    }
+    match replica.call_peer(leader, Request::ConfirmCommitted).await? {
+        Response::Committed(position) => Ok(position),
+        other => Err(other.into_mismatch_error()),
+    }
+}).await
     }
 
     /// Creates a temporary file for [`Group::register_snapshot`] in the replica's directory.
     pub fn create_snapshot_file(&self) -> Result<NamedTempFile> {
-        todo!()
+        Ok(self.replica.snapshots.create_temporary_file()?)
     }
 
     /// Checksums and fsyncs `file`, makes it the snapshot of the log through the committed
@@ -102,38 +157,81 @@ impl Group {
         position: LogPosition,
         file: NamedTempFile,
     ) -> Result<()> {
-        todo!()
+        let replica = self.replica.clone();
+let mut committed = self.watch_committed();
+replica.run_until_closed(async { committed.wait_for(|committed| *committed >= Some(position)).await.is_ok() }).await?;
+let held = replica.wal.lock_index().get_position(position.index);
+let membership = replica.find_membership(position.index);
+// Read last: while the snapshot is not later, the two values above are valid.
+let current = replica.snapshots.get_position();
+if current > Some(position) {
+    return Ok(());
+}
+let Some(membership) = membership.filter(|_| held == Some(position) || current == Some(position)) else {
+    return Err(io::Error::other(format!("the log does not contain the snapshot's position {position:?}")).into());
+};
+Ok(run_blocking(move || replica.snapshots.replace_current(StagedSnapshot::new(file, position, membership)?)).await?)
     }
 
     /// Opens the current snapshot.
     pub async fn open_snapshot(&self) -> Result<Option<Snapshot>> {
-        todo!()
+        let replica = self.replica.clone();
+Ok(run_blocking(move || replica.snapshots.open_current()).await?)
     }
 
     /// Copies the current snapshot of `peer` to a temporary file. The local replica is unchanged.
     pub async fn download_snapshot(&self, peer: NodeId) -> Result<Option<Snapshot>> {
-        todo!()
+        let replica = self.replica.clone();
+self.run_on_host(async move {
+    let descriptor = match replica.call_peer(peer, Request::StartTransfer).await? {
+        Response::Descriptor(Some(descriptor)) => descriptor,
+        Response::Descriptor(None) => return Ok(None),
+        other => return Err(other.into_mismatch_error()),
+    };
+    let staged = replica.download_snapshot(peer, descriptor).await?;
+    Ok(Some(Snapshot { position: staged.descriptor.position, file: staged.file.reopen()? }))
+}).await
     }
 
     /// Sets the target membership; call it on every replica. The leader adds new members as
     /// learners and switches the voters once they have caught up.
     pub fn set_members(&self, members: Vec<NodeId>) {
-        todo!()
+        *self.replica.members.lock() = members;
     }
 
     /// Asks the leader, which must be this replica, to hand leadership to `target`.
     pub async fn transfer_leadership(&self, target: NodeId) -> Result<()> {
-        todo!()
+        let status = self.get_status();
+if status.leading_term.is_none() {
+    return Err(Error::NotLeader { leader: status.leader });
+}
+if !status.voters.contains(&target) {
+    return Err(Error::Unavailable(format!("node {target} is not a voter of {}", self.replica.id)));
+}
+let raft = self.replica.get_raft().await?;
+raft.trigger().transfer_leader(target).await.map_err(|_| Error::Closed)
     }
 
     /// Stops waiting for [`GroupStatus::awaited_peers`]. This is an operator override: if the local
     /// disk is not current, committed entries can be lost.
     pub fn force_rejoin(&self) {
-        todo!()
+        self.replica.is_rejoin_forced.set(()).ok();
     }
 
     /// Stops the replica and releases its directory.
     pub async fn close(&self) {
-        todo!()
+        self.replica.is_closing.set(()).ok();
+self.wait_until_closed().await;
+}
+
+/// Waits until the replica has stopped: after [`Group::close`], or after an unrecoverable error,
+/// which [`GroupStatus::storage_error`] then names. Opening the group again recovers it.
+pub async fn wait_until_closed(&self) {
+self.replica.is_closed.wait().await;
+}
+
+/// Runs an operation that opens connections, which belong to the runtime that creates them.
+async fn run_on_host<T: Send + 'static>(&self, operation: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+self.host.get_runtime().spawn(operation).await.map_err(|_| Error::Closed)?
     }
 }

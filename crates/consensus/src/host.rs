@@ -1,11 +1,23 @@
 //! The per-node owner of all groups.
-#![allow(unused_variables)]
+//!
+//! The groups run on a runtime of their own, so that a backlog of the node's other tasks cannot
+//! delay heartbeats and cause an election.
 
+use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidemark_repr::NodeId;
+use tidemark_rpc::{Network, Service, serve_requests};
+use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Group, GroupConfig, Result};
+use crate::replica::Replica;
+use crate::supervisor::supervise_replica;
+use crate::transport::{Envelope, Reply, Transport};
+use crate::{Error, Group, GroupConfig, GroupId, Result};
+
+const WORKER_THREAD_COUNT: usize = 2;
 
 /// Returns the current RPC address of a node. It is called for every request, so it must be cheap.
 pub type AddressResolver = Arc<dyn Fn(NodeId) -> Option<String> + Send + Sync>;
@@ -17,24 +29,104 @@ pub struct HostConfig {
     /// Written into every file. A replica refuses the files of another deployment.
     pub deployment_id: String,
     /// The node's port.
-    pub network: tidemark_rpc::Network,
+    pub network: Network,
     /// Maps peers to addresses.
     pub resolve_address: AddressResolver,
 }
 
-/// Runs the groups of one node. Clones share the host.
+/// Runs the groups of one node. Clones share the host, and it stops when the last clone and the last
+/// [`Group`] are dropped.
 #[derive(Clone)]
-pub struct RaftHost {}
+pub struct RaftHost(Arc<HostState>);
+
+type Replicas = Arc<Mutex<HashMap<GroupId, Arc<Replica>>>>;
+
+struct HostState {
+    node_id: NodeId,
+    deployment_id: String,
+    transport: Arc<Transport>,
+    replicas: Replicas,
+    handle: Handle,
+    runtime: Option<Runtime>,
+}
+
+impl Drop for HostState {
+    fn drop(&mut self) {
+        for (_, replica) in self.replicas.lock().drain() {
+            replica.is_closing.set(()).ok();
+            replica.wal.close();
+            replica.raft.send_replace(None);
+        }
+        // Dropping a runtime blocks, which is not allowed on the caller's runtime.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
 
 impl RaftHost {
     /// Starts serving Raft requests.
     pub fn start(config: HostConfig) -> Result<Self> {
-        todo!()
+        let HostConfig { node_id, deployment_id, network, resolve_address } = config;
+let runtime = Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).thread_name("raft").enable_all().build()?;
+let replicas = Replicas::default();
+let handler = {
+    let replicas = replicas.clone();
+    move |envelope| dispatch_request(node_id, replicas.clone(), envelope)
+};
+runtime.spawn(serve_requests(&network, Service::Raft, handler));
+Ok(Self(Arc::new(HostState {
+    node_id,
+    deployment_id,
+    transport: Arc::new(Transport::new(&network, resolve_address)),
+    replicas,
+    handle: runtime.handle().clone(),
+    runtime: Some(runtime),
+})))
     }
 
     /// Opens the local replica of a group. It returns once the files are read; the replica rejoins
     /// its peers in the background.
     pub async fn open_group(&self, config: GroupConfig) -> Result<Group> {
-        todo!()
+        let host = self.clone();
+let opening = self.0.handle.spawn_blocking(move || host.start_replica(config));
+opening.await.map_err(|_| Error::Closed)?
+}
+
+fn start_replica(&self, config: GroupConfig) -> Result<Group> {
+let HostState { node_id, deployment_id, transport, replicas, handle, .. } = &*self.0;
+let (id, directory) = (config.id, config.directory.clone());
+let is_open = replicas.lock().get(&id).is_some_and(|replica| !replica.is_closed.initialized());
+let replica = if is_open {
+    Err(io::Error::other("the group is already open"))
+} else {
+    Replica::open(config, *node_id, deployment_id, transport.clone())
+};
+let replica = Arc::new(replica.map_err(|error| {
+    io::Error::new(error.kind(), format!("cannot open {id} in {}: {error}", directory.display()))
+})?);
+replicas.lock().insert(id, replica.clone());
+let (supervised, replicas) = (replica.clone(), replicas.clone());
+handle.spawn(async move {
+    supervise_replica(supervised).await;
+    replicas.lock().retain(|_, replica| !replica.is_closed.initialized());
+});
+Ok(Group::new(self.clone(), replica))
+}
+
+/// Returns the runtime on which all connections between replicas are created.
+pub(crate) fn get_runtime(&self) -> &Handle {
+&self.0.handle
     }
+}
+
+async fn dispatch_request(node_id: NodeId, replicas: Replicas, envelope: Envelope) -> Reply {
+    let Envelope { target, group, request } = envelope;
+    if target != node_id {
+        return Err(format!("its address belongs to node {node_id}"));
+    }
+    let replica = replicas.lock().get(&group).cloned();
+    let replica = replica.filter(|replica| !replica.is_closing.initialized());
+    let replica = replica.ok_or_else(|| format!("it has no open replica of {group}"))?;
+    replica.handle_request(request).await.map_err(|error| format!("{error:#}"))
 }

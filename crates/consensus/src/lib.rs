@@ -7,18 +7,27 @@
 //! # Invariant
 //!
 //! A committed entry is fsynced on a majority and is never replaced, even if one member at a time
-//! restarts from an empty, rolled-back or corrupt disk.
+//! restarts from an empty, rolled-back or corrupt disk. The `rejoin` module has the argument.
 
 mod config;
 mod error;
 mod group;
 mod host;
 mod machine;
+mod proposal;
+mod raft;
+mod rejoin;
+mod replica;
+mod snapshot;
 mod status;
+mod supervisor;
+mod transport;
+mod wal;
 
 pub use config::{GroupConfig, GroupId, GroupOptions};
 pub use error::{Error, Result};
 pub use group::{Entry, Group, PendingAppend, Snapshot};
 pub use host::{AddressResolver, HostConfig, RaftHost};
 pub use machine::{Leadership, ReplicatedMachine, StateMachine};
+pub use proposal::MAX_ENTRY_BYTES;
 pub use status::{GroupStatus, Term};

@@ -1,0 +1,140 @@
+//! The rule by which a starting replica decides that it may run Raft. No I/O.
+//!
+//! A replica cannot tell whether its disk is current: it may have granted votes and acknowledged
+//! entries that it no longer remembers. Every such vote is still held by its candidate, and every
+//! such entry by its leader. So before Raft runs, the replica asks all other voters, and
+//!
+//! 1. persists the highest term, so that it acknowledges no entry of a leader that it once helped
+//!    to depose, and
+//! 2. takes the highest last position as its **floor**: it neither votes for nor campaigns with a
+//!    log below it, so that it elects no leader that lacks an entry which it once helped to commit.
+//!
+//! The voters are those of the most advanced log among the reports, because the local membership
+//! may be stale too. Every membership change is committed by a majority of the old voters, so
+//! following the reports leads to the current membership.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{LogPosition, NodeId};
+
+use crate::Term;
+use crate::wal::Membership;
+
+/// What a replica holds. Replicas that are still rejoining report too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub term: Option<Term>,
+    pub last: Option<LogPosition>,
+    /// The latest membership at or before `last`.
+    pub membership: Membership,
+}
+
+/// The reports by node, the local one included.
+pub type Reports = BTreeMap<NodeId, Report>;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// These peers must report first.
+    Wait(Vec<NodeId>),
+    /// All members have reported an empty log.
+    Uninitialized,
+    /// The reports cover every vote and entry that the replica may have forgotten.
+    Rejoin,
+}
+
+/// Returns the highest reported term.
+pub fn get_highest_term(reports: &Reports) -> Option<Term> {
+    reports.values().filter_map(|report| report.term).max()
+}
+
+/// Returns the highest reported position.
+pub fn get_floor(reports: &Reports) -> Option<LogPosition> {
+    reports.values().filter_map(|report| report.last).max()
+}
+
+/// Returns the nodes that may have a relevant report and have not sent one.
+pub fn find_unreported_nodes(members: &[NodeId], reports: &Reports) -> BTreeSet<NodeId> {
+    let voters = reports.values().flat_map(|report| report.membership.get_voters());
+    voters.chain(members.iter().copied()).filter(|node| !reports.contains_key(node)).collect()
+}
+
+/// Decides for the replica `node_id`, whose configured target membership is `members`.
+pub fn decide_rejoin(node_id: NodeId, members: &[NodeId], reports: &Reports) -> Decision {
+    let find_missing = |nodes: &BTreeSet<NodeId>| -> Vec<NodeId> {
+        nodes.iter().copied().filter(|node| !reports.contains_key(node)).collect()
+    };
+    let members = members.iter().copied().collect();
+    let latest = reports.values().filter(|report| report.last.is_some()).max_by_key(|report| report.last);
+    let Some(Report { membership, .. }) = latest else {
+        let missing = find_missing(&members);
+        return if missing.is_empty() { Decision::Uninitialized } else { Decision::Wait(missing) };
+    };
+    let voters = membership.get_voters();
+    let has_majority = |set: &BTreeSet<NodeId>| find_missing(set).len() * 2 < set.len();
+    let missing = if voters == BTreeSet::from([node_id]) {
+        // A group of one may have grown since this disk was written, and only `members` shows it.
+        find_missing(&members)
+    } else if !voters.contains(&node_id) && membership.voter_sets.iter().all(has_majority) {
+        // No membership with this replica as a voter has been committed, so no decision depended on
+        // it. This lets a new member replace a dead one.
+        Vec::new()
+    } else {
+        find_missing(&voters)
+    };
+    if missing.is_empty() { Decision::Rejoin } else { Decision::Wait(missing) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node, its last index (`None` for an empty log) and its voter sets.
+    type ReportSpec<'a> = (u32, Option<u64>, &'a [&'a [u32]]);
+
+    fn check_decision(members: &[u32], specs: &[ReportSpec], expected: Decision) {
+        let reports = specs.iter().map(|&(node, last_index, voter_sets)| {
+            let last = last_index.map(|index| LogPosition { term: 1, leader: NodeId(1), index });
+            let voter_sets = voter_sets.iter().map(|set| set.iter().copied().map(NodeId).collect());
+            let membership = Membership { voter_sets: voter_sets.collect(), ..Default::default() };
+            (NodeId(node), Report { term: None, last, membership })
+        });
+        let members: Vec<_> = members.iter().copied().map(NodeId).collect();
+        assert_eq!(decide_rejoin(NodeId(specs[0].0), &members, &reports.collect()), expected);
+    }
+
+    fn wait_for(node: u32) -> Decision {
+        Decision::Wait(vec![NodeId(node)])
+    }
+
+    const OLD: &[u32] = &[1, 2, 3];
+    const NEW: &[u32] = &[1, 2, 4];
+
+    #[test]
+    fn initialization_needs_an_empty_report_from_every_member() {
+        check_decision(OLD, &[(1, None, &[]), (2, None, &[])], wait_for(3));
+        check_decision(OLD, &[(1, None, &[]), (2, None, &[]), (3, None, &[])], Decision::Uninitialized);
+        check_decision(OLD, &[(1, None, &[]), (2, None, &[]), (3, Some(0), &[OLD])], Decision::Rejoin);
+    }
+
+    #[test]
+    fn voter_waits_for_a_replaced_peer_until_the_log_has_removed_it() {
+        check_decision(NEW, &[(1, Some(5), &[OLD]), (2, Some(5), &[OLD]), (4, None, &[])], wait_for(3));
+        check_decision(NEW, &[(1, Some(5), &[OLD]), (2, Some(6), &[OLD, NEW]), (4, None, &[])], wait_for(3));
+        check_decision(NEW, &[(1, Some(5), &[OLD]), (2, Some(7), &[NEW]), (4, None, &[])], Decision::Rejoin);
+    }
+
+    #[test]
+    fn stale_membership_is_superseded_by_a_later_report() {
+        check_decision(OLD, &[(1, Some(5), &[OLD]), (2, Some(7), &[NEW]), (3, Some(5), &[OLD])], wait_for(4));
+        check_decision(&[1, 2], &[(1, Some(5), &[&[1]])], wait_for(2));
+        check_decision(&[1], &[(1, Some(5), &[&[1]])], Decision::Rejoin);
+    }
+
+    #[test]
+    fn new_member_needs_only_a_majority_of_the_voters() {
+        let expected = Decision::Wait(vec![NodeId(2), NodeId(3)]);
+        check_decision(NEW, &[(4, None, &[]), (1, Some(5), &[OLD])], expected);
+        check_decision(NEW, &[(4, None, &[]), (1, Some(5), &[OLD]), (2, Some(4), &[OLD])], Decision::Rejoin);
+    }
+}

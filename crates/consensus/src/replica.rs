@@ -1,0 +1,236 @@
+//! The shared state of a replica, and its answers to peers.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use openraft::ReadPolicy;
+use openraft::type_config::alias::VoteOf;
+use openraft::raft::{SnapshotResponse, VoteRequest};
+use parking_lot::Mutex;
+use tidemark_repr::{LogPosition, NodeId};
+use tokio::sync::{SetOnce, watch};
+
+use crate::raft::{Raft, SnapshotData, Types, to_position, to_snapshot};
+use crate::rejoin::Report;
+use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
+use crate::transport::{Envelope, Request, Response, Transport};
+use crate::wal::{FileIdentity, MembershipEntry, Wal, WalConfig, sync_directory};
+use crate::{Error, GroupConfig, GroupId, GroupOptions, GroupStatus, Result};
+
+pub struct Replica {
+    pub id: GroupId,
+    pub node_id: NodeId,
+    pub options: GroupOptions,
+    pub may_initialize: bool,
+    pub wal: Arc<Wal>,
+    pub snapshots: SnapshotStore,
+    /// The target membership.
+    pub members: Mutex<Vec<NodeId>>,
+    /// Set from the end of the rejoin until the replica is closed.
+    pub raft: watch::Sender<Option<Raft>>,
+    /// The replica supports no candidate, itself included, whose log is below this position.
+    pub floor: Mutex<Option<LogPosition>>,
+    pub committed: watch::Sender<Option<LogPosition>>,
+    pub status: watch::Sender<GroupStatus>,
+    /// Set by the operator's override.
+    pub is_rejoin_forced: SetOnce<()>,
+    /// Set when the replica is told to close.
+    pub is_closing: SetOnce<()>,
+    /// Set when the replica has released its directory.
+    pub is_closed: SetOnce<()>,
+    /// Holds an exclusive lock on the directory.
+    pub lock_file: File,
+    transport: Arc<Transport>,
+    /// Held while the leader's snapshot is downloaded.
+    install_lock: tokio::sync::Mutex<()>,
+}
+
+impl Replica {
+    /// Locks the directory and recovers its files. Blocks.
+    pub fn open(config: GroupConfig, node_id: NodeId, deployment_id: &str, transport: Arc<Transport>) -> io::Result<Self> {
+        let GroupConfig { id, directory, members, may_initialize, options } = config;
+        fs::create_dir_all(&directory)?;
+        for ancestor in fs::canonicalize(&directory)?.ancestors().skip(1).take(2) {
+            sync_directory(ancestor)?;
+        }
+        let lock_file = File::create(directory.join("lock"))?;
+        lock_file.try_lock().map_err(|error| io::Error::other(format!("cannot lock the directory: {error}")))?;
+        let wal_config = WalConfig {
+            directory,
+            identity: FileIdentity::new(deployment_id, id),
+            options: options.clone(),
+            has_peers: members.iter().any(|member| *member != node_id),
+        };
+        let snapshots = SnapshotStore::open(&wal_config)?;
+        let snapshot = snapshots.get_position();
+        Ok(Self {
+            id,
+            node_id,
+            options,
+            may_initialize,
+            wal: Wal::open(wal_config, snapshot)?,
+            snapshots,
+            members: Mutex::new(members),
+            raft: watch::Sender::new(None),
+            floor: Mutex::default(),
+            committed: watch::Sender::new(snapshot),
+            status: watch::Sender::new(GroupStatus { snapshot, ..GroupStatus::default() }),
+            is_rejoin_forced: SetOnce::new(),
+            is_closing: SetOnce::new(),
+            is_closed: SetOnce::new(),
+            lock_file,
+            transport,
+            install_lock: tokio::sync::Mutex::default(),
+        })
+    }
+
+    /// Runs `future`, unless the replica closes first.
+    pub async fn run_until_closed<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            _ = self.is_closing.wait() => Err(Error::Closed),
+        }
+    }
+
+    /// Closes the replica because of an error that it cannot recover from without a restart.
+    pub fn fail(&self, cause: String) {
+        if self.is_closing.set(()).is_ok() {
+            tracing::error!(group = %self.id, "the replica stopped: {cause}");
+            self.update_status(|status| status.storage_error = Some(cause));
+        }
+    }
+
+    /// Applies `update` and notifies the watchers if it changed the status.
+    pub fn update_status(&self, update: impl FnOnce(&mut GroupStatus)) {
+        self.status.send_if_modified(|status| {
+            let previous = status.clone();
+            update(status);
+            *status != previous
+        });
+    }
+
+    /// Returns the latest membership at or before `index`, which must not be below the snapshot.
+    pub fn find_membership(&self, index: u64) -> Option<MembershipEntry> {
+        let from_log = self.wal.lock_index().find_membership(index).cloned();
+        let from_snapshot = self.snapshots.get_current().map(|snapshot| snapshot.descriptor.membership.clone());
+        from_log.into_iter().chain(from_snapshot).max_by_key(|(position, _)| *position)
+    }
+
+    pub fn build_report(&self) -> Report {
+        let index = self.wal.lock_index();
+        let (vote, last) = (index.vote, index.get_last().max(self.snapshots.get_position()));
+        drop(index);
+        // Read after `last`, so that it is at least as recent.
+        let membership = self.find_membership(u64::MAX).unwrap_or_default().1;
+        // Corruption can remove the vote and leave the snapshot.
+        let term = vote.map(|vote| vote.term).max(last.map(crate::Term::from_position));
+        Report { term, last, membership }
+    }
+
+    /// Fails if the candidate's log is below the floor.
+    pub fn check_floor(&self, request: &VoteRequest<Types>) -> Result<()> {
+        let (last, floor) = (request.last_log_id.map(to_position), *self.floor.lock());
+        if last < floor {
+            return Err(Error::Unavailable(format!(
+                "the candidate's log ends at {last:?}, below the rejoin floor {floor:?}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the Raft instance, waiting briefly for a rejoin that is about to finish.
+    pub async fn get_raft(&self) -> Result<Raft> {
+        let mut receiver = self.raft.subscribe();
+        let started = async { receiver.wait_for(Option::is_some).await.ok()?.clone() };
+        let started = tokio::time::timeout(self.options.election_timeout / 3, started);
+        let raft = self.run_until_closed(started).await?.ok().flatten();
+        raft.ok_or_else(|| Error::Unavailable(format!("the replica of {} is rejoining", self.id)))
+    }
+
+    pub async fn call_peer(&self, target: NodeId, request: Request) -> Result<Response> {
+        self.run_until_closed(self.transport.call(Envelope { target, group: self.id, request })).await?
+    }
+
+    pub async fn handle_request(self: Arc<Self>, request: Request) -> anyhow::Result<Response> {
+        Ok(match request {
+            Request::Append(request) => {
+                Response::Append(self.get_raft().await?.append_entries(request).await?.map_err(Into::into))
+            }
+            Request::Vote { request, is_pre_vote } => {
+                let raft = self.get_raft().await?;
+                self.check_floor(&request)?;
+                Response::Vote(if is_pre_vote { raft.pre_vote(request).await? } else { raft.vote(request).await? })
+            }
+            Request::TransferLeader(request) => {
+                Response::TransferLeader(self.get_raft().await?.handle_transfer_leader(request).await?)
+            }
+            Request::InstallSnapshot { vote, descriptor } => {
+                Response::InstallSnapshot(self.install_snapshot(vote, descriptor).await?)
+            }
+            Request::StartTransfer => {
+                let current = self.snapshots.get_current();
+                Response::Descriptor(current.map(|snapshot| self.snapshots.start_transfer(snapshot)))
+            }
+            Request::ReadChunk { id, offset } => {
+                Response::Chunk(run_blocking(move || self.snapshots.read_chunk(id, offset)).await?)
+            }
+            Request::GetReport => Response::Report(self.build_report()),
+            Request::ConfirmCommitted => Response::Committed(self.confirm_as_leader().await?),
+        })
+    }
+
+    /// Confirms this replica's leadership with a quorum and returns its committed position.
+    pub async fn confirm_as_leader(&self) -> Result<LogPosition> {
+        let raft = self.get_raft().await?;
+        let confirmation = raft.ensure_linearizable(ReadPolicy::ReadIndex);
+        let cause = match tokio::time::timeout(self.options.election_timeout, confirmation).await {
+            Ok(Ok(log_id)) => return Ok(to_position(*log_id.log_id())),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no quorum within {:?}", self.options.election_timeout),
+        };
+        Err(Error::Unavailable(format!("cannot confirm the leadership of {}: {cause}", self.id)))
+    }
+
+    async fn install_snapshot(
+        self: &Arc<Self>,
+        vote: VoteOf<Types>,
+        descriptor: SnapshotDescriptor,
+    ) -> anyhow::Result<SnapshotResponse<Types>> {
+        let raft = self.get_raft().await?;
+        let _guard = self.install_lock.try_lock()?;
+        let staged = self.download_snapshot(vote.leader_id.node_id, descriptor).await?;
+        tracing::info!(group = %self.id, position = ?staged.descriptor.position, "installing a snapshot");
+        metrics::counter!("tidemark_raft_snapshot_installs_total").increment(1);
+        Ok(raft.install_full_snapshot(vote, to_snapshot(SnapshotData::Incoming(staged))).await?)
+    }
+
+    /// Copies the snapshot `descriptor`, whose transfer `peer` has started, and verifies it.
+    pub async fn download_snapshot(self: &Arc<Self>, peer: NodeId, descriptor: SnapshotDescriptor) -> Result<StagedSnapshot> {
+        let SnapshotDescriptor { id, position, membership, length, checksum } = descriptor;
+        let replica = self.clone();
+        let mut file = run_blocking(move || replica.snapshots.create_temporary_file()).await?;
+        let mut offset = 0;
+        while offset < length {
+            let chunk = match self.call_peer(peer, Request::ReadChunk { id, offset }).await? {
+                Response::Chunk(chunk) if !chunk.is_empty() => chunk,
+                other => return Err(other.into_mismatch_error()),
+            };
+            offset += chunk.len() as u64;
+            file = run_blocking(move || file.write_all(&chunk).map(|()| file)).await?;
+        }
+        let staged = run_blocking(move || StagedSnapshot::new(file, position, membership)).await?;
+        if (staged.descriptor.length, staged.descriptor.checksum) != (length, checksum) {
+            return Err(Error::Unavailable(format!("the snapshot of node {peer} has a wrong checksum")));
+        }
+        Ok(staged)
+    }
+}
+
+/// Runs file I/O outside the runtime's worker threads.
+pub async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(operation).await?
+}

@@ -1,0 +1,241 @@
+//! The snapshot files of a replica.
+//!
+//! Invariant: the manifest names a fsynced data file and its checksum, and is replaced atomically.
+//! The position of the current snapshot never decreases.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use tidemark_repr::LogPosition;
+use tokio::sync::watch;
+
+use crate::Snapshot;
+use crate::wal::{
+    FileIdentity, MembershipEntry, WalConfig, decode_body, encode_frame, split_frame, sync_directory,
+};
+
+const MANIFEST_NAME: &str = "snapshot.manifest";
+const DATA_EXTENSION: &str = "snapshot";
+const TEMPORARY_EXTENSION: &str = "tmp";
+const CHUNK_BYTES: u64 = 1 << 20;
+/// A replaced snapshot stays readable by a peer for this long after the peer's last request.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Describes a snapshot, on disk and on the wire.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotDescriptor {
+    /// Random; distinguishes snapshots at the same position.
+    pub id: u64,
+    pub position: LogPosition,
+    pub membership: MembershipEntry,
+    pub length: u64,
+    pub checksum: u32,
+}
+
+/// A fsynced snapshot that is not yet the current one.
+pub struct StagedSnapshot {
+    pub descriptor: SnapshotDescriptor,
+    pub file: NamedTempFile,
+}
+
+impl StagedSnapshot {
+    /// Checksums and fsyncs `file`. Blocks.
+    pub fn new(file: NamedTempFile, position: LogPosition, membership: MembershipEntry) -> io::Result<Self> {
+        let (length, checksum) = compute_checksum(file.as_file())?;
+        file.as_file().sync_all()?;
+        let descriptor = SnapshotDescriptor { id: rand::random(), position, membership, length, checksum };
+        Ok(Self { descriptor, file })
+    }
+}
+
+/// A snapshot that is or was the current one.
+pub struct StoredSnapshot {
+    pub descriptor: SnapshotDescriptor,
+    file: File,
+}
+
+pub struct SnapshotStore {
+    directory: PathBuf,
+    identity: FileIdentity,
+    current: watch::Sender<Option<Arc<StoredSnapshot>>>,
+    /// Held while files are created, replaced or opened.
+    is_closed: Mutex<bool>,
+    /// The snapshots that peers are reading, by id, with the time of the last request.
+    transfers: Mutex<HashMap<u64, (Arc<StoredSnapshot>, Instant)>>,
+}
+
+impl SnapshotStore {
+    /// Verifies the current snapshot and deletes leftover files. Blocks.
+    pub fn open(config: &WalConfig) -> io::Result<Self> {
+        let directory = &config.directory;
+        let current = match load_snapshot(directory, &config.identity) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && config.has_peers => {
+                tracing::error!(directory = %directory.display(), "{error}; recovering from peers");
+                quarantine_snapshot(directory)?;
+                None
+            }
+            result => result?,
+        };
+        let data_path = current.as_ref().map(|current| get_data_path(directory, &current.descriptor));
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            let is_leftover = has_extension(&path, TEMPORARY_EXTENSION)
+                || (has_extension(&path, DATA_EXTENSION) && data_path.as_ref().is_some_and(|data| *data != path));
+            if is_leftover {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(Self {
+            directory: directory.clone(),
+            identity: config.identity.clone(),
+            current: watch::Sender::new(current.map(Arc::new)),
+            is_closed: Mutex::default(),
+            transfers: Mutex::default(),
+        })
+    }
+
+    pub fn get_current(&self) -> Option<Arc<StoredSnapshot>> {
+        self.current.borrow().clone()
+    }
+
+    pub fn watch_current(&self) -> watch::Receiver<Option<Arc<StoredSnapshot>>> {
+        self.current.subscribe()
+    }
+
+    pub fn get_position(&self) -> Option<LogPosition> {
+        self.current.borrow().as_ref().map(|current| current.descriptor.position)
+    }
+
+    /// Waits for the operation in progress and refuses later ones, so that the directory can pass
+    /// to another owner. Blocks.
+    pub fn close(&self) {
+        *self.is_closed.lock() = true;
+    }
+
+    fn lock_files(&self) -> io::Result<MutexGuard<'_, bool>> {
+        let is_closed = self.is_closed.lock();
+        if *is_closed { Err(io::Error::other("the replica is closed")) } else { Ok(is_closed) }
+    }
+
+    pub fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
+        let _guard = self.lock_files()?;
+        tempfile::Builder::new().suffix(&format!(".{TEMPORARY_EXTENSION}")).tempfile_in(&self.directory)
+    }
+
+    /// Makes `staged` the current snapshot, unless the current one is later. Blocks.
+    pub fn replace_current(&self, staged: StagedSnapshot) -> io::Result<()> {
+        let StagedSnapshot { descriptor, file } = staged;
+        let mut frame = Vec::new();
+        encode_frame(&(&self.identity, &descriptor), &mut frame)?;
+        let mut manifest = self.create_temporary_file()?;
+        manifest.write_all(&frame)?;
+        manifest.as_file().sync_all()?;
+        let _guard = self.lock_files()?;
+        if self.get_position() > Some(descriptor.position) {
+            return Ok(());
+        }
+        let file = file.persist(get_data_path(&self.directory, &descriptor))?;
+        sync_directory(&self.directory)?;
+        manifest.persist(self.directory.join(MANIFEST_NAME))?;
+        sync_directory(&self.directory)?;
+        match self.current.send_replace(Some(Arc::new(StoredSnapshot { descriptor, file }))) {
+            Some(previous) => fs::remove_file(get_data_path(&self.directory, &previous.descriptor)),
+            None => Ok(()),
+        }
+    }
+
+    /// Opens the current snapshot with a cursor of its own. Blocks.
+    pub fn open_current(&self) -> io::Result<Option<Snapshot>> {
+        let _guard = self.lock_files()?;
+        let Some(current) = self.get_current() else { return Ok(None) };
+        let file = File::open(get_data_path(&self.directory, &current.descriptor))?;
+        Ok(Some(Snapshot { position: current.descriptor.position, file }))
+    }
+
+    /// Keeps `snapshot` available to [`SnapshotStore::read_chunk`].
+    pub fn start_transfer(&self, snapshot: Arc<StoredSnapshot>) -> SnapshotDescriptor {
+        let descriptor = snapshot.descriptor.clone();
+        self.transfers.lock().insert(descriptor.id, (snapshot, Instant::now()));
+        descriptor
+    }
+
+    pub fn expire_transfers(&self) {
+        self.transfers.lock().retain(|_, (_, last_used)| last_used.elapsed() < TRANSFER_TIMEOUT);
+    }
+
+    /// Reads the chunk at `offset` of the snapshot `id`. Blocks.
+    pub fn read_chunk(&self, id: u64, offset: u64) -> io::Result<Bytes> {
+        let snapshot = self.transfers.lock().get_mut(&id).map(|(snapshot, last_used)| {
+            *last_used = Instant::now();
+            snapshot.clone()
+        });
+        let snapshot = snapshot.ok_or_else(|| io::Error::other(format!("the transfer of snapshot {id} expired")))?;
+        let length = snapshot.descriptor.length.saturating_sub(offset).min(CHUNK_BYTES);
+        let mut chunk = vec![0; length as usize];
+        snapshot.file.read_exact_at(&mut chunk, offset)?;
+        Ok(chunk.into())
+    }
+}
+
+fn get_data_path(directory: &Path, descriptor: &SnapshotDescriptor) -> PathBuf {
+    directory.join(format!("{}-{:016x}.{DATA_EXTENSION}", descriptor.position.index, descriptor.id))
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|actual| actual == extension)
+}
+
+/// Corruption is reported as [`io::ErrorKind::InvalidData`].
+fn load_snapshot(directory: &Path, identity: &FileIdentity) -> io::Result<Option<StoredSnapshot>> {
+    let report_corruption = |cause: &str| io::Error::new(io::ErrorKind::InvalidData, cause);
+    let manifest = match fs::read(directory.join(MANIFEST_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let (body, _) = split_frame(&manifest).ok_or_else(|| report_corruption("the snapshot manifest is corrupt"))?;
+    identity.check_header(body)?;
+    let (_, descriptor): (FileIdentity, SnapshotDescriptor) = decode_body(body)?;
+    let file = match File::open(get_data_path(directory, &descriptor)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            return Err(report_corruption("the snapshot's data file is missing"));
+        }
+        result => result?,
+    };
+    if compute_checksum(&file)? != (descriptor.length, descriptor.checksum) {
+        return Err(report_corruption("the snapshot's checksum does not match its manifest"));
+    }
+    Ok(Some(StoredSnapshot { descriptor, file }))
+}
+
+/// Renames the snapshot files, so that an operator can still inspect them.
+fn quarantine_snapshot(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if has_extension(&path, DATA_EXTENSION) || path.ends_with(MANIFEST_NAME) {
+            fs::rename(&path, path.with_extension("corrupt"))?;
+        }
+    }
+    sync_directory(directory)
+}
+
+/// Returns the length and the CRC-32 of `file`.
+fn compute_checksum(file: &File) -> io::Result<(u64, u32)> {
+    let length = file.metadata()?.len();
+    let mut hasher = crc32fast::Hasher::new();
+    let mut buffer = vec![0; CHUNK_BYTES as usize];
+    for offset in (0..length).step_by(buffer.len()) {
+        let chunk = &mut buffer[..(length - offset).min(CHUNK_BYTES) as usize];
+        file.read_exact_at(chunk, offset)?;
+        hasher.update(chunk);
+    }
+    Ok((length, hasher.finalize()))
+}

@@ -1,0 +1,293 @@
+//! The write-ahead log: votes, entries and truncations in a sequence of append-only segments.
+//!
+//! Invariant: the segments on disk hold a consecutive range of the records ever written, and every
+//! change is visible in memory before it is durable. Purges are not recorded: segments below the
+//! snapshot are deleted oldest first, and a restart derives the purged position from what remains.
+
+mod index;
+mod record;
+mod recovery;
+mod segment;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidemark_repr::LogPosition;
+use tokio::sync::{Notify, oneshot};
+
+use self::index::{LogIndex, Source};
+use self::record::Record;
+pub use self::record::{
+    Body, ENTRY_OVERHEAD_BYTES, FileIdentity, LogEntry, Membership, MembershipEntry, Vote,
+    decode_body, encode_frame, split_frame,
+};
+pub use self::segment::sync_directory;
+use self::segment::{Location, Segment, get_segment_path};
+use self::writer::Writer;
+use crate::GroupOptions;
+
+/// The approximate limit on the entries of one read or one replication request.
+pub const READ_BATCH_BYTES: u64 = 4 << 20;
+
+/// The parameters of a replica's files.
+#[derive(Clone)]
+pub struct WalConfig {
+    pub directory: PathBuf,
+    pub identity: FileIdentity,
+    pub options: GroupOptions,
+    /// Whether corrupt data may be discarded because other replicas hold it.
+    pub has_peers: bool,
+}
+
+type Callback = Box<dyn FnOnce() + Send>;
+
+#[derive(Default)]
+struct Batch {
+    records: Vec<Record>,
+    callbacks: Vec<Callback>,
+    byte_count: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    batch: Batch,
+    /// The entry bytes that are queued or being written.
+    unsynced_bytes: u64,
+    is_closed: bool,
+}
+
+/// The log of one replica. Its mutating methods must not be called concurrently.
+pub struct Wal {
+    config: WalConfig,
+    index: Mutex<LogIndex>,
+    segments: Mutex<VecDeque<Segment>>,
+    queue: Mutex<Queue>,
+    has_work: Condvar,
+    error: Mutex<Option<String>>,
+    /// Also held while a segment is deleted, so that [`Wal::wait_until_stopped`] waits for that.
+    writer: Mutex<Option<JoinHandle<()>>>,
+    /// Notified after entries are appended or purged, and on close.
+    pub has_changed: Notify,
+}
+
+impl Wal {
+    /// Replays the segments and starts the writer. The log then continues `snapshot`. Blocks.
+    pub fn open(config: WalConfig, snapshot: Option<LogPosition>) -> io::Result<Arc<Self>> {
+        let recovered = recovery::recover_segments(&config)?;
+        let sequence = recovered.segments.back().map_or(0, |segment| segment.sequence);
+        let wal = Arc::new(Self {
+            config,
+            index: Mutex::new(recovered.index),
+            segments: Mutex::new(recovered.segments),
+            queue: Mutex::default(),
+            has_work: Condvar::new(),
+            error: Mutex::default(),
+            writer: Mutex::default(),
+            has_changed: Notify::new(),
+        });
+        wal.align_with_snapshot(snapshot)?;
+        let writer = Writer::new(wal.clone(), sequence, recovered.last_length);
+        let thread = std::thread::Builder::new().name("wal".into());
+        *wal.writer.lock() = Some(thread.spawn(|| writer.write_batches())?);
+        Ok(wal)
+    }
+
+    /// Sets the purged position, and discards entries that do not continue `snapshot`.
+    fn align_with_snapshot(&self, snapshot: Option<LogPosition>) -> io::Result<()> {
+        let mut index = self.lock_index();
+        let Some(first) = index.get_first() else {
+            index.purged = snapshot;
+            return Ok(());
+        };
+        let next_index = snapshot.map_or(0, |snapshot| snapshot.index + 1);
+        if first.index == next_index {
+            index.purged = snapshot;
+        } else if snapshot.is_some_and(|snapshot| index.get_position(snapshot.index) == Some(snapshot)) {
+            // The position before `first` is unknown, so `first` itself becomes the purged one.
+            if first.index > 0 {
+                index.purge_entries(first);
+            }
+        } else if self.config.has_peers {
+            tracing::warn!(?first, ?snapshot, "discarding a log that does not continue the snapshot");
+            index.purged = snapshot;
+            drop(index);
+            self.truncate_entries(0);
+        } else {
+            return Err(io::Error::other(format!(
+                "the log starts at {first:?} and does not continue the snapshot at {snapshot:?}"
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn lock_index(&self) -> MutexGuard<'_, LogIndex> {
+        self.index.lock()
+    }
+
+    /// Returns the error on which the writer is currently retrying.
+    pub fn get_error(&self) -> Option<String> {
+        self.error.lock().clone()
+    }
+
+    pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
+        self.lock_index().vote = Some(vote);
+        self.enqueue(|batch| batch.records.push(Record::Vote(vote)));
+        self.flush_records().await
+    }
+
+    /// Appends `entries` and calls `on_durable` on the writer thread. It waits only while the
+    /// unsynced entries exceed [`GroupOptions::pending_bytes`].
+    pub async fn append_entries(
+        &self,
+        entries: Vec<LogEntry>,
+        on_durable: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
+        if self.queue.lock().unsynced_bytes > self.config.options.pending_bytes {
+            self.flush_records().await?;
+        }
+        let mut index = self.lock_index();
+        entries.iter().for_each(|entry| index.push_entry(entry.clone(), None));
+        drop(index);
+        self.enqueue(|batch| {
+            batch.byte_count += entries.iter().map(LogEntry::get_byte_count).sum::<u64>();
+            batch.records.extend(entries.into_iter().map(Record::Entry));
+            batch.callbacks.push(Box::new(on_durable));
+        });
+        self.has_changed.notify_waiters();
+        Ok(())
+    }
+
+    /// Removes the entries at and after `first_index`.
+    pub fn truncate_entries(&self, first_index: u64) {
+        self.lock_index().truncate_entries(first_index);
+        self.enqueue(|batch| batch.records.push(Record::Truncate { first_index }));
+    }
+
+    /// Removes the entries through `through`, which a durable snapshot must cover. If the log does
+    /// not hold that position, all entries are removed and the log continues after it.
+    pub fn purge_entries(&self, through: LogPosition) {
+        let mut index = self.lock_index();
+        if index.purged >= Some(through) {
+            return;
+        }
+        if index.get_position(through.index) != Some(through) {
+            index.truncate_entries(0);
+            self.enqueue(|batch| batch.records.push(Record::Truncate { first_index: 0 }));
+        }
+        index.purge_entries(through);
+        self.has_changed.notify_waiters();
+    }
+
+    /// Waits until all earlier records are durable.
+    pub async fn flush_records(&self) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.enqueue(|batch| batch.callbacks.push(Box::new(|| _ = sender.send(()))));
+        receiver.await.map_err(|_| io::Error::other("the write-ahead log is closed"))
+    }
+
+    /// Returns the entries in `range` that are in the log, stopping once they reach `limit_bytes`.
+    pub async fn read_entries(&self, range: Range<u64>, limit_bytes: u64) -> io::Result<Vec<LogEntry>> {
+        let sources = self.lock_index().get_sources(range, limit_bytes);
+        let needs_disk = sources.iter().any(|source| matches!(source, Source::Disk(_)));
+        let entries = sources.into_iter().map(|source| match source {
+            Source::Memory(entry, _) => Ok(entry),
+            Source::Disk(location) => location.read_entry(),
+        });
+        if needs_disk { tokio::task::spawn_blocking(|| entries.collect()).await? } else { entries.collect() }
+    }
+
+    /// Returns the oldest segment if all its entries are purged and it is not the last one.
+    pub fn find_obsolete_segment(&self) -> Option<u64> {
+        let end_index = self.lock_index().purged?.index + 1;
+        let segments = self.segments.lock();
+        (segments.len() > 1 && segments[0].end_index <= end_index).then(|| segments[0].sequence)
+    }
+
+    /// Deletes the segments whose entries are all purged. Blocks.
+    pub fn delete_obsolete_segments(&self) -> io::Result<()> {
+        let _guard = self.writer.lock();
+        while let Some(sequence) = self.find_obsolete_segment().filter(|_| !self.is_closed()) {
+            match std::fs::remove_file(get_segment_path(&self.config.directory, sequence)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                // Deletions must become durable in order: replay treats a gap as corruption.
+                _ => sync_directory(&self.config.directory)?,
+            }
+            self.segments.lock().pop_front_if(|segment| segment.sequence == sequence);
+        }
+        Ok(())
+    }
+
+    /// Stops the writer without writing the queued records.
+    pub fn close(&self) {
+        *self.queue.lock() = Queue { is_closed: true, ..Queue::default() };
+        self.has_work.notify_one();
+        self.has_changed.notify_waiters();
+    }
+
+    /// After [`Wal::close`], waits until no thread changes the files any more. Blocks.
+    pub fn wait_until_stopped(&self) {
+        if let Some(thread) = self.writer.lock().take() {
+            thread.join().ok();
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.queue.lock().is_closed
+    }
+
+    fn enqueue(&self, extend_batch: impl FnOnce(&mut Batch)) {
+        let mut queue = self.queue.lock();
+        if !queue.is_closed {
+            let previous_bytes = queue.batch.byte_count;
+            extend_batch(&mut queue.batch);
+            queue.unsynced_bytes += queue.batch.byte_count - previous_bytes;
+            drop(queue);
+            self.has_work.notify_one();
+        }
+    }
+
+    fn take_batch(&self) -> Option<Batch> {
+        let mut queue = self.queue.lock();
+        self.has_work.wait_while(&mut queue, |queue| {
+            !queue.is_closed && queue.batch.records.is_empty() && queue.batch.callbacks.is_empty()
+        });
+        (!queue.is_closed).then(|| std::mem::take(&mut queue.batch))
+    }
+
+    fn set_locations(&self, locations: Vec<(LogPosition, Location)>) {
+        let end_index = locations.iter().map(|(position, _)| position.index + 1).max();
+        if let Some(segment) = self.segments.lock().back_mut() {
+            segment.end_index = segment.end_index.max(end_index.unwrap_or(0));
+        }
+        let mut index = self.lock_index();
+        for (position, location) in locations {
+            index.set_location(position, location);
+        }
+        index.evict_bodies(self.config.options.cache_bytes);
+    }
+
+    fn finish_batch(&self, batch: Batch) {
+        let mut queue = self.queue.lock();
+        queue.unsynced_bytes = queue.unsynced_bytes.saturating_sub(batch.byte_count);
+        drop(queue);
+        batch.callbacks.into_iter().for_each(|callback| callback());
+    }
+
+    fn set_error(&self, error: Option<&io::Error>) {
+        let directory = self.config.directory.display();
+        let message = error.map(|error| format!("cannot write the log in {directory}: {error}"));
+        let mut current = self.error.lock();
+        if let (None, Some(message)) = (&*current, &message) {
+            tracing::error!("{message}; retrying");
+        }
+        *current = message;
+    }
+}

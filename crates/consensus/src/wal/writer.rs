@@ -1,0 +1,128 @@
+//! The thread that writes records: one write and one `fdatasync` for all that are queued.
+//!
+//! Invariant: records reach the disk in queue order, and a callback runs only after all earlier
+//! records are durable. A failed batch is written again in full, because the kernel may have
+//! dropped its dirty pages, so a full disk delays the replica and does not stop it.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidemark_repr::LogPosition;
+
+use super::record::{Record, SegmentHeader, Vote, encode_frame};
+use super::segment::{Location, Segment, get_segment_path, sync_directory};
+use super::{Batch, Wal};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Small batches are written into a zero-filled region of this size, so that their `fdatasync`
+/// needs no file system journal commit (journal/consensus.md).
+const PADDING_BYTES: usize = 256 << 10;
+/// Larger batches are not padded, because padding writes every byte twice.
+const MAX_PADDED_BATCH_BYTES: usize = 16 << 10;
+/// The encoding buffer is shrunk to this capacity after a larger batch.
+const RETAINED_BUFFER_BYTES: usize = 8 << 20;
+
+pub struct Writer {
+    wal: Arc<Wal>,
+    /// The segment that is being written. A restart always begins a new one.
+    file: Option<Arc<File>>,
+    sequence: u64,
+    /// The record bytes of segment `sequence`.
+    length: u64,
+    /// The size of `file`, including padding.
+    padded_length: u64,
+    vote: Option<Vote>,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    pub fn new(wal: Arc<Wal>, sequence: u64, length: u64) -> Self {
+        let vote = wal.lock_index().vote;
+        Self { wal, file: None, sequence, length, padded_length: 0, vote, buffer: Vec::new() }
+    }
+
+    /// Writes batches until the log is closed. The callbacks of unwritten records are dropped.
+    pub fn write_batches(mut self) {
+        while let Some(batch) = self.wal.take_batch() {
+            while let Err(error) = self.write_batch(&batch) {
+                self.wal.set_error(Some(&error));
+                if self.wal.is_closed() {
+                    return;
+                }
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+            self.wal.set_error(None);
+            self.wal.finish_batch(batch);
+        }
+    }
+
+    fn write_batch(&mut self, batch: &Batch) -> io::Result<()> {
+        if batch.records.is_empty() {
+            return Ok(());
+        }
+        let file = match &self.file {
+            Some(file) if self.length < self.wal.config.options.segment_bytes => file.clone(),
+            _ => self.create_segment()?,
+        };
+        let locations = self.encode_records(&batch.records, &file)?;
+        let byte_count = self.buffer.len();
+        let end = self.length + byte_count as u64;
+        if end > self.padded_length && byte_count <= MAX_PADDED_BATCH_BYTES {
+            self.buffer.resize(PADDING_BYTES, 0);
+        }
+        let start_time = Instant::now();
+        file.write_all_at(&self.buffer, self.length)?;
+        file.sync_data()?;
+        metrics::histogram!("tidemark_wal_write_seconds").record(start_time.elapsed());
+        metrics::counter!("tidemark_wal_written_bytes_total").increment(byte_count as u64);
+        self.padded_length = self.padded_length.max(self.length + self.buffer.len() as u64);
+        self.length = end;
+        self.wal.set_locations(locations);
+        Ok(())
+    }
+
+    fn encode_records(
+        &mut self,
+        records: &[Record],
+        file: &Arc<File>,
+    ) -> io::Result<Vec<(LogPosition, Location)>> {
+        self.buffer.clear();
+        self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        let mut locations = Vec::with_capacity(records.len());
+        for record in records {
+            let start = self.buffer.len();
+            encode_frame(record, &mut self.buffer)?;
+            match record {
+                Record::Vote(vote) => self.vote = Some(*vote),
+                Record::Truncate { .. } => {}
+                Record::Entry(entry) => {
+                    let (offset, length) = (self.length + start as u64, self.buffer.len() - start);
+                    locations.push((entry.position, Location { file: file.clone(), offset, length }));
+                }
+            }
+        }
+        Ok(locations)
+    }
+
+    fn create_segment(&mut self) -> io::Result<Arc<File>> {
+        let config = &self.wal.config;
+        let identity = config.identity.clone();
+        let header = SegmentHeader { identity, previous_length: self.length, vote: self.vote };
+        let mut frame = Vec::new();
+        encode_frame(&header, &mut frame)?;
+        let sequence = self.sequence + 1;
+        let path = get_segment_path(&config.directory, sequence);
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+        file.write_all_at(&frame, 0)?;
+        file.sync_data()?;
+        sync_directory(&config.directory)?;
+        self.wal.segments.lock().push_back(Segment { sequence, end_index: 0 });
+        self.sequence = sequence;
+        self.length = frame.len() as u64;
+        self.padded_length = self.length;
+        Ok(self.file.insert(Arc::new(file)).clone())
+    }
+}

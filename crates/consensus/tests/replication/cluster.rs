@@ -1,0 +1,239 @@
+//! Replicas in one process, with real sockets and directories.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tidemark_consensus::{Error, Group, GroupConfig, GroupId, GroupOptions, HostConfig, RaftHost, Result, Term};
+use tidemark_repr::{LogPosition, NodeId};
+use tidemark_rpc::{Network, NetworkConfig};
+
+/// Only a test that hangs reaches this timeout.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct Routes {
+    addresses: BTreeMap<u32, String>,
+    /// The first node of each pair cannot send requests to the second.
+    blocked: BTreeSet<(u32, u32)>,
+}
+
+pub struct Cluster {
+    pub groups: BTreeMap<u32, Group>,
+    pub members: Vec<u32>,
+    pub options: GroupOptions,
+    pub may_initialize: bool,
+    pub deployment_id: &'static str,
+    routes: Arc<Mutex<Routes>>,
+    root: TempDir,
+}
+
+impl Cluster {
+    /// Returns a cluster of the nodes 1 to `member_count`, none of them started.
+    pub fn new(member_count: u32) -> Self {
+        Self {
+            groups: BTreeMap::new(),
+            members: (1..=member_count).collect(),
+            options: GroupOptions { segment_bytes: 4096, cache_bytes: 2048, retained_bytes: 0, ..GroupOptions::default() },
+            may_initialize: true,
+            deployment_id: "test",
+            routes: Arc::default(),
+            root: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    pub async fn start(member_count: u32) -> Self {
+        let mut cluster = Self::new(member_count);
+        cluster.start_members().await;
+        cluster
+    }
+
+    pub async fn start_members(&mut self) {
+        for node in self.members.clone() {
+            self.start_node(node).await.unwrap();
+        }
+    }
+
+    pub async fn start_node(&mut self, node: u32) -> Result<Group> {
+        let network = Network::bind(NetworkConfig::for_loopback("node", "test")).await.unwrap();
+        self.routes.lock().addresses.insert(node, network.get_address().to_owned());
+        let routes = self.routes.clone();
+        let host = RaftHost::start(HostConfig {
+            node_id: NodeId(node),
+            deployment_id: self.deployment_id.into(),
+            network,
+            resolve_address: Arc::new(move |NodeId(peer)| {
+                let routes = routes.lock();
+                routes.addresses.get(&peer).filter(|_| !routes.blocked.contains(&(node, peer))).cloned()
+            }),
+        })?;
+        let config = GroupConfig {
+            id: GroupId::Coordinator,
+            directory: self.get_directory(node),
+            members: to_node_ids(&self.members),
+            may_initialize: self.may_initialize,
+            options: self.options.clone(),
+        };
+        let group = host.open_group(config).await?;
+        self.groups.insert(node, group.clone());
+        Ok(group)
+    }
+
+    pub async fn stop_node(&mut self, node: u32) {
+        self.routes.lock().addresses.remove(&node);
+        self.groups.remove(&node).unwrap().close().await;
+    }
+
+    pub async fn stop_all(&mut self) {
+        while let Some(&node) = self.groups.keys().next() {
+            self.stop_node(node).await;
+        }
+    }
+
+    pub fn set_members(&mut self, members: &[u32]) {
+        self.members = members.to_vec();
+        self.groups.values().for_each(|group| group.set_members(to_node_ids(members)));
+    }
+
+    pub fn block_requests(&self, source: u32, target: u32) {
+        self.routes.lock().blocked.insert((source, target));
+    }
+
+    pub fn isolate_node(&self, node: u32) {
+        for &peer in &self.members {
+            self.block_requests(node, peer);
+            self.block_requests(peer, node);
+        }
+    }
+
+    pub fn unblock_link(&self, first: u32, second: u32) {
+        self.routes.lock().blocked.retain(|pair| ![(first, second), (second, first)].contains(pair));
+    }
+
+    pub fn unblock_requests(&self) {
+        self.routes.lock().blocked.clear();
+    }
+
+    pub fn get_directory(&self, node: u32) -> PathBuf {
+        self.root.path().join(node.to_string())
+    }
+
+    /// Returns the node's files with `extension`, sorted.
+    pub fn list_files(&self, node: u32, extension: &str) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.get_directory(node)).unwrap().map(|entry| entry.unwrap().path());
+        let paths = paths.filter(|path| path.extension().is_some_and(|actual| actual == extension));
+        paths.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Copies the directory of a stopped node.
+    pub fn back_up_disk(&self, node: u32) {
+        let directory = self.get_directory(node);
+        copy_directory(&directory, &directory.with_extension("backup"));
+    }
+
+    /// Restores the last backup of a stopped node, or empties its directory if it has none.
+    pub fn roll_back_disk(&self, node: u32) {
+        let directory = self.get_directory(node);
+        copy_directory(&directory.with_extension("backup"), &directory);
+    }
+
+    /// Returns the highest term in which a running node leads.
+    pub fn find_leading_term(&self) -> Option<Term> {
+        self.groups.values().filter_map(|group| group.get_status().leading_term).max()
+    }
+
+    pub async fn wait_for_leader(&self) -> Term {
+        wait_for_value("a leader", || self.find_leading_term()).await
+    }
+
+    /// Returns the two members of a cluster of three that do not lead in `term`.
+    pub fn get_followers(&self, term: Term) -> [u32; 2] {
+        let followers = self.members.iter().copied().filter(|node| *node != term.leader.0);
+        followers.collect::<Vec<_>>().try_into().unwrap()
+    }
+
+    /// Commits `entry_count` new payloads and returns them. A payload whose outcome is unknown
+    /// is replaced by another one, so the log may hold more.
+    pub async fn commit_entries(&self, entry_count: usize) -> Committed {
+        let mut committed = Committed::new();
+        let appending = async {
+            while committed.len() < entry_count {
+                let term = self.wait_for_leader().await;
+                let payload = Bytes::from(format!("{:0>200}", rand::random::<u64>()));
+                match self.groups[&term.leader.0].append(term, payload.clone()).await {
+                    Ok(position) => committed.push((position, payload)),
+                    Err(Error::NotLeader { .. } | Error::OutcomeUnknown) => sleep_briefly().await,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+        };
+        run_with_timeout("commits", appending).await;
+        committed
+    }
+
+    /// Asserts that the log of every running node comes to hold the `expected` entries.
+    pub async fn assert_replicated(&self, expected: &[(LogPosition, Bytes)]) {
+        for (node, group) in &self.groups {
+            for (position, payload) in expected {
+                let description = format!("{position:?} on node {node}");
+                let entries = run_with_timeout(&description, group.read_entries(position.index, *position)).await;
+                assert_eq!(entries.unwrap()[0].payload.as_ref(), Some(payload), "{description}");
+            }
+        }
+    }
+
+    /// Asserts that no node becomes leader during several election timeouts.
+    pub async fn assert_no_leader(&self) {
+        tokio::time::sleep(self.options.election_timeout * 4).await;
+        assert_eq!(self.find_leading_term(), None);
+    }
+}
+
+pub type Committed = Vec<(LogPosition, Bytes)>;
+
+pub fn to_node_ids(nodes: &[u32]) -> Vec<NodeId> {
+    nodes.iter().copied().map(NodeId).collect()
+}
+
+fn copy_directory(source: &Path, target: &Path) {
+    if target.exists() {
+        fs::remove_dir_all(target).unwrap();
+    }
+    fs::create_dir(target).unwrap();
+    for entry in fs::read_dir(source).into_iter().flatten().map(Result::unwrap) {
+        // A temporary file belongs to its creator, which may delete it after the replica is closed.
+        if entry.path().extension().is_none_or(|extension| extension != "tmp") {
+            fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
+pub async fn sleep_briefly() {
+    tokio::time::sleep(Duration::from_millis(5)).await;
+}
+
+pub async fn run_with_timeout<T>(description: &str, future: impl Future<Output = T>) -> T {
+    let output = tokio::time::timeout(TEST_TIMEOUT, future).await;
+    output.unwrap_or_else(|_| panic!("timed out waiting for {description}"))
+}
+
+pub async fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
+    let polling = async {
+        loop {
+            match get_value() {
+                Some(value) => break value,
+                None => sleep_briefly().await,
+            }
+        }
+    };
+    run_with_timeout(description, polling).await
+}
+
+pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    wait_for_value(description, || condition().then_some(())).await
+}

@@ -1,0 +1,7 @@
+//! Tests of groups over real sockets and directories.
+
+mod cluster;
+mod disks;
+mod leadership;
+mod machine;
+mod snapshots;

@@ -1,0 +1,64 @@
+//! Registration, installation and download of snapshots.
+
+use std::fs;
+use std::io::{Read, Write};
+
+use tidemark_consensus::{Error, Group, Snapshot};
+use tidemark_repr::{LogPosition, NodeId};
+
+use crate::cluster::{Cluster, wait_until};
+
+async fn register_snapshot(group: &Group, position: LogPosition, contents: &[u8]) {
+    let mut file = group.create_snapshot_file().unwrap();
+    file.write_all(contents).unwrap();
+    group.register_snapshot(position, file).await.unwrap();
+}
+
+fn assert_snapshot(snapshot: Option<Snapshot>, position: LogPosition, expected: &[u8]) {
+    let (mut snapshot, mut contents) = (snapshot.unwrap(), Vec::new());
+    snapshot.file.read_to_end(&mut contents).unwrap();
+    assert_eq!(snapshot.position, position);
+    assert!(contents == expected, "the snapshot's contents differ");
+}
+
+#[tokio::test]
+async fn snapshot_compacts_the_log_and_survives_a_restart() {
+    let mut cluster = Cluster::start(1).await;
+    let committed = cluster.commit_entries(100).await;
+    let (group, position) = (&cluster.groups[&1], committed[89].0);
+    register_snapshot(group, position, b"first").await;
+    register_snapshot(group, position, b"same position").await;
+    register_snapshot(group, committed[10].0, b"older").await;
+    wait_until("the deletion of segments", || cluster.list_files(1, "wal").len() <= 2).await;
+    assert!(matches!(group.read_entries(0, position).await, Err(Error::Compacted { .. })));
+    assert_eq!(cluster.list_files(1, "snapshot").len(), 1);
+
+    cluster.stop_all().await;
+    let group = cluster.start_node(1).await.unwrap();
+    assert_snapshot(group.open_snapshot().await.unwrap(), position, b"same position");
+    cluster.assert_replicated(&committed[90..]).await;
+    cluster.assert_replicated(&cluster.commit_entries(1).await).await;
+}
+
+#[tokio::test]
+async fn lagging_and_corrupt_members_install_the_leaders_snapshot() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.assert_replicated(&cluster.commit_entries(5).await).await;
+    cluster.stop_node(3).await;
+    let committed = cluster.commit_entries(60).await;
+    let position = committed[54].0;
+    let contents: Vec<u8> = (0..2_500_000u32).map(|offset| (offset % 251) as u8).collect();
+    for (&node, group) in &cluster.groups {
+        register_snapshot(group, position, &contents).await;
+        wait_until("the deletion of segments", || cluster.list_files(node, "wal").len() <= 2).await;
+    }
+    for _ in 0..2 {
+        let group = cluster.start_node(3).await.unwrap();
+        cluster.assert_replicated(&committed[55..]).await;
+        assert!(matches!(group.read_entries(0, position).await, Err(Error::Compacted { .. })));
+        assert_snapshot(group.open_snapshot().await.unwrap(), position, &contents);
+        assert_snapshot(group.download_snapshot(NodeId(1)).await.unwrap(), position, &contents);
+        cluster.stop_node(3).await;
+        fs::write(&cluster.list_files(3, "snapshot")[0], b"corrupt").unwrap();
+    }
+}
