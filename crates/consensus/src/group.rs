@@ -52,7 +52,7 @@ impl Future for PendingAppend {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let outcome = Pin::new(&mut self.get_mut().0).poll(context);
-outcome.map(|outcome| outcome.unwrap_or(Err(Error::OutcomeUnknown)))
+        outcome.map(|outcome| outcome.unwrap_or(Err(Error::OutcomeUnknown)))
     }
 }
 
@@ -84,28 +84,28 @@ impl Group {
     /// After [`Error::Compacted`](crate::Error), continue from [`Group::open_snapshot`].
     pub async fn read_entries(&self, first_index: u64, through: LogPosition) -> Result<Vec<Entry>> {
         if first_index > through.index {
-    return Ok(Vec::new());
-}
-let wal = &self.replica.wal;
-loop {
-    let has_changed = wal.has_changed.notified();
-    let (purged, held) = {
-        let index = wal.lock_index();
-        (index.purged, index.get_position(through.index))
-    };
-    if let Some(purged) = purged.filter(|purged| first_index <= purged.index) {
-        return Err(Error::Compacted { through: purged });
-    }
-    if held != Some(through) {
-        self.replica.run_until_closed(has_changed).await?;
-        continue;
-    }
-    let entries = wal.read_entries(first_index..through.index + 1, READ_BATCH_BYTES).await?;
-    // Otherwise a purge has intervened, which the next iteration reports.
-    if entries.first().is_some_and(|entry| entry.position.index == first_index) {
-        return Ok(entries.into_iter().map(Entry::from_stored).collect());
-    }
-}
+            return Ok(Vec::new());
+        }
+        let wal = &self.replica.wal;
+        loop {
+            let has_changed = wal.has_changed.notified();
+            let (purged, held) = {
+                let index = wal.lock_index();
+                (index.purged, index.get_position(through.index))
+            };
+            if let Some(purged) = purged.filter(|purged| first_index <= purged.index) {
+                return Err(Error::Compacted { through: purged });
+            }
+            if held != Some(through) {
+                self.replica.run_until_closed(has_changed).await?;
+                continue;
+            }
+            let entries = wal.read_entries(first_index..through.index + 1, READ_BATCH_BYTES).await?;
+            // Otherwise a purge has intervened, which the next iteration reports.
+            if entries.first().is_some_and(|entry| entry.position.index == first_index) {
+                return Ok(entries.into_iter().map(Entry::from_stored).collect());
+            }
+        }
     }
 
     /// Returns the last entry that this replica knows to be committed.
@@ -132,16 +132,17 @@ loop {
     /// confirmed by the leader with a quorum. It works on any replica and makes one attempt.
     pub async fn confirm_committed(&self) -> Result<LogPosition> {
         let leader = self.replica.status.borrow().leader.ok_or(Error::NotLeader { leader: None })?;
-let replica = self.replica.clone();
-self.run_on_host(async move {
-    if leader == replica.node_id {
-        return replica.confirm_as_leader().await;
-    }
-    match replica.call_peer(leader, Request::ConfirmCommitted).await? {
-        Response::Committed(position) => Ok(position),
-        other => Err(other.into_mismatch_error()),
-    }
-}).await
+        let replica = self.replica.clone();
+        self.run_on_host(async move {
+            if leader == replica.node_id {
+                return replica.confirm_as_leader().await;
+            }
+            match replica.call_peer(leader, Request::ConfirmCommitted).await? {
+                Response::Committed(position) => Ok(position),
+                other => Err(other.into_mismatch_error()),
+            }
+        })
+        .await
     }
 
     /// Creates a temporary file for [`Group::register_snapshot`] in the replica's directory.
@@ -152,45 +153,47 @@ self.run_on_host(async move {
     /// Checksums and fsyncs `file`, makes it the snapshot of the log through the committed
     /// `position`, and compacts the log. It replaces a snapshot at the same position and is
     /// ignored if the current one is later.
-    pub async fn register_snapshot(
-        &self,
-        position: LogPosition,
-        file: NamedTempFile,
-    ) -> Result<()> {
+    pub async fn register_snapshot(&self, position: LogPosition, file: NamedTempFile) -> Result<()> {
         let replica = self.replica.clone();
-let mut committed = self.watch_committed();
-replica.run_until_closed(async { committed.wait_for(|committed| *committed >= Some(position)).await.is_ok() }).await?;
-let held = replica.wal.lock_index().get_position(position.index);
-let membership = replica.find_membership(position.index);
-// Read last: while the snapshot is not later, the two values above are valid.
-let current = replica.snapshots.get_position();
-if current > Some(position) {
-    return Ok(());
-}
-let Some(membership) = membership.filter(|_| held == Some(position) || current == Some(position)) else {
-    return Err(io::Error::other(format!("the log does not contain the snapshot's position {position:?}")).into());
-};
-Ok(run_blocking(move || replica.snapshots.replace_current(StagedSnapshot::new(file, position, membership)?)).await?)
+        let mut committed = self.watch_committed();
+        replica
+            .run_until_closed(async { committed.wait_for(|committed| *committed >= Some(position)).await.is_ok() })
+            .await?;
+        let held = replica.wal.lock_index().get_position(position.index);
+        let membership = replica.find_membership(position.index);
+        // Read last: while the snapshot is not later, the two values above are valid.
+        let current = replica.snapshots.get_position();
+        if current > Some(position) {
+            return Ok(());
+        }
+        let Some(membership) = membership.filter(|_| held == Some(position) || current == Some(position)) else {
+            return Err(
+                io::Error::other(format!("the log does not contain the snapshot's position {position:?}")).into()
+            );
+        };
+        Ok(run_blocking(move || replica.snapshots.replace_current(StagedSnapshot::new(file, position, membership)?))
+            .await?)
     }
 
     /// Opens the current snapshot.
     pub async fn open_snapshot(&self) -> Result<Option<Snapshot>> {
         let replica = self.replica.clone();
-Ok(run_blocking(move || replica.snapshots.open_current()).await?)
+        Ok(run_blocking(move || replica.snapshots.open_current()).await?)
     }
 
     /// Copies the current snapshot of `peer` to a temporary file. The local replica is unchanged.
     pub async fn download_snapshot(&self, peer: NodeId) -> Result<Option<Snapshot>> {
         let replica = self.replica.clone();
-self.run_on_host(async move {
-    let descriptor = match replica.call_peer(peer, Request::StartTransfer).await? {
-        Response::Descriptor(Some(descriptor)) => descriptor,
-        Response::Descriptor(None) => return Ok(None),
-        other => return Err(other.into_mismatch_error()),
-    };
-    let staged = replica.download_snapshot(peer, descriptor).await?;
-    Ok(Some(Snapshot { position: staged.descriptor.position, file: staged.file.reopen()? }))
-}).await
+        self.run_on_host(async move {
+            let descriptor = match replica.call_peer(peer, Request::StartTransfer).await? {
+                Response::Descriptor(Some(descriptor)) => descriptor,
+                Response::Descriptor(None) => return Ok(None),
+                other => return Err(other.into_mismatch_error()),
+            };
+            let staged = replica.download_snapshot(peer, descriptor).await?;
+            Ok(Some(Snapshot { position: staged.descriptor.position, file: staged.file.reopen()? }))
+        })
+        .await
     }
 
     /// Sets the target membership; call it on every replica. The leader adds new members as
@@ -202,14 +205,14 @@ self.run_on_host(async move {
     /// Asks the leader, which must be this replica, to hand leadership to `target`.
     pub async fn transfer_leadership(&self, target: NodeId) -> Result<()> {
         let status = self.get_status();
-if status.leading_term.is_none() {
-    return Err(Error::NotLeader { leader: status.leader });
-}
-if !status.voters.contains(&target) {
-    return Err(Error::Unavailable(format!("node {target} is not a voter of {}", self.replica.id)));
-}
-let raft = self.replica.get_raft().await?;
-raft.trigger().transfer_leader(target).await.map_err(|_| Error::Closed)
+        if status.leading_term.is_none() {
+            return Err(Error::NotLeader { leader: status.leader });
+        }
+        if !status.voters.contains(&target) {
+            return Err(Error::Unavailable(format!("node {target} is not a voter of {}", self.replica.id)));
+        }
+        let raft = self.replica.get_raft().await?;
+        raft.trigger().transfer_leader(target).await.map_err(|_| Error::Closed)
     }
 
     /// Stops waiting for [`GroupStatus::awaited_peers`]. This is an operator override: if the local
@@ -221,17 +224,20 @@ raft.trigger().transfer_leader(target).await.map_err(|_| Error::Closed)
     /// Stops the replica and releases its directory.
     pub async fn close(&self) {
         self.replica.is_closing.set(()).ok();
-self.wait_until_closed().await;
-}
+        self.wait_until_closed().await;
+    }
 
-/// Waits until the replica has stopped: after [`Group::close`], or after an unrecoverable error,
-/// which [`GroupStatus::storage_error`] then names. Opening the group again recovers it.
-pub async fn wait_until_closed(&self) {
-self.replica.is_closed.wait().await;
-}
+    /// Waits until the replica has stopped: after [`Group::close`], or after an unrecoverable error,
+    /// which [`GroupStatus::storage_error`] then names. Opening the group again recovers it.
+    pub async fn wait_until_closed(&self) {
+        self.replica.is_closed.wait().await;
+    }
 
-/// Runs an operation that opens connections, which belong to the runtime that creates them.
-async fn run_on_host<T: Send + 'static>(&self, operation: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-self.host.get_runtime().spawn(operation).await.map_err(|_| Error::Closed)?
+    /// Runs an operation that opens connections, which belong to the runtime that creates them.
+    async fn run_on_host<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.host.get_runtime().spawn(operation).await.map_err(|_| Error::Closed)?
     }
 }

@@ -68,55 +68,56 @@ impl RaftHost {
     /// Starts serving Raft requests.
     pub fn start(config: HostConfig) -> Result<Self> {
         let HostConfig { node_id, deployment_id, network, resolve_address } = config;
-let runtime = Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).thread_name("raft").enable_all().build()?;
-let replicas = Replicas::default();
-let handler = {
-    let replicas = replicas.clone();
-    move |envelope| dispatch_request(node_id, replicas.clone(), envelope)
-};
-runtime.spawn(serve_requests(&network, Service::Raft, handler));
-Ok(Self(Arc::new(HostState {
-    node_id,
-    deployment_id,
-    transport: Arc::new(Transport::new(&network, resolve_address)),
-    replicas,
-    handle: runtime.handle().clone(),
-    runtime: Some(runtime),
-})))
+        let runtime =
+            Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).thread_name("raft").enable_all().build()?;
+        let replicas = Replicas::default();
+        let handler = {
+            let replicas = replicas.clone();
+            move |envelope| dispatch_request(node_id, replicas.clone(), envelope)
+        };
+        runtime.spawn(serve_requests(&network, Service::Raft, handler));
+        Ok(Self(Arc::new(HostState {
+            node_id,
+            deployment_id,
+            transport: Arc::new(Transport::new(&network, resolve_address)),
+            replicas,
+            handle: runtime.handle().clone(),
+            runtime: Some(runtime),
+        })))
     }
 
     /// Opens the local replica of a group. It returns once the files are read; the replica rejoins
     /// its peers in the background.
     pub async fn open_group(&self, config: GroupConfig) -> Result<Group> {
         let host = self.clone();
-let opening = self.0.handle.spawn_blocking(move || host.start_replica(config));
-opening.await.map_err(|_| Error::Closed)?
-}
+        let opening = self.0.handle.spawn_blocking(move || host.start_replica(config));
+        opening.await.map_err(|_| Error::Closed)?
+    }
 
-fn start_replica(&self, config: GroupConfig) -> Result<Group> {
-let HostState { node_id, deployment_id, transport, replicas, handle, .. } = &*self.0;
-let (id, directory) = (config.id, config.directory.clone());
-let is_open = replicas.lock().get(&id).is_some_and(|replica| !replica.is_closed.initialized());
-let replica = if is_open {
-    Err(io::Error::other("the group is already open"))
-} else {
-    Replica::open(config, *node_id, deployment_id, transport.clone())
-};
-let replica = Arc::new(replica.map_err(|error| {
-    io::Error::new(error.kind(), format!("cannot open {id} in {}: {error}", directory.display()))
-})?);
-replicas.lock().insert(id, replica.clone());
-let (supervised, replicas) = (replica.clone(), replicas.clone());
-handle.spawn(async move {
-    supervise_replica(supervised).await;
-    replicas.lock().retain(|_, replica| !replica.is_closed.initialized());
-});
-Ok(Group::new(self.clone(), replica))
-}
+    fn start_replica(&self, config: GroupConfig) -> Result<Group> {
+        let HostState { node_id, deployment_id, transport, replicas, handle, .. } = &*self.0;
+        let (id, directory) = (config.id, config.directory.clone());
+        let is_open = replicas.lock().get(&id).is_some_and(|replica| !replica.is_closed.initialized());
+        let replica = if is_open {
+            Err(io::Error::other("the group is already open"))
+        } else {
+            Replica::open(config, *node_id, deployment_id, transport.clone())
+        };
+        let replica = Arc::new(replica.map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot open {id} in {}: {error}", directory.display()))
+        })?);
+        replicas.lock().insert(id, replica.clone());
+        let (supervised, replicas) = (replica.clone(), replicas.clone());
+        handle.spawn(async move {
+            supervise_replica(supervised).await;
+            replicas.lock().retain(|_, replica| !replica.is_closed.initialized());
+        });
+        Ok(Group::new(self.clone(), replica))
+    }
 
-/// Returns the runtime on which all connections between replicas are created.
-pub(crate) fn get_runtime(&self) -> &Handle {
-&self.0.handle
+    /// Returns the runtime on which all connections between replicas are created.
+    pub(crate) fn get_runtime(&self) -> &Handle {
+        &self.0.handle
     }
 }
 

@@ -85,58 +85,54 @@ impl<Output: Send + 'static> ReplicatedMachine<Output> {
         snapshot_interval: u64,
     ) -> Result<Self> {
         let state = Arc::new(MachineState {
-    // A random start keeps the tokens of different processes apart.
-    next_token: AtomicU64::new(rand::random()),
-    waiters: Mutex::default(),
-    applied: watch::Sender::new(None),
-    leadership: watch::Sender::default(),
-});
-let mut applier = Applier {
-    group: group.clone(),
-    state: state.clone(),
-    machine,
-    snapshot_interval,
-    snapshot_index: 0,
-    snapshot_task: None,
-};
-applier.restore_snapshot().await?;
-tokio::spawn(applier.apply_until_closed());
-Ok(Self { group, state })
+            // A random start keeps the tokens of different processes apart.
+            next_token: AtomicU64::new(rand::random()),
+            waiters: Mutex::default(),
+            applied: watch::Sender::new(None),
+            leadership: watch::Sender::default(),
+        });
+        let mut applier = Applier {
+            group: group.clone(),
+            state: state.clone(),
+            machine,
+            snapshot_interval,
+            snapshot_index: 0,
+            snapshot_task: None,
+        };
+        applier.restore_snapshot().await?;
+        tokio::spawn(applier.apply_until_closed());
+        Ok(Self { group, state })
     }
 
     /// Appends `command` if this replica still leads in `term`, in call order and before the
     /// future is polled. The future resolves once the command has been applied locally.
-    pub fn propose(
-        &self,
-        term: Term,
-        command: Bytes,
-    ) -> impl Future<Output = Result<Output>> + Send + use<Output> {
+    pub fn propose(&self, term: Term, command: Bytes) -> impl Future<Output = Result<Output>> + Send + use<Output> {
         let token = self.state.next_token.fetch_add(1, Ordering::Relaxed);
-let (sender, output) = oneshot::channel();
-self.state.waiters.lock().insert(token, sender);
-let waiter = WaiterGuard { state: self.state.clone(), token };
-let commit = self.group.append(term, [&token.to_le_bytes(), &command[..]].concat().into());
-let replica = self.group.replica.clone();
-async move {
-    let _waiter = waiter;
-    commit.await?;
-    replica.run_until_closed(output).await.ok().and_then(Result::ok).ok_or(Error::OutcomeUnknown)
-}
+        let (sender, output) = oneshot::channel();
+        self.state.waiters.lock().insert(token, sender);
+        let waiter = WaiterGuard { state: self.state.clone(), token };
+        let commit = self.group.append(term, [&token.to_le_bytes(), &command[..]].concat().into());
+        let replica = self.group.replica.clone();
+        async move {
+            let _waiter = waiter;
+            commit.await?;
+            replica.run_until_closed(output).await.ok().and_then(Result::ok).ok_or(Error::OutcomeUnknown)
+        }
     }
 
     /// Waits until the local machine has applied every command that was committed before the call.
     /// It works on any replica, and retries until a leader answers or the group is closed.
     pub async fn wait_until_current(&self) -> Result<()> {
         let catch_up = async {
-    let position = loop {
-        match self.group.confirm_committed().await {
-            Ok(position) => break position,
-            Err(_) => tokio::time::sleep(CONFIRM_RETRY_INTERVAL).await,
-        }
-    };
-    self.state.applied.subscribe().wait_for(|applied| *applied >= Some(position)).await.ok();
-};
-self.group.replica.run_until_closed(catch_up).await
+            let position = loop {
+                match self.group.confirm_committed().await {
+                    Ok(position) => break position,
+                    Err(_) => tokio::time::sleep(CONFIRM_RETRY_INTERVAL).await,
+                }
+            };
+            self.state.applied.subscribe().wait_for(|applied| *applied >= Some(position)).await.ok();
+        };
+        self.group.replica.run_until_closed(catch_up).await
     }
 
     /// Watches the leadership.
@@ -237,7 +233,8 @@ impl<Machine: StateMachine> Applier<Machine> {
         let bytes = run_blocking(move || {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes).map(|_| bytes)
-        }).await?;
+        })
+        .await?;
         self.machine.restore_snapshot(&bytes).map_err(|error| {
             io::Error::other(format!("cannot restore the snapshot at index {}: {error:#}", position.index))
         })?;

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use openraft::ReadPolicy;
-use openraft::type_config::alias::VoteOf;
 use openraft::raft::{SnapshotResponse, VoteRequest};
+use openraft::type_config::alias::VoteOf;
 use parking_lot::Mutex;
 use tidemark_repr::{LogPosition, NodeId};
 use tokio::sync::{SetOnce, watch};
@@ -48,7 +48,12 @@ pub struct Replica {
 
 impl Replica {
     /// Locks the directory and recovers its files. Blocks.
-    pub fn open(config: GroupConfig, node_id: NodeId, deployment_id: &str, transport: Arc<Transport>) -> io::Result<Self> {
+    pub fn open(
+        config: GroupConfig,
+        node_id: NodeId,
+        deployment_id: &str,
+        transport: Arc<Transport>,
+    ) -> io::Result<Self> {
         let GroupConfig { id, directory, members, may_initialize, options } = config;
         fs::create_dir_all(&directory)?;
         for ancestor in fs::canonicalize(&directory)?.ancestors().skip(1).take(2) {
@@ -207,7 +212,11 @@ impl Replica {
     }
 
     /// Copies the snapshot `descriptor`, whose transfer `peer` has started, and verifies it.
-    pub async fn download_snapshot(self: &Arc<Self>, peer: NodeId, descriptor: SnapshotDescriptor) -> Result<StagedSnapshot> {
+    pub async fn download_snapshot(
+        self: &Arc<Self>,
+        peer: NodeId,
+        descriptor: SnapshotDescriptor,
+    ) -> Result<StagedSnapshot> {
         let SnapshotDescriptor { id, position, membership, length, checksum } = descriptor;
         let replica = self.clone();
         let mut file = run_blocking(move || replica.snapshots.create_temporary_file()).await?;

@@ -19,9 +19,7 @@ use tidemark_repr::LogPosition;
 use tokio::sync::watch;
 
 use crate::Snapshot;
-use crate::wal::{
-    FileIdentity, MembershipEntry, WalConfig, decode_body, encode_frame, split_frame, sync_directory,
-};
+use crate::wal::{FileIdentity, MembershipEntry, WalConfig, decode_body, encode_frame, split_frame, sync_directory};
 
 const MANIFEST_NAME: &str = "snapshot.manifest";
 const DATA_EXTENSION: &str = "snapshot";

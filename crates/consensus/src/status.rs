@@ -21,10 +21,7 @@ impl Term {
 
     /// Returns the term in which the entry at `position` was appended.
     pub fn from_position(position: LogPosition) -> Self {
-        Self {
-            number: position.term,
-            leader: position.leader,
-        }
+        Self { number: position.term, leader: position.leader }
     }
 }
 

@@ -242,7 +242,8 @@ fn plan_membership_change(
     let replication = metrics.replication.as_ref()?;
     let nodes: BTreeSet<_> = current.nodes().map(|(node, _)| *node).collect();
     let obsolete_learners: BTreeSet<_> = current.non_write_voter_ids().filter(|node| !members.contains(node)).collect();
-    let is_caught_up = |learner| replication.get(&learner).copied().flatten().next_index() >= required_entry_count.max(1);
+    let is_caught_up =
+        |learner| replication.get(&learner).copied().flatten().next_index() >= required_entry_count.max(1);
     if members.is_empty() {
         None
     } else if !obsolete_learners.is_empty() {

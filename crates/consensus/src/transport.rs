@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::type_config::alias::VoteOf;
 use openraft::raft::{
-    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
 };
+use openraft::type_config::alias::VoteOf;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{LogPosition, NodeId};
 use tidemark_rpc::{Network, RpcPool, Service};
@@ -26,12 +26,21 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Append(AppendEntriesRequest<Types>),
-    Vote { request: VoteRequest<Types>, is_pre_vote: bool },
+    Vote {
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    },
     TransferLeader(TransferLeaderRequest<Types>),
     /// The follower downloads the snapshot with [`Request::ReadChunk`] before it responds.
-    InstallSnapshot { vote: VoteOf<Types>, descriptor: SnapshotDescriptor },
+    InstallSnapshot {
+        vote: VoteOf<Types>,
+        descriptor: SnapshotDescriptor,
+    },
     StartTransfer,
-    ReadChunk { id: u64, offset: u64 },
+    ReadChunk {
+        id: u64,
+        offset: u64,
+    },
     GetReport,
     ConfirmCommitted,
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
 use openraft::RaftSnapshotBuilder;
-use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 
 use super::{Types, to_log_id, to_position, to_raft_membership};
 use crate::replica::Replica;

@@ -107,8 +107,7 @@ impl LogIndex {
 
     /// Removes the entries at and before `through`.
     pub fn purge_entries(&mut self, through: LogPosition) {
-        while let Some(slot) = self.slots.pop_front_if(|slot| slot.position.index <= through.index)
-        {
+        while let Some(slot) = self.slots.pop_front_if(|slot| slot.position.index <= through.index) {
             self.release_slot(&slot);
         }
         self.memberships.retain(|(position, _)| position.index > through.index);

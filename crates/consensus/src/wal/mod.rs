@@ -26,8 +26,8 @@ use tokio::sync::{Notify, oneshot};
 use self::index::{LogIndex, Source};
 use self::record::Record;
 pub use self::record::{
-    Body, ENTRY_OVERHEAD_BYTES, FileIdentity, LogEntry, Membership, MembershipEntry, Vote,
-    decode_body, encode_frame, split_frame,
+    Body, ENTRY_OVERHEAD_BYTES, FileIdentity, LogEntry, Membership, MembershipEntry, Vote, decode_body, encode_frame,
+    split_frame,
 };
 pub use self::segment::sync_directory;
 use self::segment::{Location, Segment, get_segment_path};

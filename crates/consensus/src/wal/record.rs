@@ -116,7 +116,9 @@ pub enum Record {
     Vote(Vote),
     Entry(LogEntry),
     /// Removes the entries at and after `first_index`.
-    Truncate { first_index: u64 },
+    Truncate {
+        first_index: u64,
+    },
 }
 
 /// Appends `value` to `buffer` as one frame.

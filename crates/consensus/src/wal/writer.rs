@@ -84,11 +84,7 @@ impl Writer {
         Ok(())
     }
 
-    fn encode_records(
-        &mut self,
-        records: &[Record],
-        file: &Arc<File>,
-    ) -> io::Result<Vec<(LogPosition, Location)>> {
+    fn encode_records(&mut self, records: &[Record], file: &Arc<File>) -> io::Result<Vec<(LogPosition, Location)>> {
         self.buffer.clear();
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
         let mut locations = Vec::with_capacity(records.len());

@@ -39,7 +39,12 @@ impl Cluster {
         Self {
             groups: BTreeMap::new(),
             members: (1..=member_count).collect(),
-            options: GroupOptions { segment_bytes: 4096, cache_bytes: 2048, retained_bytes: 0, ..GroupOptions::default() },
+            options: GroupOptions {
+                segment_bytes: 4096,
+                cache_bytes: 2048,
+                retained_bytes: 0,
+                ..GroupOptions::default()
+            },
             may_initialize: true,
             deployment_id: "test",
             routes: Arc::default(),

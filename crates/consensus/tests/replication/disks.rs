@@ -134,7 +134,8 @@ async fn leader_with_an_unwritable_disk_steps_down_and_resumes_later() {
     fs::rename(&directory, directory.with_extension("moved")).unwrap();
     let mut committed = cluster.commit_entries(50).await;
     wait_until("the error", || cluster.groups[&leader].get_status().storage_error.is_some()).await;
-    wait_until("another leader", || cluster.find_leading_term().is_some_and(|term| term.leader != NodeId(leader))).await;
+    wait_until("another leader", || cluster.find_leading_term().is_some_and(|term| term.leader != NodeId(leader)))
+        .await;
     committed.extend(cluster.commit_entries(5).await);
 
     fs::rename(directory.with_extension("moved"), &directory).unwrap();

@@ -98,7 +98,9 @@ async fn leadership_is_transferred_to_the_target() {
     cluster.assert_replicated(&committed).await;
     let [target, _] = cluster.get_followers(cluster.wait_for_leader().await);
     let transferring = async {
-        while let term = cluster.wait_for_leader().await && term.leader.0 != target {
+        while let term = cluster.wait_for_leader().await
+            && term.leader.0 != target
+        {
             cluster.groups[&term.leader.0].transfer_leadership(NodeId(target)).await.ok();
             wait_for_value("a new term", || cluster.find_leading_term().filter(|new| *new > term)).await;
         }
