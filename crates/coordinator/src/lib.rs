@@ -1,1 +1,158 @@
 //! The coordinator role: catalog, placement, cuts and the oracle.
+//!
+//! The coordinators form one Raft group. Its leader commits a cut every tick, broadcasts it, and
+//! publishes it to the oracle's registers once pacing allows. Every coordinator holds one register,
+//! so reads need no leader. Row data never passes through here.
+
+mod config;
+mod cut_builder;
+mod history;
+mod leader;
+mod machine;
+mod metadata_draft;
+mod node_monitor;
+mod placement;
+mod register;
+mod state;
+mod term;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, HostConfig, RaftHost, ReplicatedMachine};
+use tidemark_repr::NodeId;
+use tidemark_rpc::control::{ControlResponse, FeedHub, OracleClient};
+use tidemark_rpc::{Network, Service, serve_requests};
+use tokio::time::Instant;
+
+pub use config::Config;
+use state::State;
+use term::LeaderTerm;
+
+/// The number of commands between two snapshots of the replicated state.
+const SNAPSHOT_INTERVAL: u64 = 6000;
+/// The pause before a leader whose command failed tries again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a coordinator needs from its process.
+pub struct CoordinatorContext {
+    /// This coordinator's index in `coordinator_addresses`.
+    pub index: u32,
+    /// The addresses of all coordinators.
+    pub coordinator_addresses: Vec<String>,
+    /// An existing directory for this node alone.
+    pub data_directory: PathBuf,
+    /// Identifies the deployment in files.
+    pub deployment_id: String,
+    /// The node's port.
+    pub network: Network,
+}
+
+/// What outlives a term.
+struct Coordinator {
+    config: Config,
+    machine: ReplicatedMachine<bool>,
+    state: Arc<RwLock<State>>,
+    hub: FeedHub,
+    oracle: OracleClient,
+    started_at: Instant,
+}
+
+impl Coordinator {
+    fn get_now_ms(&self) -> u64 {
+        config::to_millis(self.started_at.elapsed())
+    }
+
+    async fn sleep_until(&self, deadline_ms: u64) {
+        tokio::time::sleep_until(self.started_at + Duration::from_millis(deadline_ms)).await;
+    }
+}
+
+type CurrentTerm = Arc<RwLock<Option<Arc<LeaderTerm>>>>;
+
+/// Runs a coordinator until its Raft group fails.
+pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<()> {
+    let state = Arc::new(RwLock::new(State::default()));
+    let (_host, machine) = start_machine(&context, &config, state.clone()).await?;
+    let network = &context.network;
+    let coordinator = Arc::new(Coordinator {
+        config,
+        machine,
+        state,
+        hub: FeedHub::default(),
+        oracle: OracleClient::start(network, &context.coordinator_addresses),
+        started_at: Instant::now(),
+    });
+    let current = CurrentTerm::default();
+    let (for_reports, for_requests) = (current.clone(), current.clone());
+    tokio::spawn(coordinator.hub.serve(network, move |reports| {
+        if let Some(term) = &*for_reports.read() {
+            term.record_reports(reports);
+        }
+    }));
+    tokio::spawn(serve_requests(network, Service::Control, move |request| {
+        let term = for_requests.read().clone();
+        async move {
+            let Some(term) = term else { return ControlResponse::NotLeader };
+            term.handle_request(request).await.unwrap_or(ControlResponse::NotLeader)
+        }
+    }));
+    let register = tokio::spawn(register::serve_register(network.clone(), coordinator.clone()));
+    tokio::select! {
+        result = register => result?,
+        result = tokio::spawn(follow_leadership(coordinator, current)) => result?,
+    }
+}
+
+async fn start_machine(
+    context: &CoordinatorContext,
+    config: &Config,
+    state: Arc<RwLock<State>>,
+) -> anyhow::Result<(RaftHost, ReplicatedMachine<bool>)> {
+    let addresses = context.coordinator_addresses.clone();
+    let members = (0..addresses.len() as u32).map(NodeId).collect();
+    let host = RaftHost::start(HostConfig {
+        node_id: NodeId(context.index),
+        deployment_id: context.deployment_id.clone(),
+        network: context.network.clone(),
+        resolve_address: Arc::new(move |node| addresses.get(node.0 as usize).cloned()),
+    })?;
+    let group = host
+        .open_group(GroupConfig {
+            id: GroupId::Coordinator,
+            directory: context.data_directory.join("coordinator"),
+            members,
+            may_initialize: config.initialize,
+            options: GroupOptions { segment_bytes: 4 << 20, retained_bytes: 4 << 20, ..GroupOptions::default() },
+        })
+        .await?;
+    if config.force_coordinator_rejoin {
+        group.force_rejoin();
+    }
+    Ok((host, ReplicatedMachine::start(group, machine::SharedState(state), SNAPSHOT_INTERVAL).await?))
+}
+
+async fn follow_leadership(coordinator: Arc<Coordinator>, current: CurrentTerm) -> anyhow::Result<()> {
+    let mut leadership = coordinator.machine.watch_leadership();
+    loop {
+        let Some(term) = leadership.wait_for(|state| state.leading_term.is_some()).await?.leading_term else {
+            continue;
+        };
+        tracing::info!(term = term.number, "leading the coordinators");
+        metrics::counter!("tidemark_coordinator_terms_led_total").increment(1);
+        let leader = Arc::new(LeaderTerm::new(coordinator.clone(), term));
+        *current.write() = Some(leader.clone());
+        let result = tokio::select! {
+            result = leader.lead() => result,
+            _ = leadership.wait_for(|state| state.leading_term != Some(term)) => Ok(()),
+        };
+        *current.write() = None;
+        leader.end_term();
+        tracing::info!(term = term.number, ?result, "stopped leading the coordinators");
+        if leadership.borrow().leading_term == Some(term) {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}

@@ -12,7 +12,7 @@ pub use control::{
 };
 pub use transport::{
     Connection, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver, RpcClient, RpcError,
-    RpcPool, Sender, Service, serve_requests,
+    RpcPool, Sender, Service, create_crypto_provider, serve_requests,
 };
 
 /// What a role needs from its process.

@@ -201,6 +201,12 @@ impl Metadata {
         replicas.map_or(&[], Vec::as_slice)
     }
 
+    /// Returns the number of view and log replicas on `node`, retiring ones included.
+    pub fn count_replicas(&self, node: NodeId) -> usize {
+        let logs = self.logs.values().flat_map(|log| log.replicas.iter().chain(&log.retiring));
+        logs.chain(self.placements.values().flatten()).filter(|replica| **replica == node).count()
+    }
+
     /// Returns the node that relays the feed and the reports of `node`, if it has a relay.
     ///
     /// Above 64 nodes, the workers form groups by identifier, and the first live worker of a group

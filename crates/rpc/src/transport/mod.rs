@@ -18,7 +18,7 @@ pub use network::{Connection, Listener, Network, NetworkConfig};
 pub use receiver::Receiver;
 pub use request::{RpcClient, RpcPool, serve_requests};
 pub use sender::{Frame, Sender};
-pub use tls::NodeCredentials;
+pub use tls::{NodeCredentials, create_crypto_provider};
 
 /// The largest frame, and the most bytes that may wait to be written to one connection.
 const MAX_FRAME_BYTES: usize = 1 << 30;

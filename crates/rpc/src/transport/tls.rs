@@ -10,6 +10,12 @@ use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+/// Returns the cryptography of all TLS connections, those of SQL clients included.
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+pub fn create_crypto_provider() -> Arc<tokio_rustls::rustls::crypto::CryptoProvider> {
+    Arc::new(tokio_rustls::rustls::crypto::ring::default_provider())
+}
+
 /// The certificate with which a node proves that it belongs to a deployment, and the authority that
 /// it requires of its peers.
 #[derive(Clone)]
@@ -36,7 +42,7 @@ impl NodeCredentials {
         let mut roots = RootCertStore::empty();
         roots.add(read_certificate("ca.crt")?)?;
         let roots = Arc::new(roots);
-        let provider = Arc::new(tokio_rustls::rustls::crypto::ring::default_provider());
+        let provider = create_crypto_provider();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?

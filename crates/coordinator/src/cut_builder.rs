@@ -1,0 +1,72 @@
+//! The log heads and commit decisions that wait for the next cut.
+
+use std::collections::BTreeMap;
+
+use tidemark_repr::{CollectionId, LogId, LogPosition, Timestamp};
+use tidemark_rpc::{CommitDecision, LogAdvance, LogHead, TransactionId};
+
+use crate::state::State;
+
+/// Further decisions are ignored, and so expire.
+const MAX_PENDING_DECISIONS: usize = 1 << 16;
+
+/// A head only moves forward: all reported positions are committed, so the highest covers the others.
+#[derive(Default)]
+pub(crate) struct CutBuilder {
+    heads: BTreeMap<LogId, LogHead>,
+    decisions: BTreeMap<TransactionId, CommitDecision>,
+    /// The position of each log in the last cut that was built.
+    positions: BTreeMap<LogId, LogPosition>,
+}
+
+impl CutBuilder {
+    pub(crate) fn new(state: &State) -> Self {
+        let positions = state.logs.iter().filter_map(|(id, log)| Some((*id, log.position?))).collect();
+        Self { positions, ..Self::default() }
+    }
+
+    fn get_position(&self, log: LogId) -> Option<LogPosition> {
+        self.heads.get(&log).map(|head| head.position).or(self.positions.get(&log).copied())
+    }
+
+    /// Returns whether `head` is news.
+    pub(crate) fn record_head(&mut self, head: LogHead) -> bool {
+        let is_new = self.get_position(head.log).is_none_or(|position| position.index < head.position.index);
+        if is_new {
+            self.heads.insert(head.log, head);
+        }
+        is_new
+    }
+
+    pub(crate) fn record_decision(&mut self, decision: CommitDecision) {
+        if self.decisions.len() < MAX_PENDING_DECISIONS {
+            self.decisions.insert(decision.id, decision);
+        }
+    }
+
+    /// Returns the log advances of the cut at `timestamp`, which must directly follow `state`.
+    pub(crate) fn build_advances(&mut self, state: &State, timestamp: Timestamp) -> Vec<LogAdvance> {
+        let mut advances = BTreeMap::new();
+        for (log, head) in std::mem::take(&mut self.heads) {
+            let previous = self.positions.insert(log, head.position);
+            let changed = head.tables.iter().filter(|(_, index)| previous.is_none_or(|cut| *index > cut.index));
+            let tables: Vec<CollectionId> = changed.map(|(table, _)| *table).collect();
+            advances.insert(log, LogAdvance { log, position: head.position, tables, commits: Vec::new() });
+        }
+        self.decisions.retain(|id, _| timestamp <= id.deadline && state.find_outcome(*id).is_none());
+        let positions = &self.positions;
+        let is_covered =
+            |(log, prepare): &(LogId, LogPosition)| positions.get(log).is_some_and(|cut| cut.index >= prepare.index);
+        for (id, decision) in self.decisions.extract_if(.., |_, decision| decision.prepares.iter().all(is_covered)) {
+            for (log, _) in decision.prepares {
+                let unchanged = LogAdvance { log, position: positions[&log], tables: Vec::new(), commits: Vec::new() };
+                let advance = advances.entry(log).or_insert(unchanged);
+                advance.commits.push(id);
+                advance.tables.extend(&decision.tables);
+                advance.tables.sort_unstable();
+                advance.tables.dedup();
+            }
+        }
+        advances.into_values().collect()
+    }
+}

@@ -1,0 +1,276 @@
+//! The leader's decisions for one term, as a state machine without I/O.
+//!
+//! Everything here is volatile. A new leader rebuilds it from the replicated state and from the
+//! reports that nodes repeat when they see a new term.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Timestamp};
+use tidemark_rpc::control::{ClusterDescription, FeedEvent, MetadataChange, NodeDescription, NodeReport, Report};
+use tidemark_rpc::{CommitDecision, Cut, LogAdvance, LogDescriptor, Metadata, Role};
+use tidemark_timeline::{CutClock, CutSchedule, FrontierMerger, FrontierSummary, OracleValue, Pacer};
+
+use crate::config::{Config, to_millis};
+use crate::cut_builder::CutBuilder;
+use crate::history::HistoryPolicy;
+use crate::metadata_draft::{ChangeRequest, MetadataDraft};
+use crate::node_monitor::NodeMonitor;
+use crate::placement::{self, WorkerHealth};
+use crate::state::{Command, State};
+
+/// The interval of compaction commands and of failure detection.
+const MAINTENANCE_INTERVAL_MS: u64 = 100;
+/// Placement is reviewed this often, besides after every metadata change.
+const PLACEMENT_INTERVAL_MS: u64 = 500;
+/// A longer time between two cuts is a stall of the leader, and does not count as the nodes' silence.
+const MAX_COUNTED_GAP_MS: u64 = 100;
+/// Each millisecond between two summaries allows this many entries, which bounds their bandwidth.
+const SUMMARY_ENTRIES_PER_MS: u64 = 10;
+/// Further requests are dropped, and retried by their senders.
+const MAX_PENDING_REQUESTS: usize = 2048;
+
+pub(crate) struct Leader {
+    config: Config,
+    clock: CutClock,
+    schedule: CutSchedule,
+    pacer: Pacer,
+    frontiers: FrontierMerger,
+    cut_builder: CutBuilder,
+    monitor: NodeMonitor,
+    history: HistoryPolicy,
+    requests: BTreeMap<u128, ChangeRequest>,
+    published: Timestamp,
+    summary: Arc<FrontierSummary>,
+    /// The metadata version of the last change to a placement.
+    placement_version: u64,
+    /// The time during which this leader made cuts. Timeouts and leases are measured in it.
+    active_ms: u64,
+    last_cut_ms: u64,
+    next_maintenance_ms: u64,
+    next_compaction_ms: u64,
+    next_placement_ms: u64,
+    next_summary_ms: Option<u64>,
+}
+
+impl Leader {
+    pub(crate) fn new(config: &Config, state: &State, now_ms: u64) -> Self {
+        let mut leader = Self {
+            config: config.clone(),
+            clock: CutClock::new(state.last_cut, now_ms),
+            schedule: CutSchedule::new(to_millis(config.tick)),
+            pacer: Pacer::new(to_millis(config.pace_limit)),
+            frontiers: FrontierMerger::default(),
+            cut_builder: CutBuilder::new(state),
+            monitor: NodeMonitor::default(),
+            history: HistoryPolicy::new(config, state, 0),
+            requests: BTreeMap::new(),
+            published: 0,
+            summary: Arc::default(),
+            placement_version: state.metadata.version,
+            active_ms: 0,
+            last_cut_ms: now_ms,
+            next_maintenance_ms: 0,
+            // The workers' first reports must arrive before a summary or a compaction is derived.
+            next_compaction_ms: now_ms + MAINTENANCE_INTERVAL_MS,
+            next_placement_ms: 0,
+            next_summary_ms: None,
+        };
+        leader.track_nodes(&state.metadata);
+        leader
+    }
+
+    fn track_nodes(&mut self, metadata: &Metadata) {
+        for node in metadata.nodes.values() {
+            if self.monitor.track_node(node, self.active_ms) && matches!(node.role, Role::Compute | Role::Ingest) {
+                self.frontiers.add_worker(node.id, node.role == Role::Compute);
+            }
+        }
+        for (node, _) in self.monitor.nodes.extract_if(.., |node, _| metadata.get_node(*node).is_none()) {
+            self.frontiers.remove_worker(node);
+        }
+    }
+
+    pub(crate) fn record_report(&mut self, NodeReport { node, sequence, report }: NodeReport, now_ms: u64) {
+        match (report, self.monitor.accept_report(node, sequence, self.active_ms)) {
+            // A committed position stays true, however late it arrives.
+            (Report::LogHead(head), _) => {
+                if self.cut_builder.record_head(head) {
+                    self.schedule.record_work(now_ms);
+                }
+            }
+            (_, None) => {}
+            (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
+            (Report::LogStatus(status), Some(record)) => drop(record.logs.insert(status.log, status)),
+            (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
+            (Report::Holds(summary), Some(_)) => self.history.record_holds(node, summary, self.active_ms),
+        }
+    }
+
+    pub(crate) fn submit_request(&mut self, request_id: u128, request: ChangeRequest, now_ms: u64) {
+        if self.requests.len() < MAX_PENDING_REQUESTS {
+            self.requests.insert(request_id, request);
+            self.schedule.record_work(now_ms);
+        }
+    }
+
+    pub(crate) fn submit_decision(&mut self, decision: CommitDecision, now_ms: u64) {
+        self.cut_builder.record_decision(decision);
+        self.schedule.record_work(now_ms);
+    }
+
+    pub(crate) fn get_cut_deadline_ms(&self) -> u64 {
+        self.schedule.get_deadline_ms()
+    }
+
+    /// Builds the command that follows `state`. It must be committed before the next one is built.
+    pub(crate) fn build_command(&mut self, state: &State, wall_clock_ms: u64, now_ms: u64) -> Command {
+        self.active_ms += (now_ms - std::mem::replace(&mut self.last_cut_ms, now_ms)).min(MAX_COUNTED_GAP_MS);
+        let time = self.clock.choose_time(state.last_cut, wall_clock_ms.max(self.config.min_timestamp), now_ms);
+        self.schedule.record_cut(time.timestamp, now_ms);
+        let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };
+        let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
+        for (request_id, request) in std::mem::take(&mut self.requests) {
+            if state.find_result(request_id).is_none() {
+                command.results.push((request_id, draft.handle_request(request)));
+            }
+        }
+        let logs = self.cut_builder.build_advances(state, time.timestamp);
+        draft.push_changes(mark_logs_initialized(&state.metadata, &logs));
+        if now_ms >= self.next_maintenance_ms {
+            self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;
+            let timeout_ms = to_millis(self.config.node_timeout);
+            draft.push_changes(self.monitor.update_statuses(draft.get_metadata(), timeout_ms, self.active_ms));
+            command.truncations = self.monitor.find_truncations(state);
+            command.subscribed = self.history.find_subscription_change(state);
+        }
+        if draft.has_changes() || now_ms >= self.next_placement_ms {
+            self.next_placement_ms = now_ms + PLACEMENT_INTERVAL_MS;
+            self.review_placement(&mut draft);
+        }
+        command.update = draft.into_update().map(Arc::new);
+        let metadata_version = command.update.as_ref().map_or(state.metadata.version, |update| update.version);
+        command.cut = Arc::new(Cut { previous: state.last_cut, timestamp: time.timestamp, metadata_version, logs });
+        command
+    }
+
+    fn review_placement(&mut self, draft: &mut MetadataDraft) {
+        let health = ReportedHealth { leader: self, metadata: draft.get_metadata() };
+        let views = placement::place_views(draft.get_metadata(), &health);
+        let logs = placement::place_logs(draft.get_metadata(), self.config.log_replicas.into(), &health);
+        if !views.is_empty() {
+            self.placement_version = draft.get_metadata().version;
+        }
+        draft.push_changes(views.into_iter().chain(logs));
+        draft.push_changes(placement::remove_drained_nodes(draft.get_metadata()));
+    }
+
+    /// Notes that `command` is applied to `state`, and returns what to broadcast.
+    pub(crate) fn record_commit(&mut self, command: Command, state: &State, now_ms: u64) -> Vec<FeedEvent> {
+        self.pacer.record_cut(command.cut.get_oracle_value(), now_ms);
+        if command.update.is_some() {
+            self.track_nodes(&state.metadata);
+        }
+        command.update.map(FeedEvent::Update).into_iter().chain([FeedEvent::Cut(command.cut)]).collect()
+    }
+
+    /// Returns the latest cut that pacing allows to be published now.
+    pub(crate) fn release_cuts(&mut self, now_ms: u64) -> Option<OracleValue> {
+        self.pacer.get_deadline_ms()?;
+        self.pacer.release_cuts(self.frontiers.get_paced_upper(), now_ms)
+    }
+
+    pub(crate) fn get_release_deadline_ms(&self) -> Option<u64> {
+        self.pacer.get_deadline_ms()
+    }
+
+    /// Notes that a majority of the registers hold `value`, and returns what to broadcast.
+    pub(crate) fn record_publication(&mut self, value: OracleValue, state: &State, now_ms: u64) -> Vec<FeedEvent> {
+        self.published = self.published.max(value.timestamp);
+        self.schedule.record_publication(value.timestamp);
+        self.frontiers.record_publication(self.published);
+        let mut events = Vec::new();
+        if now_ms >= self.next_summary_ms.unwrap_or(self.next_compaction_ms) {
+            let summary = Arc::new(self.frontiers.build_summary());
+            let entry_count = (summary.exceptions.len() + summary.lagging_nodes.len()) as u64;
+            let is_first = self.next_summary_ms.replace(now_ms + entry_count / SUMMARY_ENTRIES_PER_MS).is_none();
+            if is_first || summary != self.summary {
+                self.summary = summary.clone();
+                events.push(FeedEvent::Summary(summary));
+            }
+        }
+        events.push(FeedEvent::Published(value));
+        if now_ms >= self.next_compaction_ms {
+            self.next_compaction_ms = now_ms + MAINTENANCE_INTERVAL_MS;
+            let compaction = self.history.build_compaction(state, self.published, &self.summary, self.active_ms);
+            events.extend(compaction.map(|compaction| FeedEvent::Compaction(Arc::new(compaction))));
+        }
+        events
+    }
+
+    /// Returns whether another coordinator is more likely to reach the nodes.
+    pub(crate) fn is_isolated(&self, metadata: &Metadata) -> bool {
+        self.monitor.is_isolated(metadata, to_millis(self.config.node_timeout) / 2, self.active_ms)
+    }
+
+    pub(crate) fn describe_cluster(&self, state: &State, leader: NodeId, term: u64) -> ClusterDescription {
+        let nodes = self.monitor.nodes.iter().map(|(&id, record)| {
+            let is_replica = |log| state.metadata.logs.get(log).is_some_and(|log| log.replicas.contains(&id));
+            let is_alive = self.monitor.get_silence_ms(id, self.active_ms) < to_millis(self.config.node_timeout);
+            let led = record.logs.iter().filter(|(log, status)| status.leader_voters.is_some() && is_replica(log));
+            NodeDescription {
+                id,
+                memory_bytes: record.memory_bytes,
+                led_logs: led.filter(|_| is_alive).map(|(log, _)| *log).collect(),
+                frontiers: self.frontiers.get_report(id).cloned(),
+            }
+        });
+        let holds = self.history.describe_holds(state, self.published, &self.summary);
+        ClusterDescription { leader, term, published: self.published, nodes: nodes.collect(), holds }
+    }
+}
+
+fn mark_logs_initialized(metadata: &Metadata, advances: &[LogAdvance]) -> Vec<MetadataChange> {
+    let logs = advances.iter().filter_map(|advance| Some((advance.log, metadata.logs.get(&advance.log)?)));
+    logs.filter(|(_, log)| !log.is_initialized)
+        .map(|(id, log)| MetadataChange::SetLog(id, LogDescriptor { is_initialized: true, ..log.clone() }))
+        .collect()
+}
+
+struct ReportedHealth<'a> {
+    leader: &'a Leader,
+    metadata: &'a Metadata,
+}
+
+impl ReportedHealth<'_> {
+    /// Returns the upper of a hydrated replica, capped at the published timestamp.
+    fn find_upper(&self, view: CollectionId, node: NodeId) -> Option<Timestamp> {
+        let report = self.leader.frontiers.get_report(node)?;
+        let partition = PartitionId { collection: view, index: 0 };
+        let upper = match report.exceptions.iter().find(|exception| exception.partition == partition) {
+            Some(exception) => exception.is_hydrated.then_some(exception.upper)?,
+            None => report.upper,
+        };
+        (report.metadata_version >= self.leader.placement_version).then_some(upper.min(self.leader.published))
+    }
+}
+
+impl WorkerHealth for ReportedHealth<'_> {
+    fn has_caught_up(&self, view: CollectionId, node: NodeId) -> bool {
+        let replicas = self.metadata.placements.get(&view).into_iter().flatten();
+        let highest = replicas.filter_map(|replica| self.find_upper(view, *replica)).max().unwrap_or(0);
+        self.find_upper(view, node).is_some_and(|upper| upper + MAINTENANCE_INTERVAL_MS >= highest)
+    }
+
+    fn is_lost(&self, node: NodeId) -> bool {
+        let silence_ms = self.leader.monitor.get_silence_ms(node, self.leader.active_ms);
+        let is_down = self.metadata.get_node(node).is_none_or(|node| node.status == tidemark_rpc::NodeStatus::Down);
+        is_down && silence_ms >= to_millis(self.leader.config.log_replacement_timeout)
+    }
+
+    fn has_voters(&self, log: LogId, replicas: &[NodeId]) -> bool {
+        let statuses = replicas.iter().filter_map(|node| self.leader.monitor.get_log_status(*node, log));
+        let mut voters = statuses.filter_map(|status| status.leader_voters.as_ref());
+        voters.any(|voters| voters.len() == replicas.len() && voters.iter().all(|node| replicas.contains(node)))
+    }
+}

@@ -1,0 +1,105 @@
+//! The metadata changes of one cut, while the leader collects them.
+
+use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_rpc::control::{MetadataChange, MetadataUpdate, Registration};
+use tidemark_rpc::{Metadata, NodeDescriptor, NodeStatus, Role};
+use tidemark_sql::CatalogOp;
+
+/// Lower identifiers are reserved for coordinators.
+const FIRST_ASSIGNED_NODE_ID: u32 = 16;
+
+/// A request that changes the metadata.
+#[derive(Clone, Debug)]
+pub(crate) enum ChangeRequest {
+    Register(Registration),
+    ExecuteDdl(Vec<CatalogOp>),
+    Drain(String),
+}
+
+/// The next metadata version, and the changes that lead to it.
+pub(crate) struct MetadataDraft {
+    metadata: Metadata,
+    changes: Vec<MetadataChange>,
+    last_node_id: u32,
+}
+
+impl MetadataDraft {
+    pub(crate) fn new(current: &Metadata, last_node_id: u32, timestamp: Timestamp) -> Self {
+        let metadata = Metadata { version: current.version + 1, timestamp, ..current.clone() };
+        Self { metadata, changes: Vec::new(), last_node_id: last_node_id.max(FIRST_ASSIGNED_NODE_ID - 1) }
+    }
+
+    pub(crate) fn get_metadata(&self) -> &Metadata {
+        &self.metadata
+    }
+
+    pub(crate) fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    fn try_push_change(&mut self, change: MetadataChange) -> SqlResult<()> {
+        self.metadata.apply_change(&change, self.metadata.timestamp)?;
+        self.changes.push(change);
+        Ok(())
+    }
+
+    /// Adds changes to nodes, logs or placements, which cannot fail.
+    pub(crate) fn push_changes(&mut self, changes: impl IntoIterator<Item = MetadataChange>) {
+        for change in changes {
+            self.try_push_change(change).ok();
+        }
+    }
+
+    pub(crate) fn handle_request(&mut self, request: ChangeRequest) -> SqlResult<()> {
+        match request {
+            ChangeRequest::Register(registration) => self.register_node(registration),
+            ChangeRequest::ExecuteDdl(operations) => self.try_push_change(MetadataChange::Catalog(operations)),
+            ChangeRequest::Drain(name) => {
+                let node = self.metadata.find_node(&name).ok_or_else(|| {
+                    SqlError::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"))
+                })?;
+                if node.role == Role::Coordinator {
+                    let message = format!("node \"{name}\" is a coordinator and cannot be drained");
+                    return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+                }
+                self.try_push_change(MetadataChange::SetNode(NodeDescriptor { is_draining: true, ..node.clone() }))
+            }
+        }
+    }
+
+    fn register_node(&mut self, registration: Registration) -> SqlResult<()> {
+        let Registration { name, role, address, coordinator_index, cluster } = registration;
+        let existing = self.metadata.find_node(&name).cloned();
+        let is_same_node =
+            |node: &NodeDescriptor| node.role == role && coordinator_index.is_none_or(|index| index == node.id.0);
+        if let Some(node) = existing.as_ref().filter(|node| !is_same_node(node)) {
+            let message = format!("the name \"{name}\" belongs to {} node {}", node.role, node.id);
+            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+        }
+        if let Some((name, replication_factor)) = cluster.clone()
+            && self.metadata.catalog.find_cluster(&name).is_none()
+        {
+            let create = CatalogOp::CreateCluster { name, replication_factor, if_not_exists: false };
+            self.try_push_change(MetadataChange::Catalog(vec![create]))?;
+        }
+        let id = existing.as_ref().map(|node| node.id.0).or(coordinator_index).unwrap_or_else(|| {
+            self.last_node_id += 1;
+            self.last_node_id
+        });
+        self.try_push_change(MetadataChange::SetNode(NodeDescriptor {
+            id: NodeId(id),
+            name,
+            role,
+            address,
+            cluster: cluster.map(|(name, _)| name),
+            incarnation: self.metadata.version,
+            status: NodeStatus::Up,
+            is_draining: existing.is_some_and(|node| node.is_draining),
+        }))
+    }
+
+    pub(crate) fn into_update(self) -> Option<MetadataUpdate> {
+        let Metadata { version, timestamp, .. } = self.metadata;
+        self.has_changes().then_some(MetadataUpdate { version, timestamp, changes: self.changes })
+    }
+}

@@ -1,0 +1,103 @@
+//! What the leader has heard from each node.
+
+use std::collections::BTreeMap;
+
+use tidemark_repr::{LogId, NodeId, Timestamp};
+use tidemark_rpc::control::MetadataChange;
+use tidemark_rpc::{LogStatus, Metadata, NodeDescriptor, NodeStatus, Role};
+
+use crate::state::State;
+
+/// Past this many retained cuts of a log, a live replica with an old checkpoint no longer keeps them.
+const MAX_RETAINED_CUTS: usize = 100_000;
+
+#[derive(Default)]
+pub(crate) struct NodeRecord {
+    /// The incarnation and the counter of the latest report.
+    sequence: (u64, u64),
+    heard_at_ms: u64,
+    pub(crate) memory_bytes: u64,
+    pub(crate) logs: BTreeMap<LogId, LogStatus>,
+}
+
+impl NodeRecord {
+    fn has_reported(&self) -> bool {
+        self.sequence.1 > 0
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct NodeMonitor {
+    pub(crate) nodes: BTreeMap<NodeId, NodeRecord>,
+}
+
+impl NodeMonitor {
+    /// Starts the timeout of `node` if its process is new to this leader, and returns whether it is.
+    pub(crate) fn track_node(&mut self, node: &NodeDescriptor, now_ms: u64) -> bool {
+        let is_new = self.nodes.get(&node.id).is_none_or(|record| record.sequence.0 < node.incarnation);
+        if is_new {
+            let record = NodeRecord { sequence: (node.incarnation, 0), heard_at_ms: now_ms, ..NodeRecord::default() };
+            self.nodes.insert(node.id, record);
+        }
+        is_new
+    }
+
+    /// Returns the record of `node` unless it is unknown or a later report has overtaken this one.
+    pub(crate) fn accept_report(&mut self, node: NodeId, sequence: (u64, u64), now_ms: u64) -> Option<&mut NodeRecord> {
+        let record = self.nodes.get_mut(&node).filter(|record| record.sequence < sequence)?;
+        (record.sequence, record.heard_at_ms) = (sequence, now_ms);
+        Some(record)
+    }
+
+    pub(crate) fn get_silence_ms(&self, node: NodeId, now_ms: u64) -> u64 {
+        self.nodes.get(&node).map_or(0, |record| now_ms.saturating_sub(record.heard_at_ms))
+    }
+
+    /// Marks silent nodes as down, and reporting ones as up.
+    pub(crate) fn update_statuses(&self, metadata: &Metadata, timeout_ms: u64, now_ms: u64) -> Vec<MetadataChange> {
+        let changed = metadata.nodes.values().filter_map(|node| {
+            let record = self.nodes.get(&node.id).filter(|record| record.sequence.0 >= node.incarnation)?;
+            let status = match node.status {
+                _ if self.get_silence_ms(node.id, now_ms) >= timeout_ms => NodeStatus::Down,
+                NodeStatus::Down if !record.has_reported() => NodeStatus::Down,
+                _ => NodeStatus::Up,
+            };
+            (status != node.status).then(|| NodeDescriptor { status, ..NodeDescriptor::clone(node) })
+        });
+        changed
+            .inspect(|node| tracing::warn!(node = node.name, status = node.get_status_name(), "node status changed"))
+            .map(MetadataChange::SetNode)
+            .collect()
+    }
+
+    /// Returns whether most nodes that reported to this leader have fallen silent, which suggests that
+    /// the leader, not they, lost its links.
+    pub(crate) fn is_isolated(&self, metadata: &Metadata, timeout_ms: u64, now_ms: u64) -> bool {
+        let nodes =
+            metadata.nodes.values().filter(|node| node.role != Role::Coordinator && node.status == NodeStatus::Up);
+        let is_silent = |node: NodeId| {
+            self.nodes.get(&node).is_some_and(NodeRecord::has_reported)
+                && self.get_silence_ms(node, now_ms) >= timeout_ms
+        };
+        nodes.clone().filter(|node| is_silent(node.id)).count() * 2 > nodes.count()
+    }
+
+    pub(crate) fn get_log_status(&self, node: NodeId, log: LogId) -> Option<&LogStatus> {
+        self.nodes.get(&node)?.logs.get(&log)
+    }
+
+    /// Returns, for each log, the cuts that the checkpoints of a majority and of all live replicas cover.
+    pub(crate) fn find_truncations(&self, state: &State) -> Vec<(LogId, Timestamp)> {
+        let truncations = state.logs.iter().filter_map(|(&id, cuts)| {
+            let log = state.metadata.logs.get(&id)?;
+            let is_up = |node: &&NodeId| state.metadata.get_node(**node).is_some_and(|n| n.status == NodeStatus::Up);
+            let get_checkpoint = |node: &NodeId| self.get_log_status(*node, id).map_or(0, |status| status.checkpoint);
+            let mut checkpoints: Vec<Timestamp> = log.replicas.iter().filter(is_up).map(get_checkpoint).collect();
+            checkpoints.sort_unstable_by(|left, right| right.cmp(left));
+            let of_majority = *checkpoints.get(log.replicas.len() / 2)?;
+            let through = if cuts.advances.len() > MAX_RETAINED_CUTS { of_majority } else { *checkpoints.last()? };
+            (cuts.advances.front()?.0 <= through).then_some((id, through))
+        });
+        truncations.collect()
+    }
+}

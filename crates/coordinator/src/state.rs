@@ -1,0 +1,151 @@
+//! The replicated state, and the commands that change it.
+//!
+//! A command states results, not requests: the leader has one command in flight at a time and decides
+//! everything against the state that the command will meet. Replaying a log therefore never depends on
+//! the placement policy of the version that replays it. Commands and snapshots are on-disk formats.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{CollectionId, LogId, LogPosition, SqlResult, Timestamp};
+use tidemark_rpc::control::MetadataUpdate;
+use tidemark_rpc::{CommitOutcome, Cut, CutHistory, LogAdvance, Metadata, TransactionId};
+use tidemark_timeline::{CutTime, OracleValue, SkippedTime};
+
+/// How long after its deadline the outcome of a transaction is remembered.
+const DECISION_RETENTION_MS: u64 = 60_000;
+/// The number of request results that are remembered for retries.
+const MAX_REQUEST_RESULTS: usize = 4096;
+
+/// One cut with everything else that is decided at its timestamp.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Command {
+    pub(crate) cut: Arc<Cut>,
+    pub(crate) skipped_ms: u64,
+    pub(crate) update: Option<Arc<MetadataUpdate>>,
+    /// The results of the requests that this command handles.
+    pub(crate) results: Vec<(u128, SqlResult<()>)>,
+    /// Discards each log's cuts up to a timestamp.
+    pub(crate) truncations: Vec<(LogId, Timestamp)>,
+    /// Replaces the set of subscribed collections.
+    pub(crate) subscribed: Option<BTreeSet<CollectionId>>,
+}
+
+/// The cuts of one log that some replica may still need.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogCuts {
+    pub(crate) position: Option<LogPosition>,
+    pub(crate) advances: VecDeque<(Timestamp, LogAdvance)>,
+    compacted_through: Timestamp,
+}
+
+/// What the coordinators agree on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) metadata: Arc<Metadata>,
+    pub(crate) last_cut: Timestamp,
+    pub(crate) skipped_time: SkippedTime,
+    pub(crate) subscribed: BTreeSet<CollectionId>,
+    /// The highest node identifier ever assigned.
+    pub(crate) last_node_id: u32,
+    decisions: BTreeMap<TransactionId, Timestamp>,
+    /// The decisions of transactions with an earlier deadline are forgotten.
+    oldest_deadline: Timestamp,
+    results: VecDeque<(u128, OracleValue, SqlResult<()>)>,
+    /// Stored separately, in a denser encoding.
+    #[serde(skip)]
+    pub(crate) logs: BTreeMap<LogId, LogCuts>,
+}
+
+impl State {
+    /// Returns whether `command` took effect. One that was built on an earlier state does not.
+    pub(crate) fn apply_command(&mut self, command: &Command) -> anyhow::Result<bool> {
+        let cut = &command.cut;
+        if cut.previous != self.last_cut {
+            return Ok(false);
+        }
+        if let Some(update) = &command.update {
+            self.metadata = Arc::new(self.metadata.apply_update(update)?);
+            self.last_node_id = self.metadata.nodes.keys().map(|id| id.0).fold(self.last_node_id, Ord::max);
+        }
+        self.last_cut = cut.timestamp;
+        self.skipped_time.record_cut(CutTime { timestamp: cut.timestamp, skipped_ms: command.skipped_ms });
+        for advance in &cut.logs {
+            let log = self.logs.entry(advance.log).or_default();
+            log.position = Some(advance.position);
+            log.advances.push_back((cut.timestamp, advance.clone()));
+            self.decisions.extend(advance.commits.iter().map(|id| (*id, cut.timestamp)));
+        }
+        for (log, through) in &command.truncations {
+            let log = self.logs.entry(*log).or_default();
+            while let Some((timestamp, _)) = log.advances.pop_front_if(|(timestamp, _)| *timestamp <= *through) {
+                log.compacted_through = timestamp;
+            }
+        }
+        if let Some(subscribed) = &command.subscribed {
+            self.subscribed.clone_from(subscribed);
+        }
+        let results = command.results.iter().map(|(id, result)| (*id, cut.get_oracle_value(), result.clone()));
+        self.results.extend(results);
+        self.forget_old_results();
+        Ok(true)
+    }
+
+    fn forget_old_results(&mut self) {
+        self.results.drain(..self.results.len().saturating_sub(MAX_REQUEST_RESULTS));
+        let oldest_deadline = self.skipped_time.subtract_duration(self.last_cut, DECISION_RETENTION_MS);
+        self.oldest_deadline = self.oldest_deadline.max(oldest_deadline);
+        while let Some(entry) = self.decisions.first_entry().filter(|e| e.key().deadline < self.oldest_deadline) {
+            entry.remove();
+        }
+    }
+
+    /// Returns the value that publishes the last cut.
+    pub(crate) fn get_oracle_value(&self) -> OracleValue {
+        OracleValue { timestamp: self.last_cut + 1, metadata_version: self.metadata.version }
+    }
+
+    /// Returns the outcome of a transaction, or `None` while a later cut can still commit it.
+    pub(crate) fn find_outcome(&self, id: TransactionId) -> Option<CommitOutcome> {
+        match self.decisions.get(&id) {
+            Some(timestamp) => Some(CommitOutcome::Committed(*timestamp)),
+            None if id.deadline < self.oldest_deadline => Some(CommitOutcome::Unknown),
+            None => (id.deadline <= self.last_cut).then_some(CommitOutcome::Expired),
+        }
+    }
+
+    /// Returns the result of a handled request, with the value that publishes its cut.
+    pub(crate) fn find_result(&self, request_id: u128) -> Option<(OracleValue, &SqlResult<()>)> {
+        self.results.iter().rev().find(|(id, ..)| *id == request_id).map(|(_, value, result)| (*value, result))
+    }
+
+    pub(crate) fn get_cut_history(&self, log: LogId, after: Timestamp) -> CutHistory {
+        let mut advances = Vec::new();
+        if let Some(log) = self.logs.get(&log) {
+            if after < log.compacted_through {
+                return CutHistory::Compacted { through: log.compacted_through };
+            }
+            let first_index = log.advances.partition_point(|(timestamp, _)| *timestamp <= after);
+            advances.extend(log.advances.range(first_index..).cloned());
+        }
+        CutHistory::Cuts { advances, through: self.last_cut, metadata_version: self.metadata.version }
+    }
+
+    pub(crate) fn encode(&self) -> anyhow::Result<Vec<u8>> {
+        Ok(postcard::to_stdvec(&(bytes::Bytes::from(rmp_serde::to_vec_named(self)?), &self.logs))?)
+    }
+
+    pub(crate) fn decode(snapshot: &[u8]) -> anyhow::Result<Self> {
+        let (named, logs): (&[u8], _) = postcard::from_bytes(snapshot)?;
+        Ok(Self { logs, ..decode_named(named)? })
+    }
+}
+
+/// Decodes MessagePack with named fields, which tolerates added fields and reordered variants.
+pub(crate) fn decode_named<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    let mut deserializer = rmp_serde::Deserializer::from_read_ref(bytes);
+    // The binder limits the nesting of plans, and a plan level takes several levels here.
+    deserializer.set_max_depth(u16::MAX.into());
+    Ok(T::deserialize(&mut deserializer)?)
+}

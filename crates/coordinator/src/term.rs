@@ -1,0 +1,223 @@
+//! The tasks of one term of leadership: committing cuts, publishing them and answering requests.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use tidemark_consensus::Term;
+use tidemark_repr::NodeId;
+use tidemark_rpc::control::{ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport};
+use tidemark_rpc::{CommitDecision, Metadata};
+use tidemark_timeline::OracleValue;
+use tokio::sync::{Notify, watch};
+
+use crate::Coordinator;
+use crate::config::to_millis;
+use crate::leader::Leader;
+use crate::metadata_draft::ChangeRequest;
+
+const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct LeaderTerm {
+    coordinator: Arc<Coordinator>,
+    term: Term,
+    /// Locked before the replicated state, where both are needed.
+    leader: Mutex<Leader>,
+    /// The metadata that was broadcast last, which can trail the replicated state by one command.
+    broadcast_metadata: Mutex<Arc<Metadata>>,
+    has_earlier_cut_deadline: Notify,
+    has_pending_cut: Notify,
+    released: watch::Sender<OracleValue>,
+    /// The published value, marked as changed after every cut too. `None` once the term has ended.
+    progress: watch::Sender<Option<OracleValue>>,
+}
+
+impl LeaderTerm {
+    pub(crate) fn new(coordinator: Arc<Coordinator>, term: Term) -> Self {
+        let state = coordinator.state.read();
+        let leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
+        let broadcast_metadata = Mutex::new(state.metadata.clone());
+        drop(state);
+        Self {
+            coordinator,
+            term,
+            leader: Mutex::new(leader),
+            broadcast_metadata,
+            has_earlier_cut_deadline: Notify::new(),
+            has_pending_cut: Notify::new(),
+            released: watch::Sender::default(),
+            progress: watch::Sender::new(Some(OracleValue::default())),
+        }
+    }
+
+    /// Leads until a command cannot be committed.
+    pub(crate) async fn lead(&self) -> anyhow::Result<()> {
+        tokio::select! {
+            result = self.commit_cuts() => result,
+            result = self.publish_cuts() => result,
+            result = self.resign_when_isolated() => result,
+        }
+    }
+
+    /// Fails the requests that wait for this term.
+    pub(crate) fn end_term(&self) {
+        self.progress.send_replace(None);
+    }
+
+    /// Runs `update` and wakes the tasks whose next step it changes.
+    fn update_leader(&self, update: impl FnOnce(&mut Leader, u64)) {
+        let now_ms = self.coordinator.get_now_ms();
+        let mut leader = self.leader.lock();
+        let cut_deadline_ms = leader.get_cut_deadline_ms();
+        update(&mut leader, now_ms);
+        if leader.get_cut_deadline_ms() < cut_deadline_ms {
+            self.has_earlier_cut_deadline.notify_one();
+        }
+        if let Some(value) = leader.release_cuts(now_ms) {
+            self.released.send_replace(value);
+        }
+    }
+
+    pub(crate) fn record_reports(&self, reports: Vec<NodeReport>) {
+        self.update_leader(|leader, now_ms| reports.into_iter().for_each(|r| leader.record_report(r, now_ms)));
+    }
+
+    fn broadcast_events(&self, events: Vec<FeedEvent>, new_metadata: Option<&Arc<Metadata>>) {
+        let mut metadata = self.broadcast_metadata.lock();
+        if let Some(new_metadata) = new_metadata {
+            metadata.clone_from(new_metadata);
+        }
+        for event in events {
+            let sequence = self.coordinator.started_at.elapsed().as_nanos() as u64;
+            let message = FeedMessage { term: self.term.to_u64(), leader: self.term.leader, sequence, event };
+            self.coordinator.hub.broadcast(&message, &metadata);
+        }
+    }
+
+    async fn commit_cuts(&self) -> anyhow::Result<()> {
+        let coordinator = &self.coordinator;
+        loop {
+            let deadline_ms = self.leader.lock().get_cut_deadline_ms();
+            if coordinator.get_now_ms() < deadline_ms {
+                tokio::select! {
+                    () = coordinator.sleep_until(deadline_ms) => {}
+                    () = self.has_earlier_cut_deadline.notified() => continue,
+                }
+            }
+            let (wall_clock_ms, now_ms) = (self.read_wall_clock_ms(), coordinator.get_now_ms());
+            let command = self.leader.lock().build_command(&coordinator.state.read(), wall_clock_ms, now_ms);
+            let is_applied = coordinator.machine.propose(self.term, rmp_serde::to_vec_named(&command)?.into()).await?;
+            anyhow::ensure!(is_applied, "another command preceded the cut at {}", command.cut.timestamp);
+            metrics::counter!("tidemark_cuts_total").increment(1);
+            self.update_leader(|leader, now_ms| {
+                let state = coordinator.state.read();
+                self.broadcast_events(leader.record_commit(command, &state, now_ms), Some(&state.metadata));
+            });
+            self.has_pending_cut.notify_one();
+            self.progress.send_modify(|_| {});
+        }
+    }
+
+    fn read_wall_clock_ms(&self) -> u64 {
+        let offset_file = self.coordinator.config.clock_offset_file.as_ref();
+        let offset_ms = offset_file.and_then(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
+        to_millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).saturating_add_signed(offset_ms.unwrap_or(0))
+    }
+
+    async fn publish_cuts(&self) -> anyhow::Result<()> {
+        let coordinator = &self.coordinator;
+        let mut released = self.released.subscribe();
+        loop {
+            let deadline_ms = self.leader.lock().get_release_deadline_ms();
+            tokio::select! {
+                biased;
+                changed = released.changed() => changed?,
+                () = self.has_pending_cut.notified(), if deadline_ms.is_none() => continue,
+                () = coordinator.sleep_until(deadline_ms.unwrap_or(0)), if deadline_ms.is_some() => {
+                    self.update_leader(|_, _| {});
+                    continue;
+                }
+            }
+            let value = *released.borrow_and_update();
+            let value = coordinator.oracle.advance(value).await;
+            self.update_leader(|leader, now_ms| {
+                self.broadcast_events(leader.record_publication(value, &coordinator.state.read(), now_ms), None);
+            });
+            self.progress.send_replace(Some(value));
+        }
+    }
+
+    async fn resign_when_isolated(&self) -> anyhow::Result<()> {
+        let group = self.coordinator.machine.get_group();
+        for attempt in 0.. {
+            tokio::time::sleep(ISOLATION_CHECK_INTERVAL).await;
+            let metadata = self.coordinator.state.read().metadata.clone();
+            let peers: Vec<NodeId> =
+                group.get_status().voters.into_iter().filter(|id| *id != self.term.leader).collect();
+            if !peers.is_empty() && self.leader.lock().is_isolated(&metadata) {
+                tracing::warn!("most nodes are silent; handing leadership to another coordinator");
+                group.transfer_leadership(peers[attempt % peers.len()]).await.ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers `request`, or returns `None` if the term ends first.
+    pub(crate) async fn handle_request(&self, request: ControlRequest) -> Option<ControlResponse> {
+        let state = &self.coordinator.state;
+        match request {
+            ControlRequest::Register { request_id, registration } => {
+                self.change_metadata(request_id, ChangeRequest::Register(registration)).await
+            }
+            ControlRequest::ExecuteDdl { request_id, operations } => {
+                self.change_metadata(request_id, ChangeRequest::ExecuteDdl(operations)).await
+            }
+            ControlRequest::Drain { request_id, name } => {
+                self.change_metadata(request_id, ChangeRequest::Drain(name)).await
+            }
+            ControlRequest::Commit(decision) => self.commit_transaction(decision).await,
+            ControlRequest::FetchCuts { log, after } => {
+                Some(ControlResponse::Cuts(state.read().get_cut_history(log, after)))
+            }
+            ControlRequest::Describe => {
+                let description =
+                    self.leader.lock().describe_cluster(&state.read(), self.term.leader, self.term.to_u64());
+                Some(ControlResponse::Description(Box::new(description)))
+            }
+        }
+    }
+
+    async fn change_metadata(&self, request_id: u128, request: ChangeRequest) -> Option<ControlResponse> {
+        self.update_leader(|leader, now_ms| leader.submit_request(request_id, request, now_ms));
+        self.wait_for_response(|published| {
+            let state = self.coordinator.state.read();
+            let (value, result) = state.find_result(request_id).filter(|(value, _)| *value <= published)?;
+            Some(ControlResponse::Changed(result.clone().map(|()| value)))
+        })
+        .await
+    }
+
+    async fn commit_transaction(&self, decision: CommitDecision) -> Option<ControlResponse> {
+        let id = decision.id;
+        self.update_leader(|leader, now_ms| leader.submit_decision(decision, now_ms));
+        self.wait_for_response(|_| self.coordinator.state.read().find_outcome(id).map(ControlResponse::Commit)).await
+    }
+
+    /// Calls `find_response` with the published value after every cut and publication, for at most 5 s.
+    async fn wait_for_response(
+        &self,
+        find_response: impl Fn(OracleValue) -> Option<ControlResponse>,
+    ) -> Option<ControlResponse> {
+        let mut progress = self.progress.subscribe();
+        let response = async {
+            loop {
+                let published = (*progress.borrow_and_update())?;
+                if let Some(response) = find_response(published) {
+                    return Some(response);
+                }
+                progress.changed().await.ok()?;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(5), response).await.ok()?
+    }
+}
