@@ -1,0 +1,174 @@
+//! A thread pool that grows when its queue stops moving.
+//!
+//! A cut wakes most views of a worker at once, and most steps take microseconds, so one thread
+//! runs them back to back with no context switch. Steps are not preemptible, however, and any of
+//! them may take seconds.
+//!
+//! Invariant: while the queue is not empty, one thread is the *standby* or has been asked to be.
+//! The standby runs no task. It takes the head of the queue at once if no task is running, and
+//! otherwise when the queue has been stalled for `stall_threshold`; it then appoints a successor.
+//! A long step therefore delays the other tasks by at most `stall_threshold`. A task is queued or
+//! running at most once, so the thread count is bounded by the task count plus one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+/// How long a thread without work lives.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The stack of a pool thread. Rows are pushed through a plan by nested calls.
+const STACK_SIZE_BYTES: usize = 32 << 20;
+
+/// The settings of a [`Pool`].
+pub(super) struct PoolConfig<T> {
+    pub thread_name: &'static str,
+    pub stall_threshold: Duration,
+    /// Added to the nice value of each thread.
+    pub nice_increment: i32,
+    /// Gives tasks access to timers and sockets, and starts the pool's threads.
+    pub runtime: tokio::runtime::Handle,
+    pub run_task: fn(T),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standby {
+    Vacant,
+    Requested,
+    Present,
+}
+
+struct State<T> {
+    /// Tasks with the time at which they were queued.
+    queue: VecDeque<(T, Instant)>,
+    standby: Standby,
+    running_count: usize,
+    idle_count: usize,
+    last_dequeue: Instant,
+    last_growth: Instant,
+}
+
+pub(super) struct Pool<T> {
+    config: PoolConfig<T>,
+    state: Mutex<State<T>>,
+    idle_signal: Condvar,
+    standby_signal: Condvar,
+}
+
+impl<T: Send + 'static> Pool<T> {
+    pub fn new(config: PoolConfig<T>) -> Arc<Self> {
+        let now = Instant::now();
+        Arc::new(Self {
+            config,
+            state: Mutex::new(State {
+                queue: VecDeque::new(),
+                standby: Standby::Vacant,
+                running_count: 0,
+                idle_count: 0,
+                last_dequeue: now,
+                last_growth: now,
+            }),
+            idle_signal: Condvar::new(),
+            standby_signal: Condvar::new(),
+        })
+    }
+
+    pub fn submit_task(self: &Arc<Self>, task: T) {
+        let mut state = self.state.lock();
+        state.queue.push_back((task, Instant::now()));
+        if state.standby == Standby::Present && state.running_count == 0 {
+            self.standby_signal.notify_one();
+        }
+        self.request_standby(&mut state);
+    }
+
+    fn request_standby(self: &Arc<Self>, state: &mut State<T>) {
+        if state.standby != Standby::Vacant || state.queue.is_empty() {
+            return;
+        }
+        state.standby = Standby::Requested;
+        if state.idle_count > 0 {
+            self.idle_signal.notify_one();
+        } else {
+            // A thread inherits its creator's nice value and cannot lower it without privileges,
+            // so the runtime creates it: the caller may be a low-priority thread.
+            let pool = Arc::clone(self);
+            self.config.runtime.spawn(async move { pool.spawn_thread() });
+        }
+    }
+
+    fn spawn_thread(self: &Arc<Self>) {
+        let pool = Arc::clone(self);
+        let spawned = std::thread::Builder::new()
+            .name(self.config.thread_name.to_owned())
+            .stack_size(STACK_SIZE_BYTES)
+            .spawn(move || pool.run_thread());
+        if let Err(error) = spawned {
+            tracing::error!(%error, name = self.config.thread_name, "cannot start a thread");
+            let mut state = self.state.lock();
+            if state.standby == Standby::Requested {
+                // The next submitted task tries again.
+                state.standby = Standby::Vacant;
+            }
+        }
+    }
+
+    fn run_thread(self: &Arc<Self>) {
+        let _runtime_guard = self.config.runtime.enter();
+        increase_thread_nice_value(self.config.nice_increment);
+        let mut state = self.state.lock();
+        loop {
+            if state.standby == Standby::Requested {
+                state.standby = Standby::Present;
+                self.wait_until_needed(&mut state);
+                state.standby = Standby::Vacant;
+                self.drain_queue(&mut state);
+                continue;
+            }
+            state.idle_count += 1;
+            let wait = self.idle_signal.wait_for(&mut state, IDLE_TIMEOUT);
+            state.idle_count -= 1;
+            if wait.timed_out() && state.standby != Standby::Requested {
+                return;
+            }
+        }
+    }
+
+    /// Returns when the queue is empty or needs another running thread.
+    fn wait_until_needed(&self, state: &mut MutexGuard<State<T>>) {
+        while let Some(&(_, queued_at)) = state.queue.front()
+            && state.running_count > 0
+        {
+            // A backlog of short tasks adds one thread per `stall_threshold`, not all at once.
+            let backlog_start = queued_at.max(state.last_growth);
+            let deadline = state.last_dequeue.min(backlog_start) + self.config.stall_threshold;
+            let now = Instant::now();
+            if now >= deadline {
+                state.last_growth = now;
+                return;
+            }
+            self.standby_signal.wait_until(state, deadline);
+        }
+    }
+
+    fn drain_queue(self: &Arc<Self>, state: &mut MutexGuard<State<T>>) {
+        while let Some((task, _)) = state.queue.pop_front() {
+            state.last_dequeue = Instant::now();
+            state.running_count += 1;
+            self.request_standby(state);
+            MutexGuard::unlocked(state, || (self.config.run_task)(task));
+            state.running_count -= 1;
+        }
+    }
+}
+
+/// On Linux the nice value belongs to the thread. Elsewhere it belongs to the process, and is left
+/// unchanged.
+fn increase_thread_nice_value(increment: i32) {
+    if cfg!(target_os = "linux") && increment > 0 {
+        // SAFETY: `nice` takes no pointer. If it fails, the thread keeps its priority.
+        unsafe { libc::nice(increment) };
+    }
+}

@@ -1,0 +1,274 @@
+//! Translation of a plan into an operator graph.
+//!
+//! Consecutive maps, filters and projections become one [`Mfp`]. One that sits directly on a
+//! collection becomes part of the [`Source`], so that it runs before the network.
+
+mod join;
+
+use tidemark_expr::{ContextValue, LocalId, Mfp, RelationExpr, ScalarExpr};
+use tidemark_repr::{CollectionId, SqlError, SqlResult};
+
+use crate::Source;
+use crate::graph::{Edge, Node, Operator};
+use crate::operator::{
+    FlatMap, Reduce, Scale, TemporalFilter, Threshold, TopK, Transform, Values, Window, report_misplaced_mz_now,
+    uses_mz_now,
+};
+
+#[derive(Clone, Copy)]
+enum Producer {
+    /// A collection that is not a source yet, because its `Mfp` may still grow.
+    Collection(CollectionId),
+    Input(usize),
+    Node(usize),
+}
+
+/// The rows of `producer`, transformed by an `mfp` that has no node yet.
+#[derive(Clone)]
+struct Stream {
+    producer: Producer,
+    mfp: Mfp,
+}
+
+impl Stream {
+    fn new(producer: Producer, arity: usize) -> Self {
+        let mfp = Mfp::new(arity);
+        Self { producer, mfp }
+    }
+
+    fn get_arity(&self) -> usize {
+        self.mfp.get_output_arity()
+    }
+
+    fn transform_rows(self, extend_mfp: impl FnOnce(Mfp) -> Mfp) -> Self {
+        let mfp = extend_mfp(self.mfp);
+        Self { mfp, ..self }
+    }
+}
+
+/// A graph under construction.
+#[derive(Default)]
+pub(crate) struct GraphBuilder {
+    pub sources: Vec<Source>,
+    pub inputs: Vec<Vec<Edge>>,
+    pub nodes: Vec<Node>,
+    /// The enclosing `Let` bindings, innermost last.
+    bindings: Vec<(LocalId, Stream)>,
+    /// Whether the graph runs once, on insertions only.
+    is_monotonic: bool,
+}
+
+impl GraphBuilder {
+    /// Builds the graph of a whole plan.
+    pub fn build_plan(plan: &RelationExpr) -> SqlResult<Self> {
+        let mut builder = Self::default();
+        let stream = builder.add_plan(plan)?;
+        builder.connect_result(stream);
+        Ok(builder)
+    }
+
+    /// Builds the graph of the root operator of `plan`, with one input per direct input.
+    pub fn build_root_operator(plan: &RelationExpr, input_count: usize, is_monotonic: bool) -> SqlResult<Self> {
+        let children = plan.list_inputs();
+        if children.len() != input_count {
+            return Err(SqlError::internal(format!(
+                "the operator has {} inputs, but input_count is {input_count}",
+                children.len()
+            )));
+        }
+        let mut builder = Self { inputs: vec![Vec::new(); input_count], is_monotonic, ..Self::default() };
+        let inputs =
+            (children.iter().enumerate()).map(|(index, child)| Stream::new(Producer::Input(index), child.get_arity()));
+        let stream = builder.add_operator(plan, inputs.collect())?;
+        builder.connect_result(stream);
+        Ok(builder)
+    }
+
+    fn add_plan(&mut self, plan: &RelationExpr) -> SqlResult<Stream> {
+        check_determinism(plan)?;
+        match plan {
+            RelationExpr::Get { collection, arity, padding } => {
+                Ok(Stream::new(Producer::Collection(*collection), *arity)
+                    .transform_rows(|mfp| mfp.with_padding(padding.clone())))
+            }
+            RelationExpr::Let { id, value, body } => {
+                let value = self.add_plan(value)?;
+                let arity = value.get_arity();
+                let shared = Stream::new(self.materialize_stream(value), arity);
+                self.bindings.push((*id, shared));
+                let body = self.add_plan(body);
+                self.bindings.pop();
+                body
+            }
+            RelationExpr::LocalGet { id, .. } => (self.bindings.iter())
+                .rfind(|(bound_id, _)| bound_id == id)
+                .map(|(_, stream)| stream.clone())
+                .ok_or_else(|| SqlError::internal(format!("{id:?} is not bound"))),
+            RelationExpr::System { name, .. } => Err(SqlError::unsupported(format_args!(
+                "the system relation {name} in a materialized view or subscription"
+            ))),
+            RelationExpr::Recursive { .. } => {
+                Err(SqlError::unsupported("WITH RECURSIVE in a materialized view or subscription"))
+            }
+            RelationExpr::Filter { input, predicates } => match &**input {
+                RelationExpr::Join { inputs, equivalences } => {
+                    check_determinism(input)?;
+                    let inputs = self.add_plans(inputs)?;
+                    self.add_inner_join(inputs, equivalences, predicates)
+                }
+                _ => {
+                    let input = self.add_plan(input)?;
+                    self.add_filter(input, predicates)
+                }
+            },
+            _ => {
+                let inputs = self.add_plans(plan.list_inputs())?;
+                self.add_operator(plan, inputs)
+            }
+        }
+    }
+
+    fn add_plans<'a>(&mut self, plans: impl IntoIterator<Item = &'a RelationExpr>) -> SqlResult<Vec<Stream>> {
+        plans.into_iter().map(|plan| self.add_plan(plan)).collect()
+    }
+
+    /// Adds the root operator of `plan` over `inputs`, which has one stream per direct input.
+    fn add_operator(&mut self, plan: &RelationExpr, mut inputs: Vec<Stream>) -> SqlResult<Stream> {
+        let arity = plan.get_arity();
+        Ok(match plan {
+            RelationExpr::Values { rows, .. } => self.add_node(Values::new(rows), inputs, arity),
+            RelationExpr::Map { expressions, .. } => {
+                (inputs.remove(0)).transform_rows(|mfp| mfp.map(expressions.iter().cloned()))
+            }
+            RelationExpr::Project { columns, .. } => {
+                (inputs.remove(0)).transform_rows(|mfp| mfp.project(columns.iter().copied()))
+            }
+            RelationExpr::Filter { predicates, .. } => self.add_filter(inputs.remove(0), predicates)?,
+            RelationExpr::FlatMap { function, arguments, with_ordinality, .. } => {
+                let operator = FlatMap::new(function, arguments, *with_ordinality);
+                self.add_node(operator, inputs, arity)
+            }
+            RelationExpr::Join { equivalences, .. } => self.add_inner_join(inputs, equivalences, &[])?,
+            RelationExpr::BinaryJoin { kind, keys, residual, .. } => {
+                let sides = [inputs.remove(0), inputs.remove(0)];
+                self.add_binary_join(*kind, sides, keys, residual)?
+            }
+            RelationExpr::Reduce { group_key, aggregates, .. } => {
+                let operator = Reduce::new(group_key, aggregates, self.is_monotonic);
+                self.add_node(operator, inputs, arity)
+            }
+            RelationExpr::Distinct { .. } => self.add_node(Threshold::new(1), inputs, arity),
+            RelationExpr::Threshold { .. } => self.add_node(Threshold::new(i64::MAX), inputs, arity),
+            RelationExpr::TopK { group_key, order, limit, offset, .. } => {
+                let operator = TopK::new(group_key, order, limit, offset, self.is_monotonic)?;
+                self.add_node(operator, inputs, arity)
+            }
+            RelationExpr::Window { partition_key, order, functions, .. } => {
+                self.add_node(Window::new(partition_key, order, functions), inputs, arity)
+            }
+            RelationExpr::Union { .. } => self.add_node(Scale { factor: 1 }, inputs, arity),
+            RelationExpr::Negate { .. } => self.add_node(Scale { factor: -1 }, inputs, arity),
+            RelationExpr::Get { .. }
+            | RelationExpr::System { .. }
+            | RelationExpr::Let { .. }
+            | RelationExpr::LocalGet { .. }
+            | RelationExpr::Recursive { .. } => {
+                return Err(SqlError::internal("a leaf or a binding is not an operator"));
+            }
+        })
+    }
+
+    fn add_filter(&mut self, input: Stream, predicates: &[ScalarExpr]) -> SqlResult<Stream> {
+        let mut conjuncts = Vec::new();
+        for predicate in predicates {
+            predicate.clone().split_conjuncts(&mut conjuncts);
+        }
+        let (temporal, ordinary): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(uses_mz_now);
+        let filtered = input.transform_rows(|mfp| mfp.filter(ordinary));
+        if temporal.is_empty() {
+            return Ok(filtered);
+        }
+        let arity = filtered.get_arity();
+        Ok(self.add_node(TemporalFilter::new(&temporal)?, [filtered], arity))
+    }
+
+    fn add_node(
+        &mut self,
+        operator: impl Operator + 'static,
+        inputs: impl IntoIterator<Item = Stream>,
+        arity: usize,
+    ) -> Stream {
+        // The nodes of the inputs come first, which keeps the order topological.
+        let producers: Vec<Producer> = (inputs.into_iter()).map(|input| self.materialize_stream(input)).collect();
+        let node_index = self.nodes.len();
+        for (port, producer) in producers.into_iter().enumerate() {
+            self.add_edge(producer, Edge::Node { node_index, port });
+        }
+        self.nodes.push(Node::new(operator));
+        Stream::new(Producer::Node(node_index), arity)
+    }
+
+    /// Returns the source or node whose rows are exactly those of `stream`.
+    fn materialize_stream(&mut self, stream: Stream) -> Producer {
+        let Stream { producer, mfp } = stream;
+        match producer {
+            Producer::Collection(collection) => {
+                let source = Source { collection, mfp };
+                let index = self.sources.iter().position(|known| *known == source);
+                Producer::Input(index.unwrap_or_else(|| {
+                    self.sources.push(source);
+                    self.inputs.push(Vec::new());
+                    self.inputs.len() - 1
+                }))
+            }
+            _ if mfp.is_identity() => producer,
+            _ => {
+                let input = Stream::new(producer, mfp.input_arity);
+                self.add_node(Transform::new(mfp), [input], 0).producer
+            }
+        }
+    }
+
+    fn connect_result(&mut self, stream: Stream) {
+        let producer = self.materialize_stream(stream);
+        self.add_edge(producer, Edge::Result);
+    }
+
+    fn add_edge(&mut self, producer: Producer, edge: Edge) {
+        match producer {
+            Producer::Input(index) => self.inputs[index].push(edge),
+            Producer::Node(index) => self.nodes[index].consumers.push(edge),
+            Producer::Collection(_) => unreachable!("materialize_stream returns no collection"),
+        }
+    }
+}
+
+/// Refuses an operator whose result is not a function of its inputs and the timestamp.
+fn check_determinism(plan: &RelationExpr) -> SqlResult<()> {
+    let allows_mz_now =
+        matches!(plan, RelationExpr::Filter { .. } | RelationExpr::Join { .. } | RelationExpr::BinaryJoin { .. });
+    let mut result = Ok(());
+    for scalar in plan.list_scalars() {
+        scalar.visit(&mut |expression| {
+            let construct = match expression {
+                ScalarExpr::Context(ContextValue::MzNow) if allows_mz_now => return,
+                ScalarExpr::Context(ContextValue::MzNow) => {
+                    return result = Err(report_misplaced_mz_now());
+                }
+                ScalarExpr::Context(ContextValue::Now | ContextValue::StatementTimestamp) => {
+                    let construct = "now() in a materialized view or subscription";
+                    let hint = "Compare mz_now() with a column in the WHERE clause instead.";
+                    return result = Err(SqlError::unsupported(construct).with_hint(hint));
+                }
+                ScalarExpr::Context(_) => "a session value".to_owned(),
+                ScalarExpr::Parameter(_) => "a parameter".to_owned(),
+                ScalarExpr::Call { function, .. } if function.is_volatile() => {
+                    format!("the volatile function {function}")
+                }
+                _ => return,
+            };
+            result = Err(SqlError::unsupported(format_args!("{construct} in a materialized view or subscription")));
+        });
+    }
+    result
+}

@@ -1,0 +1,148 @@
+//! The entry points: incremental and one-shot evaluation.
+
+use tidemark_expr::{Mfp, RelationExpr};
+use tidemark_repr::{CollectionId, RowBatch, SqlResult, Timestamp, UpdateBatch};
+
+use crate::builder::GraphBuilder;
+use crate::graph::{Edge, Limits, Node, Output, Step};
+
+/// An input of a [`Dataflow`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Source {
+    /// The collection. The source is the union of its partitions.
+    pub collection: CollectionId,
+    /// What the caller applies to each stored row before it pushes the row.
+    pub mfp: Mfp,
+}
+
+/// The state of one incrementally maintained plan.
+///
+/// For each timestamp in increasing order, [`push`](Self::push) its input batches and then
+/// [`step`](Self::step). The first step emits the snapshot. After an `Err` from either method the
+/// state is inconsistent and the dataflow must be dropped.
+pub struct Dataflow {
+    sources: Vec<Source>,
+    /// The consumers of each source.
+    inputs: Vec<Vec<Edge>>,
+    nodes: Vec<Node>,
+    step: Step,
+}
+
+impl Dataflow {
+    /// Builds the operators of `plan`, whose parameters must be bound.
+    ///
+    /// Fails with 0A000 if the plan cannot be maintained: it is recursive, reads a system relation,
+    /// is not deterministic, or uses `mz_now()` outside a temporal filter.
+    pub fn new(plan: &RelationExpr) -> SqlResult<Self> {
+        Ok(Self::from_builder(GraphBuilder::build_plan(plan)?))
+    }
+
+    fn from_builder(builder: GraphBuilder) -> Self {
+        Self { sources: builder.sources, inputs: builder.inputs, nodes: builder.nodes, step: Step::default() }
+    }
+
+    /// Replaces the limits. By default there are none.
+    #[must_use]
+    pub fn with_limits(mut self, limits: Limits) -> Self {
+        self.step.limits = limits;
+        self
+    }
+
+    /// Returns the inputs. A collection may occur several times, with different transformations.
+    pub fn get_sources(&self) -> &[Source] {
+        &self.sources
+    }
+
+    /// Processes one `batch` of the source at `source_index`. The batch need not be consolidated.
+    pub fn push(&mut self, source_index: usize, batch: &UpdateBatch) -> SqlResult<()> {
+        self.step.timestamp = batch.timestamp;
+        let mut output = Output {
+            consumers: &self.inputs[source_index],
+            nodes: &mut self.nodes,
+            first_node_index: 0,
+            step: &mut self.step,
+        };
+        for (error, diff) in &batch.errors {
+            output.emit_error(error.clone(), *diff)?;
+        }
+        for (row, diff) in batch.rows.iter().filter(|(_, diff)| *diff != 0) {
+            output.emit_row(row, diff)?;
+        }
+        Ok(())
+    }
+
+    /// Completes `timestamp` and returns the consolidated changes of the result.
+    pub fn step(&mut self, timestamp: Timestamp) -> SqlResult<UpdateBatch> {
+        self.step.timestamp = timestamp;
+        let node_count = self.nodes.len();
+        let mut output = Output { consumers: &[], nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
+        (0..node_count).try_for_each(|node_index| output.flush_node(node_index))?;
+        self.step.limits.check_usage(self.get_state_bytes())?;
+        let mut errors = std::mem::take(&mut self.step.errors).into_iter().collect();
+        tidemark_repr::consolidate(&mut errors);
+        Ok(UpdateBatch { timestamp, rows: self.step.rows.finish_consolidated(), errors })
+    }
+
+    /// Returns the next timestamp at which a temporal filter changes the result. The caller must
+    /// step at exactly that timestamp, with or without input, before any later one.
+    pub fn get_next_wakeup(&self) -> Option<Timestamp> {
+        let nodes = self.nodes.iter();
+        nodes.filter_map(|node| node.operator.get_next_wakeup()).min()
+    }
+
+    /// Processes all timestamps below `upper`, wakeups included, and calls `emit` with each
+    /// non-empty output in order.
+    ///
+    /// `updates` are `(source_index, batch)` pairs, sorted by timestamp and all below `upper`. The
+    /// snapshot must have been stepped already.
+    pub fn advance_to<'a>(
+        &mut self,
+        upper: Timestamp,
+        updates: impl IntoIterator<Item = (usize, &'a UpdateBatch)>,
+        mut emit: impl FnMut(UpdateBatch),
+    ) -> SqlResult<()> {
+        let mut updates = updates.into_iter().peekable();
+        loop {
+            let next_input = updates.peek().map(|(_, batch)| batch.timestamp);
+            let next_wakeup = self.get_next_wakeup().filter(|wakeup| *wakeup < upper);
+            let Some(timestamp) = next_input.into_iter().chain(next_wakeup).min() else {
+                return Ok(());
+            };
+            while let Some((source_index, batch)) = updates.next_if(|(_, batch)| batch.timestamp == timestamp) {
+                self.push(source_index, batch)?;
+            }
+            let output = self.step(timestamp)?;
+            if !output.is_empty() {
+                emit(output);
+            }
+        }
+    }
+
+    /// Returns the approximate size of the operators' state.
+    pub fn get_state_bytes(&self) -> usize {
+        let nodes = self.nodes.iter();
+        nodes.map(|node| node.operator.get_state_bytes()).sum()
+    }
+}
+
+/// Evaluates only the root operator of `node` once, with `inputs` in place of its direct inputs.
+/// Parameters and context values must be bound. The result is consolidated.
+pub fn evaluate_operator(node: &RelationExpr, inputs: &[&RowBatch]) -> SqlResult<RowBatch> {
+    evaluate_operator_with_limits(node, inputs, Limits::default())
+}
+
+/// Like [`evaluate_operator`], with a memory limit and cancellation.
+pub fn evaluate_operator_with_limits(node: &RelationExpr, inputs: &[&RowBatch], limits: Limits) -> SqlResult<RowBatch> {
+    let is_monotonic = (inputs.iter()).all(|batch| batch.iter().all(|(_, diff)| diff >= 0));
+    let builder = GraphBuilder::build_root_operator(node, inputs.len(), is_monotonic)?;
+    let mut dataflow = Dataflow::from_builder(builder).with_limits(limits);
+    // With the right input of an outer join first, no left row is padded and then retracted.
+    for (input_index, rows) in inputs.iter().enumerate().rev() {
+        dataflow.push(input_index, &UpdateBatch::new(0, (*rows).clone()))?;
+    }
+    let output = dataflow.step(0)?;
+    match output.errors.into_iter().next() {
+        Some((error, _)) => Err(error),
+        None => Ok(output.rows),
+    }
+}

@@ -1,0 +1,193 @@
+//! The operator graph, and how rows move through it.
+//!
+//! Nodes are stored in topological order. An operator passes each output row to its consumers by a
+//! direct call, so no row is buffered between operators. A step ends by flushing the nodes in
+//! order; each is flushed after all its producers, so its input is complete by then.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hashbrown::HashMap;
+use tidemark_repr::{Diff, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp};
+
+/// The number of rows that a node receives between two checks of the [`Limits`].
+const LIMIT_CHECK_INTERVAL: u32 = 1024;
+
+/// What ends an evaluation early. The dataflow is unusable afterwards.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Bounds the state of all operators, and the output of one step. Exceeding it gives 53200.
+    pub memory_limit_bytes: usize,
+    /// Another thread sets this to end the evaluation with 57014.
+    pub is_cancelled: Arc<AtomicBool>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { memory_limit_bytes: usize::MAX, is_cancelled: Arc::default() }
+    }
+}
+
+impl Limits {
+    /// Fails if the evaluation is cancelled or `used_bytes` exceeds the limit.
+    pub(crate) fn check_usage(&self, used_bytes: usize) -> SqlResult<()> {
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            let message = "the evaluation was cancelled";
+            return Err(SqlError::new(SqlState::QUERY_CANCELED, message));
+        }
+        if used_bytes > self.memory_limit_bytes {
+            let limit = self.memory_limit_bytes;
+            let message = format!("the evaluation exceeds the memory limit of {limit} bytes");
+            return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message));
+        }
+        Ok(())
+    }
+}
+
+/// One node's transformation.
+///
+/// An `Err` from these methods ends the evaluation. An error that a row causes goes to
+/// [`Output::emit_error`] instead. Within a step, updates arrive in any order and unconsolidated,
+/// so a retraction may precede its insertion.
+pub(crate) trait Operator: Send {
+    /// Receives one update of the input `port`.
+    fn push_row(&mut self, port: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()>;
+
+    /// Emits the rest of the step's output.
+    fn flush_step(&mut self, _output: &mut Output) -> SqlResult<()> {
+        Ok(())
+    }
+
+    /// Returns the next timestamp at which the output changes without any input.
+    fn get_next_wakeup(&self) -> Option<Timestamp> {
+        None
+    }
+
+    /// Returns the approximate size of the state, in constant time.
+    fn get_state_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// A consumer of rows.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Edge {
+    /// The input `port` of a node.
+    Node { node_index: usize, port: usize },
+    /// The output of the dataflow.
+    Result,
+}
+
+pub(crate) struct Node {
+    pub operator: Box<dyn Operator>,
+    /// Only later nodes.
+    pub consumers: Vec<Edge>,
+    received_count: u32,
+}
+
+impl Node {
+    pub fn new(operator: impl Operator + 'static) -> Self {
+        Self { operator: Box::new(operator), consumers: Vec::new(), received_count: 0 }
+    }
+}
+
+/// What all operators of a step share.
+#[derive(Default)]
+pub(crate) struct Step {
+    pub timestamp: Timestamp,
+    pub rows: RowBatchBuilder,
+    pub errors: HashMap<SqlError, Diff>,
+    pub limits: Limits,
+}
+
+/// The consumers of one node or source.
+pub(crate) struct Output<'a> {
+    pub consumers: &'a [Edge],
+    /// The nodes from `first_node_index` on.
+    pub nodes: &'a mut [Node],
+    pub first_node_index: usize,
+    pub step: &'a mut Step,
+}
+
+impl Output<'_> {
+    /// Passes one update to every consumer.
+    #[inline]
+    pub fn emit_row(&mut self, row: &RowRef, diff: Diff) -> SqlResult<()> {
+        for edge in self.consumers {
+            match *edge {
+                Edge::Node { node_index, port } => self.push_to_node(node_index, port, row, diff)?,
+                Edge::Result => {
+                    self.step.rows.push(row, diff);
+                    (self.step.limits).check_usage(self.step.rows.get_byte_size())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn push_to_node(&mut self, node_index: usize, port: usize, row: &RowRef, diff: Diff) -> SqlResult<()> {
+        let (node, mut output) = self.split_at_node(node_index);
+        node.operator.push_row(port, row, diff, &mut output)?;
+        *node.received_count = node.received_count.wrapping_add(1);
+        if node.received_count.is_multiple_of(LIMIT_CHECK_INTERVAL) {
+            output.check_limits(node.operator.get_state_bytes())?;
+        }
+        Ok(())
+    }
+
+    /// Flushes the node at `node_index`.
+    pub fn flush_node(&mut self, node_index: usize) -> SqlResult<()> {
+        let (node, mut output) = self.split_at_node(node_index);
+        node.operator.flush_step(&mut output)
+    }
+
+    #[inline]
+    fn split_at_node(&mut self, node_index: usize) -> (ActiveNode<'_>, Output<'_>) {
+        let offset = node_index - self.first_node_index;
+        let (earlier_nodes, later_nodes) = self.nodes.split_at_mut(offset + 1);
+        let node = &mut earlier_nodes[offset];
+        let output = Output {
+            consumers: &node.consumers,
+            nodes: later_nodes,
+            first_node_index: node_index + 1,
+            step: self.step,
+        };
+        let node = ActiveNode { operator: &mut *node.operator, received_count: &mut node.received_count };
+        (node, output)
+    }
+
+    /// Emits a row or an error.
+    #[inline]
+    pub fn emit_result(&mut self, result: &SqlResult<Row>, diff: Diff) -> SqlResult<()> {
+        match result {
+            Ok(row) => self.emit_row(row, diff),
+            Err(error) => self.emit_error(error.clone(), diff),
+        }
+    }
+
+    /// Changes the multiplicity of `error` in the result of the dataflow.
+    #[cold]
+    pub fn emit_error(&mut self, error: SqlError, diff: Diff) -> SqlResult<()> {
+        *self.step.errors.entry(error).or_default() += diff;
+        self.check_limits(0)
+    }
+
+    /// Fails if the evaluation is cancelled or `used_bytes` exceeds the memory limit.
+    #[inline]
+    pub fn check_limits(&self, used_bytes: usize) -> SqlResult<()> {
+        self.step.limits.check_usage(used_bytes)
+    }
+
+    /// Returns the timestamp of the step.
+    #[inline]
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.step.timestamp
+    }
+}
+
+/// The mutable parts of a node whose consumers an [`Output`] borrows.
+struct ActiveNode<'a> {
+    operator: &'a mut dyn Operator,
+    received_count: &'a mut u32,
+}

@@ -1,0 +1,22 @@
+//! The operators. Each keeps only what it needs to turn input changes into output changes.
+
+mod decoder;
+mod join;
+mod reduce;
+mod stateless;
+mod temporal_filter;
+mod threshold;
+mod top_k;
+mod window;
+mod window_function;
+
+pub(crate) use join::Join;
+pub(crate) use reduce::Reduce;
+pub(crate) use stateless::{FlatMap, Scale, Transform, Values};
+pub(crate) use temporal_filter::{TemporalFilter, report_misplaced_mz_now, uses_mz_now};
+pub(crate) use threshold::Threshold;
+pub(crate) use top_k::TopK;
+pub(crate) use window::Window;
+
+/// The capacity that a per-step list keeps, so that hydration pins no memory.
+const RETAINED_LIST_CAPACITY: usize = 4096;

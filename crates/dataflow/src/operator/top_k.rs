@@ -1,0 +1,199 @@
+//! `ORDER BY` with `LIMIT` and `OFFSET`, per group.
+//!
+//! A group's rows are split into three ordered tiers: those that the offset skips, those that are
+//! selected, and the rest. Invariant: no row of a tier follows a row of a later tier, and a tier is
+//! full unless all later ones are empty. An update moves only as many rows across each boundary as
+//! its diff, so it costs `O(log n)` whatever the limit and the offset are. The output is the
+//! change of the middle tier.
+
+use hashbrown::HashMap;
+use tidemark_expr::{ColumnOrder, ScalarExpr};
+use tidemark_repr::{Arena, Diff, Key, KeyPacker, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
+
+use crate::graph::{Operator, Output};
+use crate::state::{KeyTable, OrderedMultiset, SortEntryPacker, split_sort_entry};
+
+const SELECTED: usize = 1;
+const REST: usize = 2;
+
+type Tiers = [OrderedMultiset; 3];
+
+/// The tiers of one group during an update.
+struct Group<'a> {
+    tiers: &'a mut Tiers,
+    /// The offset and the limit.
+    capacities: [Diff; 2],
+    keeps_rest: bool,
+    changes: &'a mut RowBatchBuilder,
+}
+
+impl Group<'_> {
+    fn add_to_tier(&mut self, tier: usize, entry: &[u8], count: Diff) {
+        if tier == SELECTED {
+            self.changes.push(split_sort_entry(entry).1, count);
+        }
+        if tier != REST || self.keeps_rest {
+            self.tiers[tier].insert_copies(entry, count);
+        }
+    }
+
+    fn remove_from_tier(&mut self, tier: usize, entry: &[u8], count: Diff) -> Diff {
+        let removed_count = self.tiers[tier].remove_copies(entry, count);
+        if tier == SELECTED && removed_count > 0 {
+            self.changes.push(split_sort_entry(entry).1, -removed_count);
+        }
+        removed_count
+    }
+
+    fn move_copies(&mut self, source: usize, target: usize, entry: Key, count: Diff) {
+        self.remove_from_tier(source, &entry, count);
+        self.add_to_tier(target, &entry, count);
+    }
+
+    /// Returns by how many rows `tier` exceeds its capacity.
+    fn get_excess(&self, tier: usize) -> Diff {
+        self.tiers[tier].get_total() - self.capacities[tier]
+    }
+
+    fn insert_copies(&mut self, entry: &[u8], count: Diff) {
+        let accepts_entry = |tier: &usize| {
+            let last = self.tiers[*tier].get_last();
+            self.get_excess(*tier) < 0 || last.is_some_and(|(last, _)| *entry < **last)
+        };
+        let first_tier = (0..REST).find(accepts_entry).unwrap_or(REST);
+        self.add_to_tier(first_tier, entry, count);
+        for tier in first_tier..REST {
+            while let excess @ 1.. = self.get_excess(tier)
+                && let Some((last, count)) = self.tiers[tier].get_last()
+            {
+                self.move_copies(tier, tier + 1, last.clone(), count.min(excess));
+            }
+        }
+    }
+
+    /// Returns how many of the `count` copies were not present.
+    fn remove_copies(&mut self, entry: &[u8], mut count: Diff) -> Diff {
+        for tier in (0..=REST).rev() {
+            if count > 0 {
+                count -= self.remove_from_tier(tier, entry, count);
+            }
+        }
+        for tier in 0..REST {
+            for source in tier + 1..=REST {
+                while let excess @ ..0 = self.get_excess(tier)
+                    && let Some((first, count)) = self.tiers[source].get_first()
+                {
+                    self.move_copies(source, tier, first.clone(), count.min(-excess));
+                }
+            }
+        }
+        count
+    }
+
+    fn get_byte_size(&self) -> usize {
+        self.tiers.iter().map(OrderedMultiset::get_byte_size).sum()
+    }
+}
+
+/// The rows at a range of positions within each group.
+pub(crate) struct TopK {
+    group_key: Vec<usize>,
+    capacities: [Diff; 2],
+    /// Without retractions, a row that is not selected never will be.
+    is_monotonic: bool,
+    key_packer: KeyPacker,
+    entry_packer: SortEntryPacker,
+    groups: KeyTable<Tiers>,
+    /// Retractions that arrived before their insertions.
+    early_retractions: HashMap<tidemark_repr::Row, Diff>,
+    changes: RowBatchBuilder,
+    entry_bytes: usize,
+}
+
+impl TopK {
+    pub fn new(
+        group_key: &[usize],
+        order: &[ColumnOrder],
+        limit: &Option<ScalarExpr>,
+        offset: &Option<ScalarExpr>,
+        is_monotonic: bool,
+    ) -> SqlResult<Self> {
+        let offset = evaluate_row_count(offset, "OFFSET", SqlState(*b"2201X"))?;
+        let limit = evaluate_row_count(limit, "LIMIT", SqlState(*b"2201W"))?;
+        Ok(Self {
+            group_key: group_key.to_vec(),
+            capacities: [offset.unwrap_or(0), limit.unwrap_or(Diff::MAX)],
+            is_monotonic,
+            key_packer: KeyPacker::new(),
+            entry_packer: SortEntryPacker::new(order),
+            groups: KeyTable::default(),
+            early_retractions: HashMap::new(),
+            changes: RowBatchBuilder::new(),
+            entry_bytes: 0,
+        })
+    }
+
+    /// Returns the part of the positive `diff` that no early retraction cancels.
+    fn cancel_early_retractions(&mut self, row: &RowRef, diff: Diff) -> Diff {
+        let Some(retracted_count) = self.early_retractions.remove(row) else {
+            return diff;
+        };
+        if retracted_count > diff {
+            (self.early_retractions).insert(row.to_row(), retracted_count - diff);
+        }
+        (diff - retracted_count).max(0)
+    }
+}
+
+fn evaluate_row_count(expression: &Option<ScalarExpr>, clause: &str, state: SqlState) -> SqlResult<Option<Diff>> {
+    let Some(expression) = expression else {
+        return Ok(None);
+    };
+    match expression.evaluate(&[], &Arena::new())?.as_int() {
+        Some(..0) => Err(SqlError::new(state, format!("{clause} must not be negative"))),
+        row_count => Ok(row_count),
+    }
+}
+
+impl Operator for TopK {
+    fn push_row(&mut self, _: usize, row: &RowRef, mut diff: Diff, _: &mut Output) -> SqlResult<()> {
+        if diff > 0 && !self.early_retractions.is_empty() {
+            diff = self.cancel_early_retractions(row, diff);
+        }
+        let key = self.key_packer.pack_columns(row, &self.group_key);
+        let slot_index = self.groups.find_or_insert(key);
+        let entry = self.entry_packer.pack_entry(row);
+        let mut group = Group {
+            tiers: self.groups.get_value(slot_index),
+            capacities: self.capacities,
+            keeps_rest: !self.is_monotonic,
+            changes: &mut self.changes,
+        };
+        self.entry_bytes -= group.get_byte_size();
+        if diff > 0 {
+            group.insert_copies(entry, diff);
+        } else if let missing_count @ 1.. = group.remove_copies(entry, -diff) {
+            *self.early_retractions.entry(row.to_row()).or_default() += missing_count;
+        }
+        match group.get_byte_size() {
+            0 => self.groups.remove_entry(slot_index),
+            byte_size => self.entry_bytes += byte_size,
+        }
+        Ok(())
+    }
+
+    fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
+        if !self.changes.is_empty() {
+            for (row, diff) in &self.changes.finish_consolidated() {
+                output.emit_row(row, diff)?;
+            }
+        }
+        self.early_retractions.shrink_to_fit();
+        self.groups.compact_if_sparse();
+        Ok(())
+    }
+
+    fn get_state_bytes(&self) -> usize {
+        self.groups.get_byte_size() + self.entry_bytes + self.changes.get_byte_size()
+    }
+}

@@ -1,0 +1,187 @@
+//! Window functions.
+//!
+//! Each window partition keeps its rows in order, with the output that each copy last produced.
+//! After a change the functions are evaluated again and only the differences are emitted.
+//!
+//! If every function reads only rows within a fixed distance (`lag`, `lead`, `ROWS` frames), only
+//! the neighbourhood of each change is evaluated. Otherwise one change can alter every row of its
+//! window partition, as for `rank`, and the whole window partition is evaluated once per step.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+
+use smallvec::SmallVec;
+use tidemark_expr::{ColumnOrder, WindowExpr};
+use tidemark_repr::{Diff, Key, KeyPacker, Row, RowRef, SqlResult};
+
+use super::RETAINED_LIST_CAPACITY;
+use super::window_function::{evaluate_functions, find_reach};
+use crate::graph::{Operator, Output};
+use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, SlotIndex, SortEntryPacker};
+
+#[derive(Default)]
+struct Copies {
+    count: Diff,
+    emitted: SmallVec<[SqlResult<Row>; 1]>,
+}
+
+#[derive(Default)]
+struct WindowPartition {
+    rows: BTreeMap<Key, Copies>,
+    changed_entries: Vec<Key>,
+}
+
+/// Appends one column per window function.
+pub(crate) struct Window {
+    partition_key: Vec<usize>,
+    functions: Vec<WindowExpr>,
+    /// The greatest distance at which a row affects another's output, if there is one.
+    reach: Option<usize>,
+    key_packer: KeyPacker,
+    entry_packer: SortEntryPacker,
+    partitions: KeyTable<WindowPartition>,
+    changed_slots: Vec<SlotIndex>,
+    row_bytes: usize,
+}
+
+/// Each copy holds the entry and an output row of about the same size.
+fn measure_copies(entry: &[u8], count: Diff) -> usize {
+    (count.unsigned_abs() as usize).saturating_mul(2 * (entry.len() + ELEMENT_OVERHEAD_BYTES))
+}
+
+impl Window {
+    pub fn new(partition_key: &[usize], order: &[ColumnOrder], functions: &[WindowExpr]) -> Self {
+        let mut reaches = functions.iter().map(find_reach);
+        Self {
+            partition_key: partition_key.to_vec(),
+            functions: functions.to_vec(),
+            reach: reaches.try_fold(0, |greatest, reach| Some(reach?.max(greatest))),
+            key_packer: KeyPacker::new(),
+            entry_packer: SortEntryPacker::new(order),
+            partitions: KeyTable::default(),
+            changed_slots: Vec::new(),
+            row_bytes: 0,
+        }
+    }
+
+    fn flush_partition(&mut self, slot_index: SlotIndex, output: &mut Output) -> SqlResult<()> {
+        let partition = self.partitions.get_value(slot_index);
+        let changed_entries = std::mem::take(&mut partition.changed_entries);
+        for entry in &changed_entries {
+            partition.retract_if_absent(entry, output)?;
+        }
+        let row_count = partition.rows.len();
+        let is_cheaper = |reach: &usize| changed_entries.len() * (4 * reach + 1) < row_count;
+        if let Some(reach) = self.reach.filter(is_cheaper) {
+            for entry in &changed_entries {
+                partition.update_neighbours(entry, reach, &self.functions, output)?;
+            }
+        } else {
+            let mut rows: Vec<_> = partition.rows.iter_mut().filter(is_present).collect();
+            let all_rows = 0..rows.len();
+            update_outputs(&mut rows, all_rows, &self.functions, output)?;
+        }
+        if row_count == 0 {
+            self.partitions.remove_entry(slot_index);
+        }
+        Ok(())
+    }
+}
+
+fn is_present((_, copies): &(&Key, &mut Copies)) -> bool {
+    copies.count > 0
+}
+
+impl WindowPartition {
+    fn retract_if_absent(&mut self, entry: &Key, output: &mut Output) -> SqlResult<()> {
+        let Some(copies) = self.rows.get_mut(entry).filter(|copies| copies.count <= 0) else {
+            return Ok(());
+        };
+        for result in copies.emitted.drain(..) {
+            output.emit_result(&result, -1)?;
+        }
+        if copies.count == 0 {
+            self.rows.remove(entry);
+        }
+        Ok(())
+    }
+
+    /// Updates the rows within `reach` of `entry`. They read rows within twice that distance.
+    fn update_neighbours(
+        &mut self,
+        entry: &Key,
+        reach: usize,
+        functions: &[WindowExpr],
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        let preceding = self.rows.range_mut::<Key, _>(..entry).rev();
+        let (preceding_count, first) =
+            (preceding.filter(is_present).take(2 * reach)).fold((0, entry), |(count, _), (key, _)| (count + 1, key));
+        let bounds = (Bound::Included(first.clone()), Bound::Unbounded);
+        let mut rows: Vec<_> =
+            (self.rows.range_mut(bounds).filter(is_present)).take(preceding_count + 2 * reach + 1).collect();
+        let end = rows.len().min(preceding_count + reach + 1);
+        let updated = preceding_count.saturating_sub(reach)..end;
+        update_outputs(&mut rows, updated, functions, output)
+    }
+}
+
+/// Evaluates `functions` as if `rows` were a whole window partition, and emits the changes of the
+/// rows at the indexes `updated`.
+fn update_outputs(
+    rows: &mut [(&Key, &mut Copies)],
+    updated: Range<usize>,
+    functions: &[WindowExpr],
+    output: &mut Output,
+) -> SqlResult<()> {
+    let entries: Vec<&[u8]> = (rows.iter())
+        .flat_map(|(entry, copies)| std::iter::repeat_n(entry.as_bytes(), copies.count as usize))
+        .collect();
+    let mut results = evaluate_functions(&entries, functions, output)?.into_iter();
+    for (index, (_, copies)) in rows.iter_mut().enumerate() {
+        let current: SmallVec<_> = results.by_ref().take(copies.count as usize).collect();
+        if !updated.contains(&index) || current == copies.emitted {
+            continue;
+        }
+        for previous in &copies.emitted {
+            output.emit_result(previous, -1)?;
+        }
+        for result in &current {
+            output.emit_result(result, 1)?;
+        }
+        copies.emitted = current;
+    }
+    Ok(())
+}
+
+impl Operator for Window {
+    fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
+        let key = self.key_packer.pack_columns(row, &self.partition_key);
+        let slot_index = self.partitions.find_or_insert(key);
+        let partition = self.partitions.get_value(slot_index);
+        if partition.changed_entries.is_empty() {
+            self.changed_slots.push(slot_index);
+        }
+        let entry = Key::from_bytes(self.entry_packer.pack_entry(row));
+        let copies = partition.rows.entry(entry.clone()).or_default();
+        self.row_bytes -= measure_copies(&entry, copies.count);
+        copies.count += diff;
+        self.row_bytes = (self.row_bytes).saturating_add(measure_copies(&entry, copies.count));
+        partition.changed_entries.push(entry);
+        // One update may stand for many copies, each of which gets its own output.
+        output.check_limits(self.row_bytes)
+    }
+
+    fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
+        while let Some(slot_index) = self.changed_slots.pop() {
+            self.flush_partition(slot_index, output)?;
+        }
+        self.changed_slots.shrink_to(RETAINED_LIST_CAPACITY);
+        self.partitions.compact_if_sparse();
+        Ok(())
+    }
+
+    fn get_state_bytes(&self) -> usize {
+        self.partitions.get_byte_size() + self.row_bytes
+    }
+}

@@ -1,0 +1,184 @@
+//! Evaluation of window functions over consecutive rows of one window partition.
+
+use std::ops::Range;
+
+use tidemark_expr::{Accumulator, AggregateExpr, FrameBound, ScalarExpr, WindowExpr, WindowFrame};
+use tidemark_repr::{Arena, Datum, Diff, Row, RowPacker, SqlResult};
+
+use super::reduce::append_arguments;
+use crate::graph::Output;
+use crate::state::split_sort_entry;
+
+/// Returns the greatest distance from the current row at which `function` reads a row, or `None`
+/// if the distance is not bounded by a constant.
+pub(super) fn find_reach(function: &WindowExpr) -> Option<usize> {
+    let convert_offset = |offset: i64| u16::try_from(offset.unsigned_abs()).ok().map(usize::from);
+    match function {
+        WindowExpr::RowNumber | WindowExpr::Rank | WindowExpr::DenseRank => None,
+        WindowExpr::Shift { offset, .. } => convert_offset(offset.as_literal()?.as_int()?),
+        WindowExpr::FirstValue(_, frame) | WindowExpr::LastValue(_, frame) | WindowExpr::Aggregate(_, frame) => {
+            match (frame.start, frame.end) {
+                (FrameBound::Rows(start), FrameBound::Rows(end)) => {
+                    Some(convert_offset(start)?.max(convert_offset(end)?))
+                }
+                _ => None,
+            }
+        }
+    }
+}
+
+struct InputRow<'a> {
+    columns: Vec<Datum<'a>>,
+    /// The indexes of the rows with the same sort key.
+    peers: Range<usize>,
+    dense_rank: usize,
+}
+
+/// Returns each row of the sorted `entries` followed by the values of `functions`, or its error.
+pub(super) fn evaluate_functions(
+    entries: &[&[u8]],
+    functions: &[WindowExpr],
+    output: &Output,
+) -> SqlResult<Vec<SqlResult<Row>>> {
+    let rows = decode_rows(entries);
+    let argument_arena = Arena::new();
+    let mut evaluators: Vec<_> =
+        (functions.iter()).map(|function| Evaluator::new(function, &rows, &argument_arena)).collect();
+    let mut packer = RowPacker::new();
+    let mut arena = Arena::new();
+    let mut results = Vec::with_capacity(entries.len());
+    let mut result_bytes = 0;
+    for (index, entry) in entries.iter().enumerate() {
+        arena.reset();
+        packer.clear();
+        packer.push_row(split_sort_entry(entry).1);
+        let status = evaluators.iter_mut().try_for_each(|evaluator| {
+            packer.push(evaluator.evaluate_row(index, &arena)?);
+            Ok(())
+        });
+        result_bytes += packer.as_row().as_bytes().len();
+        output.check_limits(result_bytes)?;
+        results.push(status.map(|()| packer.finish()));
+    }
+    Ok(results)
+}
+
+fn decode_rows<'a>(entries: &[&'a [u8]]) -> Vec<InputRow<'a>> {
+    let are_peers = |left: &&[u8], right: &&[u8]| split_sort_entry(left).0 == split_sort_entry(right).0;
+    let mut rows = Vec::with_capacity(entries.len());
+    for (group_index, peer_entries) in entries.chunk_by(are_peers).enumerate() {
+        let peers = rows.len()..rows.len() + peer_entries.len();
+        rows.extend(peer_entries.iter().map(|entry| InputRow {
+            columns: split_sort_entry(entry).1.unpack(),
+            peers: peers.clone(),
+            dense_rank: group_index + 1,
+        }));
+    }
+    rows
+}
+
+/// Returns the indexes of the `frame` of the row at `index`. Both ends never decrease with `index`.
+fn find_frame(frame: &WindowFrame, rows: &[InputRow], index: usize) -> Range<usize> {
+    let add_offset = |base: usize, offset: i64| (base.saturating_add_signed(offset as isize)).min(rows.len());
+    let start = match frame.start {
+        FrameBound::Unbounded => 0,
+        FrameBound::Peers => rows[index].peers.start,
+        FrameBound::Rows(offset) => add_offset(index, offset),
+    };
+    let end = match frame.end {
+        FrameBound::Unbounded => rows.len(),
+        FrameBound::Peers => rows[index].peers.end,
+        FrameBound::Rows(offset) => add_offset(index + 1, offset),
+    };
+    start..end.max(start)
+}
+
+/// An aggregate over a frame that moves forward. Each row is added once and retracted once.
+struct SlidingAggregate<'a> {
+    aggregate: &'a AggregateExpr,
+    /// For each row: its arguments, nothing if the filter rejects it, or its error.
+    arguments: Vec<SqlResult<Option<Vec<Datum<'a>>>>>,
+    accumulator: Accumulator,
+    frame: Range<usize>,
+    /// The result for `frame`, as a row of one column.
+    result: Option<SqlResult<Row>>,
+}
+
+impl<'a> SlidingAggregate<'a> {
+    fn new(aggregate: &'a AggregateExpr, rows: &[InputRow<'a>], arena: &'a Arena) -> Self {
+        let evaluate_arguments = |row: &InputRow<'a>| {
+            let mut columns = row.columns.clone();
+            let range = append_arguments(aggregate, &mut columns, arena)?;
+            Ok(range.map(|range| columns.split_off(range.start)))
+        };
+        Self {
+            aggregate,
+            arguments: rows.iter().map(evaluate_arguments).collect(),
+            accumulator: Accumulator::new(&aggregate.function, aggregate.is_distinct),
+            frame: 0..0,
+            result: None,
+        }
+    }
+
+    fn update_rows(&mut self, indexes: Range<usize>, diff: Diff) {
+        for arguments in self.arguments[indexes].iter().flatten().flatten() {
+            self.accumulator.update(arguments, diff);
+            self.result = None;
+        }
+    }
+
+    /// A row whose arguments fail reports that error itself, and is missing from every frame.
+    fn evaluate_row(&mut self, index: usize, frame: Range<usize>, arena: &Arena) -> SqlResult<Datum<'_>> {
+        self.arguments[index].as_ref().map_err(Clone::clone)?;
+        self.update_rows(self.frame.end..frame.end, 1);
+        self.update_rows(self.frame.start..frame.start, -1);
+        self.frame = frame;
+        let result = self.result.get_or_insert_with(|| {
+            let datum = self.accumulator.finish(&self.aggregate.function, arena)?;
+            Ok(Row::pack([datum]))
+        });
+        Ok(result.as_ref().map_err(Clone::clone)?.get_datum(0))
+    }
+}
+
+/// Evaluates one function for rows in increasing order.
+struct Evaluator<'a> {
+    function: &'a WindowExpr,
+    rows: &'a [InputRow<'a>],
+    argument_arena: &'a Arena,
+    sliding_aggregate: Option<SlidingAggregate<'a>>,
+}
+
+impl<'a> Evaluator<'a> {
+    fn new(function: &'a WindowExpr, rows: &'a [InputRow<'a>], argument_arena: &'a Arena) -> Self {
+        Self { function, rows, argument_arena, sliding_aggregate: None }
+    }
+
+    fn evaluate_row<'b>(&'b mut self, index: usize, arena: &'b Arena) -> SqlResult<Datum<'b>> {
+        let rows = self.rows;
+        let evaluate_at = |expression: &'b ScalarExpr, index: Option<usize>| match index {
+            Some(index) => expression.evaluate(&rows[index].columns, arena),
+            None => Ok(Datum::Null),
+        };
+        match self.function {
+            WindowExpr::RowNumber => Ok(Datum::Int(index as i64 + 1)),
+            WindowExpr::Rank => Ok(Datum::Int(rows[index].peers.start as i64 + 1)),
+            WindowExpr::DenseRank => Ok(Datum::Int(rows[index].dense_rank as i64)),
+            WindowExpr::Shift { is_lead, value, offset, default } => {
+                let Some(offset) = evaluate_at(offset, Some(index))?.as_int() else {
+                    return Ok(Datum::Null);
+                };
+                let distance = if *is_lead { offset } else { offset.saturating_neg() };
+                match index.checked_add_signed(distance as isize) {
+                    Some(target) if target < rows.len() => evaluate_at(value, Some(target)),
+                    _ => evaluate_at(default, Some(index)),
+                }
+            }
+            WindowExpr::FirstValue(value, frame) => evaluate_at(value, find_frame(frame, rows, index).next()),
+            WindowExpr::LastValue(value, frame) => evaluate_at(value, find_frame(frame, rows, index).next_back()),
+            WindowExpr::Aggregate(aggregate, frame) => (self.sliding_aggregate)
+                .get_or_insert_with(|| SlidingAggregate::new(aggregate, rows, self.argument_arena))
+                .evaluate_row(index, find_frame(frame, rows, index), arena),
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! The containers that hold operator state.
+//!
+//! Keys are skewed, so most containers hold one or two elements and a few hold a large share of a
+//! collection. Each container therefore has a compact form and a scalable form.
+
+mod equal_rows;
+mod key_table;
+mod ordered_multiset;
+mod row_multiset;
+mod sort_entry;
+
+pub(crate) use equal_rows::EqualRows;
+pub(crate) use key_table::{KeyTable, SlotIndex};
+pub(crate) use ordered_multiset::OrderedMultiset;
+pub(crate) use row_multiset::RowMultiset;
+pub(crate) use sort_entry::{SortEntryPacker, split_sort_entry};
+
+/// The approximate cost of one element of a container, beyond the element's own bytes.
+pub(crate) const ELEMENT_OVERHEAD_BYTES: usize = 48;
