@@ -1,3 +1,59 @@
 //! The `tidemark` command.
 
-fn main() {}
+mod certificates;
+mod deployment;
+mod drain;
+mod files;
+mod node;
+mod status;
+mod up;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A distributed streaming SQL database on the PostgreSQL wire protocol.
+#[derive(Parser)]
+#[command(name = "tidemark", version)]
+enum Command {
+    /// Start or restart a local cluster, one process per node, and stay in the foreground.
+    Up(up::UpOptions),
+    /// Run one node. `tidemark node --role ROLE --help` lists the options of a role.
+    #[command(disable_help_flag = true)]
+    Node {
+        #[arg(allow_hyphen_values = true, trailing_var_arg = true)]
+        arguments: Vec<String>,
+    },
+    /// Show the nodes, the leaders, the lagging views and the oldest holds.
+    Status(deployment::TargetOptions),
+    /// Move a node's logs and views away, so that it can leave.
+    Drain(drain::DrainOptions),
+    /// Create the certificates of a deployment.
+    Certificates(certificates::CertificateOptions),
+}
+
+fn run_async(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(task)
+}
+
+fn main() -> ExitCode {
+    // Thousands of client and peer sockets exceed the usual soft limit of 1,024 files.
+    rlimit::increase_nofile_limit(u64::MAX).ok();
+    let result = match Command::parse() {
+        Command::Up(options) => run_async(up::run_cluster(options)),
+        Command::Node { arguments } => node::run_node(arguments),
+        Command::Status(target) => run_async(status::print_status(target)),
+        Command::Drain(options) => run_async(drain::drain_node(options)),
+        Command::Certificates(options) => certificates::create_certificates(&options),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

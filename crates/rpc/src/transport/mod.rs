@@ -58,6 +58,8 @@ pub enum Service {
     Introspection,
     /// Operator commands to one node.
     Admin,
+    /// Tells a joining node or a tool the deployment's identifier and coordinators.
+    Discovery,
 }
 
 /// A failure of a connection or of a request.

@@ -214,7 +214,7 @@ impl NetworkState {
             hello.protocol_version
         );
         ensure!(
-            hello.deployment_id == *deployment_id,
+            hello.deployment_id == *deployment_id || hello.service == Service::Discovery,
             "{name} belongs to deployment {deployment_id:?}, not {:?}",
             hello.deployment_id
         );

@@ -1,0 +1,40 @@
+//! Small files in data directories.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::Context;
+
+/// Replaces `path` durably, so that a reader or a crash sees the old or the new JSON, never a part.
+pub fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
+    let write = || -> anyhow::Result<()> {
+        let directory = path.parent().context("the path has no parent")?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(File::open(directory)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Reads the JSON file at `path`.
+pub fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let read = || -> anyhow::Result<T> { Ok(serde_json::from_slice(&std::fs::read(path)?)?) };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Creates `directory` and locks it against other processes until the returned file is closed.
+pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    use std::os::unix::fs::DirBuilderExt;
+    let name = directory.display();
+    std::fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)
+        .with_context(|| format!("cannot create {name}"))?;
+    let file = File::open(directory).with_context(|| format!("cannot open {name}"))?;
+    file.try_lock().with_context(|| format!("another process is using {name}"))?;
+    Ok(file)
+}

@@ -1,0 +1,181 @@
+//! The nodes of a local cluster and their command lines.
+
+use std::collections::BTreeSet;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tidemark_rpc::Role;
+
+use crate::deployment::Deployment;
+
+/// The number of nodes of each role. A restart keeps the counts that it does not name.
+#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
+pub struct Topology {
+    /// The number of coordinators, 1 or 3 [default: 3].
+    #[arg(long)]
+    pub coordinators: Option<usize>,
+    /// The number of frontends [default: 2].
+    #[arg(long)]
+    pub frontends: Option<usize>,
+    /// The number of ingest workers [default: 3].
+    #[arg(long)]
+    pub ingest_workers: Option<usize>,
+    /// The number of compute clusters [default: 2].
+    #[arg(long)]
+    pub clusters: Option<usize>,
+    /// The number of compute workers in each cluster [default: 2].
+    #[arg(long)]
+    pub workers_per_cluster: Option<usize>,
+    /// The number of replicas of each view in a new cluster [default: 1].
+    #[arg(long)]
+    pub replication_factor: Option<usize>,
+}
+
+/// A [`Topology`] with every count decided.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NodeCounts {
+    pub coordinators: usize,
+    frontends: usize,
+    ingest_workers: usize,
+    clusters: usize,
+    workers_per_cluster: usize,
+    replication_factor: usize,
+}
+
+impl NodeCounts {
+    const DEFAULT: Self = Self {
+        coordinators: 3,
+        frontends: 2,
+        ingest_workers: 3,
+        clusters: 2,
+        workers_per_cluster: 2,
+        replication_factor: 1,
+    };
+
+    /// Takes each count from `flags`, else from the `stored` counts of an earlier run.
+    pub fn resolve(flags: &Topology, stored: Option<Self>) -> anyhow::Result<Self> {
+        let base = stored.unwrap_or(Self::DEFAULT);
+        let choose = |flag: &str, value: Option<usize>, base: usize| {
+            ensure!(value.is_none_or(|count| (1..=1024).contains(&count)), "--{flag} must be between 1 and 1024");
+            Ok(value.unwrap_or(base))
+        };
+        let counts = Self {
+            coordinators: choose("coordinators", flags.coordinators, base.coordinators)?,
+            frontends: choose("frontends", flags.frontends, base.frontends)?,
+            ingest_workers: choose("ingest-workers", flags.ingest_workers, base.ingest_workers)?,
+            clusters: choose("clusters", flags.clusters, base.clusters)?,
+            workers_per_cluster: choose("workers-per-cluster", flags.workers_per_cluster, base.workers_per_cluster)?,
+            replication_factor: choose("replication-factor", flags.replication_factor, base.replication_factor)?,
+        };
+        ensure!([1, 3].contains(&counts.coordinators), "--coordinators must be 1 or 3, not {}", counts.coordinators);
+        ensure!(
+            counts.replication_factor <= counts.workers_per_cluster,
+            "--replication-factor {} exceeds --workers-per-cluster {}",
+            counts.replication_factor,
+            counts.workers_per_cluster
+        );
+        if let Some(Self { coordinators, ingest_workers, .. }) = stored {
+            ensure!(counts.coordinators == coordinators, "this data directory has {coordinators} coordinators");
+            ensure!(
+                counts.ingest_workers >= ingest_workers,
+                "this data directory has data on {ingest_workers} ingest workers"
+            );
+        }
+        Ok(counts)
+    }
+}
+
+/// One node of a local cluster, as `cluster.json` lists it.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeProcess {
+    pub name: String,
+    #[serde(serialize_with = "serialize_role")]
+    pub role: Role,
+    pub pid: u32,
+    pub data_dir: PathBuf,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sql_address: Option<String>,
+    #[serde(skip)]
+    pub arguments: Vec<String>,
+}
+
+fn serialize_role<S: serde::Serializer>(role: &Role, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(role)
+}
+
+/// Chooses loopback ports that stay the same when a node restarts.
+#[derive(Default)]
+pub struct PortAllocator(BTreeSet<u16>);
+
+impl PortAllocator {
+    /// Returns the address of `port` if it is free, or of a random free port if it is 0.
+    pub fn allocate_address(&mut self, port: u16) -> anyhow::Result<String> {
+        let probe = |port: u16| TcpListener::bind(("127.0.0.1", port)).map(drop);
+        let port = if port == 0 {
+            // Below the ephemeral range, so that no outgoing connection takes it while the node is down.
+            let mut candidates = (0..1000).map(|_| rand::random_range(10_000..32_000));
+            candidates.find(|port| !self.0.contains(port) && probe(*port).is_ok()).context("no free port found")?
+        } else {
+            probe(port).with_context(|| format!("cannot listen on port {port}; choose another with --port"))?;
+            port
+        };
+        self.0.insert(port);
+        Ok(format!("127.0.0.1:{port}"))
+    }
+}
+
+/// Lists the nodes with their flags. Frontends listen from `first_port` upwards.
+pub fn list_nodes(
+    counts: NodeCounts,
+    deployment: &Deployment,
+    directory: &Path,
+    first_port: u16,
+    ports: &mut PortAllocator,
+) -> anyhow::Result<Vec<NodeProcess>> {
+    let build_node = |role: Role, index: usize, flags: &[String]| {
+        let name = format!("{role}-{index}");
+        let data_dir = directory.join(&name);
+        let common = [
+            format!("--role={role}"),
+            format!("--name={name}"),
+            format!("--data-dir={}", data_dir.display()),
+            format!("--deployment-id={}", deployment.deployment_id),
+            format!("--coordinators={}", deployment.coordinator_addresses.join(",")),
+            "--exit-with-stdin".into(),
+        ];
+        NodeProcess { name, role, pid: 0, data_dir, sql_address: None, arguments: [&common, flags].concat() }
+    };
+    // The nodes share this machine, so each role gets a part of its cores.
+    let core_count = std::thread::available_parallelism()?.get();
+    let share_threads = |divisor: usize| format!("--threads={}", (core_count / divisor).max(1));
+    let mut nodes = Vec::new();
+    for (index, address) in deployment.coordinator_addresses.iter().enumerate() {
+        let flags = [format!("--listen={address}"), format!("--log-replicas={}", counts.ingest_workers.min(3))];
+        nodes.push(build_node(Role::Coordinator, index, &flags));
+    }
+    for index in 0..counts.ingest_workers {
+        nodes.push(build_node(Role::Ingest, index, &[share_threads(3 * counts.ingest_workers)]));
+    }
+    let worker_count = counts.clusters * counts.workers_per_cluster;
+    for index in 0..worker_count {
+        let flags = [
+            format!("--cluster=cluster_{}", index % counts.clusters),
+            format!("--replication-factor={}", counts.replication_factor),
+            share_threads(4 * worker_count),
+        ];
+        nodes.push(build_node(Role::Compute, index, &flags));
+    }
+    for index in 0..counts.frontends {
+        let port = if first_port == 0 { Some(0) } else { first_port.checked_add(index as u16) };
+        let address = ports.allocate_address(port.context("--port leaves no room for all frontends")?)?;
+        let node = build_node(
+            Role::Frontend,
+            index,
+            &[format!("--sql-listen={address}"), share_threads(4 * counts.frontends)],
+        );
+        nodes.push(NodeProcess { sql_address: Some(address), ..node });
+    }
+    Ok(nodes)
+}

@@ -1,0 +1,157 @@
+//! A real local cluster for end-to-end tests.
+#![allow(dead_code, reason = "each test binary uses a part of this module")]
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use serde::Deserialize;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+/// Generous, because it only bounds a failing test.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub pid: i32,
+    pub data_dir: PathBuf,
+    pub sql_address: Option<String>,
+}
+
+impl Node {
+    pub fn send_signal(&self, signal: i32) {
+        // SAFETY: `kill` has no memory preconditions.
+        unsafe { libc::kill(self.pid, signal) };
+    }
+}
+
+/// `tidemark up` in a temporary directory. Dropping it stops every node.
+pub struct TestCluster {
+    supervisor: Child,
+    directory: tempfile::TempDir,
+    flags: Vec<String>,
+}
+
+impl TestCluster {
+    /// Starts the default topology, changed by `flags` of `tidemark up`.
+    pub fn start(flags: &[&str]) -> Self {
+        Self::start_in(tempfile::tempdir().unwrap(), flags)
+    }
+
+    /// Starts one node of each role, for tests of SQL.
+    pub fn start_small() -> Self {
+        Self::start(&["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"])
+    }
+
+    pub fn start_in(directory: tempfile::TempDir, flags: &[&str]) -> Self {
+        let flags: Vec<String> = flags.iter().map(|flag| flag.to_string()).collect();
+        let mut cluster = Self { supervisor: spawn_supervisor(directory.path(), &flags), directory, flags };
+        cluster.wait_until_serving();
+        cluster
+    }
+
+    fn wait_until_serving(&mut self) {
+        let started_at = Instant::now();
+        while !self.get_directory().join("cluster.json").exists() {
+            assert!(self.supervisor.try_wait().unwrap().is_none(), "tidemark up exited");
+            assert!(started_at.elapsed() < TIMEOUT, "tidemark up did not start");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn list_nodes(&self) -> Vec<Node> {
+        let manifest = std::fs::read(self.get_directory().join("cluster.json")).unwrap();
+        let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+        serde_json::from_value(manifest["nodes"].clone()).unwrap()
+    }
+
+    pub fn get_node(&self, name: &str) -> Node {
+        self.list_nodes().into_iter().find(|node| node.name == name).unwrap()
+    }
+
+    pub fn get_url(&self, frontend_index: usize) -> String {
+        let address = self.get_node(&format!("frontend-{frontend_index}")).sql_address.unwrap();
+        format!("postgres://postgres@{address}/postgres")
+    }
+
+    pub async fn connect(&self, frontend_index: usize) -> Client {
+        let (client, connection) = tokio_postgres::connect(&self.get_url(frontend_index), NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client
+    }
+
+    /// Runs a subcommand such as `status` against this cluster.
+    pub fn run_tool(&self, arguments: &[&str]) -> Output {
+        Command::new(BINARY).args(arguments).arg("--data-dir").arg(self.get_directory()).output().unwrap()
+    }
+
+    /// Kills the supervisor and every node with SIGKILL, and runs `tidemark up` again.
+    pub fn crash_and_restart(&mut self) {
+        self.kill_processes();
+        std::fs::remove_file(self.get_directory().join("cluster.json")).unwrap();
+        self.supervisor = spawn_supervisor(self.directory.path(), &self.flags);
+        self.wait_until_serving();
+    }
+
+    fn kill_processes(&mut self) {
+        if self.get_directory().join("cluster.json").exists() {
+            self.list_nodes().iter().for_each(|node| node.send_signal(libc::SIGKILL));
+        }
+        self.supervisor.kill().ok();
+        self.supervisor.wait().ok();
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        self.kill_processes();
+        let logs = std::fs::read_dir(self.get_directory().join("logs")).into_iter().flatten().flatten();
+        for log in logs.filter(|_| std::thread::panicking()) {
+            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+            let lines: Vec<&str> = text.lines().filter(|line| !line.contains(" INFO ")).collect();
+            lines.iter().take(20).for_each(|line| eprintln!("{}: {line}", log.file_name().display()));
+        }
+    }
+}
+
+fn spawn_supervisor(directory: &Path, flags: &[String]) -> Child {
+    let mut command = Command::new(BINARY);
+    command.args(["up", "--port=0", "--data-dir"]).arg(directory).args(flags).stdout(Stdio::null()).spawn().unwrap()
+}
+
+/// Runs `sql` through the simple protocol and returns each row as its values joined by `|`.
+pub async fn query_rows(client: &Client, sql: &str) -> Vec<String> {
+    let messages = client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    let rows = messages.iter().filter_map(|message| match message {
+        SimpleQueryMessage::Row(row) => Some(row),
+        _ => None,
+    });
+    rows.map(|row| (0..row.len()).map(|index| row.get(index).unwrap_or("NULL")).collect::<Vec<_>>().join("|")).collect()
+}
+
+/// Runs `sql`, which must fail, and returns its SQLSTATE and message.
+pub async fn query_error(client: &Client, sql: &str) -> (String, String) {
+    let error = client.simple_query(sql).await.err().unwrap_or_else(|| panic!("{sql} succeeded"));
+    let error = error.as_db_error().unwrap_or_else(|| panic!("{sql}: {error:?}"));
+    (error.code().code().into(), error.message().into())
+}
+
+/// Repeats `sql` until it returns `expected`.
+pub async fn wait_until_rows(client: &Client, sql: &str, expected: &[&str]) {
+    let started_at = Instant::now();
+    loop {
+        let rows = query_rows(client, sql).await;
+        if rows == expected {
+            return;
+        }
+        assert!(started_at.elapsed() < TIMEOUT, "{sql} returned {rows:?}, expected {expected:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
