@@ -23,10 +23,13 @@ pub use datum::{Arena, Datum, DatumBuffer};
 pub use error::{SqlError, SqlErrorFields, SqlResult, SqlState};
 pub use id::{ClusterId, CollectionId, LogId, LogPosition, NodeId, PartitionId};
 pub use key::{Key, KeyPacker, compute_partition};
-pub use numeric::Numeric;
+pub use numeric::{Numeric, Rounding, compute_power_of_ten, report_division_by_zero};
 pub use row::{Datums, Row, RowPacker, RowRef};
 pub use scalar_type::{Column, ElementType, ScalarType, TYPE_DESCRIPTORS, TypeDescriptor};
-pub use text::{decode_utf8, parse_text, to_text, write_text};
+pub use text::{
+    apply_modifier, check_integer, decode_hex, decode_utf8, encode_hex, parse_text,
+    report_integer_overflow, to_text, write_text,
+};
 
 /// Milliseconds on the single timeline of a deployment.
 pub type Timestamp = u64;

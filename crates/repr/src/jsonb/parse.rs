@@ -1,0 +1,182 @@
+//! Validation and normalization of JSON text (RFC 8259).
+
+use std::borrow::Cow;
+
+use super::{MAX_DEPTH, build_array, build_object, encode_string, report_excessive_depth};
+use crate::numeric::{DecimalLiteral, MAX_LITERAL_DIGITS, write_decimal_text};
+use crate::{SqlError, SqlResult, SqlState};
+
+/// Validates `text` and returns its normalized form.
+pub fn normalize(text: &str) -> SqlResult<String> {
+    let mut input = text;
+    let document = scan_value(&mut input, 0)?;
+    skip_whitespace(&mut input);
+    if input.is_empty() {
+        Ok(document)
+    } else {
+        Err(report_syntax_error(input))
+    }
+}
+
+fn report_syntax_error(rest: &str) -> SqlError {
+    let detail = match rest {
+        "" => "The input string ended unexpectedly.".to_owned(),
+        _ => format!("Unexpected input at \"{rest:.20}\"."),
+    };
+    SqlError::new(
+        SqlState::INVALID_TEXT_REPRESENTATION,
+        "invalid input syntax for type json",
+    )
+    .with_detail(detail)
+}
+
+fn skip_whitespace(input: &mut &str) {
+    *input = input.trim_start_matches([' ', '\t', '\r', '\n']);
+}
+
+fn consume_token(input: &mut &str, token: &str) -> bool {
+    skip_whitespace(input);
+    input
+        .strip_prefix(token)
+        .map(|rest| *input = rest)
+        .is_some()
+}
+
+fn expect_token(input: &mut &str, token: &str) -> SqlResult<()> {
+    if consume_token(input, token) {
+        Ok(())
+    } else {
+        Err(report_syntax_error(input))
+    }
+}
+
+/// Scans comma-separated items up to and including `terminator`.
+fn scan_items<'a, T>(
+    input: &mut &'a str,
+    terminator: &str,
+    depth: usize,
+    scan_item: impl Fn(&mut &'a str) -> SqlResult<T>,
+) -> SqlResult<Vec<T>> {
+    if depth >= MAX_DEPTH {
+        return Err(report_excessive_depth());
+    }
+    let mut items = Vec::new();
+    while !consume_token(input, terminator) {
+        if !items.is_empty() {
+            expect_token(input, ",")?;
+        }
+        items.push(scan_item(input)?);
+    }
+    Ok(items)
+}
+
+fn scan_value(input: &mut &str, depth: usize) -> SqlResult<String> {
+    if consume_token(input, "[") {
+        return scan_items(input, "]", depth, |input| scan_value(input, depth + 1))
+            .map(build_array);
+    }
+    if consume_token(input, "{") {
+        let members = scan_items(input, "}", depth, |input| {
+            skip_whitespace(input);
+            let key = scan_string(input).ok_or_else(|| report_syntax_error(input))?;
+            expect_token(input, ":")?;
+            Ok((key, scan_value(input, depth + 1)?))
+        });
+        return members.map(build_object);
+    }
+    let value = if input.starts_with('"') {
+        scan_string(input).map(|text| encode_string(&text))
+    } else {
+        let keyword = ["true", "false", "null"]
+            .into_iter()
+            .find(|keyword| consume_token(input, keyword));
+        keyword.map(str::to_owned).or_else(|| scan_number(input))
+    };
+    value.ok_or_else(|| report_syntax_error(input))
+}
+
+fn scan_number(input: &mut &str) -> Option<String> {
+    let length = input
+        .bytes()
+        .take_while(|byte| b"+-.0123456789eE".contains(byte))
+        .count();
+    let (text, rest) = input.split_at(length);
+    let DecimalLiteral {
+        is_negative,
+        integer,
+        fraction,
+        exponent,
+    } = DecimalLiteral::split(text)?;
+    let has_integer = integer == "0" || integer.starts_with(|digit| digit != '0');
+    let has_stray_point = text.contains('.') && fraction.is_empty();
+    if !has_integer
+        || has_stray_point
+        || text.starts_with('+')
+        || exponent.unsigned_abs() as usize > MAX_LITERAL_DIGITS
+    {
+        return None;
+    }
+    let scale = fraction.len() as i64 - i64::from(exponent);
+    let digits = [integer, fraction, &"0".repeat((-scale).max(0) as usize)].concat();
+    let digits = digits.trim_start_matches('0');
+    let mut output = Vec::new();
+    write_decimal_text(
+        is_negative && !digits.is_empty(),
+        digits.as_bytes(),
+        scale.max(0) as usize,
+        &mut output,
+    );
+    *input = rest;
+    String::from_utf8(output).ok()
+}
+
+/// Consumes a string and returns its contents.
+pub(super) fn scan_string<'a>(input: &mut &'a str) -> Option<Cow<'a, str>> {
+    let mut rest = input.strip_prefix('"')?;
+    let mut decoded = String::new();
+    loop {
+        let (plain, tail) = rest.split_at(
+            rest.bytes()
+                .position(|byte| matches!(byte, b'"' | b'\\' | 0..b' '))?,
+        );
+        if let Some(tail) = tail.strip_prefix('"') {
+            *input = tail;
+            return Some(if decoded.is_empty() {
+                Cow::Borrowed(plain)
+            } else {
+                Cow::Owned(decoded + plain)
+            });
+        }
+        rest = tail.strip_prefix('\\')?;
+        decoded.push_str(plain);
+        decoded.push(scan_escape(&mut rest)?);
+    }
+}
+
+fn scan_escape(input: &mut &str) -> Option<char> {
+    if let Some(first) = scan_code_unit(input, "u") {
+        let second = if (0xd800..0xdc00).contains(&first) {
+            scan_code_unit(input, "\\u")
+        } else {
+            None
+        };
+        let character = char::decode_utf16(std::iter::once(first).chain(second))
+            .next()?
+            .ok()?;
+        return (character != '\0').then_some(character);
+    }
+    let (escape, rest) = input.split_at_checked(1)?;
+    *input = rest;
+    "\"\\/\u{8}\u{c}\n\r\t"
+        .chars()
+        .nth("\"\\/bfnrt".find(escape)?)
+}
+
+fn scan_code_unit(input: &mut &str, prefix: &str) -> Option<u16> {
+    let (digits, rest) = input.strip_prefix(prefix)?.split_at_checked(4)?;
+    let unit = u16::from_str_radix(digits, 16)
+        .ok()
+        .filter(|_| !digits.starts_with('+'))?;
+    *input = rest;
+    Some(unit)
+}

@@ -1,0 +1,166 @@
+//! Text output. The datum selects the format, and the type only refines it.
+
+use std::io::Write;
+
+use crate::datetime::{write_date, write_interval, write_time, write_timestamp};
+use crate::numeric::write_decimal_text;
+use crate::{Datum, RowRef, ScalarType, TimeZone};
+
+/// Appends the text format of `datum`. NULL appends nothing.
+#[inline]
+pub fn write_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone, output: &mut Vec<u8>) {
+    match datum {
+        Datum::Null => {}
+        Datum::Bool(value) => output.push(if value { b't' } else { b'f' }),
+        Datum::Int(oid) if scalar_type.is_oid() && scalar_type != ScalarType::Oid => {
+            write_object_name(oid, scalar_type, output)
+        }
+        Datum::Int(value) => output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
+        Datum::Float(value) => write_float(value, scalar_type == ScalarType::Float4, output),
+        Datum::Numeric(value) => value.write_text(output),
+        Datum::Text(text) | Datum::Jsonb(text) => {
+            output.extend_from_slice(text.as_bytes());
+            if let ScalarType::Char(Some(length)) = scalar_type {
+                output.resize(
+                    output.len() + (length as usize).saturating_sub(text.chars().count()),
+                    b' ',
+                );
+            }
+        }
+        Datum::Date(value) => write_date(value, output),
+        Datum::Time(value) => write_time(value, output),
+        Datum::Timestamp(value) => write_timestamp(value, None, output),
+        Datum::TimestampTz(value) => write_timestamp(value, Some(zone), output),
+        Datum::Interval(value) => write_interval(value, output),
+        Datum::Uuid(bytes) => write_uuid(&bytes, output),
+        Datum::Bytes(bytes) => {
+            output.extend_from_slice(b"\\x");
+            write_hex(bytes, output);
+        }
+        Datum::Array(elements) => write_sequence(elements, scalar_type, zone, output),
+    }
+}
+
+/// Returns the text format of `datum`.
+pub fn to_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone) -> String {
+    let mut output = Vec::new();
+    write_text(datum, scalar_type, zone, &mut output);
+    // `write_text` appends only whole strings and ASCII.
+    String::from_utf8(output).unwrap_or_default()
+}
+
+fn write_object_name(oid: i64, scalar_type: ScalarType, output: &mut Vec<u8>) {
+    let named_type =
+        ScalarType::from_oid(oid as u32).filter(|_| scalar_type == ScalarType::RegType);
+    let name = match named_type {
+        Some(named_type) => named_type.to_string(),
+        None if oid == 0 => "-".to_owned(),
+        None => oid.to_string(),
+    };
+    output.extend_from_slice(name.as_bytes());
+}
+
+fn write_hex(bytes: &[u8], output: &mut Vec<u8>) {
+    let get_digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
+    output.extend(
+        bytes
+            .iter()
+            .flat_map(|byte| [get_digit(byte >> 4), get_digit(byte & 15)]),
+    );
+}
+
+/// Returns two lowercase hexadecimal digits per byte.
+pub fn encode_hex(bytes: &[u8]) -> String {
+    let mut output = Vec::new();
+    write_hex(bytes, &mut output);
+    output.into_iter().map(char::from).collect()
+}
+
+fn write_uuid(bytes: &[u8; 16], output: &mut Vec<u8>) {
+    for group in [0..4, 4..6, 6..8, 8..10, 10..16] {
+        output.extend((group.start > 0).then_some(b'-'));
+        write_hex(&bytes[group], output);
+    }
+}
+
+/// Appends the shortest digits that identify `value`, in the notation of C's `%g`.
+fn write_float(value: f64, is_single: bool, output: &mut Vec<u8>) {
+    if value.is_nan() {
+        return output.extend_from_slice(b"NaN");
+    }
+    output.extend(value.is_sign_negative().then_some(b'-'));
+    let magnitude = value.abs();
+    let text = if is_single {
+        format!("{:e}", magnitude as f32)
+    } else {
+        format!("{magnitude:e}")
+    };
+    let Some((mantissa, exponent)) = text.split_once('e') else {
+        return output.extend_from_slice(b"Infinity");
+    };
+    let exponent: i32 = exponent.parse().unwrap_or(0);
+    if exponent < -4 || exponent >= if is_single { 6 } else { 15 } {
+        // Writing to a vector cannot fail.
+        let _ = write!(output, "{mantissa}e{exponent:+03}");
+        return;
+    }
+    let mut digits: Vec<u8> = mantissa.bytes().filter(u8::is_ascii_digit).collect();
+    digits.resize(digits.len().max((exponent + 1).max(0) as usize), b'0');
+    write_decimal_text(
+        false,
+        &digits,
+        (digits.len() as i32 - 1 - exponent) as usize,
+        output,
+    );
+}
+
+/// Appends an array, an `int2vector` or a record.
+fn write_sequence(
+    elements: &RowRef,
+    scalar_type: ScalarType,
+    zone: TimeZone,
+    output: &mut Vec<u8>,
+) {
+    let is_record = scalar_type == ScalarType::Record;
+    let (open, separator, close) = match scalar_type {
+        ScalarType::Record => ("(", b',', ")"),
+        ScalarType::Int2Vector => ("", b' ', ""),
+        _ => ("{", b',', "}"),
+    };
+    let element_type = scalar_type
+        .get_element_type()
+        .unwrap_or(ScalarType::Unknown);
+    let is_special = |byte: &u8| {
+        byte.is_ascii_whitespace()
+            || b"\",\\\x0b".contains(byte)
+            || open.as_bytes().contains(byte)
+            || close.as_bytes().contains(byte)
+    };
+    let mut text = Vec::new();
+    output.extend_from_slice(open.as_bytes());
+    for (index, element) in elements.iter().enumerate() {
+        output.extend((index > 0).then_some(separator));
+        text.clear();
+        write_text(element, element_type, zone, &mut text);
+        if element.is_null() {
+            output.extend_from_slice(if is_record { b"" } else { b"NULL" });
+        } else if text.is_empty()
+            || text.iter().any(is_special)
+            || !is_record && text.eq_ignore_ascii_case(b"null")
+        {
+            output.push(b'"');
+            for &byte in &text {
+                output.extend(matches!(byte, b'"' | b'\\').then_some(if is_record {
+                    byte
+                } else {
+                    b'\\'
+                }));
+                output.push(byte);
+            }
+            output.push(b'"');
+        } else {
+            output.extend_from_slice(&text);
+        }
+    }
+    output.extend_from_slice(close.as_bytes());
+}
