@@ -1,1 +1,24 @@
 //! Peeks and update streams: both ends of each protocol.
+//!
+//! A worker registers its partitions with a [`PartitionHost`]. Other nodes read them at one timestamp
+//! with a [`PeekClient`], and follow their changes with a [`StreamClient`].
+//!
+//! # Invariant
+//!
+//! Safety is checked where the data is. A host answers only from a time that its store can read, so
+//! every replica gives the same answer or none. Clients are therefore free to choose, retry and switch
+//! replicas on stale metadata and on timeouts; a bad choice costs time and nothing else.
+
+mod cluster;
+mod host;
+mod introspection;
+mod link;
+mod peek;
+mod stream;
+
+pub use cluster::ClusterView;
+pub use host::{HostConfig, HostedPartition, PartitionHost};
+pub use introspection::{IntrospectionClient, PartitionStatus};
+pub use peek::{Peek, PeekCall, PeekClient, PeekPlan, Reduction, evaluate_peek};
+pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamSource, StreamStart, UpdateStream};
+pub use tidemark_store::{Columns, KeyRange, ScanOrder, Selection};

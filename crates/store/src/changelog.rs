@@ -27,29 +27,16 @@ impl Changelog {
     }
 
     /// Iterates over the batches with `after < timestamp < upper`.
-    pub fn iter_between(
-        &self,
-        after: Timestamp,
-        upper: Timestamp,
-    ) -> impl Iterator<Item = &Arc<UpdateBatch>> {
-        let start = self
-            .batches
-            .partition_point(|batch| batch.timestamp <= after);
-        self.batches
-            .range(start..)
-            .take_while(move |batch| batch.timestamp < upper)
+    pub fn iter_between(&self, after: Timestamp, upper: Timestamp) -> impl Iterator<Item = &Arc<UpdateBatch>> {
+        let start = self.batches.partition_point(|batch| batch.timestamp <= after);
+        self.batches.range(start..).take_while(move |batch| batch.timestamp < upper)
     }
 
     /// Removes the batches through `since`, and returns them to be freed outside the lock.
     pub fn truncate(&mut self, since: Timestamp) -> Vec<Arc<UpdateBatch>> {
-        let count = self
-            .batches
-            .partition_point(|batch| batch.timestamp <= since);
+        let count = self.batches.partition_point(|batch| batch.timestamp <= since);
         let removed: Vec<_> = self.batches.drain(..count).collect();
-        self.byte_count -= removed
-            .iter()
-            .map(|batch| batch.get_byte_size())
-            .sum::<usize>();
+        self.byte_count -= removed.iter().map(|batch| batch.get_byte_size()).sum::<usize>();
         removed
     }
 }

@@ -15,11 +15,7 @@ pub(crate) enum Cursor {
     /// Lookups in the primary hash index.
     Primary { key_position: usize },
     /// One range of an ordered index, or one range per key.
-    Ordered {
-        index: IndexHandle,
-        key_position: usize,
-        last_visited: Option<(Key, Slot)>,
-    },
+    Ordered { index: IndexHandle, key_position: usize, last_visited: Option<(Key, Slot)> },
     /// A filtered scan of all entries. The selection's keys must be sorted.
     Sequential { next_slot: Slot },
 }
@@ -42,14 +38,9 @@ impl Cursor {
         if matches!(selection, Selection::Keys { .. }) && *columns == *table.key_columns {
             return Self::Primary { key_position: 0 };
         }
-        let is_usable =
-            |index: &&OrderedIndex| index.is_complete() && index.columns.starts_with(columns);
+        let is_usable = |index: &&OrderedIndex| index.is_complete() && index.columns.starts_with(columns);
         match table.indexes.iter().find(is_usable) {
-            Some(index) => Self::Ordered {
-                index: index.columns.clone(),
-                key_position: 0,
-                last_visited: None,
-            },
+            Some(index) => Self::Ordered { index: index.columns.clone(), key_position: 0, last_visited: None },
             None => Self::Sequential { next_slot: 0 },
         }
     }
@@ -59,11 +50,7 @@ impl Cursor {
     }
 
     /// Visits the next rows, and returns whether the selection is exhausted.
-    pub fn advance(
-        &mut self,
-        selection: &Selection,
-        step: &mut ReadStep<'_, impl FnMut(&RowRef, Diff)>,
-    ) -> bool {
+    pub fn advance(&mut self, selection: &Selection, step: &mut ReadStep<'_, impl FnMut(&RowRef, Diff)>) -> bool {
         match (self, selection) {
             (Self::Primary { key_position }, Selection::Keys { keys, .. }) => {
                 for key in keys[*key_position..].iter().take(step.entry_budget) {
@@ -74,22 +61,12 @@ impl Cursor {
                 }
                 *key_position == keys.len()
             }
-            (
-                Self::Ordered {
-                    index,
-                    key_position,
-                    last_visited,
-                },
-                Selection::Keys { keys, .. },
-            ) => {
+            (Self::Ordered { index, key_position, last_visited }, Selection::Keys { keys, .. }) => {
                 let index = step.find_index(index);
                 while let Some(key) = keys.get(*key_position) {
-                    let start = last_visited
-                        .take()
-                        .map_or_else(|| Bound::Included((key.clone(), 0)), Bound::Excluded);
+                    let start = last_visited.take().map_or_else(|| Bound::Included((key.clone(), 0)), Bound::Excluded);
                     let items = index.tree.range((start, Bound::Unbounded));
-                    *last_visited =
-                        step.visit_items(index, items.take_while(|item| has_prefix(&item.0, key)));
+                    *last_visited = step.visit_items(index, items.take_while(|item| has_prefix(&item.0, key)));
                     if last_visited.is_some() {
                         return false;
                     }
@@ -101,16 +78,8 @@ impl Cursor {
                 }
                 *key_position == keys.len()
             }
-            (
-                Self::Ordered {
-                    index,
-                    last_visited,
-                    ..
-                },
-                Selection::Range(range),
-            ) => {
-                *last_visited =
-                    step.visit_range(step.find_index(index), range, last_visited.take());
+            (Self::Ordered { index, last_visited, .. }, Selection::Range(range)) => {
+                *last_visited = step.visit_range(step.find_index(index), range, last_visited.take());
                 last_visited.is_none()
             }
             (Self::Sequential { next_slot }, _) => {
@@ -129,9 +98,7 @@ impl Cursor {
 impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
     fn find_index(&self, handle: &IndexHandle) -> &'a OrderedIndex {
         let mut indexes = self.table.indexes.iter();
-        indexes
-            .find(|index| index.columns == *handle)
-            .expect("an index in use is not dropped")
+        indexes.find(|index| index.columns == *handle).expect("an index in use is not dropped")
     }
 
     fn visit_entry(&mut self, slot: Slot, is_selected: impl Fn(&RowRef) -> bool) {
@@ -150,9 +117,7 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
     ) -> Option<(Key, Slot)> {
         for item @ (key, slot) in items {
             let has_one_version = self.table.entries[*slot].versions.len() == 1;
-            self.visit_entry(*slot, |row| {
-                has_one_version || extract_key(row, &index.columns) == *key
-            });
+            self.visit_entry(*slot, |row| has_one_version || extract_key(row, &index.columns) == *key);
             self.entry_budget = self.entry_budget.saturating_sub(1);
             if self.entry_budget == 0 {
                 return Some(item.clone());
@@ -173,14 +138,8 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
                 Bound::Included(upper) => Some((upper.to_prefix_end(), 0)),
                 Bound::Excluded(upper) => Some((upper.clone(), 0)),
             });
-            let items = index.tree.range((
-                Bound::Unbounded,
-                end.map_or(Bound::Unbounded, Bound::Excluded),
-            ));
-            return self.visit_items(
-                index,
-                items.rev().take_while(|item| range.is_above_lower(&item.0)),
-            );
+            let items = index.tree.range((Bound::Unbounded, end.map_or(Bound::Unbounded, Bound::Excluded)));
+            return self.visit_items(index, items.rev().take_while(|item| range.is_above_lower(&item.0)));
         }
         let start = match (last_visited, &range.lower) {
             (Some(last_visited), _) => Bound::Excluded(last_visited),
@@ -189,9 +148,6 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
             (None, Bound::Excluded(lower)) => Bound::Included((lower.to_prefix_end(), 0)),
         };
         let items = index.tree.range((start, Bound::Unbounded));
-        self.visit_items(
-            index,
-            items.take_while(|item| range.is_below_upper(&item.0)),
-        )
+        self.visit_items(index, items.take_while(|item| range.is_below_upper(&item.0)))
     }
 }

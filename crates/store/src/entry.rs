@@ -44,10 +44,7 @@ impl Entry {
 
     /// Returns the index of the first live version, or the version count.
     pub fn find_live_start(&self) -> usize {
-        self.versions
-            .iter()
-            .rposition(|version| version.end != LIVE)
-            .map_or(0, |last| last + 1)
+        self.versions.iter().rposition(|version| version.end != LIVE).map_or(0, |last| last + 1)
     }
 }
 

@@ -22,11 +22,7 @@ pub(crate) fn add_error(counts: &mut BTreeMap<SqlError, Diff>, error: &SqlError,
 
 impl ErrorHistory {
     pub fn append(&mut self, timestamp: Timestamp, errors: &[(SqlError, Diff)]) {
-        self.changes.extend(
-            errors
-                .iter()
-                .map(|(error, diff)| (timestamp, error.clone(), *diff)),
-        );
+        self.changes.extend(errors.iter().map(|(error, diff)| (timestamp, error.clone(), *diff)));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -36,11 +32,7 @@ impl ErrorHistory {
     /// Returns the errors at `timestamp`, which must not be below the compacted time.
     pub fn get_errors(&self, timestamp: Timestamp) -> BTreeMap<SqlError, Diff> {
         let mut counts = self.base.clone();
-        for (_, error, diff) in self
-            .changes
-            .iter()
-            .take_while(|change| change.0 <= timestamp)
-        {
+        for (_, error, diff) in self.changes.iter().take_while(|change| change.0 <= timestamp) {
             add_error(&mut counts, error, *diff);
         }
         counts

@@ -24,11 +24,7 @@ pub(crate) struct OrderedIndex {
 
 impl OrderedIndex {
     pub fn new(columns: &[usize]) -> Self {
-        Self {
-            columns: columns.into(),
-            tree: BTreeSet::new(),
-            build_position: Some(0),
-        }
+        Self { columns: columns.into(), tree: BTreeSet::new(), build_position: Some(0) }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -44,13 +40,10 @@ impl OrderedIndex {
         let Some(start) = self.build_position else {
             return;
         };
-        let end = entries
-            .get_slot_count()
-            .min(start.saturating_add(slot_limit));
+        let end = entries.get_slot_count().min(start.saturating_add(slot_limit));
         for slot in start..end {
             for version in &entries[slot].versions {
-                self.tree
-                    .insert((extract_key(&version.row, &self.columns), slot));
+                self.tree.insert((extract_key(&version.row, &self.columns), slot));
             }
         }
         self.build_position = (end < entries.get_slot_count()).then_some(end);
@@ -59,11 +52,7 @@ impl OrderedIndex {
     /// Indexes `row`, which is about to be added to `entry`.
     pub fn add_row(&mut self, slot: Slot, entry: &Entry, row: &RowRef) {
         let key = extract_key(row, &self.columns);
-        if entry
-            .versions
-            .last()
-            .is_none_or(|last| extract_key(&last.row, &self.columns) != key)
-        {
+        if entry.versions.last().is_none_or(|last| extract_key(&last.row, &self.columns) != key) {
             self.tree.insert((key, slot));
         }
     }
@@ -71,12 +60,7 @@ impl OrderedIndex {
     /// Forgets `row`, which was removed from `entry`.
     pub fn remove_row(&mut self, slot: Slot, entry: &Entry, row: &RowRef) {
         let key = extract_key(row, &self.columns);
-        if entry
-            .versions
-            .iter()
-            .rev()
-            .all(|other| extract_key(&other.row, &self.columns) != key)
-        {
+        if entry.versions.iter().rev().all(|other| extract_key(&other.row, &self.columns) != key) {
             self.tree.remove(&(key, slot));
         }
     }

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
-use tidemark_repr::{
-    Diff, Key, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch, planted,
-};
+use tidemark_repr::{Diff, Key, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch, planted};
 
 use crate::changelog::Changelog;
 use crate::cursor::{Cursor, ReadStep};
@@ -90,6 +88,7 @@ pub(crate) struct State {
 /// [`Partition::advance_upper`]. All other methods may run concurrently with them and each other.
 pub struct Partition {
     pub(crate) state: RwLock<State>,
+    key_columns: Vec<usize>,
     as_of: Timestamp,
     upper: AtomicU64,
     /// The timestamps of running scans. One is added only under the state's lock.
@@ -106,20 +105,22 @@ impl Partition {
             table: Table::new(&key_columns),
             changelog: Changelog::default(),
             errors: ErrorHistory::default(),
-            retention: Retention {
-                since: as_of,
-                index_since: as_of,
-                snapshots: Vec::new(),
-            },
+            retention: Retention { since: as_of, index_since: as_of, snapshots: Vec::new() },
             written_timestamp: as_of,
         };
         Self {
             state: RwLock::new(state),
+            key_columns,
             as_of,
             upper: AtomicU64::new(as_of),
             pins: Mutex::default(),
             compaction_lock: Mutex::default(),
         }
+    }
+
+    /// Returns the columns of the primary key.
+    pub fn get_key_columns(&self) -> &[usize] {
+        &self.key_columns
     }
 
     /// Returns the time of the partition's initial contents.
@@ -151,10 +152,7 @@ impl Partition {
     fn begin_write(&self, timestamp: Timestamp) -> RwLockWriteGuard<'_, State> {
         let mut state = self.state.write();
         let lower = state.written_timestamp.max(self.get_upper());
-        assert!(
-            timestamp >= lower,
-            "a write at {timestamp} is below the write frontier {lower}"
-        );
+        assert!(timestamp >= lower, "a write at {timestamp} is below the write frontier {lower}");
         state.written_timestamp = timestamp;
         state
     }
@@ -179,11 +177,7 @@ impl Partition {
     /// # Panics
     ///
     /// If `timestamp` is below the upper or below that of an earlier write.
-    pub fn apply_upserts<'a>(
-        &self,
-        timestamp: Timestamp,
-        changes: impl IntoIterator<Item = Change<'a>>,
-    ) {
+    pub fn apply_upserts<'a>(&self, timestamp: Timestamp, changes: impl IntoIterator<Item = Change<'a>>) {
         let changes = changes.into_iter();
         let mut slots = Vec::with_capacity(changes.size_hint().0);
         let mut state = self.begin_write(timestamp);
@@ -200,11 +194,7 @@ impl Partition {
             table.finish_upsert(slot, timestamp, &mut diffs);
         });
         let rows = RwLockWriteGuard::unlocked(&mut state, || diffs.finish());
-        state.record_batch(UpdateBatch {
-            timestamp,
-            rows,
-            errors: Vec::new(),
-        });
+        state.record_batch(UpdateBatch { timestamp, rows, errors: Vec::new() });
     }
 
     /// Declares the times below `upper` complete. A lower value than the current one has no effect.
@@ -221,11 +211,7 @@ impl Partition {
             return;
         }
         let missing_times = since + 1..=state.retention.since;
-        for batch in batches
-            .into_iter()
-            .rev()
-            .filter(|batch| missing_times.contains(&batch.timestamp))
-        {
+        for batch in batches.into_iter().rev().filter(|batch| missing_times.contains(&batch.timestamp)) {
             state.changelog.push_front(batch);
         }
         state.retention.since = state.retention.since.min(since);
@@ -235,21 +221,12 @@ impl Partition {
     pub fn get_changes(&self, after: Timestamp, limit_bytes: usize) -> Result<Changes, ReadError> {
         let state = self.state.read();
         if after < state.retention.since && !planted::is_active("skipped-since-check") {
-            return Err(ReadError::Compacted {
-                since: state.retention.since,
-            });
+            return Err(ReadError::Compacted { since: state.retention.since });
         }
-        let mut changes = Changes {
-            batches: Vec::new(),
-            upper: self.get_upper(),
-        };
+        let mut changes = Changes { batches: Vec::new(), upper: self.get_upper() };
         let mut byte_count = 0;
         for batch in state.changelog.iter_between(after, changes.upper) {
-            if byte_count >= limit_bytes
-                && changes
-                    .batches
-                    .last()
-                    .is_some_and(|last| last.timestamp < batch.timestamp)
+            if byte_count >= limit_bytes && changes.batches.last().is_some_and(|last| last.timestamp < batch.timestamp)
             {
                 changes.upper = batch.timestamp;
                 break;
@@ -262,27 +239,15 @@ impl Partition {
 
     /// Checks that `timestamp` is readable, and returns the time at which to read the indexes. If that
     /// is later, the changes in between must be undone.
-    pub(crate) fn check_readable(
-        &self,
-        state: &State,
-        timestamp: Timestamp,
-    ) -> Result<Timestamp, ReadError> {
-        let Retention {
-            since, index_since, ..
-        } = state.retention;
+    pub(crate) fn check_readable(&self, state: &State, timestamp: Timestamp) -> Result<Timestamp, ReadError> {
+        let Retention { since, index_since, .. } = state.retention;
         let upper = self.get_upper();
-        let is_index_readable = state.retention.is_index_readable(timestamp)
-            || planted::is_active("skipped-since-check");
+        let is_index_readable =
+            state.retention.is_index_readable(timestamp) || planted::is_active("skipped-since-check");
         if !is_index_readable && timestamp < since {
-            return Err(ReadError::Compacted {
-                since: since.min(index_since),
-            });
+            return Err(ReadError::Compacted { since: since.min(index_since) });
         }
-        let index_timestamp = if is_index_readable {
-            timestamp
-        } else {
-            index_since
-        };
+        let index_timestamp = if is_index_readable { timestamp } else { index_since };
         if index_timestamp >= upper && !planted::is_active("skipped-upper-check") {
             return Err(ReadError::Incomplete { upper });
         }
@@ -308,23 +273,14 @@ impl Partition {
         }
         let mut rows = RowBatchBuilder::default();
         let visit = |row: &RowRef, count| rows.push(row, count);
-        let mut step = ReadStep {
-            table: &state.table,
-            timestamp,
-            entry_budget: entry_limit,
-            visit,
-        };
+        let mut step = ReadStep { table: &state.table, timestamp, entry_budget: entry_limit, visit };
         let is_complete = cursor.advance(selection, &mut step);
         drop(state);
         Ok(is_complete.then(|| rows.finish()))
     }
 
     /// Starts reading `selection` at `timestamp`, which stays readable until the scan is dropped.
-    pub fn scan(
-        self: &Arc<Self>,
-        timestamp: Timestamp,
-        selection: Selection,
-    ) -> Result<Scan, ReadError> {
+    pub fn scan(self: &Arc<Self>, timestamp: Timestamp, selection: Selection) -> Result<Scan, ReadError> {
         Scan::start(self.clone(), timestamp, selection)
     }
 
@@ -349,24 +305,13 @@ impl Partition {
         let _exclusive = self.compaction_lock.lock();
         let mut state = self.state.write();
         state.retention.advance(target, self.get_upper());
-        let Retention {
-            since,
-            index_since,
-            mut snapshots,
-        } = state.retention.clone();
-        state
-            .errors
-            .compact(snapshots.first().copied().unwrap_or(index_since));
+        let Retention { since, index_since, mut snapshots } = state.retention.clone();
+        state.errors.compact(snapshots.first().copied().unwrap_or(index_since));
         snapshots.extend(self.pins.lock().iter());
         snapshots.sort_unstable();
         let truncated_batches = state.changelog.truncate(since);
         let mut released = state.table.find_released_snapshots(&snapshots);
-        while state.table.collect_garbage(
-            index_since,
-            &snapshots,
-            &mut released,
-            WRITE_CHUNK_ENTRY_COUNT,
-        ) {
+        while state.table.collect_garbage(index_since, &snapshots, &mut released, WRITE_CHUNK_ENTRY_COUNT) {
             RwLockWriteGuard::bump(&mut state);
         }
         drop(state);
@@ -376,16 +321,10 @@ impl Partition {
     /// Makes `column_lists` the set of ordered indexes. A new index is used once
     /// [`Partition::build_indexes`] has completed it; one that a scan uses is dropped by a later call.
     pub fn set_indexes(&self, column_lists: &[Vec<usize>]) {
-        let is_listed = |index: &OrderedIndex| {
-            column_lists
-                .iter()
-                .any(|columns| **columns == *index.columns)
-        };
+        let is_listed = |index: &OrderedIndex| column_lists.iter().any(|columns| **columns == *index.columns);
         let mut state = self.state.write();
         let indexes = &mut state.table.indexes;
-        let dropped: Vec<_> = indexes
-            .extract_if(.., |index| !is_listed(index) && !index.is_in_use())
-            .collect();
+        let dropped: Vec<_> = indexes.extract_if(.., |index| !is_listed(index) && !index.is_in_use()).collect();
         for columns in column_lists {
             if !indexes.iter().any(|index| **columns == *index.columns) {
                 indexes.push(OrderedIndex::new(columns));
@@ -400,9 +339,7 @@ impl Partition {
     pub fn build_indexes(&self, entry_limit: usize) -> bool {
         let mut state = self.state.write();
         for _ in 0..entry_limit.div_ceil(WRITE_CHUNK_ENTRY_COUNT) {
-            let Table {
-                indexes, entries, ..
-            } = &mut state.table;
+            let Table { indexes, entries, .. } = &mut state.table;
             let Some(index) = indexes.iter_mut().find(|index| !index.is_complete()) else {
                 break;
             };

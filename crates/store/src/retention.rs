@@ -23,17 +23,8 @@ impl Retention {
         let latest = upper.saturating_sub(1);
         let index_since = self.index_since.max(target.index_since.min(latest));
         let is_kept = |time: &Timestamp| *time < index_since && self.is_index_readable(*time);
-        let covered = self
-            .snapshots
-            .iter()
-            .filter(|time| **time >= target.index_since);
-        self.snapshots = target
-            .snapshots
-            .iter()
-            .chain(covered)
-            .copied()
-            .filter(is_kept)
-            .collect();
+        let covered = self.snapshots.iter().filter(|time| **time >= target.index_since);
+        self.snapshots = target.snapshots.iter().chain(covered).copied().filter(is_kept).collect();
         self.snapshots.sort_unstable();
         self.snapshots.dedup();
         self.index_since = index_since;

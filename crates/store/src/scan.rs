@@ -4,9 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
-use tidemark_repr::{
-    Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch,
-};
+use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch};
 
 use crate::cursor::{Cursor, ReadStep};
 use crate::error_history::add_error;
@@ -39,21 +37,13 @@ pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
 }
 
 impl<P: Deref<Target = Partition>> Scan<P> {
-    pub(crate) fn start(
-        partition: P,
-        timestamp: Timestamp,
-        mut selection: Selection,
-    ) -> Result<Self, ReadError> {
+    pub(crate) fn start(partition: P, timestamp: Timestamp, mut selection: Selection) -> Result<Self, ReadError> {
         selection.sort_keys();
         let state = partition.state.read();
         let index_timestamp = partition.check_readable(&state, timestamp)?;
         partition.pins.lock().push(index_timestamp);
         let cursor = Cursor::new(&state.table, &selection);
-        let undo_batches: Vec<_> = state
-            .changelog
-            .iter_between(timestamp, index_timestamp + 1)
-            .cloned()
-            .collect();
+        let undo_batches: Vec<_> = state.changelog.iter_between(timestamp, index_timestamp + 1).cloned().collect();
         let mut errors = state.errors.get_errors(index_timestamp);
         drop(state);
         for (error, diff) in undo_batches.iter().flat_map(|batch| &batch.errors) {
@@ -78,9 +68,19 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         &self.errors
     }
 
-    /// Returns whether the scan visits every row of the partition or replays history.
-    pub fn is_unindexed(&self) -> bool {
-        !self.undo_batches.is_empty() || self.cursor.as_ref().is_some_and(Cursor::is_sequential)
+    /// Returns whether the scan has yet to undo changes, because its time is older than the indexes.
+    pub fn is_historical(&self) -> bool {
+        !self.undo_batches.is_empty()
+    }
+
+    /// Returns whether the scan visits every row of the partition, because no index applies.
+    pub fn is_sequential(&self) -> bool {
+        self.cursor.as_ref().is_some_and(Cursor::is_sequential)
+    }
+
+    /// Returns whether every row has been returned.
+    pub fn is_exhausted(&self) -> bool {
+        self.cursor.is_none() && self.deferred_rows.is_empty()
     }
 
     /// Returns the next chunk, which comes from at most `entry_limit` keys, or `None` at the end.
@@ -95,20 +95,13 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             return None;
         } else {
             let start = self.deferred_rows.len().saturating_sub(entry_limit);
-            self.deferred_rows
-                .drain(start..)
-                .rev()
-                .for_each(|(_, row, count)| rows.push(&row, count));
+            self.deferred_rows.drain(start..).rev().for_each(|(_, row, count)| rows.push(&row, count));
         }
         Some(rows.finish())
     }
 
     fn undo_batch(&mut self, batch: &UpdateBatch) {
-        for (row, diff) in batch
-            .rows
-            .iter()
-            .filter(|(row, _)| self.selection.matches_row(row))
-        {
+        for (row, diff) in batch.rows.iter().filter(|(row, _)| self.selection.matches_row(row)) {
             match self.corrections.get_mut(row) {
                 Some(correction) if *correction == diff => drop(self.corrections.remove(row)),
                 Some(correction) => *correction -= diff,
@@ -118,15 +111,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     }
 
     fn read_index(&mut self, entry_budget: usize, rows: &mut RowBatchBuilder) {
-        let Self {
-            selection,
-            corrections,
-            deferred_rows,
-            needs_sort,
-            cursor: Some(cursor),
-            ..
-        } = self
-        else {
+        let Self { selection, corrections, deferred_rows, needs_sort, cursor: Some(cursor), .. } = self else {
             return;
         };
         let visit = |row: &RowRef, mut count: Diff| {
@@ -134,22 +119,13 @@ impl<P: Deref<Target = Partition>> Scan<P> {
                 count += corrections.remove(row).unwrap_or(0);
             }
             if count != 0 && *needs_sort {
-                deferred_rows.push((
-                    extract_key(row, selection.get_columns()),
-                    row.to_owned(),
-                    count,
-                ));
+                deferred_rows.push((extract_key(row, selection.get_columns()), row.to_owned(), count));
             } else if count != 0 {
                 rows.push(row, count);
             }
         };
         let state = self.partition.state.read();
-        let mut step = ReadStep {
-            table: &state.table,
-            timestamp: self.index_timestamp,
-            entry_budget,
-            visit,
-        };
+        let mut step = ReadStep { table: &state.table, timestamp: self.index_timestamp, entry_budget, visit };
         let is_exhausted = cursor.advance(selection, &mut step);
         drop(state);
         if is_exhausted {
@@ -161,19 +137,12 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     /// Adds the rows that exist at the requested time but not in the index, and sorts if needed.
     fn prepare_deferred_rows(&mut self) {
         let columns = self.selection.get_columns();
-        let removed_rows = std::mem::take(&mut self.corrections)
-            .into_iter()
-            .filter(|(_, count)| *count != 0);
-        self.deferred_rows
-            .extend(removed_rows.map(|(row, count)| (extract_key(&row, columns), row, count)));
+        let removed_rows = std::mem::take(&mut self.corrections).into_iter().filter(|(_, count)| *count != 0);
+        self.deferred_rows.extend(removed_rows.map(|(row, count)| (extract_key(&row, columns), row, count)));
         match self.selection.get_order() {
             ScanOrder::Any => {}
-            ScanOrder::Ascending => self
-                .deferred_rows
-                .sort_unstable_by(|left, right| right.0.cmp(&left.0)),
-            ScanOrder::Descending => self
-                .deferred_rows
-                .sort_unstable_by(|left, right| left.0.cmp(&right.0)),
+            ScanOrder::Ascending => self.deferred_rows.sort_unstable_by(|left, right| right.0.cmp(&left.0)),
+            ScanOrder::Descending => self.deferred_rows.sort_unstable_by(|left, right| left.0.cmp(&right.0)),
         }
     }
 }

@@ -75,10 +75,7 @@ impl KeyRange {
 impl Selection {
     /// Selects the rows whose `columns` equal `key`.
     pub fn for_key(columns: &[usize], key: Key) -> Self {
-        Self::Keys {
-            columns: columns.into(),
-            keys: SmallVec::from_buf([key]),
-        }
+        Self::Keys { columns: columns.into(), keys: SmallVec::from_buf([key]) }
     }
 
     /// Returns the columns that the selection compares.

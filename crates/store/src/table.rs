@@ -49,10 +49,7 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(key_columns: &[usize]) -> Self {
-        Self {
-            key_columns: key_columns.into(),
-            ..Self::default()
-        }
+        Self { key_columns: key_columns.into(), ..Self::default() }
     }
 
     fn hash_key(&self, key: &Key) -> u32 {
@@ -60,11 +57,8 @@ impl Table {
     }
 
     fn find_slot_with_hash(&self, key: &Key, hash: u32) -> Option<Slot> {
-        let is_match =
-            |bucket: &Bucket| bucket.hash == hash && self.entries[bucket.slot].key == *key;
-        self.primary
-            .find(widen_hash(hash), is_match)
-            .map(|bucket| bucket.slot)
+        let is_match = |bucket: &Bucket| bucket.hash == hash && self.entries[bucket.slot].key == *key;
+        self.primary.find(widen_hash(hash), is_match).map(|bucket| bucket.slot)
     }
 
     pub fn find_slot(&self, key: &Key) -> Option<Slot> {
@@ -81,8 +75,7 @@ impl Table {
         self.find_slot_with_hash(&key, hash).unwrap_or_else(|| {
             let slot = self.entries.allocate(key);
             let rehash = |bucket: &Bucket| widen_hash(bucket.hash);
-            self.primary
-                .insert_unique(widen_hash(hash), Bucket { hash, slot }, rehash);
+            self.primary.insert_unique(widen_hash(hash), Bucket { hash, slot }, rehash);
             slot
         })
     }
@@ -104,12 +97,7 @@ impl Table {
         for index in &mut self.indexes {
             index.add_row(slot, entry, row);
         }
-        let version = Version {
-            row: row.to_owned(),
-            begin,
-            end: LIVE,
-            count,
-        };
+        let version = Version { row: row.to_owned(), begin, end: LIVE, count };
         self.live_row_count += 1;
         self.live_bytes += version.get_byte_count();
         entry.versions.push(version);
@@ -142,10 +130,7 @@ impl Table {
         self.live_row_count -= 1;
         self.live_bytes -= version.get_byte_count();
         self.superseded_bytes += version.get_byte_count();
-        self.garbage.push_back(Garbage {
-            end: timestamp,
-            slot,
-        });
+        self.garbage.push_back(Garbage { end: timestamp, slot });
     }
 
     pub fn apply_diff(&mut self, row: &RowRef, timestamp: Timestamp, diff: Diff) {
@@ -226,18 +211,10 @@ impl Table {
     /// Returns the snapshots that pin versions and are not among the sorted `snapshots`.
     pub fn find_released_snapshots(&self, snapshots: &[Timestamp]) -> Vec<Timestamp> {
         let is_released = |snapshot: &Timestamp| snapshots.binary_search(snapshot).is_err();
-        self.pinned_garbage
-            .keys()
-            .copied()
-            .filter(is_released)
-            .collect()
+        self.pinned_garbage.keys().copied().filter(is_released).collect()
     }
 
-    fn pop_garbage(
-        &mut self,
-        index_since: Timestamp,
-        released_snapshots: &mut Vec<Timestamp>,
-    ) -> Option<Garbage> {
+    fn pop_garbage(&mut self, index_since: Timestamp, released_snapshots: &mut Vec<Timestamp>) -> Option<Garbage> {
         while let Some(snapshot) = released_snapshots.last() {
             if let Some(garbage) = self.pinned_garbage.get_mut(snapshot).and_then(Vec::pop) {
                 return Some(garbage);
@@ -245,16 +222,13 @@ impl Table {
             self.pinned_garbage.remove(snapshot);
             released_snapshots.pop();
         }
-        self.garbage
-            .pop_front_if(|garbage| garbage.end <= index_since)
+        self.garbage.pop_front_if(|garbage| garbage.end <= index_since)
     }
 
     fn collect_versions(&mut self, garbage: Garbage, snapshots: &[Timestamp]) {
         let Garbage { end, slot } = garbage;
         let latest_snapshot = snapshots[..snapshots.partition_point(|time| *time < end)].last();
-        let mut position = self.entries[slot]
-            .versions
-            .partition_point(|version| version.end < end);
+        let mut position = self.entries[slot].versions.partition_point(|version| version.end < end);
         let mut pinning_snapshot = None;
         while let Some(version) = self.entries[slot].versions.get(position)
             && version.end == end
@@ -268,10 +242,7 @@ impl Table {
             }
         }
         if let Some(snapshot) = pinning_snapshot {
-            self.pinned_garbage
-                .entry(snapshot)
-                .or_default()
-                .push(garbage);
+            self.pinned_garbage.entry(snapshot).or_default().push(garbage);
         }
         let versions = &mut self.entries[slot].versions;
         if versions.spilled() && (versions.len() == 1 || versions.len() * 4 < versions.capacity()) {

@@ -8,9 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_repr::{Datum, Diff, Key, Row, RowBatch, SqlError, Timestamp, UpdateBatch};
-use tidemark_store::{
-    Change, KeyRange, Partition, ReadError, Retention, Scan, ScanOrder, Selection,
-};
+use tidemark_store::{Change, KeyRange, Partition, ReadError, Retention, Scan, ScanOrder, Selection};
 
 type Values = [i64; 3];
 type Contents = BTreeMap<Values, Diff>;
@@ -100,9 +98,7 @@ impl ModelSelection {
         sorted.sort();
         assert_eq!(sorted, Vec::from_iter(expected.clone()), "{self:?}");
         if let Self::Range(columns, _, _, order) = self {
-            let keys = actual
-                .iter()
-                .map(|(values, _)| project_values(values, columns));
+            let keys = actual.iter().map(|(values, _)| project_values(values, columns));
             match order {
                 ScanOrder::Any => {}
                 ScanOrder::Ascending => assert!(keys.is_sorted(), "{self:?}"),
@@ -182,20 +178,13 @@ impl Simulation {
             0 => ModelSelection::All,
             1 | 2 => {
                 let key_count = self.random.random_range(0..4);
-                let keys = (0..key_count)
-                    .map(|_| project_values(&self.draw_values(), &columns))
-                    .collect();
+                let keys = (0..key_count).map(|_| project_values(&self.draw_values(), &columns)).collect();
                 ModelSelection::Keys(columns, keys)
             }
             _ => {
                 let (lower, upper) = (self.draw_bound(&columns), self.draw_bound(&columns));
                 let orders = [ScanOrder::Any, ScanOrder::Ascending, ScanOrder::Descending];
-                ModelSelection::Range(
-                    columns,
-                    lower,
-                    upper,
-                    orders[self.random.random_range(0..3)],
-                )
+                ModelSelection::Range(columns, lower, upper, orders[self.random.random_range(0..3)])
             }
         }
     }
@@ -207,19 +196,15 @@ impl Simulation {
             let key = project_values(&values, &self.key_columns);
             let old_rows = self.get_contents(self.upper).into_keys();
             let replaced = old_rows.filter(|old| project_values(old, &self.key_columns) == key);
-            self.updates
-                .extend(replaced.map(|old| (self.upper, old, -1)));
-            self.updates
-                .extend((!is_delete).then_some((self.upper, values, 1)));
+            self.updates.extend(replaced.map(|old| (self.upper, old, -1)));
+            self.updates.extend((!is_delete).then_some((self.upper, values, 1)));
             writes.push((is_delete, pack_key(&key), pack_row(values)));
         }
-        let changes = writes.iter().map(|(is_delete, key, row)| {
-            if *is_delete {
-                Change::Delete(key)
-            } else {
-                Change::Upsert(row)
-            }
-        });
+        let changes = writes.iter().map(
+            |(is_delete, key, row)| {
+                if *is_delete { Change::Delete(key) } else { Change::Upsert(row) }
+            },
+        );
         self.partition.apply_upserts(self.upper, changes);
     }
 
@@ -228,24 +213,16 @@ impl Simulation {
         for _ in 0..self.random.random_range(0..5) {
             let values = self.draw_values();
             let count = self.get_contents(self.upper).get(&values).copied();
-            let diff = count
-                .filter(|_| self.random.random_bool(0.7))
-                .map_or(self.random.random_range(-1..3), |count| -count);
+            let diff =
+                count.filter(|_| self.random.random_bool(0.7)).map_or(self.random.random_range(-1..3), |count| -count);
             self.updates.push((self.upper, values, diff));
             rows.push((pack_row(values), diff));
         }
         let mut batch = UpdateBatch::new(self.upper, rows.into_iter().collect());
         if self.random.random_bool(0.02) {
-            let diff = if self.errors.len().is_multiple_of(2) {
-                1
-            } else {
-                -1
-            };
-            batch
-                .errors
-                .push((SqlError::internal("evaluation error"), diff));
-            self.errors
-                .push((self.upper, SqlError::internal("evaluation error"), diff));
+            let diff = if self.errors.len().is_multiple_of(2) { 1 } else { -1 };
+            batch.errors.push((SqlError::internal("evaluation error"), diff));
+            self.errors.push((self.upper, SqlError::internal("evaluation error"), diff));
         }
         self.partition.append(batch);
     }
@@ -266,29 +243,18 @@ impl Simulation {
     }
 
     fn compact(&mut self) {
-        let snapshots = (self.upper - 24..self.upper)
-            .filter(|time| time % 5 == 0 && self.random.random_bool(0.95))
-            .collect();
-        let target = Retention {
-            since: self.draw_time() - 6,
-            index_since: self.draw_time(),
-            snapshots,
-        };
+        let snapshots =
+            (self.upper - 24..self.upper).filter(|time| time % 5 == 0 && self.random.random_bool(0.95)).collect();
+        let target = Retention { since: self.draw_time() - 6, index_since: self.draw_time(), snapshots };
         self.partition.compact(&target);
         let latest = self.upper - 1;
         self.since = self.since.max(target.since.min(latest));
-        self.readable_times.retain(|time| {
-            *time >= target.index_since.min(latest) || target.snapshots.contains(time)
-        });
+        self.readable_times.retain(|time| *time >= target.index_since.min(latest) || target.snapshots.contains(time));
     }
 
     fn check_read(&mut self) {
         let (timestamp, selection) = (self.draw_time(), self.draw_selection());
-        let lookup = self.partition.try_lookup(
-            timestamp,
-            &selection.to_selection(),
-            self.random.random_range(1..20),
-        );
+        let lookup = self.partition.try_lookup(timestamp, &selection.to_selection(), self.random.random_range(1..20));
         let scan = self.partition.scan(timestamp, selection.to_selection());
         if timestamp >= self.upper {
             let expected = Some(ReadError::Incomplete { upper: self.upper });
@@ -301,21 +267,14 @@ impl Simulation {
         let mut expected = self.get_contents(timestamp);
         expected.retain(|values, _| selection.matches_values(values));
         let errors = self.errors.iter().filter(|error| error.0 <= timestamp);
-        let expected_errors = Vec::from_iter(sum_diffs(
-            errors.map(|(_, error, diff)| (error.clone(), *diff)),
-        ));
+        let expected_errors = Vec::from_iter(sum_diffs(errors.map(|(_, error, diff)| (error.clone(), *diff))));
         if let Some(rows) = lookup.unwrap() {
             assert_eq!(expected_errors, []);
             selection.assert_result(&unpack_rows(&rows).collect::<Vec<_>>(), &expected);
         }
         let scan = scan.unwrap();
         assert_eq!(scan.get_errors(), expected_errors);
-        self.scans.push(RunningScan {
-            scan,
-            selection,
-            expected,
-            actual: Vec::new(),
-        });
+        self.scans.push(RunningScan { scan, selection, expected, actual: Vec::new() });
     }
 
     fn advance_scans(&mut self) {
@@ -323,9 +282,7 @@ impl Simulation {
             let chunk = running.scan.read_chunk(self.random.random_range(1..4));
             match &chunk {
                 Some(chunk) => running.actual.extend(unpack_rows(chunk)),
-                None => running
-                    .selection
-                    .assert_result(&running.actual, &running.expected),
+                None => running.selection.assert_result(&running.actual, &running.expected),
             }
             chunk.is_some()
         });
@@ -333,28 +290,18 @@ impl Simulation {
 
     fn check_changes(&mut self) {
         let after = self.draw_time();
-        let result = self
-            .partition
-            .get_changes(after, self.random.random_range(0..1000));
+        let result = self.partition.get_changes(after, self.random.random_range(0..1000));
         if after < self.since {
-            return assert_eq!(
-                result.unwrap_err(),
-                ReadError::Compacted { since: self.since }
-            );
+            return assert_eq!(result.unwrap_err(), ReadError::Compacted { since: self.since });
         }
         let changes = result.unwrap();
         assert!(changes.upper == self.upper || changes.upper > after + 1);
-        let actual = changes.batches.iter().flat_map(|batch| {
-            unpack_rows(&batch.rows).map(|(values, diff)| ((batch.timestamp, values), diff))
-        });
-        let expected = self
-            .updates
+        let actual = changes
+            .batches
             .iter()
-            .filter(|update| (after + 1..changes.upper).contains(&update.0));
-        assert_eq!(
-            sum_diffs(actual),
-            sum_diffs(expected.map(|(time, values, diff)| ((*time, *values), *diff)))
-        );
+            .flat_map(|batch| unpack_rows(&batch.rows).map(|(values, diff)| ((batch.timestamp, values), diff)));
+        let expected = self.updates.iter().filter(|update| (after + 1..changes.upper).contains(&update.0));
+        assert_eq!(sum_diffs(actual), sum_diffs(expected.map(|(time, values, diff)| ((*time, *values), *diff))));
     }
 
     fn run_step(&mut self) {
@@ -365,11 +312,7 @@ impl Simulation {
             15 => self.compact(),
             16 => self.check_changes(),
             17 if self.random.random_bool(0.2) => {
-                let column_lists = [
-                    self.draw_columns(),
-                    self.draw_columns(),
-                    self.draw_columns(),
-                ];
+                let column_lists = [self.draw_columns(), self.draw_columns(), self.draw_columns()];
                 self.partition.set_indexes(&column_lists);
             }
             _ => drop(self.partition.build_indexes(1)),
@@ -386,18 +329,10 @@ fn reads_match_the_model_and_compaction_frees_all_history() {
             simulation.advance_scans();
         }
         let latest = simulation.upper - 1;
-        simulation.partition.compact(&Retention {
-            since: latest,
-            index_since: latest,
-            snapshots: Vec::new(),
-        });
+        simulation.partition.compact(&Retention { since: latest, index_since: latest, snapshots: Vec::new() });
         let stats = simulation.partition.get_stats();
         assert_eq!(stats.get_history_bytes(), 0, "seed {seed}");
-        assert_eq!(
-            stats.row_count,
-            simulation.get_contents(latest).len(),
-            "seed {seed}"
-        );
+        assert_eq!(stats.row_count, simulation.get_contents(latest).len(), "seed {seed}");
     }
 }
 
@@ -408,19 +343,12 @@ fn snapshot_hold_pins_one_version_per_key() {
     for time in 0..100 {
         partition.apply_upserts(time, [Change::Upsert(&pack_row([1, time as i64, 0]))]);
         partition.advance_upper(time + 1);
-        partition.compact(&Retention {
-            since: time,
-            index_since: time,
-            snapshots: vec![5],
-        });
+        partition.compact(&Retention { since: time, index_since: time, snapshots: vec![5] });
         version_bytes.push(partition.get_stats().version_bytes);
     }
     assert!(version_bytes[6] > 0);
     assert_eq!(version_bytes[99], version_bytes[6]);
-    let rows = partition
-        .try_lookup(5, &Selection::All, 10)
-        .unwrap()
-        .unwrap();
+    let rows = partition.try_lookup(5, &Selection::All, 10).unwrap().unwrap();
     assert_eq!(Vec::from_iter(unpack_rows(&rows)), [([1, 5, 0], 1)]);
 }
 
@@ -438,24 +366,11 @@ fn restored_history_serves_older_times() {
         restored.append(UpdateBatch::new(latest, chunk));
     }
     restored.advance_upper(latest + 1);
-    assert!(matches!(
-        restored.scan(AS_OF, Selection::All),
-        Err(ReadError::Compacted { .. })
-    ));
-    restored.restore_history(
-        AS_OF,
-        simulation
-            .partition
-            .get_changes(AS_OF, usize::MAX)
-            .unwrap()
-            .batches,
-    );
+    assert!(matches!(restored.scan(AS_OF, Selection::All), Err(ReadError::Compacted { .. })));
+    restored.restore_history(AS_OF, simulation.partition.get_changes(AS_OF, usize::MAX).unwrap().batches);
     for time in AS_OF..=latest {
         let chunks: Vec<_> = restored.scan(time, Selection::All).unwrap().collect();
-        assert_eq!(
-            sum_diffs(chunks.iter().flat_map(unpack_rows)),
-            simulation.get_contents(time)
-        );
+        assert_eq!(sum_diffs(chunks.iter().flat_map(unpack_rows)), simulation.get_contents(time));
     }
 }
 
@@ -465,53 +380,33 @@ fn concurrent_scans_see_whole_timestamps() {
     const ROW_COUNT: i64 = 1500;
     let partition = Arc::new(Partition::new(vec![0], 0));
     let write_timestamp = |time: Timestamp| {
-        let rows: Vec<_> = (0..ROW_COUNT)
-            .map(|key| pack_row([key, time as i64, key % 7]))
-            .collect();
+        let rows: Vec<_> = (0..ROW_COUNT).map(|key| pack_row([key, time as i64, key % 7])).collect();
         partition.apply_upserts(time, rows.iter().map(|row| Change::Upsert(row)));
         partition.advance_upper(time + 1);
     };
     write_timestamp(0);
     let is_finished = AtomicBool::new(false);
     std::thread::scope(|scope| {
-        scope.spawn(|| {
-            (1..)
-                .take_while(|_| !is_finished.load(Ordering::Relaxed))
-                .for_each(write_timestamp)
-        });
+        scope.spawn(|| (1..).take_while(|_| !is_finished.load(Ordering::Relaxed)).for_each(write_timestamp));
         scope.spawn(|| {
             partition.set_indexes(&[vec![1]]);
             while !is_finished.load(Ordering::Relaxed) {
                 let latest = partition.get_upper() - 1;
-                partition.compact(&Retention {
-                    since: latest,
-                    index_since: latest,
-                    snapshots: Vec::new(),
-                });
+                partition.compact(&Retention { since: latest, index_since: latest, snapshots: Vec::new() });
                 partition.build_indexes(200);
             }
         });
         let read_latest = |attempt: usize| {
             let time = partition.get_upper() - 1;
             let by_value = Selection::for_key(&[1], pack_key(&[time as i64]));
-            let selection = if attempt.is_multiple_of(2) {
-                by_value
-            } else {
-                Selection::All
-            };
-            Some((
-                time,
-                partition.scan(time, selection).ok()?.collect::<Vec<_>>(),
-            ))
+            let selection = if attempt.is_multiple_of(2) { by_value } else { Selection::All };
+            Some((time, partition.scan(time, selection).ok()?.collect::<Vec<_>>()))
         };
         let results: Vec<_> = (0..).filter_map(read_latest).take(200).collect();
         is_finished.store(true, Ordering::Relaxed);
         for (time, chunks) in results {
             let expected = (0..ROW_COUNT).map(|key| ([key, time as i64, key % 7], 1));
-            assert_eq!(
-                sum_diffs(chunks.iter().flat_map(unpack_rows)),
-                sum_diffs(expected)
-            );
+            assert_eq!(sum_diffs(chunks.iter().flat_map(unpack_rows)), sum_diffs(expected));
         }
     });
 }

@@ -1,0 +1,104 @@
+//! What this node knows about the deployment, and the errors that name parts of it.
+
+use std::sync::Arc;
+
+use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Timestamp};
+use tidemark_rpc::control::{Metadata, NodeStatus};
+use tidemark_rpc::{Network, NodeContext};
+use tidemark_sql::catalog::Catalog;
+use tidemark_timeline::{Compaction, FrontierSummary, OracleValue};
+use tokio::sync::watch;
+
+use crate::host::Refusal;
+
+/// The parts of a [`NodeContext`] that hosts and clients use. Tests build one without a coordinator.
+#[derive(Clone)]
+pub struct ClusterView {
+    /// This node.
+    pub node_id: NodeId,
+    /// This node's port.
+    pub network: Network,
+    /// The catalog and the placements.
+    pub metadata: watch::Receiver<Arc<Metadata>>,
+    /// The published timestamp.
+    pub published: watch::Receiver<OracleValue>,
+    /// How far partitions may compact.
+    pub compaction: watch::Receiver<Arc<Compaction>>,
+    /// The replicas that are hydrating or lagging.
+    pub summary: watch::Receiver<Arc<FrontierSummary>>,
+}
+
+impl From<&NodeContext> for ClusterView {
+    fn from(context: &NodeContext) -> Self {
+        Self {
+            node_id: context.control.get_node_id(),
+            network: context.network.clone(),
+            metadata: context.control.watch_metadata(),
+            published: context.control.watch_published(),
+            compaction: context.control.watch_compaction(),
+            summary: context.control.watch_summary(),
+        }
+    }
+}
+
+impl ClusterView {
+    pub(crate) fn get_metadata(&self) -> Arc<Metadata> {
+        self.metadata.borrow().clone()
+    }
+
+    pub(crate) fn get_summary(&self) -> Arc<FrontierSummary> {
+        self.summary.borrow().clone()
+    }
+
+    pub(crate) fn get_published_timestamp(&self) -> Timestamp {
+        self.published.borrow().timestamp
+    }
+}
+
+pub(crate) fn is_node_down(metadata: &Metadata, node: NodeId) -> bool {
+    metadata.get_node(node).is_none_or(|node| node.status == NodeStatus::Down)
+}
+
+/// Returns the least since in `refusals` if every replica of `partition` that is not down has refused
+/// a request as compacted, so that retrying is pointless.
+pub(crate) fn find_final_since(
+    metadata: &Metadata,
+    partition: PartitionId,
+    refusals: &[(NodeId, Refusal)],
+) -> Option<Timestamp> {
+    let find_since = |node: NodeId| {
+        refusals.iter().find_map(|(refuser, refusal)| match refusal {
+            Refusal::Compacted { since } if *refuser == node => Some(*since),
+            _ => None,
+        })
+    };
+    let replicas = metadata.get_replicas(partition).iter().copied();
+    let is_final = replicas.clone().all(|node| find_since(node).is_some() || is_node_down(metadata, node));
+    replicas.filter_map(find_since).min().filter(|_| is_final)
+}
+
+fn describe_collection(catalog: &Catalog, collection: CollectionId) -> String {
+    match catalog.get_item(collection) {
+        Some(item) => format!("\"{}\"", item.name.item),
+        None => format!("relation {collection}"),
+    }
+}
+
+pub(crate) fn build_compacted_error(
+    catalog: &Catalog,
+    collection: CollectionId,
+    timestamp: Timestamp,
+    since: Timestamp,
+) -> SqlError {
+    let name = describe_collection(catalog, collection);
+    SqlError::new(
+        SqlState::SNAPSHOT_TOO_OLD,
+        format!("timestamp {timestamp} is no longer readable in {name}, whose since is {since}"),
+    )
+    .with_detail("The history was compacted, or its hold expired or was revoked.")
+    .with_hint("Start again at a newer timestamp, or keep more history with RETAIN HISTORY.")
+}
+
+pub(crate) fn build_dropped_error(catalog: &Catalog, collection: CollectionId) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("{} was dropped", describe_collection(catalog, collection)))
+}

@@ -1,0 +1,136 @@
+//! The thread that compacts, builds indexes and enforces the history budget.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use hashbrown::HashMap;
+use tidemark_repr::{CollectionId, Timestamp};
+use tidemark_sql::catalog::Catalog;
+use tidemark_store::Retention;
+use tidemark_timeline::Compaction;
+
+use super::budget::HistoryBudget;
+use super::{HostState, Replica};
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// Indexes are checked against the catalog at least this often, which drops those that were in use.
+const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const INDEX_BUILD_ENTRY_COUNT: usize = 4096;
+/// A contract also covers this much more history per level of views, as the coordinator's holds do.
+const CONTRACT_MARGIN_MS: u64 = 1_000;
+
+pub(super) fn start_thread(host: Weak<HostState>) -> std::io::Result<()> {
+    let run_rounds = move || {
+        let mut maintenance = Maintenance::default();
+        while let Some(host) = host.upgrade() {
+            let deadline = Instant::now() + ROUND_INTERVAL;
+            maintenance.run_round(&host, deadline);
+            drop(host);
+            std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+        }
+    };
+    std::thread::Builder::new().name("maintenance".into()).spawn(run_rounds).map(drop)
+}
+
+#[derive(Default)]
+struct Maintenance {
+    catalog: Arc<Catalog>,
+    /// The history that `RETAIN HISTORY` requires of each collection, for itself or its consumers.
+    contracts_ms: HashMap<CollectionId, u64>,
+    indexes_checked_at: Option<Instant>,
+    budget: HistoryBudget,
+}
+
+fn compute_contracts_ms(catalog: &Catalog) -> HashMap<CollectionId, u64> {
+    let mut contracts_ms = HashMap::new();
+    // An input's id is below its consumer's, so every consumer is visited first.
+    for item in catalog.list_items().rev() {
+        let contract_ms = item.get_retain_history_ms().max(contracts_ms.get(&item.id).copied().unwrap_or(0));
+        if contract_ms > 0 {
+            let contract_ms = contract_ms.saturating_add(CONTRACT_MARGIN_MS);
+            for collection in item.dependencies.iter().chain([&item.id]) {
+                let required_ms = contracts_ms.entry(*collection).or_insert(0);
+                *required_ms = contract_ms.max(*required_ms);
+            }
+        }
+    }
+    contracts_ms
+}
+
+impl Maintenance {
+    fn run_round(&mut self, host: &HostState, deadline: Instant) {
+        let replicas: Vec<_> = host.replicas.load().values().cloned().collect();
+        self.update_indexes(host, &replicas);
+        self.compact_replicas(host, &replicas);
+        let mut building: Vec<_> = replicas.iter().collect();
+        loop {
+            building.retain(|replica| !replica.store.build_indexes(INDEX_BUILD_ENTRY_COUNT));
+            if building.is_empty() || Instant::now() >= deadline {
+                break;
+            }
+        }
+    }
+
+    fn update_indexes(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
+        let catalog = host.cluster.get_metadata().catalog.clone();
+        if !Arc::ptr_eq(&catalog, &self.catalog) {
+            self.contracts_ms = compute_contracts_ms(&catalog);
+            self.catalog = catalog;
+            self.indexes_checked_at = None;
+        }
+        let is_check_due = self.indexes_checked_at.is_none_or(|time| time.elapsed() >= INDEX_CHECK_INTERVAL);
+        if is_check_due {
+            self.indexes_checked_at = Some(Instant::now());
+        }
+        for replica in replicas {
+            if is_check_due || replica.is_key_index_missing() {
+                replica.update_indexes(&self.catalog);
+            }
+        }
+    }
+
+    fn compact_replicas(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
+        let compaction = host.cluster.compaction.borrow().clone();
+        let published = host.cluster.get_published_timestamp();
+        let (mut history_bytes, mut oldest_hold) = (0, Timestamp::MAX);
+        for replica in replicas {
+            replica.remove_cancelled_waiters();
+            let contract_ms = self.contracts_ms.get(&replica.id.collection);
+            let contract_since = contract_ms.map_or(Timestamp::MAX, |duration| published.saturating_sub(*duration));
+            let retention = self.build_retention(replica, &compaction, contract_since);
+            replica.store.compact(&retention);
+            history_bytes += replica.store.get_stats().get_history_bytes();
+            let oldest_version = retention.snapshots.first().copied().unwrap_or(retention.index_since);
+            let oldest_change = Some(replica.store.get_since()).filter(|since| *since < contract_since);
+            oldest_hold = oldest_hold
+                .min(oldest_version.max(replica.store.get_as_of()))
+                .min(oldest_change.unwrap_or(Timestamp::MAX));
+        }
+        metrics::gauge!("tidemark_history_bytes").set(history_bytes as f64);
+        self.enforce_budget(host, history_bytes, oldest_hold, published);
+    }
+
+    fn build_retention(&self, replica: &Replica, compaction: &Compaction, contract_since: Timestamp) -> Retention {
+        let since = compaction.get_since(replica.id.collection);
+        let mut retention = Retention {
+            since: since.min(replica.find_oldest_stream_hold().unwrap_or(since)),
+            index_since: compaction.index_since,
+            snapshots: compaction.snapshots.clone(),
+        };
+        self.budget.apply_revocations(&mut retention, contract_since);
+        retention.since = retention.since.min(replica.get_max_since());
+        retention
+    }
+
+    fn enforce_budget(&mut self, host: &HostState, history_bytes: usize, oldest_hold: Timestamp, published: Timestamp) {
+        let budget_bytes = host.config.history_budget_bytes;
+        let mut is_over_budget = history_bytes > budget_bytes;
+        if is_over_budget && let Some(floor) = self.budget.revoke_oldest(oldest_hold, published) {
+            metrics::counter!("tidemark_hold_revocations_total").increment(1);
+            tracing::debug!(history_bytes, budget_bytes, floor, "revoked the holds below the floor");
+            is_over_budget = false;
+        }
+        host.is_over_budget.store(is_over_budget, Ordering::Relaxed);
+    }
+}

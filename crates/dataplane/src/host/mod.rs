@@ -1,0 +1,207 @@
+//! The worker's side: a registry of partitions, and the services that read them.
+
+mod budget;
+mod maintenance;
+mod replica;
+mod scan_pool;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use hashbrown::HashMap;
+use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
+use tidemark_rpc::{Connection, Listener, Message, Service, serve_requests};
+use tidemark_store::{Change, Partition};
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinSet;
+
+pub(crate) use replica::{Refusal, Replica, StreamHold};
+pub(crate) use scan_pool::ScanPool;
+
+use crate::{ClusterView, PartitionStatus, peek, stream};
+
+/// A request for an unknown partition waits this long for it, because a client can learn of a
+/// placement before its worker does.
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The limits of a [`PartitionHost`].
+#[derive(Clone, Debug, clap::Args)]
+pub struct HostConfig {
+    /// Bytes of history that a worker keeps in memory. Past it, the oldest holds are revoked.
+    #[arg(long, env = "TIDEMARK_HISTORY_BUDGET_BYTES", default_value_t = Self::default().history_budget_bytes)]
+    pub history_budget_bytes: usize,
+    /// Peeks that may wait for a timestamp or for a scan thread on a worker. Further ones fail.
+    #[arg(long, default_value_t = Self::default().max_parked_peeks)]
+    pub max_parked_peeks: usize,
+    /// Threads of a worker that run large scans and stream snapshots.
+    #[arg(long, default_value_t = Self::default().scan_threads)]
+    pub scan_threads: usize,
+}
+
+impl Default for HostConfig {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { history_budget_bytes: 2 << 30, max_parked_peeks: 1 << 17, scan_threads: (core_count / 2).clamp(1, 4) }
+    }
+}
+
+/// The state that the services and the maintenance thread share.
+pub(crate) struct HostState {
+    pub cluster: ClusterView,
+    pub config: HostConfig,
+    pub replicas: ArcSwap<HashMap<PartitionId, Arc<Replica>>>,
+    pub scan_pool: ScanPool,
+    pub parking_slots: Arc<Semaphore>,
+    has_registered: Notify,
+    is_over_budget: AtomicBool,
+}
+
+impl HostState {
+    pub async fn wait_for_replica(&self, partition: PartitionId) -> Result<Arc<Replica>, Refusal> {
+        let registration = async {
+            loop {
+                let has_registered = self.has_registered.notified();
+                if let Some(replica) = self.replicas.load().get(&partition) {
+                    return replica.clone();
+                }
+                has_registered.await;
+            }
+        };
+        tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await.map_err(|_| Refusal::Unavailable)
+    }
+
+    fn list_statuses(&self) -> Vec<PartitionStatus> {
+        self.replicas.load().values().map(|replica| replica.get_status(self.cluster.node_id)).collect()
+    }
+}
+
+/// Serves peeks, update streams and introspection for the partitions of one worker. It also builds
+/// the catalog's indexes, compacts, and enforces the history budget.
+///
+/// The services stop when the last clone is dropped.
+#[derive(Clone)]
+pub struct PartitionHost {
+    state: Arc<HostState>,
+    _services: Arc<JoinSet<()>>,
+}
+
+impl PartitionHost {
+    /// Starts the services on the current runtime.
+    pub fn start(cluster: impl Into<ClusterView>, config: HostConfig) -> anyhow::Result<Self> {
+        anyhow::ensure!(config.scan_threads > 0, "--scan-threads must be at least 1");
+        let state = Arc::new(HostState {
+            cluster: cluster.into(),
+            replicas: ArcSwap::default(),
+            scan_pool: ScanPool::new(config.scan_threads),
+            parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
+            has_registered: Notify::new(),
+            is_over_budget: AtomicBool::new(false),
+            config,
+        });
+        maintenance::start_thread(Arc::downgrade(&state))?;
+        let network = &state.cluster.network;
+        let mut services = JoinSet::new();
+        for service in [Service::Peek, Service::Scan] {
+            services.spawn(accept_connections(network.listen(service), state.clone(), peek::serve_connection));
+        }
+        services.spawn(accept_connections(network.listen(Service::Stream), state.clone(), stream::serve_connection));
+        let introspected = state.clone();
+        services.spawn(serve_requests(network, Service::Introspection, move |(): ()| {
+            std::future::ready(introspected.list_statuses())
+        }));
+        Ok(Self { state, _services: Arc::new(services) })
+    }
+
+    /// Registers an empty partition with `since = upper = as_of`. Reads wait until it has advanced.
+    pub fn create_partition(&self, id: PartitionId, key_columns: Vec<usize>, as_of: Timestamp) -> HostedPartition {
+        self.register_partition(id, Arc::new(Partition::new(key_columns, as_of)))
+    }
+
+    /// Serves `store` as `id`, replacing an earlier registration. From now on its upper must advance
+    /// only through [`HostedPartition::advance_upper`].
+    pub fn register_partition(&self, id: PartitionId, store: Arc<Partition>) -> HostedPartition {
+        let replica = Arc::new(Replica::new(id, store));
+        replica.update_indexes(&self.state.cluster.get_metadata().catalog);
+        let previous = self.state.replicas.rcu(|replicas| {
+            let mut replicas = HashMap::clone(replicas);
+            replicas.insert(id, replica.clone());
+            replicas
+        });
+        if let Some(replaced) = previous.get(&id) {
+            replaced.retire();
+        }
+        self.state.has_registered.notify_waiters();
+        HostedPartition { host: self.state.clone(), replica }
+    }
+
+    /// Returns whether the history that cannot be revoked exceeds the budget, so that writes must slow.
+    pub fn is_history_over_budget(&self) -> bool {
+        self.state.is_over_budget.load(Ordering::Relaxed)
+    }
+
+    /// Returns the state of every registered partition.
+    pub fn list_statuses(&self) -> Vec<PartitionStatus> {
+        self.state.list_statuses()
+    }
+}
+
+async fn accept_connections<Out: Message, In: Message, Serve: Future<Output = ()> + Send + 'static>(
+    mut listener: Listener<Out, In>,
+    host: Arc<HostState>,
+    serve_connection: fn(Arc<HostState>, Connection<Out, In>) -> Serve,
+) {
+    let mut connections = JoinSet::new();
+    while let Some(connection) = listener.accept().await {
+        while connections.try_join_next().is_some() {}
+        connections.spawn(serve_connection(host.clone(), connection));
+    }
+}
+
+/// The writer's handle to a registered partition. Dropping it unregisters the partition, and sends
+/// its parked peeks and its streams to other replicas.
+pub struct HostedPartition {
+    host: Arc<HostState>,
+    replica: Arc<Replica>,
+}
+
+impl HostedPartition {
+    /// Returns the store.
+    pub fn get_store(&self) -> &Arc<Partition> {
+        &self.replica.store
+    }
+
+    /// See [`Partition::append`].
+    pub fn append(&self, batch: UpdateBatch) {
+        self.replica.store.append(batch);
+    }
+
+    /// See [`Partition::apply_upserts`].
+    pub fn apply_upserts<'a>(&self, timestamp: Timestamp, changes: impl IntoIterator<Item = Change<'a>>) {
+        self.replica.store.apply_upserts(timestamp, changes);
+    }
+
+    /// Declares the times below `upper` complete, wakes the parked peeks, and evaluates and queues the
+    /// new updates for every stream on the calling thread.
+    pub fn advance_upper(&self, upper: Timestamp) {
+        self.replica.advance_upper(upper);
+    }
+
+    /// While set, a request below the since is retried by its client instead of failing, because
+    /// [`Partition::restore_history`] is still to come.
+    pub fn set_restoring_history(&self, is_restoring: bool) {
+        self.replica.is_restoring_history.store(is_restoring, Ordering::SeqCst);
+    }
+}
+
+impl Drop for HostedPartition {
+    fn drop(&mut self) {
+        self.host.replicas.rcu(|replicas| {
+            let mut replicas = HashMap::clone(replicas);
+            replicas.retain(|_, replica| !Arc::ptr_eq(replica, &self.replica));
+            replicas
+        });
+        self.replica.retire();
+    }
+}

@@ -1,0 +1,204 @@
+//! One registered partition: its store, and those who wait for it to advance.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_sql::catalog::Catalog;
+use tidemark_store::{Partition, ReadError, Scan, Selection};
+use tokio::sync::watch;
+
+use crate::PartitionStatus;
+use crate::stream::{Fanout, LiveStream};
+
+/// The hold of a stream that is behind expires after this long without progress.
+const STREAM_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Why a replica does not serve a request. Another replica may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    /// The partition is not here, or not ready for this request.
+    Unavailable,
+    /// The requested time is below `since`.
+    Compacted { since: Timestamp },
+}
+
+/// The since of a hold, and when it was last renewed.
+type HoldState = Mutex<(Timestamp, Instant)>;
+
+/// Keeps the changelog after a time, for a stream that is sending its snapshot or catching up.
+pub(crate) struct StreamHold(Arc<HoldState>);
+
+impl StreamHold {
+    pub fn renew(&self, since: Timestamp) {
+        *self.0.lock() = (since, Instant::now());
+    }
+}
+
+/// Everything that is ordered with the advances of the upper.
+#[derive(Default)]
+struct Waiters {
+    /// Each sender is dropped when its timestamp is complete.
+    timestamps: BTreeMap<Timestamp, watch::Sender<()>>,
+    /// Streams that have received everything below the current upper.
+    joining_streams: Vec<LiveStream>,
+    is_retired: bool,
+}
+
+pub(crate) struct Replica {
+    pub id: PartitionId,
+    pub store: Arc<Partition>,
+    pub is_restoring_history: AtomicBool,
+    /// Set once a read would have used an ordered index on the primary key, which most never need.
+    needs_key_index: AtomicBool,
+    has_key_index: AtomicBool,
+    waiters: Mutex<Waiters>,
+    fanout: Mutex<Fanout>,
+    /// The upper below which the fan-out has read the changelog.
+    streamed_upper: AtomicU64,
+    stream_holds: Mutex<Vec<Weak<HoldState>>>,
+}
+
+impl Replica {
+    pub fn new(id: PartitionId, store: Arc<Partition>) -> Self {
+        Self {
+            id,
+            streamed_upper: AtomicU64::new(store.get_upper()),
+            store,
+            is_restoring_history: AtomicBool::new(false),
+            needs_key_index: AtomicBool::new(false),
+            has_key_index: AtomicBool::new(false),
+            waiters: Mutex::default(),
+            fanout: Mutex::default(),
+            stream_holds: Mutex::default(),
+        }
+    }
+
+    pub fn advance_upper(&self, upper: Timestamp) {
+        let mut fanout = self.fanout.lock();
+        let mut waiters = self.waiters.lock();
+        let lower = self.store.get_upper();
+        if upper <= lower {
+            return;
+        }
+        self.store.advance_upper(upper);
+        while let Some(completed) = waiters.timestamps.first_entry().filter(|entry| *entry.key() < upper) {
+            completed.remove();
+        }
+        let joining_streams = std::mem::take(&mut waiters.joining_streams);
+        drop(waiters);
+        fanout.add_streams(joining_streams);
+        fanout.send_changes(&self.store, lower);
+        self.streamed_upper.store(upper, Ordering::Release);
+    }
+
+    /// Refuses all current and future waiters.
+    pub fn retire(&self) {
+        let mut fanout = self.fanout.lock();
+        *self.waiters.lock() = Waiters { is_retired: true, ..Waiters::default() };
+        *fanout = Fanout::default();
+    }
+
+    /// Waits until `timestamp < upper`. Only the waiters of completed timestamps are woken.
+    pub async fn wait_until_complete(&self, timestamp: Timestamp) -> Result<(), Refusal> {
+        loop {
+            let mut completion = {
+                let mut waiters = self.waiters.lock();
+                if timestamp < self.store.get_upper() {
+                    return Ok(());
+                } else if waiters.is_retired {
+                    return Err(Refusal::Unavailable);
+                }
+                waiters.timestamps.entry(timestamp).or_default().subscribe()
+            };
+            completion.changed().await.ok();
+        }
+    }
+
+    /// Hands `stream` to the fan-out if it has received exactly the times below the upper. Otherwise
+    /// the stream is dropped, which tells its task to continue.
+    pub fn attach_stream(&self, stream: LiveStream, frontier: Timestamp) {
+        let mut waiters = self.waiters.lock();
+        if !waiters.is_retired && frontier == self.store.get_upper() {
+            waiters.joining_streams.push(stream);
+        }
+    }
+
+    pub fn create_stream_hold(&self, since: Timestamp) -> StreamHold {
+        let hold = Arc::new(Mutex::new((since, Instant::now())));
+        self.stream_holds.lock().push(Arc::downgrade(&hold));
+        StreamHold(hold)
+    }
+
+    /// Returns the time after which the streams that are behind need the changelog.
+    pub fn find_oldest_stream_hold(&self) -> Option<Timestamp> {
+        let mut holds = self.stream_holds.lock();
+        holds.retain(|hold| hold.strong_count() > 0);
+        let live_holds = holds.iter().filter_map(Weak::upgrade).map(|hold| *hold.lock());
+        live_holds.filter(|(_, renewed_at)| renewed_at.elapsed() < STREAM_HOLD_TIMEOUT).map(|(since, _)| since).min()
+    }
+
+    /// Returns the greatest since that leaves the fan-out its next input.
+    pub fn get_max_since(&self) -> Timestamp {
+        self.streamed_upper.load(Ordering::Acquire).saturating_sub(1)
+    }
+
+    /// Forgets the timestamps and streams whose waiters were all cancelled.
+    pub fn remove_cancelled_waiters(&self) {
+        let mut waiters = self.waiters.lock();
+        waiters.timestamps.retain(|_, completion| completion.receiver_count() > 0);
+        waiters.joining_streams.retain(|stream| !stream.is_closed());
+    }
+
+    /// Runs `read` on the store, and turns its error into a refusal.
+    pub fn read_store<T>(&self, read: impl FnOnce(&Arc<Partition>) -> Result<T, ReadError>) -> Result<T, Refusal> {
+        let was_restoring_history = self.is_restoring_history.load(Ordering::SeqCst);
+        read(&self.store).map_err(|error| match error {
+            ReadError::Compacted { since } if !was_restoring_history => Refusal::Compacted { since },
+            _ => Refusal::Unavailable,
+        })
+    }
+
+    pub fn start_scan(&self, timestamp: Timestamp, selection: Selection) -> Result<Scan, Refusal> {
+        let columns = selection.get_columns();
+        let is_key_prefix = !columns.is_empty() && self.store.get_key_columns().starts_with(columns);
+        let scan = self.read_store(|store| store.scan(timestamp, selection))?;
+        if is_key_prefix && scan.is_sequential() {
+            self.needs_key_index.store(true, Ordering::Relaxed);
+        }
+        Ok(scan)
+    }
+
+    pub fn is_key_index_missing(&self) -> bool {
+        self.needs_key_index.load(Ordering::Relaxed) && !self.has_key_index.load(Ordering::Relaxed)
+    }
+
+    pub fn update_indexes(&self, catalog: &Catalog) {
+        let indexes = catalog.list_indexes(self.id.collection).map(|(_, index)| index.columns.clone());
+        let key_columns = self.store.get_key_columns();
+        // The primary hash index covers the lookups of an index on the key, until a range needs more.
+        let mut column_lists: Vec<_> = indexes.filter(|columns| columns != key_columns).collect();
+        if self.needs_key_index.load(Ordering::Relaxed) {
+            column_lists.push(key_columns.to_vec());
+            self.has_key_index.store(true, Ordering::Relaxed);
+        }
+        self.store.set_indexes(&column_lists);
+    }
+
+    pub fn get_status(&self, node: NodeId) -> PartitionStatus {
+        let stats = self.store.get_stats();
+        PartitionStatus {
+            partition: self.id,
+            node,
+            since: self.store.get_since(),
+            upper: self.store.get_upper(),
+            row_count: stats.row_count,
+            live_bytes: stats.live_bytes,
+            history_bytes: stats.get_history_bytes(),
+        }
+    }
+}

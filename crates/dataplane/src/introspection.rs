@@ -1,0 +1,63 @@
+//! The exact frontiers and sizes of a worker's partitions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_rpc::control::{NodeDescriptor, NodeStatus, Role};
+use tidemark_rpc::{RpcPool, Service};
+
+use crate::ClusterView;
+
+/// A worker that does not answer within this time is left out.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The state of one replica of a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The worker.
+    pub node: NodeId,
+    /// The first readable time.
+    pub since: Timestamp,
+    /// The first incomplete time.
+    pub upper: Timestamp,
+    /// The number of distinct current rows.
+    pub row_count: usize,
+    /// The bytes of the current rows.
+    pub live_bytes: usize,
+    /// The bytes of superseded versions and of the changelog.
+    pub history_bytes: usize,
+}
+
+/// Asks workers for the state of their partitions.
+#[derive(Clone)]
+pub struct IntrospectionClient {
+    cluster: ClusterView,
+    pool: Arc<RpcPool<(), Vec<PartitionStatus>>>,
+}
+
+impl IntrospectionClient {
+    /// Creates a client.
+    pub fn new(cluster: impl Into<ClusterView>) -> Self {
+        let cluster = cluster.into();
+        Self { pool: Arc::new(RpcPool::new(&cluster.network, Service::Introspection)), cluster }
+    }
+
+    /// Returns the replicas of all workers that answer within 250 ms.
+    pub async fn fetch_statuses(&self) -> Vec<PartitionStatus> {
+        let metadata = self.cluster.get_metadata();
+        let workers = metadata.list_nodes(Role::Ingest).chain(metadata.list_nodes(Role::Compute));
+        let mut calls = Vec::new();
+        for worker in workers.filter(|worker| worker.status == NodeStatus::Up) {
+            calls.push(self.fetch_worker_statuses(worker));
+        }
+        futures::future::join_all(calls).await.into_iter().flatten().flatten().collect()
+    }
+
+    async fn fetch_worker_statuses(&self, worker: &NodeDescriptor) -> Option<Vec<PartitionStatus>> {
+        tokio::time::timeout(STATUS_TIMEOUT, self.pool.get_client(&worker.address).call(())).await.ok()?.ok()
+    }
+}

@@ -1,0 +1,237 @@
+//! Client connections that many callers share, one per worker and service.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use hashbrown::HashMap;
+use parking_lot::{Mutex, RwLock};
+use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_rpc::control::{Metadata, NodeDescriptor};
+use tidemark_rpc::{Frame, Message, Network, RpcError, Sender, Service};
+use tidemark_timeline::FrontierSummary;
+use tokio::runtime::Handle;
+
+use crate::cluster::{ClusterView, is_node_down};
+
+/// A failed link is replaced no sooner than this after it was created.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+/// A worker that lost a race against another replica is avoided for at least this long.
+const PENALTY_DURATION: Duration = Duration::from_millis(500);
+
+/// The client-side state of one request or stream, which receives the responses that name its id.
+pub(crate) trait Route: Sized + Send + 'static {
+    type Request: Message;
+    type Response: Message;
+
+    fn dispatch_response(link: &Link<Self>, response: Self::Response);
+
+    /// Called once if the link fails while the route is registered under `id`.
+    fn report_disconnect(self, id: u64);
+}
+
+enum Transport<Request> {
+    Connecting(Vec<Frame<Request>>),
+    Open(Sender<Request>),
+    Closed,
+}
+
+/// One connection attempt to one incarnation of a worker.
+pub(crate) struct Link<R: Route> {
+    pub node: NodeId,
+    incarnation: u64,
+    created_at: Instant,
+    transport: RwLock<Transport<R::Request>>,
+    /// `None` once the link has failed.
+    pub routes: Mutex<Option<HashMap<u64, R>>>,
+    is_closed: AtomicBool,
+    /// Set by a failure or a penalty, and cleared by a handshake or a response.
+    is_unresponsive: AtomicBool,
+    /// Milliseconds after `created_at`; zero if there is no penalty.
+    penalty_end_ms: AtomicU64,
+    response_count: AtomicU64,
+}
+
+impl<R: Route> Link<R> {
+    /// Registers `route` and sends `request`. Returns the route if the link has already failed.
+    pub fn open_route(&self, id: u64, route: R, request: &R::Request) -> Result<(), R> {
+        match self.routes.lock().as_mut() {
+            Some(routes) => routes.insert(id, route),
+            None => return Err(route),
+        };
+        self.send(request);
+        Ok(())
+    }
+
+    /// Unregisters the route `id`, and returns whether it was registered.
+    pub fn close_route(&self, id: u64) -> bool {
+        let route = self.routes.lock().as_mut().and_then(|routes| routes.remove(&id));
+        route.is_some()
+    }
+
+    /// Queues `request`. A failure surfaces as the disconnection of all routes.
+    pub fn send(&self, request: &R::Request) {
+        if let Transport::Open(sender) = &*self.transport.read() {
+            return drop(sender.send(request));
+        }
+        match &mut *self.transport.write() {
+            Transport::Connecting(backlog) => backlog.extend(Frame::encode(request)),
+            Transport::Open(sender) => drop(sender.send(request)),
+            Transport::Closed => {}
+        }
+    }
+
+    /// Returns a number that changes whenever a response arrives.
+    pub fn get_response_count(&self) -> u64 {
+        self.response_count.load(Ordering::Relaxed)
+    }
+
+    /// Makes other replicas preferred for a while, and until the next response.
+    pub fn apply_penalty(&self) {
+        let end = self.created_at.elapsed() + PENALTY_DURATION;
+        self.penalty_end_ms.store(end.as_millis() as u64, Ordering::Relaxed);
+        self.is_unresponsive.store(true, Ordering::Relaxed);
+    }
+
+    fn is_suspect(&self) -> bool {
+        let penalty_end_ms = self.penalty_end_ms.load(Ordering::Relaxed);
+        if penalty_end_ms != 0 && self.created_at.elapsed() >= Duration::from_millis(penalty_end_ms) {
+            self.penalty_end_ms.store(0, Ordering::Relaxed);
+        }
+        penalty_end_ms != 0 || self.is_unresponsive.load(Ordering::Relaxed)
+    }
+
+    fn needs_replacement(&self, node: &NodeDescriptor) -> bool {
+        self.incarnation < node.incarnation
+            || self.is_closed.load(Ordering::Relaxed) && self.created_at.elapsed() >= RECONNECT_INTERVAL
+    }
+
+    async fn receive_responses(&self, network: Network, address: String, service: Service) -> Result<(), RpcError> {
+        let (sender, mut receiver) = network.connect::<R::Request, R::Response>(&address, service).await?;
+        drop(network);
+        {
+            let mut transport = self.transport.write();
+            let Transport::Connecting(backlog) = &*transport else { return Ok(()) };
+            backlog.iter().try_for_each(|frame| sender.send_frame(frame))?;
+            *transport = Transport::Open(sender);
+        }
+        loop {
+            if self.is_unresponsive.load(Ordering::Relaxed) {
+                self.is_unresponsive.store(false, Ordering::Relaxed);
+            }
+            R::dispatch_response(self, receiver.receive().await?);
+            self.response_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    fn close(&self) {
+        if let Transport::Open(sender) = std::mem::replace(&mut *self.transport.write(), Transport::Closed) {
+            sender.close();
+        }
+        self.is_unresponsive.store(true, Ordering::Relaxed);
+        self.is_closed.store(true, Ordering::Relaxed);
+        let routes = self.routes.lock().take();
+        for (id, route) in routes.into_iter().flatten() {
+            route.report_disconnect(id);
+        }
+    }
+}
+
+/// How promising a replica is; lower is better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ReplicaRank {
+    is_down: bool,
+    /// How far the replica is known to be from completing the timestamp.
+    pub lag_ms: u64,
+    is_suspect: bool,
+    /// Spreads clients and partitions over equally good replicas.
+    rotation: usize,
+}
+
+/// The links of one service.
+pub(crate) struct LinkPool<R: Route> {
+    node_id: NodeId,
+    network: Network,
+    service: Service,
+    runtime: Handle,
+    links: RwLock<HashMap<NodeId, Arc<Link<R>>>>,
+}
+
+impl<R: Route> LinkPool<R> {
+    /// The links do their I/O on the current runtime.
+    pub fn new(cluster: &ClusterView, service: Service) -> Self {
+        let network = cluster.network.clone();
+        Self { node_id: cluster.node_id, network, service, runtime: Handle::current(), links: RwLock::default() }
+    }
+
+    /// Returns the link to `node`, and dials if there is none or it has failed.
+    pub fn get_link(&self, metadata: &Metadata, node: NodeId) -> Option<Arc<Link<R>>> {
+        let node = metadata.get_node(node)?;
+        let find_current = |links: &HashMap<NodeId, Arc<Link<R>>>| {
+            links.get(&node.id).filter(|link| !link.needs_replacement(node)).cloned()
+        };
+        if let Some(link) = find_current(&self.links.read()) {
+            return Some(link);
+        }
+        let mut links = self.links.write();
+        Some(find_current(&links).unwrap_or_else(|| {
+            let link = self.dial_node(node, links.contains_key(&node.id));
+            if let Some(replaced) = links.insert(node.id, link.clone()) {
+                // Routes are notified under no lock of the caller.
+                self.runtime.spawn(async move { replaced.close() });
+            }
+            link
+        }))
+    }
+
+    fn dial_node(&self, node: &NodeDescriptor, has_failed: bool) -> Arc<Link<R>> {
+        let link = Arc::new(Link {
+            node: node.id,
+            incarnation: node.incarnation,
+            created_at: Instant::now(),
+            transport: RwLock::new(Transport::Connecting(Vec::new())),
+            routes: Mutex::new(Some(HashMap::new())),
+            is_closed: AtomicBool::new(false),
+            is_unresponsive: AtomicBool::new(has_failed),
+            penalty_end_ms: AtomicU64::new(0),
+            response_count: AtomicU64::new(0),
+        });
+        let (task_link, network, address, service) =
+            (link.clone(), self.network.clone(), node.address.clone(), self.service);
+        self.runtime.spawn(async move {
+            if let Err(error) = task_link.receive_responses(network, address, service).await {
+                tracing::debug!(node = %task_link.node, ?service, %error, "the link failed");
+            }
+            task_link.close();
+        });
+        link
+    }
+
+    /// Ranks each replica of `partition` for a read at `timestamp`.
+    pub fn rank_replicas<'a>(
+        &'a self,
+        metadata: &'a Metadata,
+        summary: &'a FrontierSummary,
+        partition: PartitionId,
+        timestamp: Timestamp,
+    ) -> impl Iterator<Item = (ReplicaRank, NodeId)> + 'a {
+        let replicas = metadata.get_replicas(partition);
+        let offset = partition.collection.0 as usize + partition.index as usize + self.node_id.0 as usize;
+        replicas.iter().enumerate().map(move |(position, &node)| {
+            let upper = summary.get_lagging_upper(partition, node).unwrap_or(Timestamp::MAX);
+            let rank = ReplicaRank {
+                is_down: is_node_down(metadata, node),
+                lag_ms: timestamp.saturating_add(1).saturating_sub(upper),
+                is_suspect: self.get_link(metadata, node).is_none_or(|link| link.is_suspect()),
+                rotation: (position + offset) % replicas.len(),
+            };
+            (rank, node)
+        })
+    }
+}
+
+impl<R: Route> Drop for LinkPool<R> {
+    fn drop(&mut self) {
+        self.links.get_mut().values().for_each(|link| link.close());
+    }
+}

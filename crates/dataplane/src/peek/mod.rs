@@ -1,0 +1,133 @@
+//! Peeks: reads of one partition at one timestamp.
+
+mod client;
+mod evaluate;
+mod mailbox;
+mod server;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_expr::{AggregateExpr, ColumnOrder, Mfp, ScalarExpr};
+use tidemark_repr::{PartitionId, RowBatch, SqlError, SqlResult, Timestamp};
+use tidemark_store::Selection;
+
+pub use client::{PeekCall, PeekClient};
+pub use server::evaluate_peek;
+pub(crate) use server::serve_connection;
+
+use crate::host::Refusal;
+
+/// A read of one partition. Its result is a batch of `(row, multiplicity)`, not consolidated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peek {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The caller knows that the partition has the same contents at every time from this one through
+    /// the call's timestamp, so a lagging replica may answer at any of them.
+    pub unchanged_since: Option<Timestamp>,
+    /// The stored rows to read.
+    pub selection: Selection,
+    /// What the worker computes from them. A plan is sent and compiled for each peek, so it costs more
+    /// than it saves when the selection has only a few rows.
+    pub plan: Option<Arc<PeekPlan>>,
+    /// The peek fails with 53200 if its result or its state on the worker exceeds this size.
+    pub max_bytes: usize,
+}
+
+/// A computation that is pushed to the data. Its parameters and context values must be bound.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeekPlan {
+    /// Applied to each selected row.
+    pub mfp: Mfp,
+    /// Applied to the output of `mfp`.
+    pub reduction: Reduction,
+}
+
+/// How a worker reduces the rows of one partition. The caller combines the partitions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Reduction {
+    /// All rows.
+    #[default]
+    None,
+    /// The first rows in the order of the selection, up to this total multiplicity. The read stops there.
+    Limit(usize),
+    /// The first rows by `order` and then by their bytes, in that order.
+    TopK {
+        /// The sort columns.
+        order: Vec<ColumnOrder>,
+        /// The total multiplicity.
+        limit: usize,
+    },
+    /// One row per group, and always one if `group_key` is empty: the values of `group_key`, then the
+    /// aggregates. Of SQL-equal group values, those with the smallest bytes are returned.
+    Aggregate {
+        /// The grouping expressions.
+        group_key: Vec<ScalarExpr>,
+        /// The aggregates.
+        aggregates: Vec<AggregateExpr>,
+    },
+}
+
+/// Some peeks of a call. On the wire it is a sequence of `(index in the call, peek)`.
+#[derive(Deserialize)]
+#[serde(from = "Vec<(u32, Peek)>")]
+pub(crate) enum PeekList {
+    /// The sender's form, which copies no peek.
+    Selected { peeks: Arc<Vec<Peek>>, indexes: smallvec::SmallVec<[u32; 8]> },
+    /// The receiver's form.
+    Decoded(Vec<(u32, Peek)>),
+}
+
+impl From<Vec<(u32, Peek)>> for PeekList {
+    fn from(peeks: Vec<(u32, Peek)>) -> Self {
+        Self::Decoded(peeks)
+    }
+}
+
+impl Serialize for PeekList {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Selected { peeks, indexes } => {
+                serializer.collect_seq(indexes.iter().map(|index| (index, &peeks[*index as usize])))
+            }
+            Self::Decoded(peeks) => peeks.serialize(serializer),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeekRequest {
+    Read {
+        id: u64,
+        timestamp: Timestamp,
+        peeks: PeekList,
+    },
+    /// Always answered, with no outcomes, which shows that the worker responds again.
+    Cancel {
+        id: u64,
+    },
+}
+
+/// Outcomes for some peeks of the request `id`. Each peek gets one final outcome.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PeekResponse {
+    id: u64,
+    outcomes: Vec<(u32, Outcome)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Outcome {
+    Rows(RowBatch),
+    /// An error that every replica would return, or a limit.
+    Failed(SqlError),
+    Refused(Refusal),
+    /// Not final: a scan is making progress.
+    Running,
+}
+
+impl From<SqlResult<RowBatch>> for Outcome {
+    fn from(result: SqlResult<RowBatch>) -> Self {
+        result.map_or_else(Self::Failed, Self::Rows)
+    }
+}

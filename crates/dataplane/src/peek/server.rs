@@ -1,0 +1,240 @@
+//! The worker's side of peeks.
+//!
+//! Short reads are answered on the connection's task, all of one request in one response. Peeks that
+//! must wait or scan move to one task per request, so they delay no other request.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hashbrown::HashMap;
+use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
+use tidemark_rpc::{Connection, Sender};
+use tidemark_store::{Partition, Scan, Selection};
+use tokio::task::{AbortHandle, JoinSet};
+
+use super::evaluate::{PlanEvaluator, check_size};
+use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse};
+use crate::host::{HostState, Refusal, Replica};
+
+/// The most index entries that one peek reads at a time, and on a network thread.
+const CHUNK_ENTRY_COUNT: usize = 512;
+/// A peek with a limit reads at least this many entries at a time.
+const MIN_CHUNK_ENTRY_COUNT: usize = 8;
+const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(25);
+/// No request is read while the client leaves this much of its responses unread.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+pub(crate) async fn serve_connection(
+    host: Arc<HostState>,
+    (sender, mut receiver): Connection<PeekResponse, PeekRequest>,
+) {
+    let mut tasks = JoinSet::new();
+    let mut deferred_requests: HashMap<u64, AbortHandle> = HashMap::new();
+    while let Ok(request) = receiver.receive().await {
+        while let Some(result) = tasks.try_join_next() {
+            match result {
+                Ok(id) => drop(deferred_requests.remove(&id)),
+                Err(error) if error.is_panic() => return sender.close(),
+                Err(_) => {}
+            }
+        }
+        match request {
+            PeekRequest::Read { id, timestamp, peeks: PeekList::Decoded(peeks) } => {
+                let responder = Responder { sender: &sender, id };
+                if let Some(task) = serve_request(&host, responder, timestamp, peeks) {
+                    deferred_requests.insert(id, tasks.spawn(task));
+                }
+            }
+            PeekRequest::Read { .. } => unreachable!("deserialization yields `PeekList::Decoded`"),
+            PeekRequest::Cancel { id } => {
+                deferred_requests.remove(&id).inspect(AbortHandle::abort);
+                Responder { sender: &sender, id }.send_outcomes(Vec::new());
+            }
+        }
+        if sender.get_queued_bytes() > MAX_QUEUED_BYTES {
+            sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Responder<'a> {
+    sender: &'a Sender<PeekResponse>,
+    id: u64,
+}
+
+impl Responder<'_> {
+    fn send_outcomes(self, outcomes: Vec<(u32, Outcome)>) {
+        self.sender.send(&PeekResponse { id: self.id, outcomes }).ok();
+    }
+}
+
+/// How far a peek got without waiting.
+enum Progress {
+    Finished(Outcome),
+    /// The partition is unknown or the timestamp is incomplete.
+    Parked(Peek),
+    Scanning(Box<ScanJob>),
+}
+
+/// Answers the short peeks, and returns the task that answers the others.
+fn serve_request(
+    host: &Arc<HostState>,
+    responder: Responder<'_>,
+    timestamp: Timestamp,
+    peeks: Vec<(u32, Peek)>,
+) -> Option<impl Future<Output = u64> + use<>> {
+    let replicas = host.replicas.load();
+    let (mut outcomes, mut deferred) = (Vec::with_capacity(peeks.len()), Vec::new());
+    for (index, peek) in peeks {
+        let progress = match replicas.get(&peek.partition) {
+            Some(replica) => start_peek(replica, timestamp, peek),
+            None => Progress::Parked(peek),
+        };
+        if let Progress::Finished(outcome) = progress {
+            outcomes.push((index, outcome));
+        } else if let Ok(slot) = host.parking_slots.clone().try_acquire_owned() {
+            deferred.push((index, progress, slot));
+        } else {
+            let message = format!(
+                "a worker has reached its limit of {} waiting reads (--max-parked-peeks)",
+                host.config.max_parked_peeks
+            );
+            outcomes.push((index, Outcome::Failed(SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message))));
+        }
+    }
+    if !outcomes.is_empty() {
+        responder.send_outcomes(outcomes);
+    }
+    if deferred.is_empty() {
+        return None;
+    }
+    metrics::counter!("tidemark_deferred_peeks_total").increment(deferred.len() as u64);
+    let (host, sender, id) = (host.clone(), responder.sender.clone(), responder.id);
+    Some(async move {
+        let (host, responder) = (&host, Responder { sender: &sender, id });
+        let mut peeks = FuturesUnordered::new();
+        for (index, progress, slot) in deferred {
+            peeks.push(async move {
+                let report_progress = || responder.send_outcomes(vec![(index, Outcome::Running)]);
+                let result = finish_peek(host, timestamp, progress, report_progress).await;
+                drop(slot);
+                responder.send_outcomes(vec![(index, result.unwrap_or_else(Outcome::Refused))]);
+            });
+        }
+        while peeks.next().await.is_some() {}
+        id
+    })
+}
+
+impl Peek {
+    /// Returns the first time whose contents are a right answer at `timestamp`.
+    pub(super) fn get_earliest_time(&self, timestamp: Timestamp) -> Timestamp {
+        self.unchanged_since.map_or(timestamp, |since| since.min(timestamp))
+    }
+}
+
+fn start_peek(replica: &Replica, mut timestamp: Timestamp, peek: Peek) -> Progress {
+    if !planted::is_active("skipped-upper-check") {
+        let upper = replica.store.get_upper();
+        if peek.get_earliest_time(timestamp) >= upper {
+            return Progress::Parked(peek);
+        }
+        timestamp = timestamp.min(upper - 1);
+    }
+    read_without_waiting(replica, timestamp, peek)
+        .unwrap_or_else(|refusal| Progress::Finished(Outcome::Refused(refusal)))
+}
+
+fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Result<Progress, Refusal> {
+    let Peek { selection, plan, max_bytes, .. } = peek;
+    if plan.is_none()
+        && !matches!(selection, Selection::Range(_))
+        && let Some(rows) = replica.read_store(|store| store.try_lookup(timestamp, &selection, CHUNK_ENTRY_COUNT))?
+    {
+        return Ok(Progress::Finished(check_size(rows.get_byte_size(), max_bytes).map(|()| rows).into()));
+    }
+    let scan = replica.start_scan(timestamp, selection)?;
+    let mut job = ScanJob::new(scan, plan, max_bytes);
+    while !job.scan.is_historical() && job.entry_count < CHUNK_ENTRY_COUNT && job.run_step() {}
+    Ok(match job.result.take() {
+        Some(result) => Progress::Finished(result.into()),
+        None => Progress::Scanning(Box::new(job)),
+    })
+}
+
+async fn finish_peek(
+    host: &HostState,
+    timestamp: Timestamp,
+    mut progress: Progress,
+    report_progress: impl Fn(),
+) -> Result<Outcome, Refusal> {
+    let mut reported_at = Instant::now();
+    loop {
+        progress = match progress {
+            Progress::Finished(outcome) => return Ok(outcome),
+            Progress::Parked(peek) => {
+                let replica = host.wait_for_replica(peek.partition).await?;
+                replica.wait_until_complete(peek.get_earliest_time(timestamp)).await?;
+                start_peek(&replica, timestamp, peek)
+            }
+            Progress::Scanning(job) => {
+                let mut job = host.scan_pool.run_slice(job, |job| job.run_step()).await;
+                if reported_at.elapsed() >= PROGRESS_REPORT_INTERVAL {
+                    reported_at = Instant::now();
+                    report_progress();
+                }
+                job.result.take().map_or(Progress::Scanning(job), |result| Progress::Finished(result.into()))
+            }
+        };
+    }
+}
+
+/// Answers `peek` from `store` on the calling thread, as a worker would. It never waits.
+pub fn evaluate_peek(store: &Arc<Partition>, timestamp: Timestamp, peek: Peek) -> SqlResult<RowBatch> {
+    let scan = store.scan(timestamp, peek.selection).map_err(|error| {
+        SqlError::new(SqlState::SNAPSHOT_TOO_OLD, format!("cannot read at timestamp {timestamp}: {error}"))
+    })?;
+    let mut job = ScanJob::new(scan, peek.plan, peek.max_bytes);
+    loop {
+        job.run_step();
+        if let Some(result) = job.result {
+            return result;
+        }
+    }
+}
+
+struct ScanJob {
+    scan: Scan,
+    evaluator: PlanEvaluator,
+    /// The most entries that the steps so far can have read.
+    entry_count: usize,
+    result: Option<SqlResult<RowBatch>>,
+}
+
+impl ScanJob {
+    fn new(scan: Scan, plan: Option<Arc<PeekPlan>>, max_bytes: usize) -> Self {
+        let result = scan.get_errors().first().map(|(error, _)| Err(error.clone()));
+        Self { scan, evaluator: PlanEvaluator::new(plan.map(Arc::unwrap_or_clone), max_bytes), entry_count: 0, result }
+    }
+
+    /// Processes one chunk, and returns whether there is more to do.
+    fn run_step(&mut self) -> bool {
+        if self.result.is_some() {
+            return false;
+        }
+        // With a limit, chunks start at the limit and double while a filter rejects rows.
+        let remaining_count = self.evaluator.get_remaining_count().unwrap_or(usize::MAX);
+        let entry_limit = remaining_count.max(self.entry_count).clamp(MIN_CHUNK_ENTRY_COUNT, CHUNK_ENTRY_COUNT);
+        self.entry_count += entry_limit;
+        let rows = self.scan.read_chunk(entry_limit).unwrap_or_default();
+        if let Err(error) = self.evaluator.push_rows(&rows) {
+            self.result = Some(Err(error));
+        } else if self.scan.is_exhausted() || self.evaluator.get_remaining_count() == Some(0) {
+            self.result = Some(self.evaluator.finish());
+        }
+        self.result.is_none()
+    }
+}

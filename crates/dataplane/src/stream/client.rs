@@ -1,0 +1,121 @@
+//! The consumer's side of update streams.
+
+use std::future::poll_fn;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_rpc::Service;
+use tokio::time::MissedTickBehavior;
+
+use super::consumer::{CheckContext, Consumer, ConsumerState, StreamRoute};
+use super::{StreamAdvance, StreamError, StreamSource, StreamStart};
+use crate::ClusterView;
+use crate::link::LinkPool;
+
+/// How often lost streams are reopened and stalls are counted.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+struct ClientState {
+    cluster: ClusterView,
+    links: LinkPool<StreamRoute>,
+    next_stream_id: AtomicU64,
+    consumers: Mutex<Vec<Weak<Consumer>>>,
+}
+
+impl ClientState {
+    fn check_consumers(&self, consumers: &[Arc<Consumer>]) {
+        let context = CheckContext {
+            links: &self.links,
+            next_stream_id: &self.next_stream_id,
+            metadata: self.cluster.get_metadata(),
+            summary: self.cluster.get_summary(),
+            published: self.cluster.get_published_timestamp(),
+        };
+        for consumer in consumers {
+            let waker = consumer.lock().check_sources(consumer, &context);
+            waker.into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+async fn supervise_streams(client: Weak<ClientState>) {
+    let mut interval = tokio::time::interval(CHECK_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut consumers = Vec::new();
+    while let Some(client) = client.upgrade() {
+        client
+            .consumers
+            .lock()
+            .retain(|consumer| consumer.upgrade().map(|consumer| consumers.push(consumer)).is_some());
+        client.check_consumers(&consumers);
+        consumers.clear();
+        drop(client);
+        interval.tick().await;
+    }
+}
+
+/// Opens update streams. Clones share one connection per worker.
+#[derive(Clone)]
+pub struct StreamClient(Arc<ClientState>);
+
+impl StreamClient {
+    /// Creates a client whose connections run on the current runtime.
+    pub fn new(cluster: impl Into<ClusterView>) -> Self {
+        let cluster = cluster.into();
+        let links = LinkPool::new(&cluster, Service::Stream);
+        let state =
+            Arc::new(ClientState { cluster, links, next_stream_id: AtomicU64::new(0), consumers: Mutex::default() });
+        tokio::spawn(supervise_streams(Arc::downgrade(&state)));
+        Self(state)
+    }
+
+    /// Follows `sources` from `start`; callable from any thread. Their collections must be known to
+    /// this node's metadata. A stream without sources advances once, to `Timestamp::MAX`.
+    pub fn open(&self, sources: Vec<StreamSource>, start: StreamStart) -> UpdateStream {
+        let consumer = Arc::new(Mutex::new(ConsumerState::new(sources, start)));
+        self.0.check_consumers(std::slice::from_ref(&consumer));
+        self.0.consumers.lock().push(Arc::downgrade(&consumer));
+        UpdateStream { consumer, _client: self.0.clone() }
+    }
+}
+
+/// The merged updates of some partitions: every change exactly once, in complete timestamps.
+///
+/// It switches replicas by itself when a worker fails, stalls or lags, and waits while a partition has
+/// no live replica. After a snapshot start, the first advance contains the whole snapshot. A stream
+/// that is not read buffers about 1 MiB per source and then falls behind, until its history is gone.
+pub struct UpdateStream {
+    consumer: Arc<Consumer>,
+    _client: Arc<ClientState>,
+}
+
+impl UpdateStream {
+    /// Waits until the merged upper advances. Cancel safe. An error is final.
+    pub async fn recv(&mut self) -> Result<StreamAdvance, StreamError> {
+        poll_fn(|context| self.poll_recv(context)).await
+    }
+
+    /// The polling form of [`UpdateStream::recv`]. The waker is woken only when it would be ready.
+    pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<Result<StreamAdvance, StreamError>> {
+        let mut state = self.consumer.lock();
+        let result = state.take_advance().transpose();
+        if result.is_none() {
+            state.waker = Some(context.waker().clone());
+        }
+        result.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Returns the next advance if there is one already.
+    pub fn try_recv(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
+        self.consumer.lock().take_advance()
+    }
+}
+
+impl Drop for UpdateStream {
+    fn drop(&mut self) {
+        self.consumer.lock().close_sources();
+    }
+}

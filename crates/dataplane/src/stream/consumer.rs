@@ -1,0 +1,283 @@
+//! The client-side state of one [`UpdateStream`](super::UpdateStream): buffers, credit and failover.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Waker;
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tidemark_repr::{NodeId, Timestamp};
+use tidemark_rpc::control::Metadata;
+use tidemark_timeline::FrontierSummary;
+
+use super::merger::Merger;
+use super::{
+    StreamAdvance, StreamError, StreamRequest, StreamResponse, StreamSource, StreamStart, measure_credit_bytes,
+};
+use crate::cluster::find_final_since;
+use crate::host::Refusal;
+use crate::link::{Link, LinkPool, Route};
+
+/// The most bytes of one source that are in flight or buffered, apart from one message and a snapshot.
+const WINDOW_BYTES: i64 = 1 << 20;
+/// A source that is behind the published timestamp and silent for this many checks is switched.
+/// Counting checks instead of time keeps a pause of this process from being blamed on the worker.
+const MIN_STALL_CHECKS: u32 = 5;
+/// The limit doubles with each switch that brings no progress, up to this.
+const MAX_STALL_CHECKS: u32 = 40;
+/// A replica that makes progress is left only for one that is known to be this much less behind.
+const SWITCH_LAG_MS: u64 = 200;
+
+/// What the checks of all consumers share in one round.
+pub(super) struct CheckContext<'a> {
+    pub links: &'a LinkPool<StreamRoute>,
+    pub next_stream_id: &'a AtomicU64,
+    pub metadata: Arc<Metadata>,
+    pub summary: Arc<FrontierSummary>,
+    pub published: Timestamp,
+}
+
+/// A source's stream on one replica. Dropping it closes that stream.
+struct Attempt {
+    id: u64,
+    link: Arc<Link<StreamRoute>>,
+    /// The worker's credit once it has received every grant, less what has arrived here.
+    credit_bytes: i64,
+    silent_check_count: u32,
+    /// The link's response count at the previous check.
+    link_response_count: u64,
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        if self.link.close_route(self.id) {
+            self.link.send(&StreamRequest::Close { id: self.id });
+        }
+    }
+}
+
+struct Source {
+    description: StreamSource,
+    attempt: Option<Attempt>,
+    /// The replicas that have refused or stalled since the last progress.
+    refusals: SmallVec<[(NodeId, Refusal); 2]>,
+    stall_check_limit: u32,
+}
+
+pub(super) struct ConsumerState {
+    merger: Merger,
+    sources: Vec<Source>,
+    failure: Option<StreamError>,
+    pub waker: Option<Waker>,
+}
+
+pub(super) type Consumer = Mutex<ConsumerState>;
+
+impl ConsumerState {
+    pub fn new(sources: Vec<StreamSource>, start: StreamStart) -> Self {
+        let create_source = |description| Source {
+            description,
+            attempt: None,
+            refusals: SmallVec::new(),
+            stall_check_limit: MIN_STALL_CHECKS,
+        };
+        Self {
+            merger: Merger::new(sources.len(), start),
+            sources: sources.into_iter().map(create_source).collect(),
+            failure: None,
+            waker: None,
+        }
+    }
+
+    /// Updates that were complete before a failure are returned before it.
+    pub fn take_advance(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
+        let Some(advance) = self.merger.take_advance() else { return self.failure.map_or(Ok(None), Err) };
+        advance.updates.iter().for_each(|update| self.grant_credit(update.source));
+        Ok(Some(advance))
+    }
+
+    pub fn close_sources(&mut self) {
+        self.sources.clear();
+    }
+
+    fn take_waker_if_ready(&mut self) -> Option<Waker> {
+        self.waker.take_if(|_| self.merger.has_advance() || self.failure.is_some())
+    }
+
+    fn get_free_bytes(&self, index: usize) -> i64 {
+        WINDOW_BYTES - self.merger.get_buffered_bytes(index) as i64
+    }
+
+    fn grant_credit(&mut self, index: usize) {
+        let free_bytes = self.get_free_bytes(index);
+        let Some(attempt) = self.sources.get_mut(index).and_then(|source| source.attempt.as_mut()) else { return };
+        let credit_bytes = free_bytes - attempt.credit_bytes;
+        if credit_bytes >= WINDOW_BYTES / 4 {
+            attempt.credit_bytes = free_bytes;
+            attempt.link.send(&StreamRequest::Grant { id: attempt.id, credit_bytes });
+        }
+    }
+
+    /// Accounts for a message of `byte_count` bytes. Returns false if it is for an abandoned attempt.
+    fn accept_message(&mut self, index: usize, id: u64, byte_count: i64) -> bool {
+        let Some(source) = self.sources.get_mut(index) else { return false };
+        let Some(attempt) = source.attempt.as_mut().filter(|attempt| attempt.id == id) else { return false };
+        attempt.credit_bytes -= byte_count;
+        attempt.silent_check_count = 0;
+        source.stall_check_limit = MIN_STALL_CHECKS;
+        source.refusals.clear();
+        true
+    }
+
+    fn record_refusal(&mut self, index: usize, id: u64, refusal: Refusal) {
+        if let Some(source) = self.sources.get_mut(index)
+            && let Some(attempt) = source.attempt.take_if(|attempt| attempt.id == id)
+        {
+            source.refusals.retain(|(node, _)| *node != attempt.link.node);
+            source.refusals.push((attempt.link.node, refusal));
+        }
+    }
+
+    /// Opens the sources that have no stream, and moves those that have stalled. Returns the waker to
+    /// wake once `consumer`, which must contain `self`, is unlocked.
+    pub fn check_sources(&mut self, consumer: &Arc<Consumer>, context: &CheckContext<'_>) -> Option<Waker> {
+        for index in 0..self.sources.len() {
+            let node = match self.sources[index].attempt {
+                Some(_) => self.find_better_replica(index, context),
+                None => self.choose_replica(index, context),
+            };
+            if let Some(node) = node {
+                self.open_source(consumer, index, node, context);
+            }
+            if self.failure.is_some() {
+                self.close_sources();
+                break;
+            }
+        }
+        self.take_waker_if_ready()
+    }
+
+    /// Returns the best replica, preferring those that have not refused, or records the final failure.
+    fn choose_replica(&mut self, index: usize, context: &CheckContext<'_>) -> Option<NodeId> {
+        let Source { description: StreamSource { partition, .. }, refusals, .. } = &self.sources[index];
+        let collection = partition.collection;
+        if context.metadata.catalog.get_item(collection).is_none() {
+            self.failure = Some(StreamError::Dropped { collection });
+            return None;
+        }
+        if let Some(since) = find_final_since(&context.metadata, *partition, refusals) {
+            let timestamp = self.merger.get_resume_point(index).get_since();
+            self.failure = Some(StreamError::Compacted { collection, timestamp, since });
+            return None;
+        }
+        let replicas = context.links.rank_replicas(&context.metadata, &context.summary, *partition, context.published);
+        // `refusals` has the latest last, so the replicas take turns.
+        let find_refusal = |node| refusals.iter().position(|(refuser, _)| *refuser == node);
+        replicas.min_by_key(|(rank, node)| (find_refusal(*node), *rank)).map(|(_, node)| node)
+    }
+
+    /// Counts this check, and returns a replica to switch to if the current one is stalled or slow.
+    fn find_better_replica(&mut self, index: usize, context: &CheckContext<'_>) -> Option<NodeId> {
+        let (frontier, is_in_snapshot) = (self.merger.get_frontier(index), self.merger.has_partial_snapshot(index));
+        let source = &mut self.sources[index];
+        let attempt = source.attempt.as_mut()?;
+        let response_count = attempt.link.get_response_count();
+        let is_link_active = std::mem::replace(&mut attempt.link_response_count, response_count) != response_count;
+        // A snapshot waits its turn for a scan thread, and is too costly to abandon on a live worker.
+        if frontier > context.published || attempt.credit_bytes <= 0 || is_in_snapshot && is_link_active {
+            attempt.silent_check_count = 0;
+            return None;
+        }
+        attempt.silent_check_count += 1;
+        let is_stalled =
+            attempt.silent_check_count >= if is_in_snapshot { MAX_STALL_CHECKS } else { source.stall_check_limit };
+        if !is_stalled && (is_in_snapshot || context.published - frontier < SWITCH_LAG_MS) {
+            return None;
+        }
+        let (current, partition) = (attempt.link.node, source.description.partition);
+        let get_upper = |node| context.summary.get_lagging_upper(partition, node).unwrap_or(context.published + 1);
+        let required_upper = if is_stalled { frontier + 1 } else { get_upper(current) + SWITCH_LAG_MS };
+        let is_placed = context.metadata.get_replicas(partition).contains(&current);
+        let replicas = context.links.rank_replicas(&context.metadata, &context.summary, partition, context.published);
+        let has_stalled = |node| source.refusals.iter().any(|(refuser, _)| *refuser == node);
+        let candidates =
+            replicas.filter(|(_, node)| *node != current && (!is_placed || get_upper(*node) >= required_upper));
+        let better = candidates.min_by_key(|(rank, node)| (has_stalled(*node), *rank)).map(|(_, node)| node);
+        if better.is_some() || context.metadata.catalog.get_item(partition.collection).is_none() {
+            metrics::counter!("tidemark_stream_switches_total").increment(1);
+            attempt.link.apply_penalty();
+            source.stall_check_limit = MAX_STALL_CHECKS.min(2 * source.stall_check_limit);
+            let id = attempt.id;
+            self.record_refusal(index, id, Refusal::Unavailable);
+        }
+        better
+    }
+
+    fn open_source(&mut self, consumer: &Arc<Consumer>, index: usize, node: NodeId, context: &CheckContext<'_>) {
+        let Some(link) = context.links.get_link(&context.metadata, node) else { return };
+        let (id, credit_bytes) = (context.next_stream_id.fetch_add(1, Ordering::Relaxed), self.get_free_bytes(index));
+        self.merger.discard_partial_snapshot(index);
+        let (source, start) = (self.sources[index].description.clone(), self.merger.get_resume_point(index));
+        let route = StreamRoute { consumer: consumer.clone(), index };
+        let is_open = link.open_route(id, route, &StreamRequest::Open { id, source, start, credit_bytes }).is_ok();
+        self.sources[index].attempt =
+            Some(Attempt { id, link, credit_bytes, silent_check_count: 0, link_response_count: 0 });
+        if !is_open {
+            self.record_refusal(index, id, Refusal::Unavailable);
+        }
+    }
+}
+
+/// Leads the messages of one stream to its source in a consumer.
+#[derive(Clone)]
+pub(super) struct StreamRoute {
+    consumer: Arc<Consumer>,
+    index: usize,
+}
+
+impl StreamRoute {
+    /// Runs `update` for the route `id`. The link's lock is released first, because consumers take it.
+    fn update_consumer(link: &Link<Self>, id: u64, update: impl FnOnce(&mut ConsumerState, usize)) {
+        let Some(route) = link.routes.lock().as_ref().and_then(|routes| routes.get(&id).cloned()) else { return };
+        let mut state = route.consumer.lock();
+        update(&mut state, route.index);
+        let waker = state.take_waker_if_ready();
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Route for StreamRoute {
+    type Request = StreamRequest;
+    type Response = StreamResponse;
+
+    fn dispatch_response(link: &Link<Self>, response: StreamResponse) {
+        match response {
+            StreamResponse::SnapshotChunk { id, batch } => Self::update_consumer(link, id, |state, index| {
+                if state.accept_message(index, id, measure_credit_bytes(std::slice::from_ref(&batch))) {
+                    state.merger.push_snapshot_chunk(index, batch);
+                    state.grant_credit(index);
+                }
+            }),
+            StreamResponse::Advance { upper, groups } => {
+                for group in groups {
+                    let byte_count = measure_credit_bytes(&group.batches);
+                    for id in group.ids {
+                        Self::update_consumer(link, id, |state, index| {
+                            if state.accept_message(index, id, byte_count) {
+                                state.merger.push_advance(index, &group.batches, upper);
+                            }
+                        });
+                    }
+                }
+            }
+            StreamResponse::Refused { id, refusal } => {
+                Self::update_consumer(link, id, |state, index| state.record_refusal(index, id, refusal));
+            }
+        }
+    }
+
+    fn report_disconnect(self, id: u64) {
+        self.consumer.lock().record_refusal(self.index, id, Refusal::Unavailable);
+    }
+}
