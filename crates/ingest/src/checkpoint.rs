@@ -21,8 +21,6 @@ pub const FORMAT_VERSION: u32 = 1;
 /// Everything in a checkpoint but the tables.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CheckpointHeader {
-    /// The sequence number of the last applied cut.
-    pub cut_sequence: u64,
     /// Tables that are dropped in this metadata version may be missing. A replica with older
     /// metadata would take them for empty.
     pub metadata_version: u64,
@@ -120,10 +118,11 @@ impl<Input: Read> CheckpointReader<Input> {
             while let Some(batch) = self.frames.read_frame()? {
                 history.push(batch);
             }
-            store.restore_history(since, history);
             while let Some(rows) = self.frames.read_frame::<Option<RowBatch>>()? {
                 store.apply_upserts(upper - 1, rows.iter().map(|(row, _)| Change::Upsert(row)));
             }
+            // Lowering the since any earlier would record the rows above as changes.
+            store.restore_history(since, history);
             tables.insert_table(partition, Table { store: Arc::new(store), key_columns, last_write });
         }
         tables.advance_upper(upper);

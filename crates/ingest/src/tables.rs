@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_repr::{Key, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
+use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
 use tidemark_rpc::write::{DELETE, PartitionWrites};
 use tidemark_store::{Change, Partition, Selection};
 
@@ -58,6 +58,7 @@ pub struct Tables {
 
 impl Tables {
     /// Returns the first incomplete time of every partition.
+    #[cfg(test)]
     pub fn get_upper(&self) -> Timestamp {
         self.upper
     }
@@ -93,7 +94,7 @@ impl Tables {
         };
         let table = self.ensure_table(partition, &first.key_columns);
         let entries = || writes.iter().flat_map(|writes| &writes.changes);
-        let mut packer = tidemark_repr::KeyPacker::new();
+        let mut packer = KeyPacker::new();
         let deletes = entries().filter(|(_, diff)| *diff == DELETE);
         let deleted_keys: Vec<Key> = deletes.map(|(row, _)| packer.pack(row).into()).collect();
         let mut deleted_keys = deleted_keys.iter();

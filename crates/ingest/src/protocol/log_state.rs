@@ -45,13 +45,18 @@ pub struct LogState {
     position: Option<LogPosition>,
     /// The timestamp of the last cut.
     timestamp: Timestamp,
-    /// The covered prepares that are undecided, keyed by deadline first.
-    prepared: BTreeMap<(Timestamp, TransactionId), Record>,
-    /// The commit timestamps of recent transactions, keyed by deadline first.
-    committed: BTreeMap<(Timestamp, TransactionId), Timestamp>,
+    /// The covered prepares that are undecided, in deadline order.
+    prepared: BTreeMap<TransactionId, Record>,
+    /// The commit timestamps of recent transactions, in deadline order.
+    committed: BTreeMap<TransactionId, Timestamp>,
 }
 
 impl LogState {
+    /// Creates the state of a log that is empty at the cut `timestamp`.
+    pub fn new(timestamp: Timestamp) -> Self {
+        Self { timestamp, ..Self::default() }
+    }
+
     /// Returns the last entry that a cut has covered.
     pub fn get_position(&self) -> Option<LogPosition> {
         self.position
@@ -80,7 +85,7 @@ impl LogState {
 
     /// Returns the outcome of `id`, or `None` if a future cut can still commit it.
     pub fn get_outcome(&self, id: TransactionId) -> Option<Outcome> {
-        if let Some(&timestamp) = self.committed.get(&(id.deadline, id)) {
+        if let Some(&timestamp) = self.committed.get(&id) {
             Some(Outcome::Committed(timestamp))
         } else if is_forgotten(id.deadline, self.timestamp) {
             Some(Outcome::Forgotten)
@@ -103,19 +108,18 @@ impl LogState {
         self.timestamp = timestamp;
         self.position = head.or(self.position);
         for record in records {
-            let key = (record.id.deadline, record.id);
-            if self.committed.contains_key(&key) {
+            if self.committed.contains_key(&record.id) {
                 continue;
             } else if record.id.deadline < timestamp {
                 effects.outcomes.push((record.id, Outcome::Aborted));
             } else if record.prepared_reads.is_some() {
-                self.prepared.insert(key, record);
+                self.prepared.insert(record.id, record);
             } else {
                 self.commit_record(record, &mut effects);
             }
         }
         for id in decisions {
-            if let Some(record) = self.prepared.remove(&(id.deadline, id)) {
+            if let Some(record) = self.prepared.remove(&id) {
                 self.commit_record(record, &mut effects);
             }
         }
@@ -125,7 +129,7 @@ impl LogState {
 
     fn commit_record(&mut self, record: Record, effects: &mut CutEffects) {
         let Record { id, writes, .. } = record;
-        self.committed.insert((id.deadline, id), self.timestamp);
+        self.committed.insert(id, self.timestamp);
         effects.outcomes.push((id, Outcome::Committed(self.timestamp)));
         for writes in writes {
             effects.writes.entry(writes.partition).or_default().push(writes);
@@ -134,12 +138,12 @@ impl LogState {
 
     fn expire_transactions(&mut self, effects: &mut CutEffects) {
         while let Some(oldest) = self.prepared.first_entry()
-            && oldest.key().0 < self.timestamp
+            && oldest.key().deadline < self.timestamp
         {
             effects.outcomes.push((oldest.remove().id, Outcome::Aborted));
         }
         while let Some(oldest) = self.committed.first_entry()
-            && is_forgotten(oldest.key().0, self.timestamp)
+            && is_forgotten(oldest.key().deadline, self.timestamp)
         {
             oldest.remove();
         }

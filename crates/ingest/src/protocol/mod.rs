@@ -25,7 +25,7 @@ mod sequencer;
 mod simulation;
 mod validation;
 
-pub use log_state::{CutEffects, LogState, Outcome};
+pub use log_state::{LogState, Outcome};
 pub use record::{Record, decode_records, encode_records};
 pub use sequencer::{AdmissionLimits, Sequencer};
 pub use validation::TableReader;

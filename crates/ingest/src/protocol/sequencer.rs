@@ -73,6 +73,8 @@ pub struct Sequencer<Responder> {
     queued_bytes: usize,
     /// The size of the transactions in [`Phase::Appended`].
     appended_bytes: usize,
+    /// While set, submissions wait, and fail with this error at their deadline.
+    throttle_error: Option<SqlError>,
     responses: Vec<(Responder, WriteResponse)>,
 }
 
@@ -93,6 +95,7 @@ impl<Responder> Sequencer<Responder> {
             blocked: Vec::new(),
             queued_bytes: 0,
             appended_bytes: 0,
+            throttle_error: None,
             responses: Vec::new(),
         };
         for record in state.get_prepared().chain(uncut_records) {
@@ -198,8 +201,11 @@ impl<Responder> Sequencer<Responder> {
 
     fn validate_submission(&mut self, submission: &Submission, state: &LogState, tables: &impl TableReader) -> Verdict {
         let request = &submission.request;
-        if let Some(outcome) = state.get_outcome(submission.id) {
-            return Verdict::Reject(to_response(outcome));
+        match (state.get_outcome(submission.id), &self.throttle_error) {
+            (Some(Outcome::Aborted), Some(error)) => return Verdict::Reject(WriteResponse::Refused(error.clone())),
+            (Some(outcome), _) => return Verdict::Reject(to_response(outcome)),
+            (None, Some(_)) => return Verdict::Wait,
+            (None, None) => {}
         }
         if planted::is_active("skipped-validation") {
             return Verdict::Append;
@@ -267,6 +273,11 @@ impl<Responder> Sequencer<Responder> {
             self.finish_transaction(id, &to_response(outcome));
         }
         self.unblock_submissions();
+    }
+
+    /// Stops or resumes appending. A submission that waits until its deadline fails with `error`.
+    pub fn set_throttle(&mut self, error: Option<SqlError>) {
+        self.throttle_error = error;
     }
 
     /// Removes the responses that are ready to be sent.

@@ -26,11 +26,7 @@ pub trait TableReader {
 }
 
 /// Returns whether an applied cut after `read_timestamp` may have changed what `reads` covers.
-pub fn has_applied_conflict(
-    reads: &PartitionReads,
-    read_timestamp: Timestamp,
-    tables: &impl TableReader,
-) -> bool {
+pub fn has_applied_conflict(reads: &PartitionReads, read_timestamp: Timestamp, tables: &impl TableReader) -> bool {
     let partition = reads.partition;
     if tables.get_last_write(partition) <= read_timestamp {
         return false;
@@ -60,9 +56,7 @@ pub fn has_filter_conflict(filters: &[Mfp], writes: &PartitionWrites, tables: &i
     let mut changes = writes.changes.iter().zip(extract_keys(writes));
     changes.any(|((row, diff), key)| {
         (diff != DELETE && matcher.is_match(row))
-            || tables
-                .get_current_row(writes.partition, &key)
-                .is_some_and(|old_row| matcher.is_match(&old_row))
+            || tables.get_current_row(writes.partition, &key).is_some_and(|old_row| matcher.is_match(&old_row))
     })
 }
 
@@ -70,11 +64,7 @@ pub fn has_filter_conflict(filters: &[Mfp], writes: &PartitionWrites, tables: &i
 pub fn extract_keys(writes: &PartitionWrites) -> impl Iterator<Item = Key> {
     let mut packer = KeyPacker::new();
     writes.changes.iter().map(move |(row, diff)| {
-        Key::from_bytes(if diff == DELETE {
-            packer.pack(row)
-        } else {
-            packer.pack_columns(row, &writes.key_columns)
-        })
+        Key::from_bytes(if diff == DELETE { packer.pack(row) } else { packer.pack_columns(row, &writes.key_columns) })
     })
 }
 
@@ -88,11 +78,7 @@ pub struct ProtectedReads {
 impl ProtectedReads {
     /// Indexes `reads`.
     pub fn new(reads: &PartitionReads) -> Self {
-        Self {
-            keys: reads.keys.iter().cloned().collect(),
-            filters: reads.filters.clone(),
-            is_whole: reads.is_whole,
-        }
+        Self { keys: reads.keys.iter().cloned().collect(), filters: reads.filters.clone(), is_whole: reads.is_whole }
     }
 
     /// Returns whether `writes`, whose keys are `keys`, may change the read set.

@@ -1,0 +1,93 @@
+//! One frontier report for all log replicas of a worker.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use tidemark_repr::{LogId, PartitionId, Timestamp};
+use tidemark_rpc::ControlClient;
+use tidemark_timeline::WorkerFrontiers;
+
+#[derive(Default)]
+struct LogFrontier {
+    partitions: BTreeSet<PartitionId>,
+    /// `None` until the replica has caught up with the cuts.
+    upper: Option<Timestamp>,
+}
+
+#[derive(Default)]
+struct ReporterState {
+    frontiers: WorkerFrontiers,
+    logs: BTreeMap<LogId, LogFrontier>,
+}
+
+/// Sends a report whenever the frontiers of the worker as a whole have changed.
+pub struct FrontierReporter {
+    control: ControlClient,
+    state: Mutex<ReporterState>,
+}
+
+impl FrontierReporter {
+    /// Creates a reporter without logs.
+    pub fn new(control: ControlClient) -> Self {
+        Self { control, state: Mutex::default() }
+    }
+
+    /// Sets the local logs and their partitions as of `metadata_version`.
+    pub fn set_partitions(&self, metadata_version: u64, mut assigned: BTreeMap<LogId, BTreeSet<PartitionId>>) {
+        self.update_state(|ReporterState { frontiers, logs }| {
+            for &log in assigned.keys() {
+                logs.entry(log).or_default();
+            }
+            logs.retain(|log, frontier| {
+                let partitions = assigned.remove(log);
+                let is_assigned = partitions.is_some();
+                frontier.replace_partitions(partitions.unwrap_or_default(), frontiers);
+                is_assigned
+            });
+            frontiers.set_metadata_version(metadata_version);
+        });
+    }
+
+    /// Records that all partitions of `log` are served below `upper`.
+    pub fn advance_log(&self, log: LogId, upper: Timestamp) {
+        self.update_state(|ReporterState { frontiers, logs }| {
+            if let Some(frontier) = logs.get_mut(&log) {
+                frontier.upper = Some(upper);
+                frontier.partitions.iter().for_each(|&partition| frontiers.advance_partition(partition, upper));
+            }
+        });
+    }
+
+    /// Marks the logs that miss publications as lagging. It runs as long as the node does.
+    pub async fn follow_publications(&self) {
+        let mut published = self.control.watch_published();
+        while published.changed().await.is_ok() {
+            let timestamp = published.borrow_and_update().timestamp;
+            self.update_state(|state| state.frontiers.record_publication(timestamp));
+        }
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut ReporterState)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        // Sending under the lock keeps the reports in order.
+        if let Some(report) = state.frontiers.take_report() {
+            self.control.report_frontiers(report);
+        }
+    }
+}
+
+impl LogFrontier {
+    fn replace_partitions(&mut self, partitions: BTreeSet<PartitionId>, frontiers: &mut WorkerFrontiers) {
+        for &removed in self.partitions.difference(&partitions) {
+            frontiers.remove_partition(removed);
+        }
+        for &added in partitions.difference(&self.partitions) {
+            frontiers.insert_partition(added, self.upper.unwrap_or(0));
+            if let Some(upper) = self.upper {
+                frontiers.advance_partition(added, upper);
+            }
+        }
+        self.partitions = partitions;
+    }
+}

@@ -1,0 +1,405 @@
+//! A seeded simulation of the real sequencer, cut application, tables and checkpoints.
+//!
+//! Raft, the coordinator, the network and the clients are models. Messages are lost, duplicated and
+//! reordered; leaders change and lose their uncommitted entries; replicas lag, compact and restart
+//! from checkpoints; the clock jumps. A serial reference checks that
+//!
+//! - every committed transaction reads at its commit what it read at its read timestamp;
+//! - no transaction is applied twice, and every response is true;
+//! - every replica's table equals the reference after every cut.
+
+mod model;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_repr::{LogPosition, Timestamp};
+use tidemark_rpc::TransactionId;
+use tidemark_rpc::write::{Submission, SubmissionKind, WriteOperation, WriteResponse};
+use tidemark_store::{Retention, Selection};
+
+use self::model::{Database, LOG_COUNT, Program, get_partition, pack_row};
+use super::{AdmissionLimits, LogState, Record, Sequencer, decode_records, encode_records};
+use crate::checkpoint::{CheckpointHeader, CheckpointReader, PinnedCheckpoint};
+use crate::tables::Tables;
+
+const STEP_COUNT: usize = 6_000;
+const LIFETIME_MS: u64 = 150;
+const LIMITS: AdmissionLimits = AdmissionLimits { entry_bytes: 1_500, uncut_bytes: 4_000, queued_bytes: 3_000 };
+
+/// The transaction and the term of a request.
+type Responder = (TransactionId, u64);
+
+enum Message {
+    Request(usize, WriteOperation),
+    Response(usize, Responder, WriteResponse),
+    Decision(TransactionId),
+}
+
+struct SimulatedCut {
+    timestamp: Timestamp,
+    /// The number of entries of each log that this and earlier cuts cover.
+    entry_counts: [usize; LOG_COUNT],
+    commits: Vec<TransactionId>,
+    database: Database,
+}
+
+#[derive(Default)]
+struct Replica {
+    state: LogState,
+    tables: Tables,
+    applied_cut_count: usize,
+}
+
+#[derive(Default)]
+struct Log {
+    entries: Vec<bytes::Bytes>,
+    committed_count: usize,
+    term: u64,
+    replicas: [Replica; 2],
+    /// The index of the leading replica, and its sequencer.
+    leader: Option<(usize, Sequencer<Responder>)>,
+}
+
+impl Log {
+    fn read_records(&self, range: std::ops::Range<usize>) -> Vec<Record> {
+        self.entries[range].iter().flat_map(|entry| decode_records(entry).unwrap()).collect()
+    }
+}
+
+fn get_position(entry_count: usize) -> LogPosition {
+    LogPosition { index: entry_count as u64 - 1, ..LogPosition::default() }
+}
+
+struct Client {
+    program: Program,
+    /// The parts that have no final response.
+    open_parts: BTreeMap<usize, Submission>,
+    logs: Vec<usize>,
+    /// The terms of the copies that have no response.
+    unanswered_terms: Vec<u64>,
+}
+
+#[derive(Debug, Default)]
+struct Statistics {
+    validated_commit_count: usize,
+    cross_log_commit_count: usize,
+    conflict_count: usize,
+    expiry_count: usize,
+}
+
+struct Simulation {
+    random: StdRng,
+    /// Whether clients send their read sets. Without them the checks must fail.
+    sends_reads: bool,
+    logs: [Log; LOG_COUNT],
+    cuts: Vec<SimulatedCut>,
+    decisions: Vec<TransactionId>,
+    network: Vec<Message>,
+    clients: BTreeMap<TransactionId, Client>,
+    commit_timestamps: BTreeMap<TransactionId, Timestamp>,
+    /// The transactions whose client was told that they did not happen.
+    rejected: Vec<TransactionId>,
+    statistics: Statistics,
+}
+
+impl Simulation {
+    fn run(seed: u64, sends_reads: bool) -> Result<Statistics, String> {
+        let first_cut =
+            SimulatedCut { timestamp: 10, entry_counts: [0; LOG_COUNT], commits: vec![], database: Default::default() };
+        let mut simulation = Self {
+            random: StdRng::seed_from_u64(seed),
+            sends_reads,
+            logs: Default::default(),
+            cuts: vec![first_cut],
+            decisions: Vec::new(),
+            network: Vec::new(),
+            clients: BTreeMap::new(),
+            commit_timestamps: BTreeMap::new(),
+            rejected: Vec::new(),
+            statistics: Statistics::default(),
+        };
+        (0..LOG_COUNT).for_each(|log| simulation.change_leader(log));
+        for step in 0..STEP_COUNT {
+            simulation.take_step().map_err(|violation| format!("seed {seed}, step {step}: {violation}"))?;
+        }
+        match simulation.rejected.iter().find(|id| simulation.commit_timestamps.contains_key(id)) {
+            Some(id) => Err(format!("seed {seed}: {id:?} committed although it was reported as rejected")),
+            None => Ok(simulation.statistics),
+        }
+    }
+
+    fn take_step(&mut self) -> Result<(), String> {
+        let log = self.random.random_range(0..LOG_COUNT);
+        let replica = self.random.random_range(0..2);
+        match self.random.random_range(0..1000) {
+            0..50 => self.start_transaction(),
+            50..90 => self.resend_submission(),
+            90..410 => self.deliver_message()?,
+            410..560 => self.append_batch(log),
+            560..700 => self.commit_entry(log),
+            700..730 => self.commit_cut()?,
+            730..980 => self.apply_cut(log, replica)?,
+            980..986 => self.change_leader(log),
+            986..990 => self.restart_replica(log, replica),
+            _ => self.compact_replica(log, replica),
+        }
+        if let Some((_, sequencer)) = &mut self.logs[log].leader {
+            let responses = sequencer.drain_responses();
+            self.network.extend(responses.map(|(responder, response)| Message::Response(log, responder, response)));
+        }
+        Ok(())
+    }
+
+    fn start_transaction(&mut self) {
+        let read_cut = &self.cuts[self.cuts.len().saturating_sub(self.random.random_range(1..4))];
+        let program = Program::generate(&mut self.random, read_cut.timestamp + 1);
+        let id = TransactionId { deadline: read_cut.timestamp + LIFETIME_MS, nonce: self.random.random() };
+        let requests = program.build_requests();
+        let is_blind = program.reads.is_empty();
+        let kind = if requests.len() == 1 { SubmissionKind::Commit } else { SubmissionKind::Prepare { is_blind } };
+        let logs: Vec<usize> = requests.keys().copied().collect();
+        let parts = requests.into_iter().map(|(log, mut request)| {
+            request.reads.retain(|_| self.sends_reads);
+            (log, Submission { id, kind, request: Arc::new(request) })
+        });
+        self.clients.insert(id, Client { program, open_parts: parts.collect(), logs, unanswered_terms: Vec::new() });
+        self.send_open_parts(id);
+    }
+
+    /// Sends again whether or not earlier copies are still under way.
+    fn resend_submission(&mut self) {
+        let open = self.clients.iter().filter(|(_, client)| !client.open_parts.is_empty());
+        let ids: Vec<TransactionId> = open.map(|(&id, _)| id).collect();
+        if !ids.is_empty() {
+            let id = ids[self.random.random_range(0..ids.len())];
+            self.send_open_parts(id);
+        }
+    }
+
+    fn send_open_parts(&mut self, id: TransactionId) {
+        let client = self.clients.get_mut(&id).unwrap();
+        for (&log, submission) in &client.open_parts {
+            let term = self.logs[log].term;
+            client.unanswered_terms.push(term);
+            self.network.push(Message::Request(log, WriteOperation::Submit { term, submission: submission.clone() }));
+        }
+    }
+
+    fn deliver_message(&mut self) -> Result<(), String> {
+        if self.network.is_empty() {
+            return Ok(());
+        }
+        let message = self.network.swap_remove(self.random.random_range(0..self.network.len()));
+        match message {
+            _ if self.random.random_bool(0.03) => {}
+            Message::Request(log, operation) => self.handle_request(log, operation),
+            Message::Response(log, responder, response) => self.handle_response(log, responder, response)?,
+            Message::Decision(id) => self.decisions.push(id),
+        }
+        Ok(())
+    }
+
+    fn handle_request(&mut self, log: usize, operation: WriteOperation) {
+        let Log { leader, replicas, term: current_term, .. } = &mut self.logs[log];
+        let (replica, sequencer) = leader.as_mut().unwrap();
+        match operation {
+            WriteOperation::Submit { term, submission } if term == *current_term => {
+                let responder = (submission.id, term);
+                sequencer.submit(submission, responder, &replicas[*replica].state);
+            }
+            WriteOperation::Abort(id) => sequencer.abort_prepare(id),
+            _ => {}
+        }
+    }
+
+    fn handle_response(&mut self, log: usize, (id, term): Responder, response: WriteResponse) -> Result<(), String> {
+        let client = self.clients.get_mut(&id).unwrap();
+        if !client.open_parts.contains_key(&log) || response == WriteResponse::Interrupted {
+            return Ok(());
+        }
+        if let Some(index) = client.unanswered_terms.iter().position(|&unanswered| unanswered == term) {
+            client.unanswered_terms.remove(index);
+        }
+        let is_final = match response {
+            WriteResponse::NotLeader => return Ok(()),
+            WriteResponse::Committed(timestamp) => {
+                client.open_parts.clear();
+                let is_true = self.commit_timestamps.get(&id) == Some(&timestamp);
+                return is_true.then_some(()).ok_or(format!("{id:?} did not commit at {timestamp}"));
+            }
+            WriteResponse::Prepared(position) => {
+                client.open_parts.remove(&log);
+                self.network.extend(client.open_parts.is_empty().then_some(Message::Decision(id)));
+                let records =
+                    self.logs[log].read_records(0..self.logs[log].committed_count.min(position.index as usize + 1));
+                let is_true = records.iter().any(|record| record.id == id);
+                return is_true.then_some(()).ok_or(format!("{id:?} is not prepared at {position:?}"));
+            }
+            WriteResponse::Aborted => true,
+            WriteResponse::Forgotten => false,
+            _ => client.unanswered_terms.iter().all(|&unanswered| unanswered < term),
+        };
+        self.statistics.conflict_count += usize::from(response == WriteResponse::Conflict);
+        self.statistics.expiry_count += usize::from(response == WriteResponse::Aborted);
+        self.rejected.extend(is_final.then_some(id));
+        client.open_parts.clear();
+        if client.logs.len() > 1 {
+            self.network.extend(client.logs.iter().map(|&log| Message::Request(log, WriteOperation::Abort(id))));
+        }
+        Ok(())
+    }
+
+    fn append_batch(&mut self, log: usize) {
+        let Log { leader, replicas, entries, .. } = &mut self.logs[log];
+        let (replica, sequencer) = leader.as_mut().unwrap();
+        let records = sequencer.take_batch(&replicas[*replica].state, &replicas[*replica].tables);
+        if self.random.random_bool(0.02) {
+            let ids: Vec<_> = records.iter().map(|record| record.id).collect();
+            sequencer.record_refusal(&ids, tidemark_repr::SqlError::internal("simulated append failure"));
+        } else if !records.is_empty() {
+            entries.push(encode_records(&records).unwrap());
+        }
+    }
+
+    fn commit_entry(&mut self, log: usize) {
+        let log = &mut self.logs[log];
+        if log.committed_count < log.entries.len() {
+            log.committed_count += 1;
+            let records = log.read_records(log.committed_count - 1..log.committed_count);
+            let ids: Vec<_> = records.iter().map(|record| record.id).collect();
+            log.leader.as_mut().unwrap().1.record_commit(&ids, get_position(log.committed_count));
+        }
+    }
+
+    fn change_leader(&mut self, index: usize) {
+        let log = &mut self.logs[index];
+        if let Some((_, sequencer)) = log.leader.take().filter(|_| self.random.random_bool(0.5)) {
+            let responses = sequencer.resign().into_iter();
+            self.network.extend(responses.map(|(responder, response)| Message::Response(index, responder, response)));
+        }
+        log.entries.truncate(self.random.random_range(log.committed_count..=log.entries.len()));
+        log.entries.push(encode_records(&[]).unwrap());
+        log.committed_count = log.entries.len();
+        log.term += 1;
+        let replica = self.random.random_range(0..2);
+        let state = &log.replicas[replica].state;
+        let uncut_records = log.read_records(state.get_next_index() as usize..log.entries.len());
+        log.leader = Some((replica, Sequencer::new(LIMITS, state, &uncut_records, get_position(log.entries.len()))));
+    }
+
+    /// Makes a cut, and executes its transactions serially on the reference.
+    fn commit_cut(&mut self) -> Result<(), String> {
+        let previous = self.cuts.last().unwrap();
+        let timestamp = previous.timestamp + if self.random.random_bool(0.01) { 20_000 } else { 10 };
+        let mut commits = std::mem::take(&mut self.decisions);
+        commits.retain(|id| timestamp <= id.deadline);
+        let (mut entry_counts, mut database) = (previous.entry_counts, previous.database.clone());
+        let mut serial_order = Vec::new();
+        for (index, log) in self.logs.iter().enumerate() {
+            let has_prepare = commits.iter().any(|id| self.clients[id].logs.contains(&index));
+            let least_count = if has_prepare { log.committed_count } else { entry_counts[index] };
+            entry_counts[index] = self.random.random_range(least_count..=log.committed_count);
+            let records = log.read_records(previous.entry_counts[index]..entry_counts[index]).into_iter();
+            let ids = records.map(|record| record.id);
+            serial_order.extend(ids.filter(|id| self.clients[id].logs.len() == 1 && timestamp <= id.deadline));
+        }
+        for &id in serial_order.iter().chain(&commits) {
+            self.execute_transaction(id, timestamp, &mut database)?;
+        }
+        self.cuts.push(SimulatedCut { timestamp, entry_counts, commits, database });
+        Ok(())
+    }
+
+    fn execute_transaction(
+        &mut self,
+        id: TransactionId,
+        timestamp: Timestamp,
+        database: &mut Database,
+    ) -> Result<(), String> {
+        let Client { program, logs, .. } = &self.clients[&id];
+        if self.commit_timestamps.insert(id, timestamp).is_some() {
+            return Err(format!("{id:?} is in the log twice"));
+        }
+        let read_cut = self.cuts.iter().rfind(|cut| cut.timestamp <= program.read_timestamp).unwrap();
+        if program.evaluate_reads(&read_cut.database) != program.evaluate_reads(database) {
+            return Err(format!("{program:?} is not serializable at {timestamp}"));
+        }
+        program.apply_writes(database);
+        self.statistics.validated_commit_count += usize::from(!program.reads.is_empty());
+        self.statistics.cross_log_commit_count += usize::from(logs.len() > 1);
+        Ok(())
+    }
+
+    fn apply_cut(&mut self, index: usize, replica_index: usize) -> Result<(), String> {
+        let log = &mut self.logs[index];
+        let Some(cut) = self.cuts.get(log.replicas[replica_index].applied_cut_count) else {
+            return Ok(());
+        };
+        let entry_count = cut.entry_counts[index];
+        let records = log.read_records(log.replicas[replica_index].state.get_next_index() as usize..entry_count);
+        let Replica { state, tables, applied_cut_count } = &mut log.replicas[replica_index];
+        let head = (entry_count > 0).then(|| get_position(entry_count));
+        let effects = state.apply_cut(cut.timestamp, head, records, cut.commits.iter().copied());
+        effects.writes.iter().for_each(|(&partition, writes)| tables.apply_writes(partition, cut.timestamp, writes));
+        tables.advance_upper(state.get_upper());
+        *applied_cut_count += 1;
+        if let Some((_, sequencer)) = log.leader.as_mut().filter(|(leader, _)| *leader == replica_index) {
+            sequencer.record_cut(&effects.outcomes);
+        }
+        let store = tables.ensure_table(get_partition(index), &[0]).store.clone();
+        let retained_cuts = self.cuts[..*applied_cut_count].iter().rev().take(3);
+        for cut in retained_cuts.filter(|cut| cut.timestamp + 1 >= store.get_since()) {
+            let mut rows = Vec::new();
+            store.read(cut.timestamp + 1, &Selection::All, |row, _| rows.push(row.to_row())).unwrap();
+            rows.sort_by_key(|row| tidemark_repr::Key::from_columns(row, &[0]));
+            if !rows.iter().cloned().eq(cut.database[index].iter().map(|(&key, &value)| pack_row(key, value))) {
+                return Err(format!("log {index} has {rows:?} at {}, not {:?}", cut.timestamp, cut.database[index]));
+            }
+        }
+        Ok(())
+    }
+
+    fn restart_replica(&mut self, log: usize, replica_index: usize) {
+        let replica = &mut self.logs[log].replicas[replica_index];
+        let header = CheckpointHeader { metadata_version: 0, state: replica.state.clone() };
+        let mut file = Vec::new();
+        PinnedCheckpoint::new(header, &replica.tables).unwrap().write_to(&mut file).unwrap();
+        let (header, tables) = CheckpointReader::open(file.as_slice()).unwrap().load_tables().unwrap();
+        (replica.state, replica.tables) = (header.state, tables);
+        self.change_leader(log);
+    }
+
+    /// Compacts everything but one held snapshot, so validation runs without the changelog.
+    fn compact_replica(&mut self, log: usize, replica: usize) {
+        let tables = &self.logs[log].replicas[replica].tables;
+        let snapshots = self.cuts.iter().rev().nth(1).map(|cut| cut.timestamp + 1).into_iter().collect();
+        let retention = Retention { since: tables.get_upper(), index_since: tables.get_upper(), snapshots };
+        tables.iter().for_each(|(_, table)| table.store.compact(&retention));
+    }
+}
+
+/// `TIDEMARK_SIMULATION_SEEDS` selects a longer run.
+#[test]
+fn transactions_are_serializable_and_applied_once_under_faults() {
+    let seed_count = std::env::var("TIDEMARK_SIMULATION_SEEDS").map_or(100, |count| count.parse().unwrap());
+    let mut total = Statistics::default();
+    for seed in 0..seed_count {
+        let statistics = Simulation::run(seed, true).unwrap();
+        total.validated_commit_count += statistics.validated_commit_count;
+        total.cross_log_commit_count += statistics.cross_log_commit_count;
+        total.conflict_count += statistics.conflict_count;
+        total.expiry_count += statistics.expiry_count;
+    }
+    println!("{total:?}");
+    let counts = [total.validated_commit_count, total.cross_log_commit_count, total.conflict_count, total.expiry_count];
+    assert!(counts.iter().all(|&count| count as u64 >= 5 * seed_count), "too little was exercised: {total:?}");
+}
+
+#[test]
+fn the_reference_detects_unvalidated_reads() {
+    let violation = Simulation::run(0, false).unwrap_err();
+    assert!(violation.contains("is not serializable"), "{violation}");
+}

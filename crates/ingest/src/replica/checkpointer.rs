@@ -1,0 +1,150 @@
+//! Decides when a replica takes a checkpoint, and writes it in the background.
+//!
+//! A checkpoint is due once the log has grown by the size of the previous one, so checkpoints at most
+//! double the bytes written and a restart replays no more than it loads.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use tokio::task::JoinSet;
+
+use super::ReplicaContext;
+use super::cut_reader::LoadedCheckpoint;
+use crate::checkpoint::{CheckpointHeader, PinnedCheckpoint};
+use crate::protocol::LogState;
+use crate::tables::Tables;
+
+/// A checkpoint is also due after this many cuts named the log, because the coordinator keeps them
+/// until then.
+const MAX_ADVANCE_COUNT: u64 = 20_000;
+/// The file is synced after every so many bytes. One large sync would stall the log's own syncs.
+const SYNC_INTERVAL_BYTES: usize = 2 << 20;
+/// The pause after a failed checkpoint.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) struct Checkpointer {
+    context: Arc<ReplicaContext>,
+    /// The log bytes that were applied since the last checkpoint started.
+    applied_bytes: u64,
+    /// The cuts that named the log since then.
+    advance_count: u64,
+    last_file_bytes: u64,
+    /// Scales the thresholds, so that the replicas of a log do not write at the same time.
+    threshold_factor: f64,
+    /// Whether the state on disk is missing or too old, whatever the thresholds say.
+    is_overdue: bool,
+    /// The running checkpoint, if any. It yields the size of the file, or `None` after a failure.
+    running: JoinSet<Option<u64>>,
+}
+
+impl Checkpointer {
+    pub fn new(context: Arc<ReplicaContext>) -> Self {
+        Self {
+            context,
+            applied_bytes: 0,
+            advance_count: 0,
+            last_file_bytes: 0,
+            threshold_factor: draw_threshold_factor(),
+            is_overdue: false,
+            running: JoinSet::new(),
+        }
+    }
+
+    /// Counts a cut that covered `byte_size` new bytes of the log.
+    pub fn record_advance(&mut self, byte_size: u64) {
+        self.applied_bytes += byte_size;
+        self.advance_count += 1;
+    }
+
+    /// Restarts the counts from `checkpoint`.
+    pub fn record_restore(&mut self, checkpoint: &LoadedCheckpoint) {
+        (self.applied_bytes, self.advance_count) = (0, 0);
+        self.last_file_bytes = checkpoint.file_bytes;
+        self.is_overdue = !checkpoint.is_local;
+        if checkpoint.is_local {
+            self.context.checkpoint_timestamp.send_replace(checkpoint.header.state.get_timestamp());
+        }
+    }
+
+    /// Starts a checkpoint of `state` and `tables` if one is due and none is running.
+    pub fn start_if_due(&mut self, state: &LogState, tables: &Tables) {
+        match self.running.try_join_next() {
+            Some(Ok(Some(file_bytes))) => self.last_file_bytes = file_bytes,
+            Some(_) => self.is_overdue = true,
+            None => {}
+        }
+        if !self.running.is_empty() || !self.is_due() {
+            return;
+        }
+        (self.applied_bytes, self.advance_count, self.is_overdue) = (0, 0, false);
+        self.threshold_factor = draw_threshold_factor();
+        let context = self.context.clone();
+        let metadata_version = context.worker.control.get_metadata().version;
+        let checkpoint = PinnedCheckpoint::new(CheckpointHeader { metadata_version, state: state.clone() }, tables);
+        self.running.spawn(async move {
+            let result = async { save_checkpoint(&context, checkpoint?).await }.await;
+            if let Err(error) = &result {
+                tracing::warn!(log = %context.log, "cannot write a checkpoint: {error:#}");
+                metrics::counter!("tidemark_log_checkpoint_failures_total").increment(1);
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result.ok()
+        });
+    }
+
+    fn is_due(&self) -> bool {
+        let threshold_bytes = self.context.worker.config.checkpoint_bytes.max(self.last_file_bytes);
+        let exceeds = |value: u64, threshold: u64| value as f64 >= threshold as f64 * self.threshold_factor;
+        self.is_overdue
+            || exceeds(self.applied_bytes, threshold_bytes)
+            || exceeds(self.advance_count, MAX_ADVANCE_COUNT)
+    }
+}
+
+fn draw_threshold_factor() -> f64 {
+    rand::random_range(1.0..1.5)
+}
+
+/// Writes `checkpoint`, makes it the log's snapshot and returns its size.
+async fn save_checkpoint(context: &ReplicaContext, checkpoint: PinnedCheckpoint) -> anyhow::Result<u64> {
+    let start = Instant::now();
+    let timestamp = checkpoint.header.state.get_timestamp();
+    let position = checkpoint.header.state.get_position().context("no cut has named the log")?;
+    let file = context.group.create_snapshot_file()?;
+    let write_file = move || {
+        let output = SyncingWriter { file: file.as_file(), unsynced_bytes: 0 };
+        checkpoint.write_to(BufWriter::with_capacity(256 << 10, output))?;
+        anyhow::Ok(file)
+    };
+    let file = tokio::task::spawn_blocking(write_file).await??;
+    let file_bytes = file.as_file().metadata()?.len();
+    context.group.register_snapshot(position, file).await?;
+    context.checkpoint_timestamp.send_modify(|latest| *latest = timestamp.max(*latest));
+    tracing::info!(log = %context.log, timestamp, file_bytes, elapsed = ?start.elapsed(), "wrote a checkpoint");
+    metrics::gauge!("tidemark_log_checkpoint_bytes", "log" => context.log.to_string()).set(file_bytes as f64);
+    Ok(file_bytes)
+}
+
+struct SyncingWriter<'a> {
+    file: &'a File,
+    unsynced_bytes: usize,
+}
+
+impl Write for SyncingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
+            self.file.sync_data()?;
+            self.unsynced_bytes = 0;
+        }
+        let written_bytes = self.file.write(&bytes[..bytes.len().min(SYNC_INTERVAL_BYTES)])?;
+        self.unsynced_bytes += written_bytes;
+        Ok(written_bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,271 @@
+//! Connects the sequencer of a leading replica to the Raft group and to the coordinator.
+//!
+//! A term starts with an empty barrier entry. Once that is committed, the log before it is final, and
+//! every later entry of the term comes from the sequencer that is built from that log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_consensus::{Error as ConsensusError, PendingAppend, Term};
+use tidemark_repr::{CollectionId, LogPosition, SqlError, SqlState};
+use tidemark_rpc::write::{WriteOperation, WriteResponse};
+use tidemark_rpc::{LogHead, TransactionId};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::cut_reader::read_records;
+use super::{ReplicaContext, Responder};
+use crate::protocol::{AdmissionLimits, LogState, Outcome, Record, Sequencer, encode_records};
+use crate::tables::Tables;
+
+/// The most entries that await their commit. Submissions that arrive meanwhile share the next entry.
+const MAX_ENTRIES_IN_FLIGHT: usize = 3;
+/// An entry holds at most this many bytes, unless one transaction is larger.
+const MAX_ENTRY_BYTES: usize = 1 << 20;
+
+/// An entry on its way to a majority.
+struct AppendedEntry {
+    commit: PendingAppend,
+    ids: Vec<TransactionId>,
+    tables: Vec<CollectionId>,
+    /// The first index that no applied cut covered when the entry was appended.
+    uncut_index: u64,
+}
+
+/// The result of one append.
+pub(super) struct AppendEvent {
+    ids: Vec<TransactionId>,
+    result: Result<LogPosition, ConsensusError>,
+}
+
+struct ActiveTerm {
+    term: Term,
+    sequencer: Sequencer<Responder>,
+    entries: mpsc::UnboundedSender<AppendedEntry>,
+    events: mpsc::UnboundedReceiver<AppendEvent>,
+    in_flight_count: usize,
+    /// Aborts the reporting of heads when it is dropped.
+    _reporter: JoinSet<()>,
+}
+
+enum Phase {
+    Following,
+    Starting { term: Term, barrier: PendingAppend },
+    Leading(Box<ActiveTerm>),
+}
+
+pub(super) struct Leadership {
+    context: Arc<ReplicaContext>,
+    phase: Phase,
+    queued_bytes: metrics::Gauge,
+    conflict_count: metrics::Counter,
+    refusal_count: metrics::Counter,
+}
+
+impl Leadership {
+    pub fn new(context: Arc<ReplicaContext>) -> Self {
+        let labels = [("log", context.log.to_string())];
+        Self {
+            context,
+            phase: Phase::Following,
+            queued_bytes: metrics::gauge!("tidemark_log_queued_write_bytes", &labels),
+            conflict_count: metrics::counter!("tidemark_log_conflicts_total", &labels),
+            refusal_count: metrics::counter!("tidemark_log_refused_writes_total", &labels),
+        }
+    }
+
+    /// Starts to lead in `term`, or stops leading.
+    pub fn set_term(&mut self, term: Option<Term>) {
+        let current_term = match &self.phase {
+            Phase::Following => None,
+            Phase::Starting { term, .. } => Some(*term),
+            Phase::Leading(active) => Some(active.term),
+        };
+        if term == current_term {
+            return;
+        }
+        *self.context.serving_term.lock() = None;
+        if let Phase::Leading(active) = std::mem::replace(&mut self.phase, Phase::Following) {
+            tracing::info!(log = %self.context.log, term = active.term.number, "stopped leading");
+            for (responder, response) in active.sequencer.resign() {
+                responder.send(response).ok();
+            }
+            self.queued_bytes.set(0);
+        }
+        if let (Some(term), Ok(payload)) = (term, encode_records(&[])) {
+            self.phase = Phase::Starting { term, barrier: self.context.group.append(term, payload) };
+        }
+    }
+
+    /// Waits for the result of the oldest append. Cancel safe.
+    pub async fn wait_for_event(&mut self) -> AppendEvent {
+        let event = match &mut self.phase {
+            Phase::Following => None,
+            Phase::Starting { barrier, .. } => Some(AppendEvent { ids: Vec::new(), result: barrier.await }),
+            Phase::Leading(active) => active.events.recv().await,
+        };
+        match event {
+            Some(event) => event,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Handles the result of [`Leadership::wait_for_event`]. After a failure that ends the leadership,
+    /// the next call of [`Leadership::set_term`] starts over.
+    pub async fn handle_event(&mut self, event: AppendEvent, state: &LogState) -> anyhow::Result<()> {
+        match (&mut self.phase, event.result) {
+            (Phase::Starting { term, .. }, Ok(barrier)) => {
+                let term = *term;
+                self.start_sequencer(term, barrier, state).await?;
+            }
+            (Phase::Leading(active), Ok(position)) => {
+                active.in_flight_count -= 1;
+                active.sequencer.record_commit(&event.ids, position);
+            }
+            (Phase::Leading(active), Err(error)) if let Some(error) = to_refusal(&error) => {
+                active.in_flight_count -= 1;
+                active.sequencer.record_refusal(&event.ids, error);
+            }
+            _ => self.set_term(None),
+        }
+        Ok(())
+    }
+
+    async fn start_sequencer(&mut self, term: Term, barrier: LogPosition, state: &LogState) -> anyhow::Result<()> {
+        self.phase = Phase::Following;
+        let context = &self.context;
+        let Some((records, _)) = read_records(&context.group, state.get_next_index(), barrier).await? else {
+            return Ok(());
+        };
+        let limits = AdmissionLimits {
+            entry_bytes: MAX_ENTRY_BYTES,
+            uncut_bytes: context.worker.config.max_uncut_bytes.max(1),
+            queued_bytes: context.worker.config.max_queued_write_bytes.max(1),
+        };
+        let mut heads = HeadReporter { context: context.clone(), last_writes: BTreeMap::new() };
+        heads.report_head(barrier, list_written_tables(&records), 0);
+        let (entries, entry_receiver) = mpsc::unbounded_channel();
+        let (event_sender, events) = mpsc::unbounded_channel();
+        let mut reporter = JoinSet::new();
+        reporter.spawn(heads.follow_commits(entry_receiver, event_sender));
+        let sequencer = Sequencer::new(limits, state, &records, barrier);
+        let active = ActiveTerm { term, sequencer, entries, events, in_flight_count: 0, _reporter: reporter };
+        *context.serving_term.lock() = Some(term);
+        tracing::info!(log = %context.log, term = term.number, "started leading");
+        self.phase = Phase::Leading(Box::new(active));
+        Ok(())
+    }
+
+    pub fn handle_operation(&mut self, operation: WriteOperation, responder: Responder, state: &LogState) {
+        let response = match (&mut self.phase, operation) {
+            (Phase::Leading(active), WriteOperation::Submit { term, submission }) if term == active.term.to_u64() => {
+                return active.sequencer.submit(submission, responder, state);
+            }
+            (Phase::Leading(active), WriteOperation::Abort(id)) => {
+                active.sequencer.abort_prepare(id);
+                WriteResponse::Aborted
+            }
+            _ => WriteResponse::NotLeader,
+        };
+        responder.send(response).ok();
+    }
+
+    /// Records the `outcomes` of a cut that has been applied to the tables.
+    pub fn record_cut(&mut self, outcomes: &[(TransactionId, Outcome)]) {
+        if let Phase::Leading(active) = &mut self.phase {
+            let is_throttled = self.context.worker.host.is_history_over_budget();
+            active.sequencer.set_throttle(is_throttled.then(build_history_error));
+            active.sequencer.record_cut(outcomes);
+        }
+    }
+
+    /// Appends the submissions that are admitted and valid, and sends the responses that are ready.
+    pub fn append_submissions(&mut self, state: &LogState, tables: &Tables) -> anyhow::Result<()> {
+        let Phase::Leading(active) = &mut self.phase else {
+            return Ok(());
+        };
+        while active.in_flight_count < MAX_ENTRIES_IN_FLIGHT {
+            let records = active.sequencer.take_batch(state, tables);
+            if records.is_empty() {
+                break;
+            }
+            let entry = AppendedEntry {
+                commit: self.context.group.append(active.term, encode_records(&records)?),
+                ids: records.iter().map(|record| record.id).collect(),
+                tables: list_written_tables(&records),
+                uncut_index: state.get_next_index(),
+            };
+            active.in_flight_count += 1;
+            active.entries.send(entry).ok();
+        }
+        for (responder, response) in active.sequencer.drain_responses() {
+            match response {
+                WriteResponse::Conflict => self.conflict_count.increment(1),
+                WriteResponse::Refused(_) => self.refusal_count.increment(1),
+                _ => {}
+            }
+            responder.send(response).ok();
+        }
+        self.queued_bytes.set(active.sequencer.get_queued_bytes() as f64);
+        Ok(())
+    }
+}
+
+/// Reports each commit to the coordinator from a task of its own, so that no report waits for the
+/// replica to apply a cut.
+struct HeadReporter {
+    context: Arc<ReplicaContext>,
+    /// The index of the last write to each table, unless an applied cut covers it.
+    last_writes: BTreeMap<CollectionId, u64>,
+}
+
+impl HeadReporter {
+    async fn follow_commits(
+        mut self,
+        mut entries: mpsc::UnboundedReceiver<AppendedEntry>,
+        events: mpsc::UnboundedSender<AppendEvent>,
+    ) {
+        while let Some(entry) = entries.recv().await {
+            let result = entry.commit.await;
+            if let Ok(position) = result {
+                self.report_head(position, entry.tables, entry.uncut_index);
+            }
+            // A later head would omit the tables of an entry whose fate is unknown.
+            let is_last = result.as_ref().is_err_and(|error| to_refusal(error).is_none());
+            if events.send(AppendEvent { ids: entry.ids, result }).is_err() || is_last {
+                return;
+            }
+        }
+    }
+
+    fn report_head(&mut self, position: LogPosition, tables: Vec<CollectionId>, uncut_index: u64) {
+        self.last_writes.retain(|_, index| *index >= uncut_index);
+        self.last_writes.extend(tables.into_iter().map(|table| (table, position.index)));
+        let tables = self.last_writes.iter().map(|(&table, &index)| (table, index)).collect();
+        self.context.worker.control.report_log_head(LogHead { log: self.context.log, position, tables });
+    }
+}
+
+fn list_written_tables(records: &[Record]) -> Vec<CollectionId> {
+    let writes = records.iter().flat_map(|record| &record.writes);
+    let mut tables: Vec<_> = writes.map(|writes| writes.partition.collection).collect();
+    tables.sort_unstable();
+    tables.dedup();
+    tables
+}
+
+/// Returns the client's error if `error` proves that an entry was left out of a log that is still led.
+fn to_refusal(error: &ConsensusError) -> Option<SqlError> {
+    let state = match error {
+        ConsensusError::Overloaded { .. } => SqlState::INSUFFICIENT_RESOURCES,
+        ConsensusError::EntryTooLarge { .. } => SqlState::PROGRAM_LIMIT_EXCEEDED,
+        ConsensusError::Storage(error) if error.kind() == std::io::ErrorKind::StorageFull => SqlState::DISK_FULL,
+        _ => return None,
+    };
+    Some(SqlError::new(state, format!("cannot append to the log: {error}")))
+}
+
+fn build_history_error() -> SqlError {
+    SqlError::new(SqlState::OUT_OF_MEMORY, "writes are throttled because RETAIN HISTORY exceeds the history budget")
+        .with_hint("Shorten RETAIN HISTORY, or raise the history budget of the ingest workers.")
+}

@@ -1,0 +1,89 @@
+//! Keeps a log's Raft group in line with its descriptor, and reports the replica's status.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_consensus::GroupStatus;
+use tidemark_repr::NodeId;
+use tidemark_rpc::{LogStatus, Metadata, NodeStatus};
+use tokio::time::Instant;
+
+use super::ReplicaContext;
+use crate::worker::list_tables;
+
+/// How often a leader considers handing over to the preferred leader.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a successor must have been healthy before the first handover. It doubles with each
+/// attempt, so a preferred leader that keeps failing causes few interruptions.
+const MIN_HANDOVER_DELAY: Duration = Duration::from_secs(2);
+const MAX_HANDOVER_DELAY: Duration = Duration::from_secs(120);
+
+/// Runs until it is aborted.
+pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
+    let control = &context.worker.control;
+    let mut metadata_updates = control.watch_metadata();
+    let mut status_updates = context.group.watch_status();
+    let mut checkpoints = context.checkpoint_timestamp.subscribe();
+    let mut handover = Handover { candidate: None, delay: MIN_HANDOVER_DELAY };
+    let (mut members, mut reported) = (Vec::new(), None);
+    loop {
+        let metadata = metadata_updates.borrow_and_update().clone();
+        let status = status_updates.borrow_and_update().clone();
+        if let Some(descriptor) = metadata.logs.get(&context.log).filter(|log| log.replicas != members) {
+            members.clone_from(&descriptor.replicas);
+            context.group.set_members(members.clone());
+        }
+        let leader_voters = status.leading_term.map(|_| status.voters.clone());
+        let report = LogStatus { log: context.log, checkpoint: *checkpoints.borrow_and_update(), leader_voters };
+        if reported.as_ref() != Some(&report) {
+            control.report_log_status(reported.insert(report).clone());
+        }
+        if let Some(successor) = handover.observe_candidate(find_successor(&context, &metadata, &status)) {
+            let result = context.group.transfer_leadership(successor).await;
+            tracing::info!(log = %context.log, %successor, ?result, "handing over the leadership");
+        }
+        tokio::select! {
+            Ok(()) = metadata_updates.changed() => {}
+            Ok(()) = status_updates.changed() => {}
+            Ok(()) = checkpoints.changed() => {}
+            () = tokio::time::sleep(CHECK_INTERVAL) => {}
+        }
+    }
+}
+
+/// Returns the most preferred member that is fit to lead, if this replica leads and is less preferred.
+fn find_successor(context: &ReplicaContext, metadata: &Metadata, status: &GroupStatus) -> Option<NodeId> {
+    status.leading_term?;
+    let control = &context.worker.control;
+    let summary = control.get_summary();
+    let is_fit = |node: NodeId| {
+        status.voters.contains(&node)
+            && metadata.get_node(node).is_some_and(|node| node.status == NodeStatus::Up && !node.is_draining)
+            && list_tables(metadata, context.log)
+                .all(|(partition, _)| summary.get_lagging_upper(partition, node).is_none())
+    };
+    let members = metadata.logs.get(&context.log)?.replicas.iter().copied();
+    members.take_while(|&member| member != control.get_node_id()).find(|&member| is_fit(member))
+}
+
+struct Handover {
+    /// The successor, and since when it has been fit.
+    candidate: Option<(NodeId, Instant)>,
+    delay: Duration,
+}
+
+impl Handover {
+    /// Returns `successor` once it has been the same for the current delay.
+    fn observe_candidate(&mut self, successor: Option<NodeId>) -> Option<NodeId> {
+        match self.candidate.filter(|(candidate, _)| Some(*candidate) == successor) {
+            Some((_, since)) if since.elapsed() >= self.delay => {
+                self.candidate = None;
+                self.delay = MAX_HANDOVER_DELAY.min(2 * self.delay);
+                return successor;
+            }
+            Some(_) => {}
+            None => self.candidate = successor.map(|successor| (successor, Instant::now())),
+        }
+        None
+    }
+}

@@ -1,0 +1,140 @@
+//! Starts and stops log replicas as the metadata assigns them, and routes writes to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tidemark_dataplane::PartitionHost;
+use anyhow::Context;
+use parking_lot::RwLock;
+use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, RaftHost};
+use tidemark_repr::{LogId, PartitionId};
+use tidemark_rpc::write::{WriteRequest, WriteResponse};
+use tidemark_rpc::{ControlClient, LogDescriptor, Metadata, NodeContext, Service, serve_requests};
+use tidemark_sql::catalog::Table;
+use tokio::sync::mpsc;
+
+use crate::Config;
+use crate::frontiers::FrontierReporter;
+use crate::replica::ReplicaHandle;
+
+/// What the replicas of one worker share.
+pub struct WorkerContext {
+    /// The worker's settings.
+    pub config: Config,
+    /// The connection to the coordinators.
+    pub control: ControlClient,
+    /// Serves the tables.
+    pub host: PartitionHost,
+    /// Reports the tables' uppers.
+    pub frontiers: FrontierReporter,
+    /// Receives the errors that stop the worker.
+    pub failures: mpsc::Sender<anyhow::Error>,
+}
+
+struct Worker {
+    context: Arc<WorkerContext>,
+    raft: RaftHost,
+    /// Holds one directory per replica, named after the log's identifier.
+    log_directory: PathBuf,
+    replicas: RwLock<BTreeMap<LogId, ReplicaHandle>>,
+}
+
+/// Runs the worker until a replica fails.
+pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()> {
+    let control = node.control.clone();
+    let resolver = control.clone();
+    let raft = RaftHost::start(tidemark_consensus::HostConfig {
+        node_id: control.get_node_id(),
+        deployment_id: node.deployment_id.clone(),
+        network: node.network.clone(),
+        resolve_address: Arc::new(move |id| resolver.get_metadata().get_node(id).map(|node| node.address.clone())),
+    })?;
+    let host = PartitionHost::start(&node, config.host.clone())?;
+    let (failures, mut failure) = mpsc::channel(1);
+    let frontiers = FrontierReporter::new(control.clone());
+    let context = Arc::new(WorkerContext { config, control, host, frontiers, failures });
+    let log_directory = node.data_directory.join("logs");
+    let worker = Arc::new(Worker { context: context.clone(), raft, log_directory, replicas: RwLock::default() });
+    let router = worker.clone();
+    tokio::select! {
+        () = serve_requests(&node.network, Service::Write, move |request| router.route_request(request)) => Ok(()),
+        () = context.frontiers.follow_publications() => Ok(()),
+        result = worker.follow_metadata() => result,
+        Some(error) = failure.recv() => Err(error),
+    }
+}
+
+/// Lists the table partitions of `log` with their definitions.
+pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (PartitionId, &Table)> {
+    let tables = metadata.catalog.list_items().filter_map(|item| Some((item.id, item.as_table()?)));
+    tables.filter_map(move |(collection, table)| {
+        let mut partitions = metadata.list_partitions(collection);
+        Some((partitions.find(|&partition| metadata.get_log(partition) == Some(log))?, table))
+    })
+}
+
+impl Worker {
+    fn route_request(&self, request: WriteRequest) -> impl Future<Output = WriteResponse> + use<> {
+        let response = self.replicas.read().get(&request.log).map(|replica| replica.send_operation(request.operation));
+        async move {
+            match response {
+                Some(response) => response.await.unwrap_or(WriteResponse::Interrupted),
+                None => WriteResponse::NotLeader,
+            }
+        }
+    }
+
+    async fn follow_metadata(&self) -> anyhow::Result<()> {
+        let mut updates = self.context.control.watch_metadata();
+        loop {
+            let metadata = updates.borrow_and_update().clone();
+            self.apply_metadata(&metadata).await?;
+            updates.changed().await?;
+        }
+    }
+
+    async fn apply_metadata(&self, metadata: &Metadata) -> anyhow::Result<()> {
+        let node = self.context.control.get_node_id();
+        let (assigned, unassigned): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            metadata.logs.iter().partition(|(_, log)| log.replicas.contains(&node) || log.retiring.contains(&node));
+        let list_partitions = |log| list_tables(metadata, log).map(|(partition, _)| partition).collect::<BTreeSet<_>>();
+        let partitions = assigned.keys().map(|&&log| (log, list_partitions(log))).collect();
+        self.context.frontiers.set_partitions(metadata.version, partitions);
+        let missing = assigned.into_iter().filter(|(log, _)| !self.replicas.read().contains_key(log));
+        let starts: Vec<_> = missing.map(|(&log, descriptor)| self.start_replica(log, descriptor)).collect();
+        futures::future::try_join_all(starts).await?;
+        for &log in unassigned.into_keys() {
+            self.remove_replica(log).await;
+        }
+        Ok(())
+    }
+
+    async fn start_replica(&self, log: LogId, descriptor: &LogDescriptor) -> anyhow::Result<()> {
+        let config = GroupConfig {
+            id: GroupId::Log(log),
+            directory: self.log_directory.join(log.to_string()),
+            members: descriptor.replicas.clone(),
+            may_initialize: !descriptor.is_initialized,
+            options: GroupOptions::default(),
+        };
+        let group = self.raft.open_group(config).await.with_context(|| format!("cannot open log {log}"))?;
+        let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group)?;
+        self.replicas.write().insert(log, replica);
+        tracing::info!(%log, "started a log replica");
+        Ok(())
+    }
+
+    /// Stops the replica of a log whose other members no longer need it, and deletes its files.
+    async fn remove_replica(&self, log: LogId) {
+        let replica = self.replicas.write().remove(&log);
+        if let Some(replica) = replica {
+            replica.stop().await;
+        }
+        match tokio::fs::remove_dir_all(self.log_directory.join(log.to_string())).await {
+            Ok(()) => tracing::info!(%log, "removed a log replica"),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            Err(error) => tracing::warn!(%log, %error, "cannot delete the files of a removed log replica"),
+        }
+    }
+}
