@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidemark_dataplane::PartitionHost;
 use anyhow::Context;
 use parking_lot::RwLock;
 use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, RaftHost};
+use tidemark_dataplane::PartitionHost;
 use tidemark_repr::{LogId, PartitionId};
 use tidemark_rpc::write::{WriteRequest, WriteResponse};
 use tidemark_rpc::{ControlClient, LogDescriptor, Metadata, NodeContext, Service, serve_requests};
