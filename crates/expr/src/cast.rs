@@ -1,8 +1,16 @@
 //! Casts: which ones exist in which context, and how they convert values.
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Arena, Datum, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
+use tidemark_repr::datetime::{
+    DAY_US, check_timestamp, convert_date_to_timestamp, convert_timestamp_to_date, is_infinite_timestamp,
+};
+use tidemark_repr::{
+    Arena, Datum, Interval, Numeric, ScalarType, SqlError, SqlResult, SqlState, TimeZone, apply_modifier,
+    check_integer, jsonb, parse_text, to_text,
+};
 
+use crate::builtin::arithmetic::narrow_float;
+use crate::builtin::report_invalid_parameter;
 use crate::{Function, ScalarExpr};
 
 /// Where a cast occurs. Each context allows the casts of the earlier ones.
@@ -39,32 +47,17 @@ pub fn resolve_cast(
     zone: TimeZone,
 ) -> SqlResult<Option<Function>> {
     if find_cast_context(from, to).is_none_or(|required| required > context) {
-        let message = format!(
-            "cannot cast type {} to {}",
-            from.without_modifier(),
-            to.without_modifier()
-        );
+        let message = format!("cannot cast type {} to {}", from.without_modifier(), to.without_modifier());
         return Err(SqlError::new(SqlState::CANNOT_COERCE, message));
     }
     let truncates = context == CastContext::Explicit && to.is_string();
-    Ok((!is_relabeling(from, to)).then_some(Function::Cast(Cast {
-        from,
-        to,
-        truncates,
-        zone,
-    })))
+    Ok((!is_relabeling(from, to)).then_some(Function::Cast(Cast { from, to, truncates, zone })))
 }
 
 impl ScalarExpr {
     /// Converts this expression of type `from` to `to`. A constant is converted at once, and a
     /// malformed string literal is reported at once.
-    pub fn cast(
-        self,
-        from: ScalarType,
-        to: ScalarType,
-        context: CastContext,
-        zone: TimeZone,
-    ) -> SqlResult<Self> {
+    pub fn cast(self, from: ScalarType, to: ScalarType, context: CastContext, zone: TimeZone) -> SqlResult<Self> {
         let Some(function) = resolve_cast(from, to, context, zone)? else {
             return Ok(self);
         };
@@ -119,9 +112,7 @@ fn find_cast_context(from: ScalarType, to: ScalarType) -> Option<CastContext> {
         (_, Int4 | Int8) if from.is_oid() => Assignment,
         (_, InternalChar) if from.is_string() => Assignment,
         _ if to.is_string() => Assignment,
-        (Bool, Int4) | (Int4, Bool) | (Jsonb, Bool) | (MzTimestamp, Timestamp | TimestampTz) => {
-            Explicit
-        }
+        (Bool, Int4) | (Int4, Bool) | (Jsonb, Bool) | (MzTimestamp, Timestamp | TimestampTz) => Explicit,
         (Jsonb, _) if rank_number(to).is_some() => Explicit,
         _ if from.is_string() => Explicit,
         _ => return None,
@@ -147,13 +138,115 @@ impl Cast {
     /// Returns whether some value raises an error.
     pub fn can_fail(&self) -> bool {
         use ScalarType::*;
-        let is_widening =
-            self.from.is_integer() && matches!(self.to, Numeric(None) | Float4 | Float8);
+        let is_widening = self.from.is_integer() && matches!(self.to, Numeric(None) | Float4 | Float8);
         !is_widening && self.to != Text
     }
 
     /// Converts `datum`.
-    pub fn apply<'a>(&self, _datum: Datum<'a>, _arena: &'a Arena) -> SqlResult<Datum<'a>> {
-        todo!()
+    pub fn apply<'a>(&self, datum: Datum<'a>, arena: &'a Arena) -> SqlResult<Datum<'a>> {
+        let Self { from, to, zone, .. } = *self;
+        let converted = match (datum, from.get_element_type(), to.get_element_type()) {
+            (Datum::Null, ..) => return Ok(datum),
+            _ if to.is_string() || to == ScalarType::InternalChar => cast_to_text(datum, from, zone, arena),
+            (Datum::Text(text), ..) => return parse_text(text, to, zone, arena),
+            (Datum::Array(elements), Some(from), Some(to)) => {
+                let cast = Self { from, to, ..*self };
+                let elements = elements.iter().map(|element| cast.apply(element, arena));
+                arena.store_array(elements.collect::<SqlResult<Vec<_>>>()?)
+            }
+            (Datum::Jsonb(document), ..) => return self.convert_json(document, arena),
+            _ if to.get_category() == 'N' && from.get_category() != 'D' || to == ScalarType::Bool => {
+                self.convert_number(datum)?
+            }
+            _ => self.convert_time(datum)?,
+        };
+        apply_modifier(converted, to, self.truncates)
+    }
+
+    fn convert_json<'a>(&self, document: &'a str, arena: &'a Arena) -> SqlResult<Datum<'a>> {
+        let (from, datum) = match jsonb::get_kind(document) {
+            jsonb::Kind::Boolean if self.to == ScalarType::Bool => return Ok((document == "true").into()),
+            jsonb::Kind::Number if self.to != ScalarType::Bool => {
+                (ScalarType::NUMERIC, Numeric::parse(document)?.into())
+            }
+            kind => {
+                return Err(report_invalid_parameter(format!(
+                    "cannot cast jsonb {} to type {}",
+                    kind.get_name(),
+                    self.to
+                )));
+            }
+        };
+        Self { from, ..*self }.apply(datum, arena)
+    }
+
+    fn convert_number<'a>(&self, datum: Datum<'a>) -> SqlResult<Datum<'a>> {
+        use ScalarType as Type;
+        Ok(match (datum, self.to) {
+            (Datum::Bool(value), Type::Int4) => Datum::Int(value.into()),
+            (Datum::Int(value), Type::Bool) => Datum::Bool(value != 0),
+            (Datum::Int(value), Type::Numeric(_)) => Datum::Numeric(value.into()),
+            (Datum::Int(value), Type::Float4) => Datum::Float((value as f32).into()),
+            (Datum::Int(value), Type::Float8) => Datum::Float(value as f64),
+            (Datum::Int(value), Type::Int4) if self.from.is_oid() => (value as i32).into(),
+            (Datum::Int(value), to) if to.is_oid() && self.from != Type::Int8 => (value as u32).into(),
+            (Datum::Int(value), to) => check_integer(Some(value), to)?,
+            (Datum::Float(value), Type::Float4) => Datum::Float(narrow_float(value)?),
+            (Datum::Float(value), Type::Numeric(_)) => {
+                let digit_count = if self.from == Type::Float4 { f32::DIGITS } else { f64::DIGITS };
+                Numeric::from_float(value, digit_count as usize)?.into()
+            }
+            (Datum::Float(value), to) if to.is_integer() => {
+                let rounded = i64::try_from(value.round_ties_even() as i128).ok();
+                check_integer(rounded.filter(|_| !value.is_nan()), to)?
+            }
+            (Datum::Numeric(value), Type::Float4) => Datum::Float(
+                narrow_float(value.to_float()).map(|_| value.to_string().parse().unwrap_or(f32::NAN))?.into(),
+            ),
+            (Datum::Numeric(value), Type::Float8) => Datum::Float(value.to_float()),
+            (Datum::Numeric(value), to) if to.is_integer() && value.is_nan() => {
+                return Err(SqlError::unsupported(format!("converting NaN to {to}")));
+            }
+            (Datum::Numeric(value), to) if to.is_integer() => check_integer(value.to_integer(), to)?,
+            _ => datum,
+        })
+    }
+
+    fn convert_time<'a>(&self, datum: Datum<'a>) -> SqlResult<Datum<'a>> {
+        use ScalarType as Type;
+        let local = match (datum, self.to) {
+            (Datum::TimestampTz(instant), Type::MzTimestamp) => return Ok(instant.div_euclid(1000).into()),
+            (Datum::Time(microseconds), Type::Interval) => {
+                return Ok(Interval { microseconds, months: 0, days: 0 }.into());
+            }
+            (Datum::Interval(interval), Type::Time) => {
+                return Ok(Datum::Time(interval.microseconds.rem_euclid(DAY_US)));
+            }
+            (Datum::Int(milliseconds), _) => {
+                return self.convert_time(Datum::TimestampTz(check_timestamp(i128::from(milliseconds) * 1000)?));
+            }
+            (Datum::TimestampTz(_), Type::TimestampTz) => return Ok(datum),
+            (Datum::TimestampTz(instant), _) => self.zone.to_local(instant),
+            (Datum::Timestamp(local), _) => local,
+            (Datum::Date(date), _) => convert_date_to_timestamp(date)?,
+            _ => return Ok(datum),
+        };
+        Ok(match self.to {
+            Type::Date => Datum::Date(convert_timestamp_to_date(local)),
+            Type::Time => (!is_infinite_timestamp(local)).then(|| Datum::Time(local.rem_euclid(DAY_US))).into(),
+            Type::TimestampTz => Datum::TimestampTz(self.zone.to_utc(local)),
+            Type::MzTimestamp => Datum::Int(self.zone.to_utc(local).div_euclid(1000)),
+            _ => Datum::Timestamp(local),
+        })
+    }
+}
+
+/// Converts to `text`. This differs from text output for `boolean` and for `character(n)`.
+pub(crate) fn cast_to_text<'a>(datum: Datum<'a>, from: ScalarType, zone: TimeZone, arena: &'a Arena) -> Datum<'a> {
+    match datum {
+        Datum::Null | Datum::Text(_) => datum,
+        Datum::Jsonb(document) => Datum::Text(document),
+        Datum::Bool(value) => Datum::Text(if value { "true" } else { "false" }),
+        _ => Datum::Text(arena.store_text(&to_text(datum, from, zone))),
     }
 }

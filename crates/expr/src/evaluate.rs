@@ -20,12 +20,7 @@ impl ScalarExpr {
         parameters: &[Datum<'a>],
         arena: &'a Arena,
     ) -> SqlResult<Datum<'a>> {
-        Scope {
-            columns,
-            parameters,
-            arena,
-        }
-        .evaluate(self)
+        Scope { columns, parameters, arena }.evaluate(self)
     }
 }
 
@@ -59,38 +54,25 @@ impl<'a> Scope<'a, '_> {
 
     fn evaluate_compound(&self, expression: &'a ScalarExpr) -> SqlResult<Datum<'a>> {
         match expression {
-            ScalarExpr::Call {
-                function,
-                arguments,
-            } => match arguments.as_slice() {
+            ScalarExpr::Call { function, arguments } => match arguments.as_slice() {
                 [left, right] => {
                     let operands = [self.evaluate(left)?, self.evaluate(right)?];
                     match function {
-                        Function::Compare(comparison) => {
-                            Ok(comparison.apply(&operands[0], &operands[1]))
-                        }
+                        Function::Compare(comparison) => Ok(comparison.apply(&operands[0], &operands[1])),
                         _ => function.apply(&operands, self.arena),
                     }
                 }
                 _ => self.evaluate_call(function, arguments),
             },
-            ScalarExpr::If {
-                condition,
-                then,
-                otherwise,
-            } => {
+            ScalarExpr::If { condition, then, otherwise } => {
                 let is_true = self.evaluate_operand(condition)?.is_true();
                 self.evaluate_operand(if is_true { then } else { otherwise })
             }
             ScalarExpr::And(operands) => self.evaluate_connective(operands, false),
             ScalarExpr::Or(operands) => self.evaluate_connective(operands, true),
             ScalarExpr::Coalesce(operands) => {
-                let mut results = operands
-                    .iter()
-                    .map(|operand| self.evaluate_operand(operand));
-                results
-                    .find(|result| !matches!(result, Ok(Datum::Null)))
-                    .unwrap_or(Ok(Datum::Null))
+                let mut results = operands.iter().map(|operand| self.evaluate_operand(operand));
+                results.find(|result| !matches!(result, Ok(Datum::Null))).unwrap_or(Ok(Datum::Null))
             }
             ScalarExpr::Parameter(index) => get_parameter(self.parameters, *index),
             ScalarExpr::Error(error) => Err(error.clone()),
@@ -107,17 +89,11 @@ impl<'a> Scope<'a, '_> {
     #[cold]
     fn report_unbound(&self, expression: &ScalarExpr) -> SqlError {
         let column_count = self.columns.len();
-        SqlError::internal(format!(
-            "{expression} has no value in a row of {column_count} columns"
-        ))
+        SqlError::internal(format!("{expression} has no value in a row of {column_count} columns"))
     }
 
     #[inline(never)]
-    fn evaluate_call(
-        &self,
-        function: &Function,
-        arguments: &'a [ScalarExpr],
-    ) -> SqlResult<Datum<'a>> {
+    fn evaluate_call(&self, function: &Function, arguments: &'a [ScalarExpr]) -> SqlResult<Datum<'a>> {
         let mut operands = SmallVec::<[Datum<'a>; 4]>::new();
         for argument in arguments {
             operands.push(self.evaluate(argument)?);
@@ -126,11 +102,7 @@ impl<'a> Scope<'a, '_> {
     }
 
     #[inline(never)]
-    fn evaluate_connective(
-        &self,
-        operands: &'a [ScalarExpr],
-        absorbing: bool,
-    ) -> SqlResult<Datum<'a>> {
+    fn evaluate_connective(&self, operands: &'a [ScalarExpr], absorbing: bool) -> SqlResult<Datum<'a>> {
         let mut result = Ok(Datum::Bool(!absorbing));
         for operand in operands {
             match self.evaluate(operand) {

@@ -26,21 +26,12 @@ pub enum Comparison {
 }
 
 impl Comparison {
-    const ALL: [Self; 6] = [
-        Self::Eq,
-        Self::NotEq,
-        Self::Lt,
-        Self::LtEq,
-        Self::Gt,
-        Self::GtEq,
-    ];
+    const ALL: [Self; 6] = [Self::Eq, Self::NotEq, Self::Lt, Self::LtEq, Self::Gt, Self::GtEq];
 
     /// Returns the comparison with the SQL `symbol`.
     pub fn from_symbol(symbol: &str) -> Option<Self> {
         let symbol = if symbol == "!=" { "<>" } else { symbol };
-        Self::ALL
-            .into_iter()
-            .find(|comparison| comparison.get_symbol() == symbol)
+        Self::ALL.into_iter().find(|comparison| comparison.get_symbol() == symbol)
     }
 
     /// Returns the SQL symbol.
@@ -50,26 +41,12 @@ impl Comparison {
 
     /// Returns the comparison that gives the same result for swapped operands.
     pub fn commute(self) -> Self {
-        [
-            Self::Eq,
-            Self::NotEq,
-            Self::Gt,
-            Self::GtEq,
-            Self::Lt,
-            Self::LtEq,
-        ][self as usize]
+        [Self::Eq, Self::NotEq, Self::Gt, Self::GtEq, Self::Lt, Self::LtEq][self as usize]
     }
 
     /// Returns the comparison that gives the opposite result.
     pub fn negate(self) -> Self {
-        [
-            Self::NotEq,
-            Self::Eq,
-            Self::GtEq,
-            Self::Gt,
-            Self::LtEq,
-            Self::Lt,
-        ][self as usize]
+        [Self::NotEq, Self::Eq, Self::GtEq, Self::Gt, Self::LtEq, Self::Lt][self as usize]
     }
 
     /// Returns whether operands with the given `ordering` satisfy the comparison.
@@ -162,12 +139,8 @@ impl Function {
             (Self::NullIf, [left, right]) => (left != right).then_some(*left).into(),
             (Self::Greatest, _) => non_null().reduce(|best, next| next.max(best)).into(),
             (Self::Least, _) => non_null().min().into(),
-            (Self::Any(operator), [value, array]) => {
-                operator.quantify(*value, *array, true, arena)?
-            }
-            (Self::All(operator), [value, array]) => {
-                operator.quantify(*value, *array, false, arena)?
-            }
+            (Self::Any(operator), [value, array]) => operator.quantify(*value, *array, true, arena)?,
+            (Self::All(operator), [value, array]) => operator.quantify(*value, *array, false, arena)?,
             (Self::MakeArray, _) => arena.store_array(arguments.iter().copied()),
             _ => return Err(report_bad_arguments(self, arguments)),
         })

@@ -1,7 +1,6 @@
 //! Scalar expressions, accumulators and relational plans.
 
 mod aggregate;
-#[allow(dead_code)]
 mod builtin;
 mod cast;
 mod evaluate;
@@ -14,10 +13,8 @@ mod resolve;
 mod scalar;
 mod table_function;
 
-pub use aggregate::{
-    Accumulator, AggregateFunction, AggregateKind, SortDirection, is_aggregate, resolve_aggregate,
-};
-pub use builtin::{Builtin, list_signatures};
+pub use aggregate::{Accumulator, AggregateFunction, AggregateKind, SortDirection, is_aggregate, resolve_aggregate};
+pub use builtin::{Builtin, list_signatures, quote_identifier};
 pub use cast::{Cast, CastContext, can_cast_implicitly, resolve_cast};
 pub use function::{Comparison, Function};
 pub use mfp::Mfp;
@@ -25,6 +22,4 @@ pub use mfp_evaluator::MfpEvaluator;
 pub use relation::*;
 pub use resolve::{Resolution, find_common_type, resolve_function, resolve_operator};
 pub use scalar::{Context, ContextValue, ScalarExpr};
-pub use table_function::{
-    TableFunction, TableResolution, is_table_function, resolve_table_function,
-};
+pub use table_function::{TableFunction, TableResolution, is_table_function, resolve_table_function};

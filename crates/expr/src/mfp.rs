@@ -28,11 +28,7 @@ pub struct Mfp {
 impl Mfp {
     /// Creates the transformation that keeps the first `input_arity` columns of every row.
     pub fn new(input_arity: usize) -> Self {
-        Self {
-            input_arity,
-            projection: (0..input_arity).collect(),
-            ..Self::default()
-        }
+        Self { input_arity, projection: (0..input_arity).collect(), ..Self::default() }
     }
 
     /// Sets [`padding`](Self::padding).
@@ -48,9 +44,7 @@ impl Mfp {
 
     /// Returns whether rows of exactly `input_arity` columns pass unchanged, without padding.
     pub fn is_identity(&self) -> bool {
-        self.predicates.is_empty()
-            && self.padding.is_empty()
-            && self.projection.iter().copied().eq(0..self.input_arity)
+        self.predicates.is_empty() && self.padding.is_empty() && self.projection.iter().copied().eq(0..self.input_arity)
     }
 
     /// Appends output columns. Each expression reads the current output and its predecessors.
@@ -85,20 +79,14 @@ impl Mfp {
     /// Selects among the current output columns.
     #[must_use]
     pub fn project(mut self, columns: impl IntoIterator<Item = usize>) -> Self {
-        self.projection = columns
-            .into_iter()
-            .map(|column| self.projection[column])
-            .collect();
+        self.projection = columns.into_iter().map(|column| self.projection[column]).collect();
         self
     }
 
     /// Returns the transformation that applies `next`, without its padding, to this one's output.
     #[must_use]
     pub fn compose(self, next: Mfp) -> Self {
-        self.project(0..next.input_arity)
-            .map(next.expressions)
-            .filter(next.predicates)
-            .project(next.projection)
+        self.project(0..next.input_arity).map(next.expressions).filter(next.predicates).project(next.projection)
     }
 
     /// Returns `columns` and all input and mapped columns that they depend on.
@@ -131,7 +119,6 @@ impl Mfp {
 
     /// Applies [`ScalarExpr::bind`] to every expression.
     pub fn bind(&mut self, parameters: &[Datum<'_>], context: &dyn Context) {
-        self.list_scalars_mut()
-            .for_each(|expression| expression.bind(parameters, context));
+        self.list_scalars_mut().for_each(|expression| expression.bind(parameters, context));
     }
 }

@@ -6,8 +6,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_repr::{
-    Arena, Datum, DatumBuffer, Datums, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult,
-    UpdateBatch,
+    Arena, Datum, DatumBuffer, Datums, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, UpdateBatch,
 };
 
 use crate::{Mfp, ScalarExpr};
@@ -80,11 +79,10 @@ impl MfpEvaluator {
         let mut columns = self.columns.take();
         columns.resize(program.column_count, Datum::Null);
         let mut cursor = Cursor::new(row);
-        let result =
-            match program.run_stages(&mut columns, &self.arena, |column| cursor.decode(column)) {
-                Ok(true) => Ok(Some(program.write_row(cursor, &columns, &mut self.output))),
-                other => other.map(|_| None),
-            };
+        let result = match program.run_stages(&mut columns, &self.arena, |column| cursor.decode(column)) {
+            Ok(true) => Ok(Some(program.write_row(cursor, &columns, &mut self.output))),
+            other => other.map(|_| None),
+        };
         self.columns.restore(columns);
         result
     }
@@ -102,18 +100,14 @@ impl MfpEvaluator {
         columns.resize(program.column_count, Datum::Null);
         let is_accepted = program.run_stages(&mut columns, &self.arena, get_input);
         if matches!(is_accepted, Ok(true)) {
-            let Mfp {
-                projection,
-                input_arity,
-                ..
-            } = &program.mfp;
-            self.output.pack(projection.iter().map(|&column| {
-                if column < *input_arity {
-                    get_input(column)
-                } else {
-                    columns[column]
-                }
-            }));
+            let Mfp { projection, input_arity, .. } = &program.mfp;
+            self.output.pack(
+                projection.iter().map(
+                    |&column| {
+                        if column < *input_arity { get_input(column) } else { columns[column] }
+                    },
+                ),
+            );
         }
         self.columns.restore(columns);
         Ok(is_accepted?.then_some(self.output.as_row()))
@@ -132,11 +126,7 @@ impl MfpEvaluator {
             }
         }
         tidemark_repr::consolidate(&mut errors);
-        UpdateBatch {
-            timestamp: input.timestamp,
-            rows: rows.finish(),
-            errors,
-        }
+        UpdateBatch { timestamp: input.timestamp, rows: rows.finish(), errors }
     }
 }
 
@@ -161,22 +151,14 @@ impl Program {
         let mut available = BTreeSet::new();
         let mut plan_stage = |needed: BTreeSet<usize>, predicate: Option<ScalarExpr>| {
             let columns = mfp.add_dependencies(needed).into_iter();
-            let (decoded, mapped) = columns
-                .filter(|column| available.insert(*column))
-                .partition(|column| *column < mfp.input_arity);
-            Stage {
-                decoded,
-                mapped,
-                predicate,
-            }
+            let (decoded, mapped) =
+                columns.filter(|column| available.insert(*column)).partition(|column| *column < mfp.input_arity);
+            Stage { decoded, mapped, predicate }
         };
         let mut stages: Vec<Stage> = (mfp.predicates.iter())
             .map(|predicate| plan_stage(predicate.list_columns(), Some(predicate.clone())))
             .collect();
-        let mapped = mfp
-            .projection
-            .iter()
-            .filter(|column| **column >= mfp.input_arity);
+        let mapped = mfp.projection.iter().filter(|column| **column >= mfp.input_arity);
         let last_stage = plan_stage(mapped.copied().collect(), None);
         if !last_stage.mapped.is_empty() {
             stages.push(last_stage);
@@ -186,19 +168,11 @@ impl Program {
             match outputs.last_mut() {
                 _ if column >= mfp.input_arity => outputs.push(Output::Mapped(column)),
                 Some(Output::Copied { start, count }) if *start + *count == column => *count += 1,
-                _ => outputs.push(Output::Copied {
-                    start: column,
-                    count: 1,
-                }),
+                _ => outputs.push(Output::Copied { start: column, count: 1 }),
             }
         }
         let column_count = available.last().map_or(0, |column| column + 1);
-        Self {
-            mfp,
-            stages,
-            outputs,
-            column_count,
-        }
+        Self { mfp, stages, outputs, column_count }
     }
 
     /// Fills `columns` stage by stage, and returns whether every predicate is TRUE.
@@ -223,12 +197,7 @@ impl Program {
     }
 
     #[inline]
-    fn run_stage<'a>(
-        &'a self,
-        stage: &'a Stage,
-        columns: &mut [Datum<'a>],
-        arena: &'a Arena,
-    ) -> SqlResult<bool> {
+    fn run_stage<'a>(&'a self, stage: &'a Stage, columns: &mut [Datum<'a>], arena: &'a Arena) -> SqlResult<bool> {
         for &column in &stage.mapped {
             columns[column] = self.evaluate_column(column, columns, arena)?;
         }
@@ -239,17 +208,10 @@ impl Program {
     }
 
     #[inline]
-    fn evaluate_column<'a>(
-        &'a self,
-        column: usize,
-        columns: &[Datum<'a>],
-        arena: &'a Arena,
-    ) -> SqlResult<Datum<'a>> {
+    fn evaluate_column<'a>(&'a self, column: usize, columns: &[Datum<'a>], arena: &'a Arena) -> SqlResult<Datum<'a>> {
         match self.mfp.expressions.get(column - self.mfp.input_arity) {
             Some(expression) => expression.evaluate(columns, arena),
-            None => Err(SqlError::internal(format!(
-                "column {column} is not defined"
-            ))),
+            None => Err(SqlError::internal(format!("column {column} is not defined"))),
         }
     }
 
@@ -276,13 +238,8 @@ impl Program {
                     Err(_) => drop(failed_columns.insert(column)),
                 }
             }
-            if self
-                .mfp
-                .add_dependencies(predicate.list_columns())
-                .is_disjoint(&failed_columns)
-                && predicate
-                    .evaluate(columns, arena)
-                    .is_ok_and(|datum| !datum.is_true())
+            if self.mfp.add_dependencies(predicate.list_columns()).is_disjoint(&failed_columns)
+                && predicate.evaluate(columns, arena).is_ok_and(|datum| !datum.is_true())
             {
                 return Ok(false);
             }
@@ -291,12 +248,7 @@ impl Program {
     }
 
     #[inline]
-    fn write_row<'a>(
-        &self,
-        mut cursor: Cursor<'a>,
-        columns: &[Datum<'_>],
-        output: &'a mut RowPacker,
-    ) -> &'a RowRef {
+    fn write_row<'a>(&self, mut cursor: Cursor<'a>, columns: &[Datum<'_>], output: &'a mut RowPacker) -> &'a RowRef {
         if let [Output::Copied { start, count }] = self.outputs[..] {
             return cursor.slice(start, count);
         }
@@ -321,11 +273,7 @@ struct Cursor<'a> {
 impl<'a> Cursor<'a> {
     #[inline]
     fn new(row: &'a RowRef) -> Self {
-        Self {
-            row,
-            rest: row.iter(),
-            next_column: 0,
-        }
+        Self { row, rest: row.iter(), next_column: 0 }
     }
 
     #[inline(always)]

@@ -72,10 +72,7 @@ impl Declared {
 /// Returns `pg_type.typispreferred`.
 pub(crate) fn is_preferred(scalar_type: ScalarType) -> bool {
     use ScalarType::*;
-    matches!(
-        scalar_type,
-        Bool | Text | Float8 | Oid | TimestampTz | Interval
-    )
+    matches!(scalar_type, Bool | Text | Float8 | Oid | TimestampTz | Interval)
 }
 
 impl Signature {
@@ -96,11 +93,13 @@ impl Signature {
             name,
             parameters: names.map(Declared::parse).collect::<Option<_>>()?,
             is_variadic: parameters.ends_with("..."),
-            results: results
-                .split(", ")
-                .map(parse_result)
-                .collect::<Option<_>>()?,
+            results: results.split(", ").map(parse_result).collect::<Option<_>>()?,
         })
+    }
+
+    /// Returns whether an implementation needs the argument types, because it accepts several.
+    pub fn is_polymorphic(&self) -> bool {
+        self.parameters.iter().any(|parameter| !matches!(parameter, Declared::Exact(_)))
     }
 
     fn get_parameter(&self, index: usize) -> Declared {
@@ -132,10 +131,7 @@ impl Signature {
             _ if argument == ScalarType::Unknown => Some(ScalarType::Text),
             Declared::Any | Declared::NonArray => Some(argument),
         };
-        let results = self
-            .results
-            .iter()
-            .map(|(_, result)| substitute(*result, element));
+        let results = self.results.iter().map(|(_, result)| substitute(*result, element));
         Some(Instance {
             argument_types: (arguments.iter().enumerate())
                 .map(|(index, argument)| substitute(self.get_parameter(index), *argument))
@@ -144,11 +140,7 @@ impl Signature {
         })
     }
 
-    fn count_matches(
-        &self,
-        arguments: &[ScalarType],
-        is_match: impl Fn(Declared, ScalarType) -> bool,
-    ) -> usize {
+    fn count_matches(&self, arguments: &[ScalarType], is_match: impl Fn(Declared, ScalarType) -> bool) -> usize {
         (arguments.iter().enumerate())
             .filter(|(index, argument)| is_match(self.get_parameter(*index), **argument))
             .count()
@@ -168,14 +160,9 @@ pub(crate) fn select_overload<'a, T>(
     arguments: &[ScalarType],
     is_operator: bool,
 ) -> Result<Candidate<'a, T>, Mismatch> {
-    let arguments: Vec<ScalarType> = arguments
-        .iter()
-        .map(|argument| argument.without_modifier())
-        .collect();
+    let arguments: Vec<ScalarType> = arguments.iter().map(|argument| argument.without_modifier()).collect();
     let mut candidates: Vec<Candidate<'a, T>> = (overloads.into_iter())
-        .filter_map(|(signature, payload)| {
-            Some((signature, payload, signature.instantiate(&arguments)?))
-        })
+        .filter_map(|(signature, payload)| Some((signature, payload, signature.instantiate(&arguments)?)))
         .collect();
     let is_exact = |declared, argument| declared == Declared::Exact(argument);
     let assumed = assume_unknown_types(&arguments);
@@ -184,9 +171,7 @@ pub(crate) fn select_overload<'a, T>(
             usize::from(signature.count_matches(assumed, is_exact) == assumed.len())
         });
     }
-    retain_best(&mut candidates, |signature| {
-        signature.count_matches(&arguments, is_exact)
-    });
+    retain_best(&mut candidates, |signature| signature.count_matches(&arguments, is_exact));
     retain_best(&mut candidates, |signature| {
         signature.count_matches(&arguments, |declared, argument| {
             is_exact(declared, argument)
@@ -195,9 +180,7 @@ pub(crate) fn select_overload<'a, T>(
     });
     retain_by_unknown_categories(&mut candidates, &arguments);
     if let Some(assumed) = &assumed {
-        retain_best(&mut candidates, |signature| {
-            usize::from(signature.instantiate(assumed).is_some())
-        });
+        retain_best(&mut candidates, |signature| usize::from(signature.instantiate(assumed).is_some()));
     }
     match candidates.pop() {
         None => Err(Mismatch::Undefined),
@@ -208,47 +191,30 @@ pub(crate) fn select_overload<'a, T>(
 
 /// Gives unknown arguments the type of the others, if those all have one type.
 fn assume_unknown_types(arguments: &[ScalarType]) -> Option<Vec<ScalarType>> {
-    let mut known = arguments
-        .iter()
-        .filter(|argument| **argument != ScalarType::Unknown);
+    let mut known = arguments.iter().filter(|argument| **argument != ScalarType::Unknown);
     let first = known.next()?;
-    known
-        .all(|argument| argument == first)
-        .then(|| vec![*first; arguments.len()])
+    known.all(|argument| argument == first).then(|| vec![*first; arguments.len()])
 }
 
 /// Selects a category for each unknown argument, preferring strings, and keeps the candidates
 /// that accept those categories.
-fn retain_by_unknown_categories<T>(
-    candidates: &mut Vec<Candidate<'_, T>>,
-    arguments: &[ScalarType],
-) {
+fn retain_by_unknown_categories<T>(candidates: &mut Vec<Candidate<'_, T>>, arguments: &[ScalarType]) {
     let mut requirements = Vec::new();
     for index in (0..arguments.len()).filter(|index| arguments[*index] == ScalarType::Unknown) {
-        let declared = || {
-            candidates
-                .iter()
-                .map(|candidate| candidate.0.get_parameter(index))
-        };
+        let declared = || candidates.iter().map(|candidate| candidate.0.get_parameter(index));
         let categories: Vec<char> = declared().map(Declared::get_category).collect();
         let category = match categories.first() {
             _ if categories.contains(&'S') => 'S',
             Some(first) if categories.iter().all(|category| category == first) => *first,
             _ => return,
         };
-        let has_preferred =
-            declared().any(|entry| entry.get_category() == category && entry.is_preferred());
+        let has_preferred = declared().any(|entry| entry.get_category() == category && entry.is_preferred());
         requirements.push((index, category, has_preferred));
     }
     retain_best(candidates, |signature| {
-        usize::from(
-            requirements
-                .iter()
-                .all(|&(index, category, has_preferred)| {
-                    let declared = signature.get_parameter(index);
-                    declared.get_category() == category
-                        && (declared.is_preferred() || !has_preferred)
-                }),
-        )
+        usize::from(requirements.iter().all(|&(index, category, has_preferred)| {
+            let declared = signature.get_parameter(index);
+            declared.get_category() == category && (declared.is_preferred() || !has_preferred)
+        }))
     });
 }

@@ -303,10 +303,7 @@ pub struct Finishing {
 impl Finishing {
     /// Creates the finishing that leaves rows of `arity` columns unchanged.
     pub fn new_identity(arity: usize) -> Self {
-        Self {
-            project: (0..arity).collect(),
-            ..Self::default()
-        }
+        Self { project: (0..arity).collect(), ..Self::default() }
     }
 }
 
@@ -314,10 +311,7 @@ impl Finishing {
 macro_rules! list_inputs {
     ($plan:expr, $iterate:ident) => {
         match $plan {
-            Self::Values { .. }
-            | Self::Get { .. }
-            | Self::System { .. }
-            | Self::LocalGet { .. } => Vec::new(),
+            Self::Values { .. } | Self::Get { .. } | Self::System { .. } | Self::LocalGet { .. } => Vec::new(),
             Self::Map { input, .. }
             | Self::Filter { input, .. }
             | Self::Project { input, .. }
@@ -328,21 +322,9 @@ macro_rules! list_inputs {
             | Self::Window { input, .. }
             | Self::Negate { input }
             | Self::Threshold { input } => vec![input],
-            Self::Let {
-                value: first,
-                body: second,
-                ..
-            }
-            | Self::BinaryJoin {
-                left: first,
-                right: second,
-                ..
-            }
-            | Self::Recursive {
-                initial: first,
-                step: second,
-                ..
-            } => vec![first, second],
+            Self::Let { value: first, body: second, .. }
+            | Self::BinaryJoin { left: first, right: second, .. }
+            | Self::Recursive { initial: first, step: second, .. } => vec![first, second],
             Self::Join { inputs, .. } | Self::Union { inputs } => inputs.$iterate().collect(),
         }
     };
@@ -352,37 +334,20 @@ macro_rules! list_inputs {
 macro_rules! list_scalars {
     ($plan:expr, $iterate:ident, $list:ident) => {
         match $plan {
-            Self::Values { rows: lists, .. }
-            | Self::Join {
-                equivalences: lists,
-                ..
-            } => lists.$iterate().flatten().collect(),
-            Self::Map {
-                expressions: list, ..
+            Self::Values { rows: lists, .. } | Self::Join { equivalences: lists, .. } => {
+                lists.$iterate().flatten().collect()
             }
-            | Self::Filter {
-                predicates: list, ..
+            Self::Map { expressions: list, .. }
+            | Self::Filter { predicates: list, .. }
+            | Self::FlatMap { arguments: list, .. } => list.$iterate().collect(),
+            Self::BinaryJoin { keys, residual, .. } => {
+                keys.$iterate().flat_map(|JoinKey { left, right, .. }| [left, right]).chain(residual).collect()
             }
-            | Self::FlatMap {
-                arguments: list, ..
-            } => list.$iterate().collect(),
-            Self::BinaryJoin { keys, residual, .. } => keys
-                .$iterate()
-                .flat_map(|JoinKey { left, right, .. }| [left, right])
-                .chain(residual)
-                .collect(),
-            Self::Reduce {
-                group_key,
-                aggregates,
-                ..
-            } => group_key
-                .$iterate()
-                .chain(aggregates.$iterate().flat_map(AggregateExpr::$list))
-                .collect(),
+            Self::Reduce { group_key, aggregates, .. } => {
+                group_key.$iterate().chain(aggregates.$iterate().flat_map(AggregateExpr::$list)).collect()
+            }
             Self::TopK { limit, offset, .. } => limit.$iterate().chain(offset).collect(),
-            Self::Window { functions, .. } => {
-                functions.$iterate().flat_map(WindowExpr::$list).collect()
-            }
+            Self::Window { functions, .. } => functions.$iterate().flat_map(WindowExpr::$list).collect(),
             _ => Vec::new(),
         }
     };
@@ -405,12 +370,7 @@ impl WindowExpr {
     pub fn list_scalars(&self) -> Vec<&ScalarExpr> {
         match self {
             Self::RowNumber | Self::Rank | Self::DenseRank => Vec::new(),
-            Self::Shift {
-                value,
-                offset,
-                default,
-                ..
-            } => vec![value, offset, default],
+            Self::Shift { value, offset, default, .. } => vec![value, offset, default],
             Self::FirstValue(value, _) | Self::LastValue(value, _) => vec![value],
             Self::Aggregate(aggregate, _) => aggregate.list_scalars(),
         }
@@ -420,12 +380,7 @@ impl WindowExpr {
     pub fn list_scalars_mut(&mut self) -> Vec<&mut ScalarExpr> {
         match self {
             Self::RowNumber | Self::Rank | Self::DenseRank => Vec::new(),
-            Self::Shift {
-                value,
-                offset,
-                default,
-                ..
-            } => vec![value, offset, default],
+            Self::Shift { value, offset, default, .. } => vec![value, offset, default],
             Self::FirstValue(value, _) | Self::LastValue(value, _) => vec![value],
             Self::Aggregate(aggregate, _) => aggregate.list_scalars_mut(),
         }
@@ -435,27 +390,17 @@ impl WindowExpr {
 impl RelationExpr {
     /// Creates the relation with one row and no column.
     pub fn new_unit() -> Self {
-        Self::Values {
-            rows: vec![Vec::new()],
-            arity: 0,
-        }
+        Self::Values { rows: vec![Vec::new()], arity: 0 }
     }
 
     /// Creates the relation with no row.
     pub fn new_empty(arity: usize) -> Self {
-        Self::Values {
-            rows: Vec::new(),
-            arity,
-        }
+        Self::Values { rows: Vec::new(), arity }
     }
 
     /// Creates a read of a collection that has no added column.
     pub fn new_get(collection: CollectionId, arity: usize) -> Self {
-        Self::Get {
-            collection,
-            arity,
-            padding: Row::default(),
-        }
+        Self::Get { collection, arity, padding: Row::default() }
     }
 
     /// Moves the plan out and leaves an empty relation.
@@ -468,10 +413,7 @@ impl RelationExpr {
         if let Self::Map { expressions, .. } = &mut self {
             expressions.extend(added);
         } else if !added.is_empty() {
-            return Self::Map {
-                input: Box::new(self),
-                expressions: added,
-            };
+            return Self::Map { input: Box::new(self), expressions: added };
         }
         self
     }
@@ -481,10 +423,7 @@ impl RelationExpr {
         if let Self::Filter { predicates, .. } = &mut self {
             predicates.extend(added);
         } else if !added.is_empty() {
-            return Self::Filter {
-                input: Box::new(self),
-                predicates: added,
-            };
+            return Self::Filter { input: Box::new(self), predicates: added };
         }
         self
     }
@@ -492,22 +431,15 @@ impl RelationExpr {
     /// Selects columns, merging with a `Project` at the root. An identity projection adds no operator.
     pub fn project(self, selected: Vec<usize>) -> Self {
         match self {
-            Self::Project { input, columns } => {
-                input.project(selected.iter().map(|&index| columns[index]).collect())
-            }
+            Self::Project { input, columns } => input.project(selected.iter().map(|&index| columns[index]).collect()),
             _ if selected.iter().copied().eq(0..self.get_arity()) => self,
-            _ => Self::Project {
-                input: Box::new(self),
-                columns: selected,
-            },
+            _ => Self::Project { input: Box::new(self), columns: selected },
         }
     }
 
     /// Removes duplicate rows.
     pub fn distinct(self) -> Self {
-        Self::Distinct {
-            input: Box::new(self),
-        }
+        Self::Distinct { input: Box::new(self) }
     }
 
     /// Returns the number of output columns.
@@ -526,31 +458,15 @@ impl RelationExpr {
             | Self::Recursive { initial: input, .. } => input.get_arity(),
             Self::Map { input, expressions } => input.get_arity() + expressions.len(),
             Self::Project { columns, .. } => columns.len(),
-            Self::FlatMap {
-                input,
-                function,
-                with_ordinality,
-                ..
-            } => input.get_arity() + function.get_arity() + usize::from(*with_ordinality),
-            Self::Join { inputs, .. } => inputs.iter().map(Self::get_arity).sum(),
-            Self::BinaryJoin {
-                kind, left, right, ..
-            } => {
-                left.get_arity()
-                    + if kind.has_right_columns() {
-                        right.get_arity()
-                    } else {
-                        0
-                    }
+            Self::FlatMap { input, function, with_ordinality, .. } => {
+                input.get_arity() + function.get_arity() + usize::from(*with_ordinality)
             }
-            Self::Reduce {
-                group_key,
-                aggregates,
-                ..
-            } => group_key.len() + aggregates.len(),
-            Self::Window {
-                input, functions, ..
-            } => input.get_arity() + functions.len(),
+            Self::Join { inputs, .. } => inputs.iter().map(Self::get_arity).sum(),
+            Self::BinaryJoin { kind, left, right, .. } => {
+                left.get_arity() + if kind.has_right_columns() { right.get_arity() } else { 0 }
+            }
+            Self::Reduce { group_key, aggregates, .. } => group_key.len() + aggregates.len(),
+            Self::Window { input, functions, .. } => input.get_arity() + functions.len(),
             Self::Union { inputs } => inputs.first().map_or(0, Self::get_arity),
         }
     }

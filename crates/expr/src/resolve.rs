@@ -26,19 +26,11 @@ pub struct Resolution<F = Function> {
 /// Special syntax uses PostgreSQL's internal names: `extract(field, value)`,
 /// `timezone(zone, value)`, `substring`, `position(string, substring)`, `overlay`, `btrim`,
 /// `ltrim`, `rtrim`, `like_escape`, `similar_to_escape` and `array_slice(array, low, high)`.
-pub fn resolve_function(
-    name: &str,
-    arguments: &[ScalarType],
-    zone: TimeZone,
-) -> SqlResult<Resolution> {
+pub fn resolve_function(name: &str, arguments: &[ScalarType], zone: TimeZone) -> SqlResult<Resolution> {
     let unify = |function: Function| {
         let common = find_common_type(&name.to_uppercase(), arguments)?;
         let argument_types = vec![common; arguments.len()];
-        Ok(Resolution {
-            function,
-            argument_types,
-            result_type: common,
-        })
+        Ok(Resolution { function, argument_types, result_type: common })
     };
     match (name, arguments) {
         ("greatest", [_, ..]) => unify(Function::Greatest),
@@ -46,11 +38,7 @@ pub fn resolve_function(
         ("nullif", _) => {
             let equality = resolve_operator("=", arguments, zone)?;
             let result_type = equality.argument_types[0];
-            Ok(Resolution {
-                function: Function::NullIf,
-                result_type,
-                ..equality
-            })
+            Ok(Resolution { function: Function::NullIf, result_type, ..equality })
         }
         _ => resolve_builtin(name, arguments, zone, false)
             .map_err(|mismatch| report_function_mismatch(name, arguments, mismatch)),
@@ -59,11 +47,7 @@ pub fn resolve_function(
 
 /// Resolves the prefix or infix operator `symbol`. `LIKE` is `~~`, `ILIKE` is `~~*`, their
 /// negations start with `!`, and a subscript is `[]`.
-pub fn resolve_operator(
-    symbol: &str,
-    operands: &[ScalarType],
-    zone: TimeZone,
-) -> SqlResult<Resolution> {
+pub fn resolve_operator(symbol: &str, operands: &[ScalarType], zone: TimeZone) -> SqlResult<Resolution> {
     let resolution = match (Comparison::from_symbol(symbol), operands) {
         (Some(comparison), [left, right]) => find_comparison_types(*left, *right)
             .map(|types| Resolution {
@@ -78,8 +62,7 @@ pub fn resolve_operator(
         let mut words: Vec<String> = operands.iter().map(format_type).collect();
         words.insert(words.len().saturating_sub(1), symbol.to_owned());
         let (state, problem) = describe_mismatch(mismatch);
-        SqlError::new(state, format!("operator {problem}: {}", words.join(" ")))
-            .with_hint(CAST_HINT)
+        SqlError::new(state, format!("operator {problem}: {}", words.join(" "))).with_hint(CAST_HINT)
     })
 }
 
@@ -92,9 +75,10 @@ fn resolve_builtin(
     if let ("[]", [ScalarType::Int2Vector, _]) = (name, arguments) {
         return resolve_builtin("int2vector_get", arguments, zone, false);
     }
-    let (_, definition, instance) = select_overload(list_overloads(name), arguments, is_operator)?;
+    let (signature, definition, instance) = select_overload(list_overloads(name), arguments, is_operator)?;
+    let argument_types = if signature.is_polymorphic() { arguments } else { &[] };
     Ok(Resolution {
-        function: Function::Builtin(Builtin::new(definition, zone)),
+        function: Function::Builtin(Builtin::new(definition, argument_types, zone)),
         argument_types: instance.argument_types,
         result_type: instance.result_types[0],
     })
@@ -113,18 +97,10 @@ fn describe_mismatch(mismatch: Mismatch) -> (SqlState, &'static str) {
     }
 }
 
-pub(crate) fn report_function_mismatch(
-    name: &str,
-    arguments: &[ScalarType],
-    mismatch: Mismatch,
-) -> SqlError {
+pub(crate) fn report_function_mismatch(name: &str, arguments: &[ScalarType], mismatch: Mismatch) -> SqlError {
     let types: Vec<String> = arguments.iter().map(format_type).collect();
     let (state, problem) = describe_mismatch(mismatch);
-    SqlError::new(
-        state,
-        format!("function {name}({}) {problem}", types.join(", ")),
-    )
-    .with_hint(CAST_HINT)
+    SqlError::new(state, format!("function {name}({}) {problem}", types.join(", "))).with_hint(CAST_HINT)
 }
 
 /// Returns the types in which two operands are compared. Operands that share a datum variant keep
@@ -135,8 +111,7 @@ fn find_comparison_types(left: ScalarType, right: ScalarType) -> Option<[ScalarT
     let is_textual = |operand: ScalarType| operand.is_string() || operand == InternalChar;
     let common = match (left, right) {
         (Json, _) | (_, Json) => return None,
-        (MzTimestamp, Date | Timestamp | TimestampTz)
-        | (Date | Timestamp | TimestampTz, MzTimestamp) => MzTimestamp,
+        (MzTimestamp, Date | Timestamp | TimestampTz) | (Date | Timestamp | TimestampTz, MzTimestamp) => MzTimestamp,
         (Unknown, Unknown | Varchar(_)) | (Varchar(_), Unknown) => Text,
         (Unknown, known) | (known, Unknown) => known,
         _ if left == right || left.is_integer() && right.is_integer() => {
@@ -156,12 +131,7 @@ fn find_comparison_types(left: ScalarType, right: ScalarType) -> Option<[ScalarT
 
 /// Returns the type to which all `types` are cast in a `construct` such as `UNION` or `CASE`.
 pub fn find_common_type(construct: &str, types: &[ScalarType]) -> SqlResult<ScalarType> {
-    let known = || {
-        types
-            .iter()
-            .copied()
-            .filter(|entry| *entry != ScalarType::Unknown)
-    };
+    let known = || types.iter().copied().filter(|entry| *entry != ScalarType::Unknown);
     let Some(first) = known().next() else {
         return Ok(ScalarType::Text);
     };
@@ -174,20 +144,14 @@ pub fn find_common_type(construct: &str, types: &[ScalarType]) -> SqlResult<Scal
             let message = format!("{construct} types {common} and {next} cannot be matched");
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        if !is_preferred(common)
-            && can_cast_implicitly(common, next)
-            && !can_cast_implicitly(next, common)
-        {
+        if !is_preferred(common) && can_cast_implicitly(common, next) && !can_cast_implicitly(next, common) {
             common = next;
         }
     }
     match known().find(|entry| !can_cast_implicitly(*entry, common)) {
         Some(entry) => Err(SqlError::new(
             SqlState::CANNOT_COERCE,
-            format!(
-                "{construct} could not convert type {} to {common}",
-                format_type(&entry)
-            ),
+            format!("{construct} could not convert type {} to {common}", format_type(&entry)),
         )),
         None => Ok(common),
     }

@@ -85,18 +85,11 @@ impl<F: Fn(&ContextValue) -> SqlResult<Row>> Context for F {
 macro_rules! for_each_child {
     ($expression:expr, $visitor:ident, $iterate:ident) => {
         match $expression {
-            Self::Call {
-                arguments: operands,
-                ..
-            }
+            Self::Call { arguments: operands, .. }
             | Self::And(operands)
             | Self::Or(operands)
             | Self::Coalesce(operands) => operands.$iterate().for_each($visitor),
-            Self::If {
-                condition,
-                then,
-                otherwise,
-            } => {
+            Self::If { condition, then, otherwise } => {
                 $visitor(condition);
                 $visitor(then);
                 $visitor(otherwise);
@@ -119,19 +112,12 @@ impl ScalarExpr {
 
     /// Creates a call.
     pub fn new_call(function: Function, arguments: Vec<Self>) -> Self {
-        Self::Call {
-            function,
-            arguments,
-        }
+        Self::Call { function, arguments }
     }
 
     /// Creates a conditional.
     pub fn new_if(condition: Self, then: Self, otherwise: Self) -> Self {
-        Self::If {
-            condition: Box::new(condition),
-            then: Box::new(then),
-            otherwise: Box::new(otherwise),
-        }
+        Self::If { condition: Box::new(condition), then: Box::new(then), otherwise: Box::new(otherwise) }
     }
 
     /// Creates a comparison of two operands of one datum variant.
@@ -173,10 +159,9 @@ impl ScalarExpr {
     /// Returns the operator and the operands of a comparison.
     pub fn as_comparison(&self) -> Option<(Comparison, &Self, &Self)> {
         match self {
-            Self::Call {
-                function: Function::Compare(comparison),
-                arguments,
-            } => Some((*comparison, arguments.first()?, arguments.get(1)?)),
+            Self::Call { function: Function::Compare(comparison), arguments } => {
+                Some((*comparison, arguments.first()?, arguments.get(1)?))
+            }
             _ => None,
         }
     }
@@ -253,9 +238,7 @@ impl ScalarExpr {
     pub fn split_conjuncts(self, conjuncts: &mut Vec<Self>) {
         match self {
             Self::And(operands) => {
-                operands
-                    .into_iter()
-                    .for_each(|operand| operand.split_conjuncts(conjuncts));
+                operands.into_iter().for_each(|operand| operand.split_conjuncts(conjuncts));
             }
             other => conjuncts.push(other),
         }
@@ -270,9 +253,7 @@ impl ScalarExpr {
                 *expression = value.map_or_else(Self::Error, Self::new_literal);
             }
             Self::Context(value) => {
-                *expression = context
-                    .get_value(value)
-                    .map_or_else(Self::Error, Self::Literal);
+                *expression = context.get_value(value).map_or_else(Self::Error, Self::Literal);
             }
             other => other.fold_root(),
         });
@@ -289,24 +270,15 @@ impl ScalarExpr {
         let is_constant = |operand: &Self| matches!(operand, Self::Literal(_) | Self::Error(_));
         let is_null = |operand: &Self| operand.as_literal() == Some(Datum::Null);
         match self {
-            Self::Call {
-                function,
-                arguments,
-            } => {
+            Self::Call { function, arguments } => {
                 if !function.is_volatile() && arguments.iter().all(is_constant) {
                     let arena = Arena::new();
-                    *self = self
-                        .evaluate(&[], &arena)
-                        .map_or_else(Self::Error, Self::new_literal);
+                    *self = self.evaluate(&[], &arena).map_or_else(Self::Error, Self::new_literal);
                 } else if function.is_strict() && arguments.iter().any(is_null) {
                     *self = Self::new_null();
                 }
             }
-            Self::If {
-                condition,
-                then,
-                otherwise,
-            } => match &**condition {
+            Self::If { condition, then, otherwise } => match &**condition {
                 Self::Literal(row) if row.get_datum(0).is_true() => *self = then.take(),
                 Self::Literal(_) => *self = otherwise.take(),
                 _ => {}
@@ -331,10 +303,7 @@ impl ScalarExpr {
 fn fold_connective(operands: Vec<ScalarExpr>, absorbing: bool) -> ScalarExpr {
     let mut kept = Vec::with_capacity(operands.len());
     for operand in operands {
-        match (
-            operand.as_literal().and_then(|datum| datum.as_bool()),
-            operand,
-        ) {
+        match (operand.as_literal().and_then(|datum| datum.as_bool()), operand) {
             (Some(value), operand) if value == absorbing => return operand,
             (Some(_), _) => {}
             (None, ScalarExpr::Or(nested)) if absorbing => kept.extend(nested),
@@ -371,21 +340,14 @@ impl fmt::Display for ScalarExpr {
             Self::Parameter(index) => write!(formatter, "${}", index + 1),
             Self::Context(ContextValue::MzNow) => formatter.write_str("mz_now()"),
             Self::Context(value) => write!(formatter, "{value:?}"),
-            Self::Call {
-                function,
-                arguments,
-            } => {
+            Self::Call { function, arguments } => {
                 let name = function.to_string();
                 if arguments.len() == 2 && !name.starts_with(char::is_alphabetic) {
                     return write!(formatter, "({})", join(arguments, &format!(" {name} ")));
                 }
                 write!(formatter, "{name}({})", join(arguments, ", "))
             }
-            Self::If {
-                condition,
-                then,
-                otherwise,
-            } => {
+            Self::If { condition, then, otherwise } => {
                 write!(formatter, "if({condition}, {then}, {otherwise})")
             }
             Self::And(operands) => write!(formatter, "({})", join(operands, " AND ")),

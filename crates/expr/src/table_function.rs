@@ -1,10 +1,17 @@
 //! Functions that return a set of rows.
 
+use std::cmp::Ordering;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Arena, Column, Datum, ScalarType, SqlResult, TimeZone};
+use tidemark_repr::jsonb::{self, Kind};
+use tidemark_repr::{Arena, Column, Datum, Numeric, ScalarType, SqlResult, TimeZone};
 
+use crate::builtin::array::split_by_delimiter;
+use crate::builtin::datetime::shift_datum;
+use crate::builtin::json::{extract_text, require_kind};
+use crate::builtin::pattern::{list_matches, split_by_regex, store_groups};
+use crate::builtin::{Call, report_invalid_parameter};
 use crate::overload::{Signature, select_overload};
 use crate::resolve::report_function_mismatch;
 
@@ -82,25 +89,16 @@ const DECLARATIONS: &[(&str, TableFunction)] = &[
 ];
 
 static OVERLOADS: LazyLock<Vec<(Signature, &TableFunction)>> = LazyLock::new(|| {
-    DECLARATIONS
-        .iter()
-        .map(|(declaration, function)| (Signature::parse(declaration), function))
-        .collect()
+    DECLARATIONS.iter().map(|(declaration, function)| (Signature::parse(declaration), function)).collect()
 });
 
 /// Returns whether the lowercase `name` is a table function.
 pub fn is_table_function(name: &str) -> bool {
-    OVERLOADS
-        .iter()
-        .any(|(signature, _)| signature.name == name)
+    OVERLOADS.iter().any(|(signature, _)| signature.name == name)
 }
 
 /// Resolves the table function with the lowercase `name`.
-pub fn resolve_table_function(
-    name: &str,
-    arguments: &[ScalarType],
-    zone: TimeZone,
-) -> SqlResult<TableResolution> {
+pub fn resolve_table_function(name: &str, arguments: &[ScalarType], zone: TimeZone) -> SqlResult<TableResolution> {
     let is_vector = arguments.first() == Some(&ScalarType::Int2Vector);
     let overloads = (OVERLOADS.iter())
         .filter(|(signature, _)| signature.name == name)
@@ -108,20 +106,14 @@ pub fn resolve_table_function(
         .map(|(signature, function)| (signature, *function));
     let (signature, function, instance) = select_overload(overloads, arguments, false)
         .map_err(|mismatch| report_function_mismatch(name, arguments, mismatch))?;
-    let names = signature
-        .results
-        .iter()
-        .map(|(column, _)| if column.is_empty() { name } else { column });
+    let names = signature.results.iter().map(|(column, _)| if column.is_empty() { name } else { column });
     Ok(TableResolution {
         function: match function {
             TableFunction::GenerateSeries(_) => TableFunction::GenerateSeries(zone),
             other => other.clone(),
         },
         argument_types: instance.argument_types,
-        columns: names
-            .zip(instance.result_types)
-            .map(|(name, scalar_type)| Column::new(name, scalar_type))
-            .collect(),
+        columns: names.zip(instance.result_types).map(|(name, scalar_type)| Column::new(name, scalar_type)).collect(),
     })
 }
 
@@ -138,10 +130,70 @@ impl TableFunction {
     /// is unbounded, so `emit` enforces the caller's limits.
     pub fn evaluate<'a>(
         &self,
-        _arguments: &[Datum<'a>],
-        _arena: &'a Arena,
-        _emit: &mut dyn FnMut(&[Datum<'a>]) -> SqlResult<()>,
+        arguments: &[Datum<'a>],
+        arena: &'a Arena,
+        emit: &mut dyn FnMut(&[Datum<'a>]) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        todo!()
+        if *self != Self::StringToTable && arguments.iter().any(Datum::is_null) {
+            return Ok(());
+        }
+        let call = Call { arguments, argument_types: &[], arena, zone: TimeZone::UTC };
+        let convert_json = |document| match self {
+            Self::JsonbArrayElementsText | Self::JsonbEachText => extract_text(Some(document), arena),
+            _ => Datum::Jsonb(document),
+        };
+        match self {
+            Self::GenerateSeries(zone) => generate_series(&Call { zone: *zone, ..call }, emit),
+            Self::GenerateSubscripts(first) => {
+                let length = if call.get_int(1)? == 1 { call.get_array(0)?.count_columns() } else { 0 };
+                (*first..).take(length).try_for_each(|subscript| emit(&[subscript.into()]))
+            }
+            Self::Unnest | Self::ExpandArray => (call.get_array(0)?.iter().zip(1..))
+                .try_for_each(|(element, index)| emit(&[element, Datum::Int(index)][..self.get_arity()])),
+            Self::JsonbArrayElements | Self::JsonbArrayElementsText => {
+                let array = require_kind(call.get_jsonb(0)?, Kind::Array, "extract elements from")?;
+                jsonb::list_elements(array).try_for_each(|element| emit(&[convert_json(element)]))
+            }
+            Self::JsonbEach | Self::JsonbEachText | Self::JsonbObjectKeys => {
+                let object = require_kind(call.get_jsonb(0)?, Kind::Object, "extract members from")?;
+                jsonb::list_members(object).try_for_each(|(key, value)| {
+                    emit(&[call.store_text(&key)?, convert_json(value)][..self.get_arity()])
+                })
+            }
+            Self::RegexpMatches => list_matches(call.get_text(0)?, call.get_text(1)?, call.get_text_or(2, ""))?
+                .try_for_each(|captures| emit(&[store_groups(&captures, arena)])),
+            Self::RegexpSplitToTable => split_by_regex(&call)?.into_iter().try_for_each(|part| emit(&[part])),
+            Self::StringToTable => split_by_delimiter(&call).into_iter().flatten().try_for_each(|part| emit(&[part])),
+        }
     }
+}
+
+fn generate_series<'a>(call: &Call<'a, '_>, emit: &mut dyn FnMut(&[Datum<'a>]) -> SqlResult<()>) -> SqlResult<()> {
+    let (mut current, stop) = (call.get_datum(0), call.get_datum(1));
+    let (step, direction) = match (current, call.get_datum(2)) {
+        (_, Datum::Int(step)) => (step.into(), step.cmp(&0)),
+        (_, Datum::Numeric(step)) => (step.into(), step.cmp(&Numeric::ZERO)),
+        (_, Datum::Interval(step)) => (step.into(), step.to_total_microseconds().cmp(&0)),
+        (Datum::Numeric(_), _) => (Datum::Numeric(1.into()), Ordering::Greater),
+        _ => (Datum::Int(1), Ordering::Greater),
+    };
+    if direction.is_eq() || call.arguments.contains(&Numeric::NAN.into()) {
+        return Err(report_invalid_parameter("generate_series requires a nonzero step and arguments that are not NaN"));
+    }
+    while current.cmp(&stop) != direction {
+        emit(&[current])?;
+        let next = match (current, step) {
+            (Datum::Int(value), Datum::Int(step)) => value.checked_add(step).into(),
+            (Datum::Numeric(value), Datum::Numeric(step)) => value.checked_add(step)?.into(),
+            _ => shift_datum(&Call { arguments: &[current], ..*call }, 0, call.get_interval(2)?)?,
+        };
+        if next.is_null() {
+            break;
+        }
+        if next == current {
+            return Err(report_invalid_parameter(format!("generate_series does not advance beyond {current}")));
+        }
+        current = next;
+    }
+    Ok(())
 }

@@ -1,6 +1,9 @@
 //! Aggregate functions and their resolution.
 
 mod accumulator;
+mod collect;
+mod multiset;
+mod sum;
 
 use std::sync::LazyLock;
 
@@ -47,10 +50,10 @@ pub enum AggregateKind {
     StringAgg,
     /// `array_agg`.
     ArrayAgg,
-    /// `jsonb_agg`.
-    JsonbAgg(TimeZone),
-    /// `jsonb_object_agg(key, value)`.
-    JsonbObjectAgg(TimeZone),
+    /// `jsonb_agg`, with the type of its argument.
+    JsonbAgg(ScalarType, TimeZone),
+    /// `jsonb_object_agg(key, value)`, with the type of `value`.
+    JsonbObjectAgg(ScalarType, TimeZone),
     /// The value of a scalar subquery: NULL for no row, and error 21000 for more than one.
     SingleValue,
 }
@@ -76,10 +79,7 @@ pub struct AggregateFunction {
 
 impl From<AggregateKind> for AggregateFunction {
     fn from(kind: AggregateKind) -> Self {
-        Self {
-            kind,
-            order: Vec::new(),
-        }
+        Self { kind, order: Vec::new() }
     }
 }
 
@@ -95,27 +95,13 @@ const NUMBER_OVERLOADS: [&str; 6] = [
 /// The names of aggregates, separated by spaces, and their signatures.
 const DECLARATIONS: &[(&str, &[&str])] = &[
     ("count", &["() -> int8", "(any) -> int8"]),
-    (
-        "sum",
-        &[
-            "(int2) -> int8",
-            "(int4) -> int8",
-            "(int8) -> numeric",
-            "(numeric) -> numeric",
-        ],
-    ),
+    ("sum", &["(int2) -> int8", "(int4) -> int8", "(int8) -> numeric", "(numeric) -> numeric"]),
     ("sum", &["(float4) -> float4", "(float8) -> float8"]),
     ("sum avg", &["(interval) -> interval"]),
-    (
-        "avg variance var_samp var_pop stddev stddev_samp stddev_pop",
-        &NUMBER_OVERLOADS,
-    ),
+    ("avg variance var_samp var_pop stddev stddev_samp stddev_pop", &NUMBER_OVERLOADS),
     ("min max", &["(anyelement) -> anyelement"]),
     ("bool_and bool_or every", &["(bool) -> bool"]),
-    (
-        "bit_and bit_or",
-        &["(int2) -> int2", "(int4) -> int4", "(int8) -> int8"],
-    ),
+    ("bit_and bit_or", &["(int2) -> int2", "(int4) -> int4", "(int8) -> int8"]),
     ("string_agg", &["(text, text) -> text"]),
     ("array_agg", &["(anyelement) -> anyarray"]),
     ("jsonb_agg", &["(any) -> jsonb"]),
@@ -128,11 +114,7 @@ static OVERLOADS: LazyLock<Vec<(&str, Signature)>> = LazyLock::new(|| {
     let mut overloads = Vec::new();
     for (names, declarations) in DECLARATIONS {
         for name in names.split(' ') {
-            overloads.extend(
-                declarations
-                    .iter()
-                    .map(|declaration| (name, Signature::parse(declaration))),
-            );
+            overloads.extend(declarations.iter().map(|declaration| (name, Signature::parse(declaration))));
         }
     }
     overloads
@@ -150,12 +132,8 @@ pub fn resolve_aggregate(
     zone: TimeZone,
 ) -> SqlResult<Resolution<AggregateFunction>> {
     let overloads = OVERLOADS.iter().filter(|overload| overload.0 == name);
-    let (_, (), instance) = select_overload(
-        overloads.map(|overload| (&overload.1, ())),
-        arguments,
-        false,
-    )
-    .map_err(|mismatch| report_function_mismatch(name, arguments, mismatch))?;
+    let (_, (), instance) = select_overload(overloads.map(|overload| (&overload.1, ())), arguments, false)
+        .map_err(|mismatch| report_function_mismatch(name, arguments, mismatch))?;
     let mut result_type = instance.result_types[0];
     let kind = match name {
         "count" => AggregateKind::Count,
@@ -169,8 +147,8 @@ pub fn resolve_aggregate(
         "bit_or" => AggregateKind::BitOr,
         "string_agg" => AggregateKind::StringAgg,
         "array_agg" => AggregateKind::ArrayAgg,
-        "jsonb_agg" | "json_agg" => AggregateKind::JsonbAgg(zone),
-        "jsonb_object_agg" | "json_object_agg" => AggregateKind::JsonbObjectAgg(zone),
+        "jsonb_agg" | "json_agg" => AggregateKind::JsonbAgg(arguments[0], zone),
+        "jsonb_object_agg" | "json_object_agg" => AggregateKind::JsonbObjectAgg(arguments[1], zone),
         _ => AggregateKind::Dispersion {
             is_float: result_type == ScalarType::Float8,
             is_sample: !name.ends_with("_pop"),
@@ -180,9 +158,5 @@ pub fn resolve_aggregate(
     if matches!(result_type, ScalarType::Varchar(_) | ScalarType::Name) {
         result_type = ScalarType::Text;
     }
-    Ok(Resolution {
-        function: kind.into(),
-        argument_types: instance.argument_types,
-        result_type,
-    })
+    Ok(Resolution { function: kind.into(), argument_types: instance.argument_types, result_type })
 }

@@ -3,20 +3,44 @@
 //! An overload is one entry: its signature and its implementation. Plans serialize the signature,
 //! so stored views survive changes to the order of the tables. A signature is never changed.
 
+pub(crate) mod arithmetic;
+pub(crate) mod array;
+pub(crate) mod datetime;
+mod extract;
+mod formatting;
+pub(crate) mod json;
+mod math;
+pub(crate) mod pattern;
+mod string;
+mod system;
+pub(crate) mod transcendental;
+
 use std::collections::HashMap;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use tidemark_repr::{
-    Arena, Datum, Interval, Numeric, RowRef, SqlError, SqlResult, SqlState, TimeZone,
-};
+use tidemark_repr::{Arena, Datum, Interval, Numeric, RowRef, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::function::report_bad_arguments;
 use crate::overload::Signature;
 
-const TABLES: &[&[Definition]] = &[];
+pub use string::quote_identifier;
+
+fn list_definitions() -> impl Iterator<Item = &'static Definition> {
+    const TABLES: &[&[Definition]] = &[
+        array::TABLE,
+        datetime::TABLE,
+        extract::TABLE,
+        formatting::TABLE,
+        math::TABLE,
+        pattern::TABLE,
+        string::TABLE,
+        system::TABLE,
+    ];
+    [arithmetic::TABLES, json::TABLES, TABLES].into_iter().flatten().copied().flatten()
+}
 
 type Implementation = for<'a, 's> fn(&Call<'a, 's>) -> SqlResult<Datum<'a>>;
 
@@ -30,76 +54,56 @@ pub(crate) struct Definition {
 
 /// Defines an overload whose result is NULL if any argument is NULL.
 const fn define(declaration: &'static str, implementation: Implementation) -> Definition {
-    Definition {
-        declaration,
-        implementation,
-        is_strict: true,
-        is_volatile: false,
-    }
+    Definition { declaration, implementation, is_strict: true, is_volatile: false }
 }
 
 /// Defines an overload whose implementation also receives NULL arguments.
 const fn define_nullable(declaration: &'static str, implementation: Implementation) -> Definition {
-    Definition {
-        is_strict: false,
-        ..define(declaration, implementation)
-    }
+    Definition { is_strict: false, ..define(declaration, implementation) }
 }
 
 /// Defines an overload that is never folded and that views cannot use.
 const fn define_volatile(declaration: &'static str, implementation: Implementation) -> Definition {
-    Definition {
-        is_volatile: true,
-        ..define(declaration, implementation)
-    }
+    Definition { is_volatile: true, ..define(declaration, implementation) }
 }
 
 type Overloads = Vec<(Signature, &'static Definition)>;
 
 static OVERLOADS_BY_NAME: LazyLock<HashMap<&'static str, Overloads>> = LazyLock::new(|| {
     let mut overloads = HashMap::<_, Overloads>::new();
-    for definition in TABLES.iter().copied().flatten() {
+    for definition in list_definitions() {
         let signature = Signature::parse(definition.declaration);
-        overloads
-            .entry(signature.name)
-            .or_default()
-            .push((signature, definition));
+        overloads.entry(signature.name).or_default().push((signature, definition));
     }
     overloads
 });
 
-pub(crate) fn list_overloads(
-    name: &str,
-) -> impl Iterator<Item = (&'static Signature, &'static Definition)> + use<> {
+pub(crate) fn list_overloads(name: &str) -> impl Iterator<Item = (&'static Signature, &'static Definition)> + use<> {
     let overloads = OVERLOADS_BY_NAME.get(name).into_iter().flatten();
     overloads.map(|(signature, definition)| (signature, *definition))
 }
 
 /// Returns the signature of every scalar function and operator, such as `abs(int4) -> int4`.
 pub fn list_signatures() -> impl Iterator<Item = &'static str> {
-    TABLES
-        .iter()
-        .copied()
-        .flatten()
-        .map(|definition| definition.declaration)
+    list_definitions().map(|definition| definition.declaration)
 }
 
 /// An overload together with the time zone in which it was resolved.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Builtin {
     definition: &'static Definition,
+    /// Empty unless the signature is polymorphic.
+    argument_types: Box<[ScalarType]>,
     zone: TimeZone,
 }
 
 fn strip_parameters(declaration: &str) -> &str {
-    declaration
-        .split_once('(')
-        .map_or(declaration, |(name, _)| name)
+    declaration.split_once('(').map_or(declaration, |(name, _)| name)
 }
 
 impl Builtin {
-    pub(crate) fn new(definition: &'static Definition, zone: TimeZone) -> Self {
-        Self { definition, zone }
+    pub(crate) fn new(definition: &'static Definition, argument_types: &[ScalarType], zone: TimeZone) -> Self {
+        Self { definition, argument_types: argument_types.into(), zone }
     }
 
     /// Returns the function name or the operator symbol.
@@ -116,23 +120,20 @@ impl Builtin {
     }
 
     #[inline]
-    pub(crate) fn apply<'a>(
-        &self,
-        arguments: &[Datum<'a>],
-        arena: &'a Arena,
-    ) -> SqlResult<Datum<'a>> {
+    pub(crate) fn apply<'a>(&self, arguments: &[Datum<'a>], arena: &'a Arena) -> SqlResult<Datum<'a>> {
         if self.is_strict() && arguments.iter().any(Datum::is_null) {
             return Ok(Datum::Null);
         }
         (self.definition.implementation)(&Call {
             arguments,
+            argument_types: &self.argument_types,
             arena,
             zone: self.zone,
         })
     }
 
-    fn get_identity(&self) -> (&'static str, TimeZone) {
-        (self.definition.declaration, self.zone)
+    fn get_identity(&self) -> (&'static str, &[ScalarType], TimeZone) {
+        (self.definition.declaration, &self.argument_types, self.zone)
     }
 }
 
@@ -164,10 +165,10 @@ impl Serialize for Builtin {
 
 impl<'de> Deserialize<'de> for Builtin {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (declaration, zone) = <(String, TimeZone)>::deserialize(deserializer)?;
+        let (declaration, argument_types, zone) = <(String, Box<[ScalarType]>, TimeZone)>::deserialize(deserializer)?;
         list_overloads(strip_parameters(&declaration))
             .find(|(_, definition)| definition.declaration == declaration)
-            .map(|(_, definition)| Self { definition, zone })
+            .map(|(_, definition)| Self { definition, argument_types, zone })
             .ok_or_else(|| de::Error::custom(format!("unknown function {declaration}")))
     }
 }
@@ -175,6 +176,7 @@ impl<'de> Deserialize<'de> for Builtin {
 /// The inputs of one call of an implementation.
 pub(crate) struct Call<'a, 's> {
     pub arguments: &'s [Datum<'a>],
+    pub argument_types: &'s [ScalarType],
     pub arena: &'a Arena,
     pub zone: TimeZone,
 }
@@ -193,7 +195,6 @@ macro_rules! define_accessors {
 
 impl<'a> Call<'a, '_> {
     define_accessors! {
-        get_bool -> bool: Bool;
         get_int -> i64: Int;
         get_float -> f64: Float;
         get_numeric -> Numeric: Numeric;
@@ -221,6 +222,26 @@ impl<'a> Call<'a, '_> {
         self.get_datum(index).as_int().unwrap_or(default)
     }
 
+    /// Returns the type of the argument at `index` of a polymorphic function.
+    pub fn get_type(&self, index: usize) -> ScalarType {
+        self.argument_types.get(index).copied().unwrap_or(ScalarType::Unknown)
+    }
+
+    /// Returns the zone in which the argument at `index` has its calendar fields.
+    pub fn get_zone_of(&self, index: usize) -> TimeZone {
+        if matches!(self.get_datum(index), Datum::TimestampTz(_)) { self.zone } else { TimeZone::UTC }
+    }
+
+    /// Joins `parts` into a result in the arena, and stops as soon as it is too large.
+    pub fn join_texts(&self, parts: impl Iterator<Item = impl AsRef<str>>, separator: &str) -> SqlResult<Datum<'a>> {
+        let mut result = String::new();
+        for (index, part) in parts.enumerate() {
+            result.extend([if index == 0 { "" } else { separator }, part.as_ref()]);
+            check_value_size(result.len())?;
+        }
+        self.store_text(&result)
+    }
+
     /// Copies a result into the arena.
     pub fn store_text(&self, text: &str) -> SqlResult<Datum<'a>> {
         check_value_size(text.len())?;
@@ -235,8 +256,7 @@ pub(crate) fn check_value_size(byte_count: usize) -> SqlResult<()> {
     if byte_count <= MAX_VALUE_BYTES {
         return Ok(());
     }
-    let message =
-        format!("value of {byte_count} bytes exceeds the limit of {MAX_VALUE_BYTES} bytes");
+    let message = format!("value of {byte_count} bytes exceeds the limit of {MAX_VALUE_BYTES} bytes");
     Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 

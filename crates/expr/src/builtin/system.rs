@@ -1,0 +1,60 @@
+//! Functions that clients and catalog queries call, and whose results do not depend on the catalog.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tidemark_repr::{Datum, ScalarType, SqlResult, parse_text};
+
+use super::{Call, Definition, define, define_nullable, define_volatile};
+
+const UTF8_ENCODING_ID: i64 = 6;
+
+pub(super) const TABLE: &[Definition] = &[
+    define_nullable("format_type(oid, int4) -> text", format_type),
+    define("to_regtype(text) -> regtype", |call| {
+        Ok(parse_text(call.get_text(0)?, ScalarType::RegType, call.zone, call.arena).unwrap_or_default())
+    }),
+    define("pg_encoding_to_char(int4) -> name", |call| {
+        Ok(if call.get_int(0)? == UTF8_ENCODING_ID { "UTF8" } else { "" }.into())
+    }),
+    define("pg_client_encoding() -> name", |_| Ok("UTF8".into())),
+    define("getdatabaseencoding() -> name", |_| Ok("UTF8".into())),
+    define("pg_is_in_recovery() -> bool", |_| Ok(false.into())),
+    // Tidemark has no comments, sequences or advisory locks.
+    define("obj_description(oid) -> text", |_| Ok(Datum::Null)),
+    define("obj_description(oid, name) -> text", |_| Ok(Datum::Null)),
+    define("shobj_description(oid, name) -> text", |_| Ok(Datum::Null)),
+    define("col_description(oid, int4) -> text", |_| Ok(Datum::Null)),
+    define("pg_get_serial_sequence(text, text) -> text", |_| Ok(Datum::Null)),
+    define("pg_advisory_unlock_all() -> void", |_| Ok("".into())),
+    define("pg_size_pretty(int8) -> text", |call| call.store_text(&format_size(call.get_int(0)?))),
+    define_nullable("num_nulls(any...) -> int4", |call| Ok(count_arguments(call, true))),
+    define_nullable("num_nonnulls(any...) -> int4", |call| Ok(count_arguments(call, false))),
+    define_volatile("gen_random_uuid() -> uuid", |_| {
+        let mut bytes: [u8; 16] = rand::random();
+        (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+        Ok(Datum::Uuid(bytes))
+    }),
+    define_volatile("clock_timestamp() -> timestamptz", |_| {
+        Ok(Datum::TimestampTz(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64))
+    }),
+];
+
+fn format_type<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
+    let Some(oid) = call.get_datum(0).as_int() else { return Ok(Datum::Null) };
+    match ScalarType::from_oid(oid as u32) {
+        Some(scalar_type) => call.store_text(&scalar_type.with_modifier(call.get_int_or(1, -1) as i32).to_string()),
+        None => Ok(if oid == 0 { "-" } else { "???" }.into()),
+    }
+}
+
+fn count_arguments<'a>(call: &Call<'a, '_>, is_null: bool) -> Datum<'a> {
+    Datum::Int(call.arguments.iter().filter(|argument| argument.is_null() == is_null).count() as i64)
+}
+
+/// Uses the smallest unit in which the rounded size is below 10,240.
+fn format_size(byte_count: i64) -> String {
+    let round =
+        |shift: usize| (i128::from(byte_count) + i128::from(byte_count.signum()) * (1 << shift >> 1)) / (1 << shift);
+    let index = (0..5).find(|index| round(index * 10).abs() < 10_240).unwrap_or(5);
+    format!("{} {}", round(index * 10), ["bytes", "kB", "MB", "GB", "TB", "PB"][index])
+}
