@@ -1,0 +1,36 @@
+//! The command line of the long conformance runs.
+
+use clap::{Parser, Subcommand};
+use tidemark_conformance::{Endpoints, ScratchPostgres, random, tpch};
+
+/// Compares a running Tidemark cluster with a temporary PostgreSQL server.
+#[derive(Parser)]
+struct Arguments {
+    /// The connection string of a Tidemark frontend. The run creates and drops schemas of its own.
+    #[arg(long)]
+    url: String,
+    #[command(subcommand)]
+    suite: Suite,
+}
+
+#[derive(Subcommand)]
+enum Suite {
+    /// Seeded random queries, views and changes.
+    Random(random::Config),
+    /// The 22 TPC-H queries as materialized views under inserts and deletes.
+    Tpch(tpch::Config),
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    let postgres = ScratchPostgres::start()?;
+    let endpoints = Endpoints { tidemark: arguments.url, postgres: postgres.get_url() };
+    let report = match arguments.suite {
+        Suite::Random(config) => random::run_suite(&endpoints, &config).await?,
+        Suite::Tpch(config) => tpch::run_suite(&endpoints, &config).await?,
+    };
+    println!("{report}");
+    anyhow::ensure!(report.differences.is_empty(), "the answers differ");
+    Ok(())
+}
