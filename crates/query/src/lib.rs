@@ -1,1 +1,21 @@
-//! Plan optimizer and one-shot executor.
+//! The plan optimizer, the one-shot executor and the transaction layer.
+//!
+//! [`optimize`] rewrites a bound plan, for a dataflow or for a query. A frontend turns a statement into
+//! a [`PreparedQuery`] or a [`PreparedMutation`] once per catalog version, and executes it in a
+//! [`Transaction`] against a [`ReadSource`], in production the [`ClusterSource`].
+
+mod cluster;
+mod executor;
+mod explain;
+mod optimizer;
+mod prepared;
+mod scalar;
+mod source;
+mod transaction;
+
+pub use cluster::ClusterSource;
+pub use explain::explain_plan;
+pub use optimizer::optimize;
+pub use prepared::PreparedQuery;
+pub use source::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext, WaitReport};
+pub use transaction::{MAX_TRANSACTION_BYTES, MutationResult, PreparedMutation, Transaction};

@@ -1,0 +1,93 @@
+//! When each table last changed, according to the cuts that this node has received.
+//!
+//! Invariant: every cut in `(known_since, latest_cut]` was seen. A gap moves `known_since` forward, so
+//! a missed cut can only make a table look more recently changed than it is.
+
+use std::collections::HashMap;
+
+use tidemark_repr::{CollectionId, Timestamp};
+use tidemark_rpc::Cut;
+
+/// Bounds the memory that dropped tables occupy. Reaching it is treated like a gap.
+const MAX_TABLE_COUNT: usize = 100_000;
+
+#[derive(Debug, Default)]
+pub(super) struct ChangeTracker {
+    known_since: Timestamp,
+    latest_cut: Option<Timestamp>,
+    /// The first time that the received cuts do not cover.
+    upper: Timestamp,
+    last_changes: HashMap<CollectionId, Timestamp>,
+}
+
+impl ChangeTracker {
+    pub(super) fn record_cut(&mut self, cut: &Cut) {
+        if self.latest_cut.is_some_and(|latest| cut.timestamp <= latest) {
+            return;
+        }
+        if self.latest_cut != Some(cut.previous) || self.last_changes.len() > MAX_TABLE_COUNT {
+            self.known_since = cut.previous;
+            self.last_changes.clear();
+        }
+        let tables = cut.logs.iter().flat_map(|advance| &advance.tables);
+        self.last_changes.extend(tables.map(|table| (*table, cut.timestamp)));
+        (self.latest_cut, self.upper) = (Some(cut.timestamp), cut.get_upper());
+    }
+
+    /// Returns a time from which `tables` have the same contents through `timestamp`, if one is known.
+    pub(super) fn find_unchanged_since(&self, tables: &[CollectionId], timestamp: Timestamp) -> Option<Timestamp> {
+        let changes = tables.iter().filter_map(|table| self.last_changes.get(table).copied());
+        let since = changes.fold(self.known_since, Timestamp::max);
+        (since <= timestamp && timestamp < self.upper).then_some(since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_repr::{LogId, LogPosition};
+    use tidemark_rpc::LogAdvance;
+
+    use super::*;
+
+    const FIRST: CollectionId = CollectionId(1);
+    const SECOND: CollectionId = CollectionId(2);
+
+    fn build_cut(previous: Timestamp, timestamp: Timestamp, tables: &[CollectionId]) -> Cut {
+        let advance = LogAdvance {
+            log: LogId(0),
+            position: LogPosition::default(),
+            tables: tables.to_vec(),
+            commits: Vec::new(),
+        };
+        Cut { previous, timestamp, metadata_version: 1, logs: vec![advance] }
+    }
+
+    #[test]
+    fn reports_the_last_change_of_any_table() {
+        let mut tracker = ChangeTracker::default();
+        assert_eq!(tracker.find_unchanged_since(&[FIRST], 11), None);
+        tracker.record_cut(&build_cut(10, 20, &[FIRST]));
+        tracker.record_cut(&build_cut(20, 30, &[]));
+        assert_eq!(tracker.find_unchanged_since(&[SECOND], 31), Some(10));
+        assert_eq!(tracker.find_unchanged_since(&[FIRST, SECOND], 31), Some(20));
+        assert_eq!(tracker.find_unchanged_since(&[FIRST], 19), None);
+    }
+
+    #[test]
+    fn reports_nothing_beyond_the_latest_cut() {
+        let mut tracker = ChangeTracker::default();
+        tracker.record_cut(&build_cut(10, 20, &[]));
+        assert_eq!(tracker.find_unchanged_since(&[FIRST], 21), Some(10));
+        assert_eq!(tracker.find_unchanged_since(&[FIRST], 22), None);
+    }
+
+    #[test]
+    fn a_missed_cut_counts_as_a_change_of_every_table() {
+        let mut tracker = ChangeTracker::default();
+        tracker.record_cut(&build_cut(10, 20, &[]));
+        tracker.record_cut(&build_cut(30, 40, &[]));
+        tracker.record_cut(&build_cut(10, 20, &[]));
+        assert_eq!(tracker.find_unchanged_since(&[FIRST], 41), Some(30));
+        assert_eq!(tracker.find_unchanged_since(&[FIRST], 21), None);
+    }
+}

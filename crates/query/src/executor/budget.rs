@@ -1,0 +1,117 @@
+//! Limits on the work and memory of local steps, and the pool that runs large ones.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
+
+use tidemark_dataflow::Limits;
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tokio::sync::Semaphore;
+
+/// The number of rows that one round may process on the calling task, some hundred microseconds of work.
+const INLINE_ROW_COUNT: usize = 4096;
+
+/// One permit per pool thread. The pool takes a quarter of the cores, so small queries keep the rest.
+static POOL_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    Semaphore::new((core_count / 4).max(2))
+});
+
+/// What the running step may still consume.
+pub(super) struct Budget {
+    /// The rows left until the next check.
+    remaining_row_count: usize,
+    /// Set on the pool, where it tells whether the caller has dropped the query.
+    is_canceled: Option<Arc<AtomicBool>>,
+    is_exhausted: bool,
+}
+
+impl Budget {
+    /// Accounts for processing `row_count` rows.
+    #[inline]
+    pub(super) fn charge_rows(&mut self, row_count: usize) -> SqlResult<()> {
+        match self.remaining_row_count.checked_sub(row_count) {
+            Some(remaining) => {
+                self.remaining_row_count = remaining;
+                Ok(())
+            }
+            None => self.renew_rows(),
+        }
+    }
+
+    /// Returns the limits for a dataflow operator that may use what `memory` has left.
+    pub(super) fn build_limits(&self, memory: MemoryAccount) -> Limits {
+        let memory_limit_bytes = memory.limit_bytes - memory.used_bytes;
+        Limits { memory_limit_bytes, is_cancelled: self.is_canceled.clone().unwrap_or_default() }
+    }
+
+    #[cold]
+    fn renew_rows(&mut self) -> SqlResult<()> {
+        if self.is_canceled.as_ref().is_some_and(|is_canceled| !is_canceled.load(Ordering::Relaxed)) {
+            self.remaining_row_count = INLINE_ROW_COUNT;
+            return Ok(());
+        }
+        self.is_exhausted = true;
+        Err(SqlError::new(SqlState::QUERY_CANCELED, "the query was canceled"))
+    }
+}
+
+/// The memory that the intermediate results of one query occupy.
+#[derive(Clone, Copy)]
+pub(super) struct MemoryAccount {
+    pub(super) used_bytes: usize,
+    pub(super) limit_bytes: usize,
+}
+
+impl MemoryAccount {
+    /// Fails if `byte_size` further bytes would exceed the limit.
+    #[inline]
+    pub(super) fn check_room(&self, byte_size: usize) -> SqlResult<()> {
+        if self.used_bytes.saturating_add(byte_size) <= self.limit_bytes {
+            return Ok(());
+        }
+        Err(report_memory_limit(self.limit_bytes))
+    }
+
+    pub(super) fn charge_bytes(&mut self, byte_size: usize) -> SqlResult<()> {
+        self.check_room(byte_size)?;
+        self.used_bytes += byte_size;
+        Ok(())
+    }
+}
+
+#[cold]
+fn report_memory_limit(limit_bytes: usize) -> SqlError {
+    let message = format!("the query exceeds the memory limit of {limit_bytes} bytes");
+    SqlError::new(SqlState::OUT_OF_MEMORY, message)
+        .with_hint("Select fewer rows, or maintain the query as a materialized view.")
+}
+
+/// Runs `work` on the calling task. Returns `None` if it is too large for that.
+pub(super) fn run_inline(work: impl FnOnce(&mut Budget) -> SqlResult<()>) -> Option<SqlResult<()>> {
+    let mut budget = Budget { remaining_row_count: INLINE_ROW_COUNT, is_canceled: None, is_exhausted: false };
+    let result = work(&mut budget);
+    (!budget.is_exhausted).then_some(result)
+}
+
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Runs `work` on the pool. Dropping the future stops it at its next budget check.
+pub(super) async fn run_on_pool<T: Send + 'static>(
+    work: impl FnOnce(&mut Budget) -> SqlResult<T> + Send + 'static,
+) -> SqlResult<T> {
+    let report = |error: &dyn std::fmt::Display| SqlError::internal(format!("query execution failed: {error}"));
+    let permit = POOL_PERMITS.acquire().await.map_err(|error| report(&error))?;
+    let guard = CancelOnDrop(Arc::default());
+    let mut budget = Budget { remaining_row_count: 0, is_canceled: Some(guard.0.clone()), is_exhausted: false };
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        work(&mut budget)
+    });
+    task.await.map_err(|error| report(&error))?
+}

@@ -1,0 +1,303 @@
+//! Fetches: reads of one collection, and the peeks that each execution derives from them.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tidemark_dataplane::{Peek, PeekPlan, Reduction};
+use tidemark_expr::{ColumnOrder, Mfp, ScalarExpr};
+use tidemark_repr::{
+    Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, RowBatchBuilder, SqlResult, compute_partition,
+};
+use tidemark_sql::Item;
+use tidemark_store::{KeyRange, ScanOrder, Selection};
+
+use super::access::{Access, KeyLookup, KeyPart, RangeLookup};
+use super::execution::bind_parameters;
+use super::finishing::RowWindow;
+use super::program::Slot;
+use crate::KeyedPeek;
+
+/// Bounds the size of a peek request. More keys become several peeks, or a scan if no index has them.
+pub(crate) const MAX_KEYS_PER_PEEK: usize = 16_384;
+
+/// A lookup of more keys in a lagging view waits for the view.
+const MAX_RECOMPUTED_KEY_COUNT: usize = 128;
+
+/// Keys, each with its partition if the key determines one.
+type PartitionKeys = SmallVec<[(Option<u32>, Key); 1]>;
+
+/// A read of one collection that fills one slot.
+#[derive(Debug)]
+pub(crate) struct Fetch {
+    pub(crate) item: Arc<Item>,
+    pub(crate) access: Access,
+    /// The slot that supplies the joined parts of the keys.
+    pub(super) key_slot: Option<Slot>,
+    /// The values of the partition columns, if constraints fix them all.
+    pub(super) partition_values: Option<Vec<ScalarExpr>>,
+    /// What the worker evaluates. Without it, the worker returns stored rows.
+    pub(super) plan: Option<Arc<PeekPlan>>,
+    pub(super) plan_has_parameters: bool,
+    pub(super) limit: Option<RowLimit>,
+    /// A filter on stored rows that every row passes that affects the result.
+    pub(super) read_filter: Mfp,
+    pub(super) output: Slot,
+}
+
+/// Only the first rows in `order` are needed.
+#[derive(Clone, Debug)]
+pub(super) struct RowLimit {
+    pub(super) order: Vec<ColumnOrder>,
+    pub(super) limit: Option<ScalarExpr>,
+    pub(super) offset: Option<ScalarExpr>,
+}
+
+impl Fetch {
+    /// Returns the filter that describes the rows read, or `None` if they can be any.
+    pub(crate) fn bind_read_filter(&self, parameters: &[Datum<'_>]) -> Option<Mfp> {
+        let mut filter = (!self.read_filter.predicates.is_empty()).then(|| self.read_filter.clone())?;
+        filter.list_scalars_mut().for_each(|expression| bind_parameters(expression, parameters));
+        Some(filter)
+    }
+
+    /// Describes the work of the worker for `EXPLAIN`.
+    pub(crate) fn list_pushed_operators(&self) -> Vec<&'static str> {
+        let plan = self.plan.as_deref();
+        let operators = [
+            ("filter", plan.is_some_and(|plan| !plan.mfp.predicates.is_empty())),
+            ("aggregate", plan.is_some_and(|plan| matches!(plan.reduction, Reduction::Aggregate { .. }))),
+            ("limit", self.limit.is_some()),
+        ];
+        operators.into_iter().filter_map(|(name, is_pushed)| is_pushed.then_some(name)).collect()
+    }
+
+    /// Appends the peeks of one execution to `peeks`. There are none if no row can match.
+    pub(super) fn build_peeks(
+        &self,
+        parameters: &[Datum<'_>],
+        slots: &[RowBatch],
+        max_bytes: usize,
+        peeks: &mut Vec<Peek>,
+    ) -> SqlResult<()> {
+        let arena = Arena::new();
+        let plan = self.bind_plan(parameters)?;
+        let mut add_peek = |index: u32, selection: Selection| {
+            let partition = PartitionId { collection: self.item.id, index };
+            peeks.push(Peek { partition, unchanged_since: None, selection, plan: plan.clone(), max_bytes });
+        };
+        let selection = match &self.access {
+            Access::Scan => Selection::All,
+            Access::Range(lookup) => match build_range(lookup, parameters, &arena)? {
+                Some(range) => Selection::Range(Box::new(range)),
+                None => return Ok(()),
+            },
+            Access::Keys(lookup) => {
+                let keys = self.list_partition_keys(lookup, parameters, slots)?;
+                if lookup.is_indexed || keys.len() <= MAX_KEYS_PER_PEEK {
+                    for chunk in
+                        keys.chunk_by(|left, right| left.0 == right.0).flat_map(|keys| keys.chunks(MAX_KEYS_PER_PEEK))
+                    {
+                        for index in self.list_partitions(chunk[0].0) {
+                            let keys = chunk.iter().map(|(_, key)| key.clone()).collect();
+                            add_peek(index, Selection::Keys { columns: lookup.columns.clone(), keys });
+                        }
+                    }
+                    return Ok(());
+                }
+                Selection::All
+            }
+        };
+        let partition = self.compute_constant_partition(parameters, &arena)?;
+        self.list_partitions(partition).for_each(|index| add_peek(index, selection.clone()));
+        Ok(())
+    }
+
+    /// Appends the same peeks as [`Self::build_peeks`], each with the values that it looks up in a view.
+    pub(super) fn build_keyed_peeks(
+        &self,
+        parameters: &[Datum<'_>],
+        slots: &[RowBatch],
+        max_bytes: usize,
+        keyed_peeks: &mut Vec<KeyedPeek>,
+    ) -> SqlResult<()> {
+        let mut peeks = Vec::new();
+        self.build_peeks(parameters, slots, max_bytes, &mut peeks)?;
+        let is_view = self.item.as_table().is_none();
+        let lookup = match (&self.access, peeks.as_slice()) {
+            (Access::Keys(lookup), [Peek { selection: Selection::Keys { keys, .. }, .. }])
+                if is_view && keys.len() <= MAX_RECOMPUTED_KEY_COUNT =>
+            {
+                let mut rows = BTreeMap::new();
+                self.visit_keys(lookup, parameters, slots, |datums| {
+                    rows.insert(Key::pack(datums.iter().copied()), Row::pack(datums.iter().copied()));
+                })?;
+                Some((lookup.columns.clone(), rows.into_values().collect()))
+            }
+            // The plan of a range repeats its bounds, so all rows with the prefix give the same answer.
+            (Access::Range(lookup), [_]) if is_view && !lookup.prefix.is_empty() => {
+                let arena = Arena::new();
+                let values = lookup.prefix.iter().map(|value| value.evaluate_with_parameters(&[], parameters, &arena));
+                Some((lookup.columns[..lookup.prefix.len()].into(), vec![values.collect::<SqlResult<Row>>()?]))
+            }
+            _ => None,
+        };
+        keyed_peeks.extend(peeks.into_iter().map(|peek| KeyedPeek { peek, lookup: lookup.clone() }));
+        Ok(())
+    }
+
+    fn list_partitions(&self, partition: Option<u32>) -> std::ops::Range<u32> {
+        partition.map_or(0..self.item.get_partition_count(), |index| index..index + 1)
+    }
+
+    fn compute_constant_partition(&self, parameters: &[Datum<'_>], arena: &Arena) -> SqlResult<Option<u32>> {
+        let Some(values) = &self.partition_values else { return Ok(None) };
+        let datums = values.iter().map(|value| value.evaluate_with_parameters(&[], parameters, arena));
+        let datums = datums.collect::<SqlResult<SmallVec<[Datum<'_>; 2]>>>()?;
+        Ok(Some(compute_partition(datums, self.item.get_partition_count())))
+    }
+
+    /// Returns the distinct keys, sorted by partition.
+    fn list_partition_keys(
+        &self,
+        lookup: &KeyLookup,
+        parameters: &[Datum<'_>],
+        slots: &[RowBatch],
+    ) -> SqlResult<PartitionKeys> {
+        let partition_columns = self.item.as_table().map_or(&[][..], |table| &table.partition_columns);
+        let find_position = |column: &usize| lookup.columns.iter().position(|key_column| key_column == column);
+        let positions: Option<SmallVec<[usize; 2]>> = partition_columns.iter().map(find_position).collect();
+        let partition_count = self.item.get_partition_count();
+        let mut keys = SmallVec::new();
+        let mut packer = KeyPacker::new();
+        self.visit_keys(lookup, parameters, slots, |datums| {
+            let partition = positions.as_ref().map(|positions| match partition_count {
+                1 => 0,
+                _ => compute_partition(positions.iter().map(|position| datums[*position]), partition_count),
+            });
+            keys.push((partition, Key::from_bytes(packer.pack(datums.iter().copied()))));
+        })?;
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(keys)
+    }
+
+    /// Calls `visitor` with the datums of each key that can match. A key may repeat.
+    fn visit_keys(
+        &self,
+        lookup: &KeyLookup,
+        parameters: &[Datum<'_>],
+        slots: &[RowBatch],
+        mut visitor: impl FnMut(&[Datum<'_>]),
+    ) -> SqlResult<()> {
+        let arena = Arena::new();
+        let mut datums = SmallVec::<[Datum<'_>; 2]>::new();
+        let mut array = None;
+        for (position, part) in lookup.parts.iter().enumerate() {
+            let (KeyPart::Value(expression) | KeyPart::Array(expression)) = part else {
+                datums.push(Datum::Null);
+                continue;
+            };
+            let datum = expression.evaluate_with_parameters(&[], parameters, &arena)?;
+            if datum.is_null() {
+                return Ok(());
+            }
+            if matches!(part, KeyPart::Array(_)) {
+                array = datum.as_array().map(|elements| (position, elements));
+            }
+            datums.push(datum);
+        }
+        if let Some((position, elements)) = array {
+            for element in elements.iter().filter(|element| !element.is_null()) {
+                datums[position] = element;
+                visitor(&datums);
+            }
+        } else if let Some(slot) = self.key_slot {
+            for (row, _) in &slots[slot] {
+                let mut can_match = true;
+                for (datum, part) in datums.iter_mut().zip(&lookup.parts) {
+                    if let KeyPart::Joined { column, nulls_equal } = part {
+                        *datum = row.get_datum(*column);
+                        can_match &= *nulls_equal || !datum.is_null();
+                    }
+                }
+                if can_match {
+                    visitor(&datums);
+                }
+            }
+        } else {
+            visitor(&datums);
+        }
+        Ok(())
+    }
+
+    fn bind_plan(&self, parameters: &[Datum<'_>]) -> SqlResult<Option<Arc<PeekPlan>>> {
+        let Some(plan) = self.plan.as_deref().filter(|_| self.plan_has_parameters || self.limit.is_some()) else {
+            return Ok(self.plan.clone());
+        };
+        let mut plan = plan.clone();
+        list_plan_scalars(&mut plan).into_iter().for_each(|expression| bind_parameters(expression, parameters));
+        if let Some(RowLimit { order, limit, offset }) = &self.limit {
+            let limit = RowWindow::evaluate(limit, offset, parameters)?.get_end();
+            let is_ordered = matches!(&self.access, Access::Range(lookup) if lookup.order != ScanOrder::Any);
+            plan.reduction = match limit {
+                usize::MAX => Reduction::None,
+                _ if is_ordered || order.is_empty() => Reduction::Limit(limit),
+                _ => Reduction::TopK { order: order.clone(), limit },
+            };
+        }
+        Ok(Some(Arc::new(plan)))
+    }
+}
+
+/// Returns the expressions that a worker evaluates.
+pub(super) fn list_plan_scalars(plan: &mut PeekPlan) -> Vec<&mut ScalarExpr> {
+    let mut scalars: Vec<_> = plan.mfp.list_scalars_mut().collect();
+    if let Reduction::Aggregate { group_key, aggregates } = &mut plan.reduction {
+        scalars.extend(
+            group_key.iter_mut().chain(aggregates.iter_mut().flat_map(|aggregate| aggregate.list_scalars_mut())),
+        );
+    }
+    scalars
+}
+
+/// Concatenates the answers to the peeks of one fetch.
+pub(crate) fn concatenate_batches(mut batches: impl ExactSizeIterator<Item = RowBatch>) -> RowBatch {
+    if batches.len() <= 1 {
+        return batches.next().unwrap_or_default();
+    }
+    let mut rows = RowBatchBuilder::new();
+    batches.for_each(|batch| rows.push_batch(&batch));
+    rows.finish()
+}
+
+/// Returns the range of one execution, or `None` if it compares with NULL.
+fn build_range(lookup: &RangeLookup, parameters: &[Datum<'_>], arena: &Arena) -> SqlResult<Option<KeyRange>> {
+    let mut has_null = false;
+    let mut build_key = |bound: Option<&ScalarExpr>| -> SqlResult<KeyPacker> {
+        let mut packer = KeyPacker::new();
+        for value in lookup.prefix.iter().chain(bound) {
+            let datum = value.evaluate_with_parameters(&[], parameters, arena)?;
+            has_null |= datum.is_null();
+            packer.push(datum);
+        }
+        Ok(packer)
+    };
+    let mut build_bound = |bound: &Bound<ScalarExpr>, excludes_null: bool| -> SqlResult<Bound<Key>> {
+        Ok(match bound {
+            Bound::Included(value) => Bound::Included(build_key(Some(value))?.finish()),
+            Bound::Excluded(value) => Bound::Excluded(build_key(Some(value))?.finish()),
+            Bound::Unbounded if excludes_null => {
+                let mut packer = build_key(None)?;
+                packer.push(Datum::Null);
+                Bound::Excluded(packer.finish())
+            }
+            Bound::Unbounded if lookup.prefix.is_empty() => Bound::Unbounded,
+            Bound::Unbounded => Bound::Included(build_key(None)?.finish()),
+        })
+    };
+    let lower = build_bound(&lookup.lower, false)?;
+    let upper = build_bound(&lookup.upper, lookup.lower != Bound::Unbounded)?;
+    Ok((!has_null).then(|| KeyRange { columns: lookup.columns.clone(), lower, upper, order: lookup.order }))
+}

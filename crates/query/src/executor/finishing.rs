@@ -1,0 +1,103 @@
+//! The final sort, offset, limit and projection of a query.
+
+use tidemark_expr::{Finishing, ScalarExpr};
+use tidemark_repr::{Arena, Datum, Diff, KeyPacker, Row, RowBatch, RowPacker, RowRef, SqlError, SqlResult, SqlState};
+
+use super::budget::{Budget, MemoryAccount};
+
+const INVALID_ROW_COUNT_IN_LIMIT: SqlState = SqlState(*b"2201W");
+const INVALID_ROW_COUNT_IN_OFFSET: SqlState = SqlState(*b"2201X");
+
+/// The `LIMIT` and `OFFSET` expressions of a query or of a `TopK`.
+#[derive(Clone, Copy)]
+pub(super) struct RowWindow {
+    offset: usize,
+    limit: usize,
+}
+
+impl RowWindow {
+    pub(super) fn evaluate(
+        limit: &Option<ScalarExpr>,
+        offset: &Option<ScalarExpr>,
+        parameters: &[Datum<'_>],
+    ) -> SqlResult<Self> {
+        let evaluate_count = |expression: &Option<ScalarExpr>, clause: &str, state: SqlState| {
+            let Some(expression) = expression else { return Ok(None) };
+            let count = expression.evaluate_with_parameters(&[], parameters, &Arena::new())?.as_int();
+            let count = count.map(usize::try_from).transpose();
+            count.map_err(|_| SqlError::new(state, format!("{clause} must not be negative")))
+        };
+        Ok(Self {
+            offset: evaluate_count(offset, "OFFSET", INVALID_ROW_COUNT_IN_OFFSET)?.unwrap_or(0),
+            limit: evaluate_count(limit, "LIMIT", INVALID_ROW_COUNT_IN_LIMIT)?.unwrap_or(usize::MAX),
+        })
+    }
+
+    /// Returns the number of leading rows that determine the result, or `usize::MAX` for all.
+    pub(super) fn get_end(&self) -> usize {
+        self.offset.saturating_add(self.limit)
+    }
+}
+
+/// Applies `finishing` to `batch`. Without a sort order, `batch` is already projected.
+pub(super) fn finish_rows(
+    finishing: &Finishing,
+    window: RowWindow,
+    batch: &RowBatch,
+    budget: &mut Budget,
+    mut memory: MemoryAccount,
+) -> SqlResult<Vec<Row>> {
+    budget.charge_rows(batch.len())?;
+    if finishing.order.is_empty() {
+        return expand_rows(batch.iter(), window, RowRef::to_row, budget, memory);
+    }
+    let mut packer = KeyPacker::new();
+    let mut entries = Vec::with_capacity(batch.len());
+    for (row, diff) in batch {
+        for item in &finishing.order {
+            packer.push_ordered(row.get_datum(item.column), item.descending, item.nulls_first);
+        }
+        let entry = (packer.finish(), row, diff);
+        memory.charge_bytes(size_of_val(&entry) + entry.0.get_heap_size())?;
+        entries.push(entry);
+    }
+    if window.get_end() < entries.len() {
+        entries.select_nth_unstable(window.get_end());
+        entries.truncate(window.get_end());
+    }
+    entries.sort_unstable();
+    let (mut packer, mut columns) = (RowPacker::new(), Vec::new());
+    let project = |row| {
+        let mut datums = RowRef::iter(row);
+        columns.clear();
+        columns.extend(std::iter::from_fn(|| datums.next_encoded()));
+        finishing.project.iter().for_each(|column| packer.push_row(columns[*column]));
+        packer.finish()
+    };
+    expand_rows(entries.into_iter().map(|(_, row, diff)| (row, diff)), window, project, budget, memory)
+}
+
+/// Repeats each row as often as its diff says, and keeps those in `window`.
+fn expand_rows<'a>(
+    entries: impl Iterator<Item = (&'a RowRef, Diff)>,
+    RowWindow { mut offset, limit }: RowWindow,
+    mut project: impl FnMut(&'a RowRef) -> Row,
+    budget: &mut Budget,
+    mut memory: MemoryAccount,
+) -> SqlResult<Vec<Row>> {
+    let mut rows = Vec::new();
+    for (row, diff) in entries {
+        let count = usize::try_from(diff)
+            .map_err(|_| SqlError::internal(format!("a result row has the multiplicity {diff}")))?;
+        let skipped_count = count.min(offset);
+        offset -= skipped_count;
+        let count = (count - skipped_count).min(limit - rows.len());
+        if count > 0 {
+            let row = project(row);
+            budget.charge_rows(count - 1)?;
+            memory.charge_bytes(count.saturating_mul(size_of::<Row>() + row.get_heap_size()))?;
+            rows.extend(std::iter::repeat_n(row, count));
+        }
+    }
+    Ok(rows)
+}

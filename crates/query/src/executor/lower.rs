@@ -1,0 +1,346 @@
+//! Lowering of an optimized plan to a program.
+//!
+//! The right input of a join is lowered under a [`Restriction`]: only rows whose key occurs in the
+//! left input matter. The restriction travels down to a fetch, which turns it into index lookups. It
+//! passes only operators that keep the result exact for those keys; other rows may be missing.
+
+use std::collections::HashMap;
+
+use tidemark_expr::{ContextValue, Finishing, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
+use tidemark_repr::{SqlError, SqlResult};
+use tidemark_sql::Catalog;
+
+use super::access::JoinedColumn;
+use super::fetch::{Fetch, RowLimit};
+use super::program::{Operation, Program, Recursion, Round, Slot, Step};
+use super::stream::Stream;
+use crate::optimizer::{Analyzer, COLLECTION_ROW_COUNT};
+use crate::scalar::remap_columns;
+
+/// What a program is used for, which limits what workers may evaluate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LoweringMode {
+    /// Everything possible is pushed to the workers.
+    Pushdown,
+    /// Tables return whole rows, which the transaction's own writes can replace.
+    OwnWrites,
+    /// No limit is pushed, so ties are broken exactly as in a dataflow.
+    Deterministic,
+}
+
+/// Only the rows that match some row of `left` in `keys` are needed.
+#[derive(Clone)]
+pub(super) struct Restriction<'a> {
+    pub(super) left: &'a Stream,
+    pub(super) keys: &'a [JoinKey],
+    pub(super) columns: Vec<JoinedColumn>,
+    pub(super) is_selective: bool,
+}
+
+/// What the consumer of a plan does not need.
+#[derive(Clone, Default)]
+pub(super) struct Hints<'a> {
+    pub(super) restriction: Option<Restriction<'a>>,
+    pub(super) limit: Option<RowLimit>,
+}
+
+impl<'a> Hints<'a> {
+    /// Returns the hints for an input. `find_source` maps an output column to the input column that it
+    /// copies. `keeps_rows` says that every input row yields at least one output row.
+    pub(super) fn map_columns(&self, keeps_rows: bool, find_source: impl Fn(usize) -> Option<usize>) -> Hints<'a> {
+        let mut restriction = self.restriction.clone();
+        if let Some(restriction) = &mut restriction {
+            restriction
+                .columns
+                .retain_mut(|joined| find_source(joined.column).map(|source| joined.column = source).is_some());
+        }
+        let mut limit = self.limit.clone().filter(|_| keeps_rows);
+        limit.take_if(|limit| {
+            !limit.order.iter_mut().all(|item| find_source(item.column).map(|source| item.column = source).is_some())
+        });
+        Hints { restriction, limit }
+    }
+}
+
+pub(super) struct Lowering<'a> {
+    pub(super) catalog: &'a Catalog,
+    pub(super) mode: LoweringMode,
+    analyzer: Analyzer<'a>,
+    /// The steps in dependency order.
+    steps: Vec<Step>,
+    fetches: Vec<Fetch>,
+    /// The first round in which each slot is filled.
+    slot_rounds: Vec<usize>,
+    system_slots: Vec<(Slot, String)>,
+    bindings: HashMap<LocalId, Slot>,
+    /// Fetches run once, so none may depend on an iteration.
+    is_in_recursion: bool,
+}
+
+/// Lowers `plan`, which `optimize` returned.
+pub(crate) fn lower_query(
+    mut plan: RelationExpr,
+    mut finishing: Finishing,
+    catalog: &Catalog,
+    mode: LoweringMode,
+) -> SqlResult<Program> {
+    let (parameter_count, context_values) = replace_context_values(&mut plan, &mut finishing);
+    let mut lowering = Lowering {
+        catalog,
+        mode,
+        analyzer: Analyzer::new(catalog),
+        steps: Vec::new(),
+        fetches: Vec::new(),
+        slot_rounds: Vec::new(),
+        system_slots: Vec::new(),
+        bindings: HashMap::new(),
+        is_in_recursion: false,
+    };
+    let Finishing { order, limit, offset, .. } = finishing.clone();
+    let limit = limit.is_some().then_some(RowLimit { order, limit, offset });
+    let output = lowering.lower_to_slot(&plan, &Hints { restriction: None, limit })?;
+
+    let Lowering { steps, fetches, slot_rounds, system_slots, .. } = lowering;
+    let mut rounds = Vec::new();
+    rounds.resize_with(slot_rounds.iter().max().map_or(1, |last| last + 1), Round::default);
+    steps.into_iter().for_each(|step| rounds[slot_rounds[step.output]].steps.push(step));
+    fetches.into_iter().for_each(|fetch| rounds[slot_rounds[fetch.output] - 1].fetches.push(fetch));
+    let slot_count = slot_rounds.len();
+    Ok(Program { rounds, slot_count, system_slots, parameter_count, context_values, output, finishing })
+}
+
+/// Turns context values into further parameters, so that an execution never copies an expression.
+/// Returns the number of statement parameters and the context values that follow them.
+fn replace_context_values(plan: &mut RelationExpr, finishing: &mut Finishing) -> (usize, Vec<ContextValue>) {
+    let mut visit_nodes = |mut visitor: &mut dyn FnMut(&mut ScalarExpr)| {
+        plan.visit_mut(&mut |plan| {
+            plan.list_scalars_mut().into_iter().for_each(|scalar| scalar.visit_mut(&mut visitor))
+        });
+        finishing.limit.iter_mut().chain(&mut finishing.offset).for_each(|scalar| scalar.visit_mut(&mut visitor));
+    };
+    let mut parameter_count = 0;
+    visit_nodes(&mut |node| {
+        if let ScalarExpr::Parameter(index) = node {
+            parameter_count = parameter_count.max(*index + 1);
+        }
+    });
+    let mut values = Vec::new();
+    visit_nodes(&mut |node| {
+        if let ScalarExpr::Context(value) = node {
+            let index = values.iter().position(|known| known == value).unwrap_or_else(|| {
+                values.push(value.clone());
+                values.len() - 1
+            });
+            *node = ScalarExpr::Parameter(parameter_count + index);
+        }
+    });
+    (parameter_count, values)
+}
+
+impl Lowering<'_> {
+    fn allocate_slot(&mut self, inputs: &[Slot], round_trip_count: usize) -> Slot {
+        let round = inputs.iter().map(|input| self.slot_rounds[*input]).max().unwrap_or(0);
+        self.slot_rounds.push(round + round_trip_count);
+        self.slot_rounds.len() - 1
+    }
+
+    fn add_step(&mut self, inputs: &[Slot], operation: Operation) -> Slot {
+        let output = self.allocate_slot(inputs, 0);
+        self.steps.push(Step { output, operation });
+        output
+    }
+
+    /// Adds `fetch` and assigns its output slot.
+    pub(super) fn add_fetch(&mut self, mut fetch: Fetch) -> Slot {
+        let output = self.allocate_slot(fetch.key_slot.as_slice(), 1);
+        fetch.output = output;
+        self.fetches.push(fetch);
+        output
+    }
+
+    pub(super) fn materialize_stream(&mut self, stream: Stream) -> Slot {
+        stream
+            .as_slot()
+            .unwrap_or_else(|| self.add_step(&stream.list_slots(), Operation::Pipeline(stream.into_pipeline())))
+    }
+
+    fn restart_stream(&mut self, stream: Stream) -> Stream {
+        let arity = stream.get_arity();
+        Stream::new(self.materialize_stream(stream), arity)
+    }
+
+    fn lower_to_slot(&mut self, plan: &RelationExpr, hints: &Hints<'_>) -> SqlResult<Slot> {
+        let stream = self.lower_plan(plan, hints)?;
+        Ok(self.materialize_stream(stream))
+    }
+
+    fn lower_plan(&mut self, plan: &RelationExpr, hints: &Hints<'_>) -> SqlResult<Stream> {
+        if let Some(stream) = self.lower_fetch(plan, hints)? {
+            return Ok(stream);
+        }
+        let select_prefix = |input: &RelationExpr, keeps_rows| {
+            let arity = input.get_arity();
+            hints.map_columns(keeps_rows, |column| (column < arity).then_some(column))
+        };
+        let stream = match plan {
+            RelationExpr::Project { input, columns } => self
+                .lower_plan(input, &hints.map_columns(true, |column| Some(columns[column])))?
+                .project(columns.clone()),
+            RelationExpr::Map { input, expressions } => {
+                self.lower_plan(input, &select_prefix(input, true))?.map(expressions)
+            }
+            RelationExpr::Filter { input, predicates } => {
+                self.lower_plan(input, &select_prefix(input, false))?.filter(predicates)
+            }
+            RelationExpr::FlatMap { input, function, arguments, with_ordinality } => {
+                self.lower_plan(input, &select_prefix(input, false))?.flat_map(function, arguments, *with_ordinality)
+            }
+            RelationExpr::BinaryJoin { kind: JoinKind::Full, left, right, keys, residual } => {
+                self.lower_full_join(left, right, keys, residual)?
+            }
+            RelationExpr::BinaryJoin { kind, left, right, keys, residual } => {
+                let stream = self.lower_plan(left, &select_prefix(left, *kind == JoinKind::Left))?;
+                let is_restricted = hints.restriction.as_ref().is_some_and(|restriction| restriction.is_selective);
+                let is_selective = is_restricted || self.analyzer.estimate_rows(left) < COLLECTION_ROW_COUNT / 100.0;
+                let right = self.lower_right_input(&stream, right, keys, is_selective)?;
+                stream.join(*kind, right, keys, residual)
+            }
+            RelationExpr::Let { id, value, body } => {
+                let slot = self.lower_to_slot(value, &Hints::default())?;
+                self.bindings.insert(*id, slot);
+                self.analyzer.add_binding(*id, value);
+                self.lower_plan(body, hints)?
+            }
+            _ => return Ok(Stream::new(self.lower_blocking(plan, hints)?, plan.get_arity())),
+        };
+        // A stream may be evaluated twice, the first time for lookup keys, so it must be repeatable.
+        let is_volatile = plan.list_scalars().into_iter().any(ScalarExpr::is_volatile);
+        Ok(if is_volatile { self.restart_stream(stream) } else { stream })
+    }
+
+    fn lower_right_input(
+        &mut self,
+        left: &Stream,
+        right: &RelationExpr,
+        keys: &[JoinKey],
+        is_selective: bool,
+    ) -> SqlResult<Stream> {
+        let columns = keys.iter().enumerate().filter_map(|(key_index, key)| {
+            Some(JoinedColumn { column: key.right.as_column()?, key_index, nulls_equal: key.nulls_equal })
+        });
+        let restriction =
+            (!self.is_in_recursion).then(|| Restriction { left, keys, columns: columns.collect(), is_selective });
+        let stream = self.lower_plan(right, &Hints { restriction, limit: None })?;
+        let is_small = self.analyzer.estimate_rows(right) <= 1.0;
+        Ok(if stream.is_joinable(is_small) { stream } else { self.restart_stream(stream) })
+    }
+
+    /// Lowers a full join to a left join and the right rows that have no match.
+    fn lower_full_join(
+        &mut self,
+        left: &RelationExpr,
+        right: &RelationExpr,
+        keys: &[JoinKey],
+        residual: &[ScalarExpr],
+    ) -> SqlResult<Stream> {
+        let (left_arity, right_arity) = (left.get_arity(), right.get_arity());
+        let left = Stream::new(self.lower_to_slot(left, &Hints::default())?, left_arity);
+        let right = Stream::new(self.lower_to_slot(right, &Hints::default())?, right_arity);
+        let positions: Vec<usize> = (right_arity..right_arity + left_arity).chain(0..right_arity).collect();
+        let swapped_keys: Vec<JoinKey> = keys.iter().cloned().map(crate::optimizer::swap_key).collect();
+        let swap_predicate = |predicate: &ScalarExpr| remap_columns(predicate.clone(), |column| positions[column]);
+        let swapped_residual: Vec<ScalarExpr> = residual.iter().map(swap_predicate).collect();
+        let unmatched = right.clone().join(JoinKind::Anti, left.clone(), &swapped_keys, &swapped_residual);
+        let unmatched = unmatched.map(&vec![ScalarExpr::new_null(); left_arity]).project(positions);
+        let inputs =
+            [left.join(JoinKind::Left, right, keys, residual), unmatched].map(|stream| self.materialize_stream(stream));
+        let slot = self.add_step(&inputs, Operation::Union { inputs: inputs.to_vec(), has_negation: false });
+        Ok(Stream::new(slot, left_arity + right_arity))
+    }
+
+    /// Lowers a leaf, or an operator that needs its whole input.
+    fn lower_blocking(&mut self, plan: &RelationExpr, hints: &Hints<'_>) -> SqlResult<Slot> {
+        let select_key = |key: &[usize]| hints.map_columns(false, |column| key.contains(&column).then_some(column));
+        let (input, input_hints) = match plan {
+            RelationExpr::Values { rows, .. } => return Ok(self.add_step(&[], Operation::Values(rows.clone()))),
+            RelationExpr::System { name, .. } => {
+                let slot = self.allocate_slot(&[], 0);
+                self.system_slots.push((slot, name.clone()));
+                return Ok(slot);
+            }
+            RelationExpr::LocalGet { id, .. } => {
+                return self
+                    .bindings
+                    .get(id)
+                    .copied()
+                    .ok_or_else(|| SqlError::internal(format!("{id:?} is not bound")));
+            }
+            RelationExpr::Negate { input } => {
+                let input = self.lower_to_slot(input, &Hints::default())?;
+                return Ok(self.add_step(&[input], Operation::Negate(input)));
+            }
+            RelationExpr::Union { inputs } => return self.lower_union(inputs),
+            RelationExpr::Recursive { id, initial, step, is_distinct } => {
+                return self.lower_recursion(*id, initial, step, *is_distinct);
+            }
+            RelationExpr::Reduce { input, group_key, aggregates } => {
+                let input_hints = hints.map_columns(false, |column| group_key.get(column)?.as_column());
+                if let Some(slot) = self.lower_aggregate_fetch(input, group_key, aggregates, &input_hints)? {
+                    return Ok(slot);
+                }
+                (input, input_hints)
+            }
+            RelationExpr::TopK { input, group_key, order, limit, offset } => {
+                let mut input_hints = select_key(group_key);
+                input_hints.limit = (group_key.is_empty() && limit.is_some()).then(|| RowLimit {
+                    order: order.clone(),
+                    limit: limit.clone(),
+                    offset: offset.clone(),
+                });
+                (input, input_hints)
+            }
+            RelationExpr::Window { input, partition_key, .. } => (input, select_key(partition_key)),
+            RelationExpr::Distinct { input } => (input, hints.map_columns(false, Some)),
+            RelationExpr::Threshold { input } => (input, Hints::default()),
+            _ => return Err(SqlError::internal("the plan was not optimized before lowering")),
+        };
+        let slot = self.lower_to_slot(input, &input_hints)?;
+        let mut node = plan.clone();
+        node.list_inputs_mut().into_iter().for_each(|child| *child = RelationExpr::new_empty(input.get_arity()));
+        Ok(self.add_operator(node, slot))
+    }
+
+    /// Adds the root operator of `node`, applied to `input`.
+    pub(super) fn add_operator(&mut self, node: RelationExpr, input: Slot) -> Slot {
+        self.add_step(&[input], Operation::Operator { node: Box::new(node), input })
+    }
+
+    fn lower_union(&mut self, plans: &[RelationExpr]) -> SqlResult<Slot> {
+        let mut has_negation = false;
+        let mut inputs = Vec::new();
+        for plan in plans {
+            plan.visit(&mut |operator| has_negation |= matches!(operator, RelationExpr::Negate { .. }));
+            inputs.push(self.lower_to_slot(plan, &Hints::default())?);
+        }
+        Ok(self.add_step(&inputs.clone(), Operation::Union { inputs, has_negation }))
+    }
+
+    fn lower_recursion(
+        &mut self,
+        id: LocalId,
+        initial: &RelationExpr,
+        step: &RelationExpr,
+        is_distinct: bool,
+    ) -> SqlResult<Slot> {
+        let initial = self.lower_to_slot(initial, &Hints::default())?;
+        let working = self.allocate_slot(&[initial], 0);
+        self.bindings.insert(id, working);
+        let first_step = self.steps.len();
+        let was_in_recursion = std::mem::replace(&mut self.is_in_recursion, true);
+        let next = self.lower_to_slot(step, &Hints::default())?;
+        self.is_in_recursion = was_in_recursion;
+        let body = self.steps.split_off(first_step);
+        let inputs: Vec<Slot> = (working..self.slot_rounds.len()).chain([next]).collect();
+        Ok(self.add_step(&inputs, Operation::Recursive(Recursion { initial, working, body, next, is_distinct })))
+    }
+}

@@ -1,0 +1,26 @@
+//! The one-shot executor.
+//!
+//! A plan is lowered once to a [`Program`](program::Program): a sequence of rounds. Each round runs
+//! local steps and then sends all peeks whose keys are known by then, so the number of network round
+//! trips is the depth of the chain of dependent lookups, not the number of collections.
+//!
+//! Local steps start on the calling task with a small work budget. A step that exhausts it restarts
+//! on a bounded pool of blocking threads, so a large query never delays a small one.
+
+mod access;
+mod budget;
+mod execution;
+mod fetch;
+mod finishing;
+mod join_table;
+mod lower;
+mod pipeline;
+mod program;
+mod pushdown;
+mod stream;
+
+pub(crate) use access::Access;
+pub(crate) use execution::execute_program;
+pub(crate) use fetch::{Fetch, MAX_KEYS_PER_PEEK, concatenate_batches};
+pub(crate) use lower::{LoweringMode, lower_query};
+pub(crate) use program::Program;

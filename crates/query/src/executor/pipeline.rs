@@ -1,0 +1,271 @@
+//! Fused execution of maps, filters, table functions and a left-deep chain of joins.
+//!
+//! All stages share one array of registers. Each source row is decoded once and flows through the
+//! stages depth first, so a join of 30 inputs builds no intermediate row.
+
+use tidemark_expr::{JoinKey, JoinKind, ScalarExpr, TableFunction};
+use tidemark_repr::{
+    Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
+};
+
+use super::budget::{Budget, MemoryAccount};
+use super::join_table::JoinTable;
+use super::program::Slot;
+
+/// Up to this many candidate pairs, a nested loop is cheaper than building a hash table.
+const MAX_NESTED_LOOP_ROW_COUNT: usize = 4;
+
+/// A source, the stages that its rows pass, and the registers that are output.
+#[derive(Clone, Debug)]
+pub(super) struct Pipeline {
+    pub(super) source: Input,
+    pub(super) stages: Vec<Stage>,
+    pub(super) register_count: usize,
+    pub(super) output: Vec<usize>,
+}
+
+/// Columns of a slot, decoded into consecutive registers.
+#[derive(Clone, Debug)]
+pub(super) struct Input {
+    pub(super) slot: Slot,
+    /// The decoded columns in ascending order.
+    pub(super) columns: Vec<usize>,
+    pub(super) first_register: usize,
+}
+
+/// One stage. All its expressions read registers.
+#[derive(Clone, Debug)]
+pub(super) enum Stage {
+    Filter(Vec<ScalarExpr>),
+    Map { first_register: usize, expressions: Vec<ScalarExpr> },
+    FlatMap { first_register: usize, function: TableFunction, arguments: Vec<ScalarExpr>, with_ordinality: bool },
+    Join(JoinStage),
+}
+
+/// A join of the rows so far with `right`. The kind is not `Full`.
+#[derive(Clone, Debug)]
+pub(super) struct JoinStage {
+    pub(super) kind: JoinKind,
+    pub(super) right: Input,
+    pub(super) keys: Vec<JoinKey>,
+    pub(super) residual: Vec<ScalarExpr>,
+}
+
+impl Input {
+    #[inline]
+    fn decode_row<'a>(&self, row: &'a RowRef, registers: &mut [Datum<'a>]) {
+        let mut datums = row.iter();
+        let mut next_column = 0;
+        for (register, &column) in registers[self.first_register..].iter_mut().zip(&self.columns) {
+            *register = datums.nth(column - next_column).unwrap_or_default();
+            next_column = column + 1;
+        }
+    }
+}
+
+/// What stays constant while a pipeline runs.
+#[derive(Clone, Copy)]
+struct Scope<'a> {
+    pipeline: &'a Pipeline,
+    slots: &'a [RowBatch],
+    parameters: &'a [Datum<'a>],
+    /// The hash table of each stage that has one. Empty if none has.
+    tables: &'a [Option<JoinTable<'a>>],
+    arena: &'a Arena,
+}
+
+/// The output of a running pipeline.
+struct Sink<'a> {
+    rows: RowBatchBuilder,
+    packer: RowPacker,
+    budget: &'a mut Budget,
+    memory: MemoryAccount,
+}
+
+impl Pipeline {
+    /// Runs the pipeline. It may stop once it has output `row_limit` rows.
+    pub(super) fn run(
+        &self,
+        slots: &[RowBatch],
+        parameters: &[Datum<'_>],
+        row_limit: usize,
+        budget: &mut Budget,
+        memory: MemoryAccount,
+    ) -> SqlResult<RowBatch> {
+        let source = &slots[self.source.slot];
+        if source.is_empty() {
+            return Ok(RowBatch::default());
+        }
+        let mut sink = Sink { rows: RowBatchBuilder::with_capacity(256), packer: RowPacker::new(), budget, memory };
+        let tables = self.build_tables(slots, parameters, &mut sink)?;
+        let (mut arena, mut buffer) = (Arena::new(), DatumBuffer::default());
+        for (row, diff) in source {
+            if sink.rows.len() >= row_limit {
+                break;
+            }
+            sink.budget.charge_rows(1)?;
+            let mut registers = buffer.take();
+            registers.resize(self.register_count, Datum::Null);
+            self.source.decode_row(row, &mut registers);
+            let scope = Scope { pipeline: self, slots, parameters, tables: &tables, arena: &arena };
+            scope.run_stages(0, &mut registers, diff, &mut sink)?;
+            buffer.restore(registers);
+            arena.reset();
+        }
+        Ok(sink.rows.finish())
+    }
+
+    fn build_tables<'a>(
+        &self,
+        slots: &'a [RowBatch],
+        parameters: &[Datum<'_>],
+        sink: &mut Sink<'_>,
+    ) -> SqlResult<Vec<Option<JoinTable<'a>>>> {
+        let mut tables = Vec::new();
+        for (index, stage) in self.stages.iter().enumerate() {
+            let Stage::Join(join) = stage else { continue };
+            let rows = &slots[join.right.slot];
+            if join.keys.is_empty() || rows.len() <= MAX_NESTED_LOOP_ROW_COUNT {
+                continue;
+            }
+            sink.budget.charge_rows(rows.len())?;
+            sink.memory.charge_bytes(JoinTable::estimate_bytes(rows.len()))?;
+            let mut table = JoinTable::with_capacity(rows.len());
+            let arena = Arena::new();
+            let mut registers = vec![Datum::Null; self.register_count];
+            for (row, diff) in rows {
+                join.right.decode_row(row, &mut registers);
+                let key =
+                    join.keys.iter().map(|key| key.right.evaluate_with_parameters(&registers, parameters, &arena));
+                table.insert_row(table.hash_key(key)?, row, diff);
+            }
+            tables.resize_with(index, || None);
+            tables.push(Some(table));
+        }
+        Ok(tables)
+    }
+}
+
+impl<'a> Scope<'a> {
+    #[inline]
+    fn evaluate(&self, expression: &'a ScalarExpr, registers: &[Datum<'a>]) -> SqlResult<Datum<'a>> {
+        expression.evaluate_with_parameters(registers, self.parameters, self.arena)
+    }
+
+    /// Returns whether all `predicates` are TRUE. A row that one of them rejects raises no error.
+    #[inline]
+    fn passes_predicates(&self, predicates: &'a [ScalarExpr], registers: &[Datum<'a>]) -> SqlResult<bool> {
+        let mut outcome = Ok(true);
+        for predicate in predicates {
+            match self.evaluate(predicate, registers) {
+                Ok(value) if value.is_true() => {}
+                Ok(_) => return Ok(false),
+                Err(error) => outcome = outcome.and(Err(error)),
+            }
+        }
+        outcome
+    }
+
+    /// Passes the row in `registers` through the stages from `first_stage` on.
+    fn run_stages(
+        &self,
+        first_stage: usize,
+        registers: &mut [Datum<'a>],
+        diff: Diff,
+        sink: &mut Sink<'_>,
+    ) -> SqlResult<()> {
+        for (index, stage) in self.pipeline.stages.iter().enumerate().skip(first_stage) {
+            match stage {
+                Stage::Filter(predicates) => {
+                    if !self.passes_predicates(predicates, registers)? {
+                        return Ok(());
+                    }
+                }
+                Stage::Map { first_register, expressions } => {
+                    for (register, expression) in (*first_register..).zip(expressions) {
+                        registers[register] = self.evaluate(expression, registers)?;
+                    }
+                }
+                Stage::FlatMap { first_register, function, arguments, with_ordinality } => {
+                    let arguments = arguments.iter().map(|argument| self.evaluate(argument, registers));
+                    let arguments = arguments.collect::<SqlResult<Vec<_>>>()?;
+                    let mut ordinal = 0;
+                    return function.evaluate(&arguments, self.arena, &mut |datums| {
+                        sink.budget.charge_rows(1)?;
+                        registers[*first_register..][..datums.len()].copy_from_slice(datums);
+                        ordinal += 1;
+                        if *with_ordinality {
+                            registers[first_register + datums.len()] = Datum::Int(ordinal);
+                        }
+                        self.run_stages(index + 1, registers, diff, sink)
+                    });
+                }
+                Stage::Join(join) => {
+                    return match self.tables.get(index) {
+                        Some(Some(table)) => {
+                            let hash =
+                                table.hash_key(join.keys.iter().map(|key| self.evaluate(&key.left, registers)))?;
+                            self.join_candidates(index, join, table.list_candidates(hash), registers, diff, sink)
+                        }
+                        _ => {
+                            self.join_candidates(index, join, self.slots[join.right.slot].iter(), registers, diff, sink)
+                        }
+                    };
+                }
+            }
+        }
+        let row = sink.packer.pack(self.pipeline.output.iter().map(|register| registers[*register]));
+        sink.rows.push(row, diff);
+        sink.memory.check_room(sink.rows.get_byte_size() + self.arena.get_allocated_bytes())
+    }
+
+    fn join_candidates(
+        &self,
+        stage_index: usize,
+        join: &'a JoinStage,
+        candidates: impl Iterator<Item = (&'a RowRef, Diff)>,
+        registers: &mut [Datum<'a>],
+        diff: Diff,
+        sink: &mut Sink<'_>,
+    ) -> SqlResult<()> {
+        let mut has_match = false;
+        for (row, right_diff) in candidates {
+            sink.budget.charge_rows(1)?;
+            join.right.decode_row(row, registers);
+            if !self.matches_keys(&join.keys, registers)? || !self.passes_predicates(&join.residual, registers)? {
+                sink.memory.check_room(self.arena.get_allocated_bytes())?;
+                continue;
+            }
+            has_match = true;
+            if !join.kind.has_right_columns() {
+                break;
+            }
+            let product = diff.checked_mul(right_diff).ok_or_else(report_multiplicity_overflow)?;
+            self.run_stages(stage_index + 1, registers, product, sink)?;
+        }
+        match (join.kind, has_match) {
+            (JoinKind::Semi, true) | (JoinKind::Anti, false) => {}
+            (JoinKind::Left, false) => {
+                registers[join.right.first_register..][..join.right.columns.len()].fill(Datum::Null);
+            }
+            _ => return Ok(()),
+        }
+        self.run_stages(stage_index + 1, registers, diff, sink)
+    }
+
+    #[inline]
+    fn matches_keys(&self, keys: &'a [JoinKey], registers: &[Datum<'a>]) -> SqlResult<bool> {
+        for key in keys {
+            let left = self.evaluate(&key.left, registers)?;
+            if (left.is_null() && !key.nulls_equal) || left != self.evaluate(&key.right, registers)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+#[cold]
+fn report_multiplicity_overflow() -> SqlError {
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("a join produces more than {} rows", Diff::MAX))
+}

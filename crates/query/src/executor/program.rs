@@ -1,0 +1,82 @@
+//! The executable form of a query.
+
+use tidemark_expr::{ContextValue, Finishing, RelationExpr, ScalarExpr};
+
+use super::fetch::Fetch;
+use super::pipeline::Pipeline;
+
+/// The index of an intermediate result.
+pub(super) type Slot = usize;
+
+/// A lowered query. Expressions in it read parameters but no context values.
+#[derive(Debug)]
+pub(crate) struct Program {
+    /// The rounds in execution order. The last one has no fetches.
+    pub(super) rounds: Vec<Round>,
+    pub(super) slot_count: usize,
+    /// The slots that the caller fills with system relations, each with the relation's name.
+    pub(super) system_slots: Vec<(Slot, String)>,
+    /// The number of statement parameters that the program reads.
+    pub(super) parameter_count: usize,
+    /// Context values, which are passed as further parameters.
+    pub(super) context_values: Vec<ContextValue>,
+    pub(super) output: Slot,
+    pub(super) finishing: Finishing,
+}
+
+/// Local steps, followed by the fetches that they enable.
+#[derive(Debug, Default)]
+pub(super) struct Round {
+    pub(super) steps: Vec<Step>,
+    pub(super) fetches: Vec<Fetch>,
+}
+
+/// A local computation that fills one slot.
+#[derive(Debug)]
+pub(super) struct Step {
+    pub(super) output: Slot,
+    pub(super) operation: Operation,
+}
+
+#[derive(Debug)]
+pub(super) enum Operation {
+    Values(Vec<Vec<ScalarExpr>>),
+    Pipeline(Pipeline),
+    /// The root operator of `node`, which the dataflow crate evaluates over `input`.
+    Operator {
+        node: Box<RelationExpr>,
+        input: Slot,
+    },
+    Negate(Slot),
+    /// The concatenation of `inputs`. With `has_negation`, opposite diffs cancel.
+    Union {
+        inputs: Vec<Slot>,
+        has_negation: bool,
+    },
+    Recursive(Recursion),
+}
+
+/// `WITH RECURSIVE`.
+#[derive(Debug)]
+pub(super) struct Recursion {
+    pub(super) initial: Slot,
+    /// The slot from which `body` reads the rows of the previous iteration.
+    pub(super) working: Slot,
+    pub(super) body: Vec<Step>,
+    /// The slot in which `body` leaves the rows of the next iteration.
+    pub(super) next: Slot,
+    pub(super) is_distinct: bool,
+}
+
+impl Program {
+    /// Returns whether an expression reads `mz_now()`.
+    pub(crate) fn reads_timestamp(&self) -> bool {
+        self.context_values.contains(&ContextValue::MzNow)
+    }
+
+    /// Returns all fetches, each with the zero-based round in which it is sent.
+    pub(crate) fn list_fetches(&self) -> impl Iterator<Item = (usize, &Fetch)> {
+        let rounds = self.rounds.iter().enumerate();
+        rounds.flat_map(|(index, round)| round.fetches.iter().map(move |fetch| (index, fetch)))
+    }
+}

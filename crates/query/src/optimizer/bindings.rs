@@ -1,0 +1,111 @@
+//! Renaming and inlining of `Let` bindings.
+
+use std::collections::HashMap;
+
+use tidemark_expr::{LocalId, RelationExpr, ScalarExpr};
+
+/// Gives every binding a unique identifier. Inlined views reuse identifiers.
+pub(super) fn rename_bindings(plan: &mut RelationExpr) {
+    rename_in_scope(plan, &mut Vec::new(), &mut 0);
+}
+
+fn rename_in_scope(plan: &mut RelationExpr, scope: &mut Vec<(LocalId, LocalId)>, count: &mut u32) {
+    match plan {
+        RelationExpr::Let { id, value, body } | RelationExpr::Recursive { id, initial: value, step: body, .. } => {
+            rename_in_scope(value, scope, count);
+            scope.push((*id, LocalId(*count)));
+            *id = LocalId(*count);
+            *count += 1;
+            rename_in_scope(body, scope, count);
+            scope.pop();
+        }
+        RelationExpr::LocalGet { id, .. } => {
+            if let Some((_, renamed)) = scope.iter().rfind(|(original, _)| original == id) {
+                *id = *renamed;
+            }
+        }
+        _ => {
+            for input in plan.list_inputs_mut() {
+                rename_in_scope(input, scope, count);
+            }
+        }
+    }
+}
+
+/// Removes the bindings that are unused, used once, or no more expensive than a reference.
+pub(super) fn inline_bindings(plan: &mut RelationExpr) {
+    let mut reference_counts = HashMap::new();
+    count_references(plan, &mut reference_counts);
+    if !reference_counts.is_empty() {
+        inline_in_scope(plan, &reference_counts, &mut HashMap::new());
+    }
+}
+
+/// Counts the references to each binding, except those in the values of unused bindings.
+fn count_references(plan: &RelationExpr, counts: &mut HashMap<LocalId, usize>) {
+    match plan {
+        RelationExpr::LocalGet { id, .. } => *counts.entry(*id).or_default() += 1,
+        RelationExpr::Let { id, value, body } => {
+            count_references(body, counts);
+            if *counts.entry(*id).or_default() > 0 {
+                count_references(value, counts);
+            }
+        }
+        _ => {
+            for input in plan.list_inputs() {
+                count_references(input, counts);
+            }
+        }
+    }
+}
+
+fn inline_in_scope(
+    plan: &mut RelationExpr,
+    counts: &HashMap<LocalId, usize>,
+    values: &mut HashMap<LocalId, RelationExpr>,
+) {
+    match plan {
+        RelationExpr::Let { id, value, body } => {
+            let count = counts.get(id).copied().unwrap_or(0);
+            if count > 0 {
+                inline_in_scope(value, counts, values);
+            }
+            let is_inlined = count == 0 || is_trivial(value) || (count == 1 && !has_volatile(value));
+            if is_inlined {
+                values.insert(*id, value.take());
+            }
+            inline_in_scope(body, counts, values);
+            if is_inlined {
+                *plan = body.take();
+            }
+        }
+        RelationExpr::LocalGet { id, .. } => {
+            let is_last_reference = counts.get(id) == Some(&1);
+            if let Some(value) = values.get_mut(id) {
+                *plan = if is_last_reference { value.take() } else { value.clone() };
+            }
+        }
+        _ => {
+            for input in plan.list_inputs_mut() {
+                inline_in_scope(input, counts, values);
+            }
+        }
+    }
+}
+
+fn is_trivial(plan: &RelationExpr) -> bool {
+    match plan {
+        RelationExpr::Get { .. } | RelationExpr::LocalGet { .. } => true,
+        RelationExpr::Values { rows, .. } => rows.len() <= 1 && !has_volatile(plan),
+        RelationExpr::Project { input, .. } | RelationExpr::Map { input, .. } => {
+            let is_projection = matches!(plan, RelationExpr::Project { .. });
+            let is_single_row = matches!(**input, RelationExpr::Values { .. });
+            is_trivial(input) && (is_projection || (is_single_row && !has_volatile(plan)))
+        }
+        _ => false,
+    }
+}
+
+fn has_volatile(plan: &RelationExpr) -> bool {
+    plan.list_scalars().into_iter().any(ScalarExpr::is_volatile) || plan.list_inputs().into_iter().any(has_volatile)
+}

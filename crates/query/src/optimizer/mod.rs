@@ -1,0 +1,35 @@
+//! The rule-based optimizer, shared by one-shot queries and dataflows.
+//!
+//! The result depends only on the plan and on the keys of the collections, which never change, so
+//! every replica of a view derives the same dataflow.
+//!
+//! An optimized plan has no n-ary `Join`: inner joins are left-deep trees of `BinaryJoin`, in
+//! execution order. Each predicate sits on the lowest operator that has its columns, and no
+//! operator produces a column that nothing reads. `Let` identifiers are unique.
+
+mod bindings;
+mod join_order;
+mod joins;
+mod predicates;
+mod projections;
+mod properties;
+mod simplify;
+
+use tidemark_expr::RelationExpr;
+use tidemark_sql::Catalog;
+
+pub(crate) use joins::swap_key;
+pub(crate) use properties::{Analyzer, COLLECTION_ROW_COUNT};
+
+/// Returns a plan with the same result as `plan` that is cheaper to execute and to maintain.
+pub fn optimize(mut plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    bindings::rename_bindings(&mut plan);
+    bindings::inline_bindings(&mut plan);
+    plan.visit_mut(&mut simplify::fold_scalars);
+    let plan = predicates::Pushdown::new(catalog).push_predicates(plan, Vec::new());
+    let mut plan = projections::prune_columns(plan);
+    plan.visit_mut(&mut simplify::simplify_operator);
+    bindings::inline_bindings(&mut plan);
+    plan.visit_mut(&mut simplify::simplify_operator);
+    plan
+}

@@ -1,0 +1,87 @@
+//! Queries that are planned once and executed many times.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use tidemark_expr::{Finishing, RelationExpr};
+use tidemark_repr::{CollectionId, SqlResult};
+use tidemark_sql::Catalog;
+
+use crate::executor::{LoweringMode, Program, lower_query};
+use crate::explain::{explain_fetches, explain_finishing, explain_plan};
+use crate::optimize;
+
+/// An optimized and lowered query. It is valid for the catalog version that it was prepared with.
+#[derive(Debug)]
+pub struct PreparedQuery {
+    plan: RelationExpr,
+    finishing: Finishing,
+    program: Arc<Program>,
+    /// The program for transactions that have written one of `collections`, lowered on first use.
+    own_writes_program: OnceLock<SqlResult<Arc<Program>>>,
+    collections: Vec<CollectionId>,
+    system_relations: Vec<String>,
+}
+
+impl PreparedQuery {
+    /// Plans the unoptimized `relation`, followed by `finishing`.
+    pub fn new(relation: RelationExpr, mut finishing: Finishing, catalog: &Catalog) -> SqlResult<Self> {
+        // The result columns come first, followed by those that only the sort reads.
+        let mut columns = finishing.project.clone();
+        finishing.project = (0..columns.len()).collect();
+        for item in &mut finishing.order {
+            item.column = columns.iter().position(|column| *column == item.column).unwrap_or_else(|| {
+                columns.push(item.column);
+                columns.len() - 1
+            });
+        }
+        let plan = optimize(relation.project(columns), catalog);
+        let mut system_relations = BTreeSet::new();
+        plan.visit(&mut |operator| {
+            if let RelationExpr::System { name, .. } = operator {
+                system_relations.insert(name.clone());
+            }
+        });
+        Ok(Self {
+            program: Arc::new(lower_query(plan.clone(), finishing.clone(), catalog, LoweringMode::Pushdown)?),
+            own_writes_program: OnceLock::new(),
+            collections: plan.list_collections().into_iter().collect(),
+            system_relations: system_relations.into_iter().collect(),
+            plan,
+            finishing,
+        })
+    }
+
+    /// Returns the tables and materialized views that the query reads, in ascending order.
+    pub fn get_collections(&self) -> &[CollectionId] {
+        &self.collections
+    }
+
+    /// Returns the names of the system relations whose rows the caller must supply in
+    /// [`StatementContext::system_rows`](crate::StatementContext::system_rows).
+    pub fn get_system_relations(&self) -> &[String] {
+        &self.system_relations
+    }
+
+    /// Returns whether the result depends on the read timestamp: on a collection or on `mz_now()`.
+    pub fn needs_timestamp(&self) -> bool {
+        !self.collections.is_empty() || self.program.reads_timestamp()
+    }
+
+    /// Returns the lines of `EXPLAIN`: the optimized plan, then the peeks of each round trip.
+    pub fn explain(&self, catalog: &Catalog) -> Vec<String> {
+        let mut lines = Vec::from_iter(explain_finishing(&self.finishing));
+        lines.extend(explain_plan(&self.plan, catalog));
+        lines.extend(explain_fetches(&self.program));
+        lines
+    }
+
+    pub(crate) fn get_program(&self, has_own_writes: bool, catalog: &Catalog) -> SqlResult<&Arc<Program>> {
+        if !has_own_writes {
+            return Ok(&self.program);
+        }
+        let lower =
+            || lower_query(self.plan.clone(), self.finishing.clone(), catalog, LoweringMode::OwnWrites).map(Arc::new);
+        self.own_writes_program.get_or_init(lower).as_ref().map_err(Clone::clone)
+    }
+}

@@ -1,0 +1,121 @@
+//! The rows of `COPY ... FROM`.
+
+use std::borrow::Cow;
+
+use tidemark_expr::ScalarExpr;
+use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowPacker, RowRef, SqlResult};
+use tidemark_rpc::write::DELETE;
+use tidemark_sql::catalog::Table;
+use tidemark_sql::plan::{CopyFromPlan, OnConflict};
+
+use super::Transaction;
+use super::mutation::ROWS_PER_YIELD;
+use super::table_writer::{TableWriter, generate_hidden_key, get_table};
+use crate::{ReadSource, StatementContext};
+
+impl Transaction {
+    /// Buffers the rows of a `COPY` and returns their number. On an error it has no effect.
+    ///
+    /// Each of `rows` has one datum for each of the plan's columns. Without `CHANGES` the rows are inserted.
+    /// With it, the diff of each is `UPSERT` or `DELETE`, and they are applied in order without any read, so
+    /// the timestamp of `context` is unused.
+    pub async fn copy_rows(
+        &mut self,
+        plan: &CopyFromPlan,
+        rows: &RowBatch,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<u64> {
+        self.check_writable("COPY FROM")?;
+        let mut completer = RowCompleter::new(get_table(&plan.table)?, &plan.columns, context);
+        if !plan.is_changes {
+            let mut completed = Vec::with_capacity(rows.len());
+            completer
+                .process_rows(rows, |row, _, _| {
+                    completed.push(row.to_row());
+                    Ok(())
+                })
+                .await?;
+            let result = self.insert_rows(&plan.table, &completed, &OnConflict::Fail, &[], context, source).await?;
+            return Ok(result.row_count);
+        }
+        let mut writer = TableWriter::new(&plan.table, context)?;
+        let write = |row: &RowRef, datums: &[Datum<'_>], kind| match kind {
+            DELETE => writer.delete_row(datums),
+            _ => writer.upsert_row(row, datums),
+        };
+        completer.process_rows(rows, write).await?;
+        self.writes.append_writes(writer.into_partition_writes())?;
+        Ok(rows.len() as u64)
+    }
+}
+
+/// Turns the listed columns of an input row into a row with all stored columns.
+struct RowCompleter<'a> {
+    table: &'a Table,
+    columns: &'a [usize],
+    /// Whether the input has all stored columns in order, so that its bytes can be reused.
+    is_complete: bool,
+    /// The columns that are not listed and have a default.
+    defaults: Vec<(usize, Cow<'a, ScalarExpr>)>,
+    buffer: DatumBuffer,
+    packer: RowPacker,
+}
+
+impl<'a> RowCompleter<'a> {
+    fn new(table: &'a Table, columns: &'a [usize], context: &StatementContext<'_>) -> Self {
+        let unlisted = table.defaults.iter().enumerate().filter(|(column, _)| !columns.contains(column));
+        let defaults = unlisted
+            .filter_map(|(column, default)| Some((column, context.bind_expression(&default.as_ref()?.expression))));
+        Self {
+            table,
+            columns,
+            is_complete: columns.iter().copied().eq(0..table.columns.len()),
+            defaults: defaults.collect(),
+            buffer: DatumBuffer::default(),
+            packer: RowPacker::new(),
+        }
+    }
+
+    /// Calls `process` with each completed row, its datums and its diff, and lets other tasks run in between.
+    async fn process_rows(
+        &mut self,
+        rows: &RowBatch,
+        mut process: impl FnMut(&RowRef, &[Datum<'_>], Diff) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        for (index, (row, diff)) in rows.iter().enumerate() {
+            if index % ROWS_PER_YIELD == ROWS_PER_YIELD - 1 {
+                tokio::task::yield_now().await;
+            }
+            self.complete_row(row, |row, datums| process(row, datums, diff))?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn complete_row(
+        &mut self,
+        row: &RowRef,
+        process: impl FnOnce(&RowRef, &[Datum<'_>]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let arena = Arena::new();
+        let mut datums = self.buffer.take();
+        let row = if self.is_complete {
+            datums.extend(row);
+            row
+        } else {
+            datums.resize(self.table.columns.len(), Datum::Null);
+            self.columns.iter().zip(row).for_each(|(column, datum)| datums[*column] = datum);
+            for (column, default) in &self.defaults {
+                datums[*column] = default.evaluate(&[], &arena)?;
+            }
+            if let Some(column) = self.table.hidden_key {
+                datums[column] = generate_hidden_key();
+            }
+            self.packer.pack(datums.iter().copied())
+        };
+        process(row, &datums)?;
+        self.buffer.restore(datums);
+        Ok(())
+    }
+}

@@ -1,0 +1,139 @@
+//! Transactions: buffered writes, read-own-writes, savepoints and the read set.
+//!
+//! A transaction reads at one timestamp and sends nothing to the logs before it commits. Everything
+//! that it read from the cluster is in its read set, which the logs validate, so a transaction that
+//! commits would have read the same at its commit timestamp. A statement's writes enter the buffer
+//! only if the whole statement succeeds.
+
+mod buffer;
+mod copy;
+mod mutation;
+mod read_set;
+mod table_writer;
+
+use parking_lot::Mutex;
+use tidemark_dataplane::Peek;
+use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_rpc::write::CommitRequest;
+use tidemark_sql::Catalog;
+
+pub use self::buffer::MAX_TRANSACTION_BYTES;
+use self::buffer::WriteBuffer;
+pub use self::mutation::{MutationResult, PreparedMutation};
+use self::read_set::ReadSet;
+use crate::executor::{Fetch, execute_program};
+use crate::{PreparedQuery, ReadSource, StatementContext};
+
+const MAX_SAVEPOINT_COUNT: usize = 10_000;
+
+/// The state of one transaction. Dropping it rolls the transaction back.
+#[derive(Default)]
+pub struct Transaction {
+    is_read_only: bool,
+    writes: WriteBuffer,
+    /// A rollback to a savepoint keeps the reads, because the client has seen their results.
+    reads: Mutex<ReadSet>,
+    /// The savepoints, oldest first, each with the length of `writes` at its creation.
+    savepoints: Vec<(String, usize)>,
+}
+
+impl Transaction {
+    /// Starts a transaction. A read-only one refuses writes and keeps no read set.
+    pub fn new(is_read_only: bool) -> Self {
+        Self { is_read_only, ..Self::default() }
+    }
+
+    /// Returns whether the transaction refuses writes.
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
+    /// Changes the access mode, as `SET TRANSACTION` does. A read-only transaction that has read cannot
+    /// become writable, because its reads were not recorded.
+    pub fn set_read_only(&mut self, is_read_only: bool) -> SqlResult<()> {
+        if self.is_read_only && !is_read_only && self.reads.get_mut().is_incomplete {
+            let message = "transaction read-write mode must be set before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.is_read_only = is_read_only;
+        Ok(())
+    }
+
+    /// Returns whether a commit has anything to write.
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Executes `query` and returns its rows. Several queries may run concurrently. Tables reflect the
+    /// transaction's own writes, and materialized views do not. Dropping the future cancels the query.
+    pub async fn execute_query(
+        &self,
+        query: &PreparedQuery,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<Vec<Row>> {
+        let has_own_writes = self.has_writes() && query.get_collections().iter().any(|id| self.writes.has_table(*id));
+        execute_program(query.get_program(has_own_writes, context.catalog)?, self, context, source).await
+    }
+
+    /// Creates a savepoint, which hides older ones of the same name.
+    pub fn create_savepoint(&mut self, name: &str) -> SqlResult<()> {
+        if self.savepoints.len() >= MAX_SAVEPOINT_COUNT {
+            let message = format!("a transaction can have at most {MAX_SAVEPOINT_COUNT} savepoints");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.savepoints.push((name.to_owned(), self.writes.get_length()));
+        Ok(())
+    }
+
+    /// Removes the savepoint `name` and all later ones, and keeps their writes.
+    pub fn release_savepoint(&mut self, name: &str) -> SqlResult<()> {
+        self.savepoints.truncate(self.find_savepoint(name)?);
+        Ok(())
+    }
+
+    /// Discards the writes and savepoints after the savepoint `name`, which remains.
+    pub fn rollback_to_savepoint(&mut self, name: &str) -> SqlResult<()> {
+        let index = self.find_savepoint(name)?;
+        self.writes.truncate(self.savepoints[index].1);
+        self.savepoints.truncate(index + 1);
+        Ok(())
+    }
+
+    fn find_savepoint(&self, name: &str) -> SqlResult<usize> {
+        self.savepoints.iter().rposition(|(candidate, _)| candidate == name).ok_or_else(|| {
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
+        })
+    }
+
+    /// Returns what the logs must validate and write, or `None` if there are no writes. `catalog` is the
+    /// one that the statements used.
+    pub fn into_commit_request(self, catalog: &Catalog) -> Option<CommitRequest> {
+        self.has_writes().then(|| {
+            let (read_timestamp, reads) = self.reads.into_inner().into_partition_reads(catalog);
+            CommitRequest { read_timestamp, reads, writes: self.writes.into_partition_writes() }
+        })
+    }
+
+    /// Adds what `peeks` read to the read set.
+    pub(crate) fn record_fetch(&self, fetch: &Fetch, parameters: &[Datum<'_>], peeks: &[Peek], timestamp: Timestamp) {
+        let mut reads = self.reads.lock();
+        if self.is_read_only && !self.has_writes() {
+            reads.is_incomplete = true;
+        } else {
+            reads.add_peeks(&fetch.item, peeks, timestamp, || fetch.bind_read_filter(parameters));
+        }
+    }
+
+    fn check_writable(&self, command: &str) -> SqlResult<()> {
+        if self.is_read_only {
+            let message = format!("cannot execute {command} in a read-only transaction");
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_writes(&self) -> &WriteBuffer {
+        &self.writes
+    }
+}

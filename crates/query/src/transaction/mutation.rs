@@ -1,0 +1,359 @@
+//! `INSERT`, `UPDATE` and `DELETE`.
+//!
+//! Uniqueness is checked by reading the key, which puts it in the read set: a concurrent insert of the
+//! same key then fails validation at commit. An upsert of all columns reads nothing.
+
+use std::borrow::Cow;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use tidemark_dataplane::Peek;
+use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
+use tidemark_repr::{Arena, Datum, Key, PartitionId, Row, RowRef, SqlError, SqlResult, SqlState, compute_partition};
+use tidemark_sql::plan::{DeletePlan, InsertPlan, OnConflict, UpdatePlan};
+use tidemark_sql::{Catalog, Item};
+use tidemark_store::Selection;
+
+use super::Transaction;
+use super::table_writer::{TableWriter, generate_hidden_key, get_table};
+use crate::executor::{MAX_KEYS_PER_PEEK, concatenate_batches};
+use crate::{PreparedQuery, ReadSource, StatementContext};
+
+/// The number of rows that a statement processes before it lets other tasks run.
+pub(super) const ROWS_PER_YIELD: usize = 2048;
+
+/// A planned `INSERT`, `UPDATE` or `DELETE`. It is valid for the catalog version that it was prepared with.
+#[derive(Debug)]
+pub struct PreparedMutation {
+    table: Arc<Item>,
+    kind: MutationKind,
+    query: PreparedQuery,
+    returning: Vec<ScalarExpr>,
+}
+
+#[derive(Debug)]
+enum MutationKind {
+    Insert(OnConflict),
+    Update,
+    Delete,
+}
+
+/// The outcome of a [`PreparedMutation`].
+#[derive(Debug, Default)]
+pub struct MutationResult {
+    /// The number of rows inserted, updated or deleted.
+    pub row_count: u64,
+    /// The rows of the `RETURNING` clause. Empty without one.
+    pub returning: Vec<Row>,
+}
+
+impl PreparedMutation {
+    /// Plans an `INSERT`.
+    pub fn new_insert(plan: InsertPlan, catalog: &Catalog) -> SqlResult<Self> {
+        Self::new(plan.table, MutationKind::Insert(plan.on_conflict), plan.source, plan.returning, catalog)
+    }
+
+    /// Plans an `UPDATE`.
+    pub fn new_update(plan: UpdatePlan, catalog: &Catalog) -> SqlResult<Self> {
+        Self::new(plan.table, MutationKind::Update, plan.selection, plan.returning, catalog)
+    }
+
+    /// Plans a `DELETE`.
+    pub fn new_delete(plan: DeletePlan, catalog: &Catalog) -> SqlResult<Self> {
+        Self::new(plan.table, MutationKind::Delete, plan.selection, plan.returning, catalog)
+    }
+
+    fn new(
+        table: Arc<Item>,
+        kind: MutationKind,
+        rows: RelationExpr,
+        returning: Vec<ScalarExpr>,
+        catalog: &Catalog,
+    ) -> SqlResult<Self> {
+        let finishing = Finishing::new_identity(rows.get_arity());
+        Ok(Self { table, kind, query: PreparedQuery::new(rows, finishing, catalog)?, returning })
+    }
+
+    /// Returns the query that selects the rows to write.
+    pub fn get_query(&self) -> &PreparedQuery {
+        &self.query
+    }
+
+    /// Returns the first word of the statement, such as `INSERT`.
+    pub fn get_command(&self) -> &'static str {
+        match self.kind {
+            MutationKind::Insert(_) => "INSERT",
+            MutationKind::Update => "UPDATE",
+            MutationKind::Delete => "DELETE",
+        }
+    }
+}
+
+/// The rows that exist for the keys that a statement may write, as the statement changes them.
+#[derive(Default)]
+struct KeyStates {
+    rows: HashMap<Key, Row>,
+    /// The keys that the statement has written.
+    written: HashSet<Key>,
+}
+
+/// The progress of one statement.
+struct MutationWriter<'a> {
+    writer: TableWriter<'a>,
+    returning: Vec<Cow<'a, ScalarExpr>>,
+    keys: KeyStates,
+    result: MutationResult,
+}
+
+impl Transaction {
+    /// Executes `mutation` and buffers its writes. On an error, or if the future is dropped, it has no effect.
+    pub async fn execute_mutation(
+        &mut self,
+        mutation: &PreparedMutation,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<MutationResult> {
+        self.check_writable(mutation.get_command())?;
+        let rows = self.execute_query(&mutation.query, context, source).await?;
+        let item = &*mutation.table;
+        match &mutation.kind {
+            MutationKind::Insert(on_conflict) => {
+                let rows = fill_hidden_keys(item, rows);
+                self.insert_rows(item, &rows, on_conflict, &mutation.returning, context, source).await
+            }
+            MutationKind::Update => self.update_rows(mutation, &rows, context, source).await,
+            MutationKind::Delete => {
+                let mut writer = MutationWriter::new(item, &mutation.returning, context)?;
+                process_rows(&rows, |row| {
+                    let datums = row.unpack();
+                    writer.writer.delete_row(&datums)?;
+                    writer.count_row(&datums)
+                })
+                .await?;
+                self.finish_statement(writer)
+            }
+        }
+    }
+
+    /// Inserts `rows`, which have all stored columns.
+    pub(super) async fn insert_rows(
+        &mut self,
+        item: &Item,
+        rows: &[Row],
+        on_conflict: &OnConflict,
+        returning: &[ScalarExpr],
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<MutationResult> {
+        let mut writer = MutationWriter::new(item, returning, context)?;
+        let mut on_conflict = on_conflict.clone();
+        if let OnConflict::DoUpdate { new_row, filter } = &mut on_conflict {
+            new_row.iter_mut().chain(filter).for_each(|expression| expression.bind(context.parameters, context.values));
+        }
+        if on_conflict != OnConflict::Replace && writer.writer.table.hidden_key.is_none() {
+            writer.keys.rows = self.read_rows(item, rows, context, source).await?;
+        }
+        if let OnConflict::DoUpdate { new_row, filter } = &on_conflict {
+            let moved_rows = writer.list_moved_rows(rows, new_row, filter.as_ref())?;
+            writer.keys.rows.extend(self.read_rows(item, &moved_rows, context, source).await?);
+        }
+        process_rows(rows, |row| writer.insert_row(row, &on_conflict)).await?;
+        self.finish_statement(writer)
+    }
+
+    /// Applies `rows`, each an old row followed by its new row. Uniqueness is checked for the statement as
+    /// a whole, so `SET id = id + 1` succeeds.
+    async fn update_rows(
+        &mut self,
+        mutation: &PreparedMutation,
+        rows: &[Row],
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<MutationResult> {
+        let mut writer = MutationWriter::new(&mutation.table, &mutation.returning, context)?;
+        let table = writer.writer.table;
+        let (mut vacated_keys, mut moved_rows) = (Vec::new(), Vec::new());
+        process_rows(rows, |row| {
+            let (old_row, new_row) = row.split_at(table.columns.len());
+            let old_key = Key::from_columns(old_row, &table.key_columns);
+            if old_key == Key::from_columns(new_row, &table.key_columns) {
+                return writer.write_row(new_row, &new_row.unpack());
+            }
+            vacated_keys.push(old_key);
+            moved_rows.push(new_row.to_row());
+            writer.writer.delete_row(&old_row.unpack())
+        })
+        .await?;
+        writer.keys.rows = self.read_rows(&mutation.table, &moved_rows, context, source).await?;
+        vacated_keys.iter().for_each(|key| drop(writer.keys.rows.remove(key)));
+        process_rows(&moved_rows, |row| writer.insert_row(row, &OnConflict::Fail)).await?;
+        self.finish_statement(writer)
+    }
+
+    fn finish_statement(&mut self, writer: MutationWriter<'_>) -> SqlResult<MutationResult> {
+        self.writes.append_writes(writer.writer.into_partition_writes())?;
+        Ok(writer.result)
+    }
+
+    /// Returns the rows, own writes included, that have the same key as one of `rows`.
+    async fn read_rows(
+        &self,
+        item: &Item,
+        rows: &[Row],
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<HashMap<Key, Row>> {
+        if rows.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let peeks = build_key_peeks(item, rows, context.memory_limit_bytes)?;
+        self.reads.lock().add_peeks(item, &peeks, context.timestamp, || None);
+        let own_rows = self.writes.list_own_rows(item, &peeks);
+        let mut found = concatenate_batches(source.peek_all(context, peeks, &|| None).await?.into_iter());
+        if let Some(own_rows) = own_rows {
+            found = self.writes.overlay_rows(item, &found, own_rows);
+        }
+        Ok(found.iter().map(|(row, _)| (Key::from_columns(row, item.get_key_columns()), row.to_row())).collect())
+    }
+}
+
+/// Calls `process` on each row, and lets other tasks run in between.
+async fn process_rows(rows: &[Row], mut process: impl FnMut(&Row) -> SqlResult<()>) -> SqlResult<()> {
+    for (index, chunk) in rows.chunks(ROWS_PER_YIELD).enumerate() {
+        if index > 0 {
+            tokio::task::yield_now().await;
+        }
+        chunk.iter().try_for_each(&mut process)?;
+    }
+    Ok(())
+}
+
+fn fill_hidden_keys(item: &Item, rows: Vec<Row>) -> Vec<Row> {
+    let Some(hidden_key) = item.as_table().and_then(|table| table.hidden_key) else { return rows };
+    let fill = |(column, datum)| if column == hidden_key { generate_hidden_key() } else { datum };
+    rows.iter().map(|row| row.iter().enumerate().map(fill).collect()).collect()
+}
+
+fn build_key_peeks(item: &Item, rows: &[Row], max_bytes: usize) -> SqlResult<Vec<Peek>> {
+    let table = get_table(item)?;
+    let partition_count = item.get_partition_count();
+    let mut partitions = vec![Vec::new(); partition_count as usize];
+    for row in rows {
+        let index =
+            compute_partition(table.partition_columns.iter().map(|column| row.get_datum(*column)), partition_count);
+        partitions[index as usize].push(Key::from_columns(row, &table.key_columns));
+    }
+    let mut peeks = Vec::new();
+    for (index, mut keys) in (0..).zip(partitions) {
+        keys.sort_unstable();
+        keys.dedup();
+        peeks.extend(keys.chunks(MAX_KEYS_PER_PEEK).map(|keys| Peek {
+            partition: PartitionId { collection: item.id, index },
+            unchanged_since: None,
+            selection: Selection::Keys { columns: table.key_columns.as_slice().into(), keys: keys.into() },
+            plan: None,
+            max_bytes,
+        }));
+    }
+    Ok(peeks)
+}
+
+impl<'a> MutationWriter<'a> {
+    fn new(item: &'a Item, returning: &'a [ScalarExpr], context: &StatementContext<'_>) -> SqlResult<Self> {
+        Ok(Self {
+            writer: TableWriter::new(item, context)?,
+            returning: returning.iter().map(|expression| context.bind_expression(expression)).collect(),
+            keys: KeyStates::default(),
+            result: MutationResult::default(),
+        })
+    }
+
+    fn extract_key(&self, row: &RowRef) -> Key {
+        Key::from_columns(row, &self.writer.table.key_columns)
+    }
+
+    fn count_row(&mut self, datums: &[Datum<'_>]) -> SqlResult<()> {
+        self.result.row_count += 1;
+        if !self.returning.is_empty() {
+            let arena = Arena::new();
+            let values = self.returning.iter().map(|expression| expression.evaluate(datums, &arena));
+            self.result.returning.push(values.collect::<SqlResult<Row>>()?);
+        }
+        Ok(())
+    }
+
+    fn write_row(&mut self, row: &RowRef, datums: &[Datum<'_>]) -> SqlResult<()> {
+        self.writer.upsert_row(row, datums)?;
+        self.count_row(datums)
+    }
+
+    fn insert_row(&mut self, row: &RowRef, on_conflict: &OnConflict) -> SqlResult<()> {
+        let (key, datums) = (self.extract_key(row), row.unpack());
+        let is_written = self.keys.written.contains(&key);
+        if !is_written && !self.keys.rows.contains_key(&key) {
+            self.keys.written.insert(key);
+            return self.write_row(row, &datums);
+        }
+        self.writer.check_row(&datums)?;
+        match on_conflict {
+            OnConflict::Fail => Err(self.writer.report_duplicate(&datums)),
+            OnConflict::DoNothing => Ok(()),
+            OnConflict::DoUpdate { new_row, filter } if !is_written => {
+                let Some(updated) = self.evaluate_update(row, new_row, filter.as_ref())? else { return Ok(()) };
+                self.keys.rows.remove(&key);
+                if self.extract_key(&updated) != key {
+                    self.writer.delete_row(&datums)?;
+                }
+                self.insert_row(&updated, &OnConflict::Fail)
+            }
+            OnConflict::DoUpdate { .. } | OnConflict::Replace => {
+                let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+                Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message)
+                    .with_hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values."))
+            }
+        }
+    }
+
+    /// Returns what `DO UPDATE` makes of the row that conflicts with `excluded`, if there is one and it
+    /// passes `filter`.
+    fn evaluate_update(
+        &self,
+        excluded: &RowRef,
+        new_row: &[ScalarExpr],
+        filter: Option<&ScalarExpr>,
+    ) -> SqlResult<Option<Row>> {
+        let Some(existing) = self.keys.rows.get(&self.extract_key(excluded)) else { return Ok(None) };
+        let table = self.writer.table;
+        let mut datums = existing.unpack();
+        let missing_count = table.columns.len().saturating_sub(datums.len());
+        datums.extend(table.padding.iter().skip(table.padding.count_columns().saturating_sub(missing_count)));
+        datums.resize(table.columns.len(), Datum::Null);
+        datums.extend(excluded);
+        let arena = Arena::new();
+        if let Some(filter) = filter
+            && !filter.evaluate(&datums, &arena)?.is_true()
+        {
+            return Ok(None);
+        }
+        new_row.iter().map(|expression| expression.evaluate(&datums, &arena)).collect::<SqlResult<Row>>().map(Some)
+    }
+
+    /// Returns the rows that `DO UPDATE` would write if it assigns a key column, so that their keys can be read.
+    fn list_moved_rows(
+        &self,
+        rows: &[Row],
+        new_row: &[ScalarExpr],
+        filter: Option<&ScalarExpr>,
+    ) -> SqlResult<Vec<Row>> {
+        let table = self.writer.table;
+        let keeps_value =
+            |column: &usize| new_row[*column].as_column().is_some_and(|source| source % table.columns.len() == *column);
+        if table.key_columns.iter().all(keeps_value) {
+            return Ok(Vec::new());
+        }
+        if table.key_columns.iter().map(|column| &new_row[*column]).chain(filter).any(ScalarExpr::is_volatile) {
+            return Err(SqlError::unsupported("a volatile function that changes the key in ON CONFLICT DO UPDATE"));
+        }
+        rows.iter().filter_map(|row| self.evaluate_update(row, new_row, filter).transpose()).collect()
+    }
+}

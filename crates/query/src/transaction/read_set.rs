@@ -1,0 +1,82 @@
+//! The read set of a transaction: a superset of the table rows that its results depend on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_dataplane::Peek;
+use tidemark_expr::Mfp;
+use tidemark_repr::{CollectionId, PartitionId, Timestamp};
+use tidemark_rpc::write::PartitionReads;
+use tidemark_sql::{Catalog, Item};
+use tidemark_store::Selection;
+
+/// Beyond these sizes, the whole partition counts as read.
+const MAX_KEY_COUNT: usize = 100_000;
+const MAX_FILTER_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct ReadSet {
+    /// The oldest timestamp of a read.
+    timestamp: Option<Timestamp>,
+    tables: BTreeMap<PartitionId, PartitionReads>,
+    /// The views read. They count as their base tables, which are resolved only at commit.
+    views: BTreeSet<CollectionId>,
+    /// Whether a read happened that was not recorded.
+    pub(super) is_incomplete: bool,
+}
+
+impl ReadSet {
+    /// Records `peeks` of `item`. `build_filter` describes their rows if they are no primary key lookups.
+    pub(super) fn add_peeks(
+        &mut self,
+        item: &Item,
+        peeks: &[Peek],
+        timestamp: Timestamp,
+        build_filter: impl Fn() -> Option<Mfp>,
+    ) {
+        self.timestamp = Some(self.timestamp.map_or(timestamp, |oldest| oldest.min(timestamp)));
+        let Some(table) = item.as_table() else {
+            self.views.insert(item.id);
+            return;
+        };
+        for peek in peeks {
+            let reads = self.get_partition_mut(peek.partition);
+            match &peek.selection {
+                _ if reads.is_whole => {}
+                Selection::Keys { columns, keys } if **columns == *table.key_columns => {
+                    reads.keys.extend_from_slice(keys)
+                }
+                _ => match build_filter() {
+                    Some(filter) if reads.filters.contains(&filter) => {}
+                    Some(filter) => reads.filters.push(filter),
+                    None => mark_whole(reads),
+                },
+            }
+            if reads.keys.len() > MAX_KEY_COUNT || reads.filters.len() > MAX_FILTER_COUNT {
+                mark_whole(reads);
+            }
+        }
+    }
+
+    fn get_partition_mut(&mut self, partition: PartitionId) -> &mut PartitionReads {
+        self.tables.entry(partition).or_insert_with(|| PartitionReads::new(partition))
+    }
+
+    /// Returns the read timestamp and the reads of each table partition.
+    pub(super) fn into_partition_reads(mut self, catalog: &Catalog) -> (Timestamp, Vec<PartitionReads>) {
+        let views = std::mem::take(&mut self.views);
+        for collection in views.into_iter().flat_map(|view| catalog.list_base_tables(view)) {
+            for index in 0..catalog.get_item(collection).map_or(1, |item| item.get_partition_count()) {
+                mark_whole(self.get_partition_mut(PartitionId { collection, index }));
+            }
+        }
+        for reads in self.tables.values_mut() {
+            reads.keys.sort_unstable();
+            reads.keys.dedup();
+        }
+        (self.timestamp.unwrap_or_default(), self.tables.into_values().collect())
+    }
+}
+
+fn mark_whole(reads: &mut PartitionReads) {
+    *reads = PartitionReads { is_whole: true, ..PartitionReads::new(reads.partition) };
+}

@@ -1,0 +1,138 @@
+//! Checks the constraints of written rows and routes the rows to their partitions.
+
+use std::borrow::Cow;
+
+use tidemark_expr::ScalarExpr;
+use tidemark_repr::{
+    Arena, Datum, Diff, PartitionId, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
+    compute_partition,
+};
+use tidemark_rpc::write::{DELETE, PartitionWrites, UPSERT};
+use tidemark_sql::Item;
+use tidemark_sql::catalog::Table;
+
+use crate::StatementContext;
+
+/// The largest size of an encoded row.
+const MAX_ROW_BYTES: usize = 16 << 20;
+/// Values in error details are cut to this many characters.
+const MAX_DETAIL_VALUE_LENGTH: usize = 64;
+
+/// The writes of one statement to one table.
+pub(super) struct TableWriter<'a> {
+    item: &'a Item,
+    pub(super) table: &'a Table,
+    checks: Vec<Cow<'a, ScalarExpr>>,
+    partitions: Vec<RowBatchBuilder>,
+    packer: RowPacker,
+}
+
+impl<'a> TableWriter<'a> {
+    pub(super) fn new(item: &'a Item, context: &StatementContext<'_>) -> SqlResult<Self> {
+        let table = get_table(item)?;
+        Ok(Self {
+            item,
+            table,
+            checks: table.checks.iter().map(|check| context.bind_expression(&check.predicate.expression)).collect(),
+            partitions: vec![RowBatchBuilder::new(); item.get_partition_count() as usize],
+            packer: RowPacker::new(),
+        })
+    }
+
+    /// Checks the `NOT NULL` and `CHECK` constraints of a row with all stored columns.
+    pub(super) fn check_row(&self, datums: &[Datum<'_>]) -> SqlResult<()> {
+        let report = |state, message: String| {
+            let visible = self.item.list_visible_columns().map(|(index, _)| datums[index]);
+            SqlError::new(state, message).with_detail(format!("Failing row contains ({}).", describe_values(visible)))
+        };
+        let relation = &self.item.name.item;
+        if let Some((column, _)) =
+            self.table.columns.iter().zip(datums).find(|(column, datum)| datum.is_null() && !column.nullable)
+        {
+            let name = &column.name;
+            let message =
+                format!("null value in column \"{name}\" of relation \"{relation}\" violates not-null constraint");
+            return Err(report(SqlState::NOT_NULL_VIOLATION, message));
+        }
+        for (predicate, check) in self.checks.iter().zip(&self.table.checks) {
+            if predicate.evaluate(datums, &Arena::new())? == Datum::Bool(false) {
+                let message =
+                    format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
+                return Err(report(SqlState::CHECK_VIOLATION, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks and writes `row`, which decodes to `datums`.
+    pub(super) fn upsert_row(&mut self, row: &RowRef, datums: &[Datum<'_>]) -> SqlResult<()> {
+        self.check_row(datums)?;
+        let byte_size = row.as_bytes().len();
+        if byte_size > MAX_ROW_BYTES {
+            let message = format!("a row of {byte_size} bytes exceeds the limit of {MAX_ROW_BYTES} bytes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        push_change(&mut self.partitions, self.table, datums, row, UPSERT);
+        Ok(())
+    }
+
+    /// Deletes the row with the key of `datums`, which has all stored columns.
+    pub(super) fn delete_row(&mut self, datums: &[Datum<'_>]) -> SqlResult<()> {
+        let key = self.table.key_columns.iter().map(|column| datums[*column]);
+        if let Some(index) = key.clone().position(|datum| datum.is_null()) {
+            let name = &self.table.columns[self.table.key_columns[index]].name;
+            let message = format!(
+                "a delete from relation \"{}\" has no value for the key column \"{name}\"",
+                self.item.name.item
+            );
+            return Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, message));
+        }
+        push_change(&mut self.partitions, self.table, datums, self.packer.pack(key), DELETE);
+        Ok(())
+    }
+
+    /// Returns the error for a row whose key exists.
+    pub(super) fn report_duplicate(&self, datums: &[Datum<'_>]) -> SqlError {
+        let key = &self.table.key_columns;
+        let names: Vec<&str> = key.iter().map(|column| self.table.columns[*column].name.as_str()).collect();
+        let values = describe_values(key.iter().map(|column| datums[*column]));
+        let message = format!("duplicate key value violates unique constraint \"{}\"", self.table.key_name);
+        SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+            .with_detail(format!("Key ({})=({values}) already exists.", names.join(", ")))
+    }
+
+    pub(super) fn into_partition_writes(self) -> Vec<PartitionWrites> {
+        let written = (0..).zip(self.partitions).filter(|(_, changes)| !changes.is_empty());
+        let build = |(index, mut changes): (u32, RowBatchBuilder)| PartitionWrites {
+            partition: PartitionId { collection: self.item.id, index },
+            key_columns: self.table.key_columns.clone(),
+            changes: changes.finish(),
+        };
+        written.map(build).collect()
+    }
+}
+
+#[inline]
+fn push_change(partitions: &mut [RowBatchBuilder], table: &Table, datums: &[Datum<'_>], row: &RowRef, kind: Diff) {
+    let index =
+        compute_partition(table.partition_columns.iter().map(|column| datums[*column]), partitions.len() as u32);
+    partitions[index as usize].push(row, kind);
+}
+
+pub(super) fn get_table(item: &Item) -> SqlResult<&Table> {
+    item.as_table()
+        .ok_or_else(|| SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a table", item.name.item)))
+}
+
+/// Returns a new value for the hidden key of a table without a primary key.
+pub(super) fn generate_hidden_key() -> Datum<'static> {
+    Datum::Uuid(rand::random())
+}
+
+fn describe_values<'a>(datums: impl Iterator<Item = Datum<'a>>) -> String {
+    let describe = |datum: Datum<'_>| match datum {
+        Datum::Null => "null".to_owned(),
+        _ => datum.to_string().chars().take(MAX_DETAIL_VALUE_LENGTH).collect(),
+    };
+    datums.map(describe).collect::<Vec<String>>().join(", ")
+}
