@@ -1,44 +1,56 @@
 //! SQL parser, catalog and binder.
+//!
+//! [`parse`] turns text into [`Statement`]s, and [`bind`] turns a statement into a [`Plan`] for one version of the
+//! [`Catalog`]. Neither does any I/O.
+//!
+//! ```
+//! use tidemark_sql::{BindContext, Catalog, Plan, bind, parse};
+//!
+//! let (mut catalog, context) = (Catalog::default(), BindContext::default());
+//! let statements = parse("CREATE TABLE docks (id int PRIMARY KEY, name text); SELECT name FROM docks WHERE id = $1")?;
+//! let Plan::Ddl(ddl) = bind(&catalog, &context, &statements[0], &[])?.plan else { unreachable!() };
+//! catalog.apply_all(&ddl.operations, 1)?;
+//! let query = bind(&catalog, &context, &statements[1], &[])?;
+//! assert_eq!(query.parameter_types, [tidemark_repr::ScalarType::Int4]);
+//! # Ok::<(), tidemark_repr::SqlError>(())
+//! ```
 
+mod ast;
+mod binder;
 pub mod catalog;
+pub mod limits;
+mod logical;
+mod parser;
 pub mod plan;
+mod system;
 
+pub use binder::bind;
 pub use catalog::{Catalog, CatalogOp, Item, ItemKind};
+pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};
-use tidemark_repr::{Row, ScalarType, SqlResult};
+pub use system::{build_system_rows, get_system_columns};
+
+/// The PostgreSQL release whose dialect and catalog Tidemark follows.
+pub const SERVER_VERSION: &str = "15.0";
 
 /// A parsed statement.
 #[derive(Clone, Debug)]
-pub struct Statement {}
+pub struct Statement {
+    kind: ast::StatementKind,
+    text: Box<str>,
+}
 
 impl Statement {
     /// Returns the text of the statement.
     pub fn get_text(&self) -> &str {
-        todo!()
+        &self.text
     }
 
     /// Returns the command if the statement concerns only the session, so that it can run without a catalog.
     pub fn as_session_command(&self) -> Option<&plan::SessionCommand> {
-        todo!()
+        match &self.kind {
+            ast::StatementKind::Session(command) => Some(command),
+            _ => None,
+        }
     }
-}
-
-/// Parses statements that are separated by semicolons. Empty statements are skipped.
-pub fn parse(_text: &str) -> SqlResult<Vec<Statement>> {
-    todo!()
-}
-
-/// Resolves the names and types of `statement` and checks the privileges of the context's user.
-pub fn bind(
-    _catalog: &Catalog,
-    _context: &BindContext,
-    _statement: &Statement,
-    _parameter_hints: &[Option<ScalarType>],
-) -> SqlResult<BoundStatement> {
-    todo!()
-}
-
-/// Returns the rows of the system relation `name`, or `None` if the frontend supplies them.
-pub fn build_system_rows(_catalog: &Catalog, _name: &str) -> Option<Vec<Row>> {
-    todo!()
 }

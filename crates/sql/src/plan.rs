@@ -1,9 +1,10 @@
 //! The result of binding a statement. Relational plans in it are unoptimized.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
-use tidemark_repr::{Column, ScalarType};
+use tidemark_repr::{CollectionId, Column, ScalarType, TimeZone};
 
 use crate::Statement;
 use crate::catalog::{CatalogOp, DEFAULT_ROLE, DEFAULT_SCHEMA, Item};
@@ -17,11 +18,18 @@ pub struct BindContext {
     pub search_path: Vec<String>,
     /// The cluster of a materialized view without `IN CLUSTER`. `None` selects the oldest cluster.
     pub cluster: Option<String>,
+    /// The zone in which `timestamptz` values are converted. A view keeps the zone of its creation.
+    pub time_zone: TimeZone,
 }
 
 impl Default for BindContext {
     fn default() -> Self {
-        Self { user: DEFAULT_ROLE.to_owned(), search_path: vec![DEFAULT_SCHEMA.to_owned()], cluster: None }
+        Self {
+            user: DEFAULT_ROLE.to_owned(),
+            search_path: vec![DEFAULT_SCHEMA.to_owned()],
+            cluster: None,
+            time_zone: TimeZone::UTC,
+        }
     }
 }
 
@@ -35,6 +43,8 @@ pub struct BoundStatement {
     /// The result columns, or `None` if the statement returns no rows. They are also `None` for `Fetch` and
     /// `Execute`, whose columns are those of the cursor or prepared statement, and for `CopyTo`.
     pub columns: Option<Vec<Column>>,
+    /// The items that the statement names directly.
+    pub dependencies: BTreeSet<CollectionId>,
 }
 
 /// What a statement does.
@@ -94,6 +104,20 @@ pub struct SelectPlan {
     pub finishing: Finishing,
     /// The `AS OF` time: a `bigint` that reads no column.
     pub as_of: Option<ScalarExpr>,
+    /// The result columns that call a function with an effect on a session. The plan computes the arguments of
+    /// the call as a record, which the frontend replaces with the result.
+    pub effects: Vec<(usize, Effect)>,
+}
+
+/// A function that the frontend executes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// `set_config(name, value, is_local)`.
+    SetConfig,
+    /// `pg_cancel_backend(pid)`.
+    CancelBackend,
+    /// `pg_terminate_backend(pid)`.
+    TerminateBackend,
 }
 
 /// An `INSERT`.

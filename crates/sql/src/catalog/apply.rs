@@ -128,6 +128,9 @@ pub enum CatalogOp {
         /// Whether they are granted rather than revoked.
         is_granted: bool,
     },
+    /// Fails with 40001 unless the catalog has this version. It guards the operations of a transaction, which
+    /// name identifiers that its earlier operations assign.
+    RequireVersion(u64),
     /// Grants or revokes membership in a role.
     SetMembership {
         /// The group.
@@ -175,6 +178,13 @@ impl Catalog {
     /// Validates and applies `operation` at `timestamp`. On an error the catalog is unchanged.
     pub fn apply(&mut self, operation: &CatalogOp, timestamp: Timestamp) -> SqlResult<()> {
         match operation {
+            CatalogOp::RequireVersion(version) if *version == self.version => return Ok(()),
+            CatalogOp::RequireVersion(_) => {
+                return Err(SqlError::new(
+                    SqlState::SERIALIZATION_FAILURE,
+                    "the catalog changed during the transaction",
+                ));
+            }
             CatalogOp::CreateItem { name, if_not_exists: true, .. }
                 if self.find_item(&name.schema, &name.item).is_some() => {}
             CatalogOp::CreateItem { name, owner, create_sql, dependencies, kind, .. } => self.create_item(Item {
@@ -480,7 +490,8 @@ fn check_user_defined_role(name: &str) -> SqlResult<()> {
 
 fn check_replication_factor(replication_factor: u32) -> SqlResult<()> {
     if !(1..=MAX_REPLICATION_FACTOR).contains(&replication_factor) {
-        let message = format!("REPLICATION FACTOR {replication_factor} is outside the range 1 to {MAX_REPLICATION_FACTOR}");
+        let message =
+            format!("REPLICATION FACTOR {replication_factor} is outside the range 1 to {MAX_REPLICATION_FACTOR}");
         return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
     }
     Ok(())

@@ -147,6 +147,8 @@ pub struct MaterializedView {
 pub struct View {
     /// The columns.
     pub columns: Vec<Column>,
+    /// Columns that are unique by construction. Empty if the view has no key.
+    pub key_columns: Vec<usize>,
     /// The unoptimized plan, with other views inlined.
     pub plan: RelationExpr,
     /// The text of the query.

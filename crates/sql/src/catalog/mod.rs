@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{ClusterId, CollectionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
+pub(crate) use apply::{SYSTEM_SCHEMAS, check_column_count};
 pub use item::*;
 
 /// The schema of a new catalog.
@@ -63,8 +64,13 @@ impl Default for Catalog {
         };
         let roles = [(DEFAULT_ROLE, 10), (READ_ALL_ROLE, 6181), (WRITE_ALL_ROLE, 6182)].map(|(name, oid)| {
             let is_superuser = name == DEFAULT_ROLE;
-            let role =
-                Role { oid, can_login: is_superuser, is_superuser, password_verifier: None, member_of: BTreeSet::new() };
+            let role = Role {
+                oid,
+                can_login: is_superuser,
+                is_superuser,
+                password_verifier: None,
+                member_of: BTreeSet::new(),
+            };
             (name.to_owned(), Arc::new(role))
         });
         Self {

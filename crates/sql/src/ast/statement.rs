@@ -1,0 +1,236 @@
+//! Statements.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidemark_repr::ScalarType;
+
+use super::{Expr, ObjectName, Query, SelectItem, TableRef, With};
+use crate::Statement;
+use crate::catalog::{ItemType, Privilege, RoleOptions};
+use crate::plan::SessionCommand;
+
+#[derive(Clone, Debug)]
+pub(crate) enum StatementKind {
+    Query { query: Box<Query>, as_of: Option<Expr> },
+    Write(Box<Write>),
+    Copy(Box<CopyStatement>),
+    Subscribe(Box<Subscribe>),
+    Explain { statement: Box<StatementKind>, is_timestamp: bool },
+    ExplainMaterializedView(ObjectName),
+    Declare { name: String, statement: Box<StatementKind> },
+    Prepare { name: String, parameter_types: Vec<ScalarType>, statement: Arc<Statement> },
+    Execute { name: String, arguments: Vec<Expr> },
+    Show(Show),
+    Session(SessionCommand),
+    Ddl(Box<Ddl>),
+}
+
+/// `INSERT`, `UPDATE` or `DELETE`.
+#[derive(Clone, Debug)]
+pub(crate) struct Write {
+    pub with: With,
+    pub table: ObjectName,
+    pub alias: Option<String>,
+    pub action: WriteAction,
+    pub returning: Vec<SelectItem>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum WriteAction {
+    /// `source` is `None` for `DEFAULT VALUES`.
+    Insert {
+        columns: Vec<String>,
+        source: Option<Box<Query>>,
+        on_conflict: Option<ConflictClause>,
+    },
+    Update {
+        assignments: Vec<Assignment>,
+        from: Vec<TableRef>,
+        filter: Option<Expr>,
+    },
+    Delete {
+        using: Vec<TableRef>,
+        filter: Option<Expr>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Assignment {
+    pub column: String,
+    pub value: Expr,
+}
+
+/// `ON CONFLICT`. `DO NOTHING` has no assignment.
+#[derive(Clone, Debug)]
+pub(crate) struct ConflictClause {
+    pub columns: Vec<String>,
+    pub constraint: Option<String>,
+    pub assignments: Vec<Assignment>,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct CopyStatement {
+    pub direction: CopyDirection,
+    pub options: Vec<(String, OptionValue)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum CopyDirection {
+    From { table: ObjectName, columns: Vec<String> },
+    To(StatementKind),
+}
+
+/// The value of an entry in an option list.
+#[derive(Clone, Debug)]
+pub(crate) enum OptionValue {
+    Absent,
+    Text(String),
+    Columns(Vec<String>),
+    AllColumns,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Subscribe {
+    pub query: Query,
+    pub upsert_key: Option<Vec<String>>,
+    pub with_snapshot: bool,
+    pub with_progress: bool,
+    pub as_of: Option<Expr>,
+    pub up_to: Option<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Show {
+    Clusters,
+    Schemas,
+    Roles,
+    Items { item_type: ItemType, schema: Option<String> },
+    Columns(ObjectName),
+    Create { item_type: ItemType, name: ObjectName },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Ddl {
+    CreateTable(CreateTable),
+    CreateView(CreateView),
+    CreateIndex {
+        name: Option<String>,
+        on: ObjectName,
+        columns: Vec<String>,
+        if_not_exists: bool,
+    },
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    CreateCluster {
+        name: String,
+        replication_factor: u32,
+        if_not_exists: bool,
+    },
+    CreateRole {
+        name: String,
+        options: RoleOptions,
+        member_of: Vec<String>,
+    },
+    AlterRole {
+        name: String,
+        options: RoleOptions,
+    },
+    AlterCluster {
+        name: String,
+        replication_factor: u32,
+    },
+    AlterItem {
+        item_type: ItemType,
+        name: ObjectName,
+        if_exists: bool,
+        actions: Vec<AlterAction>,
+    },
+    Drop {
+        object_type: ObjectType,
+        names: Vec<ObjectName>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    /// `privileges` is `None` for `ALL`.
+    Grant {
+        privileges: Option<BTreeSet<Privilege>>,
+        objects: GrantObjects,
+        grantees: Vec<String>,
+        is_granted: bool,
+    },
+    GrantRole {
+        roles: Vec<String>,
+        members: Vec<String>,
+        is_granted: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum AlterAction {
+    AddColumn { column: ColumnDefinition, if_not_exists: bool },
+    SetRetainHistory(u64),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ObjectType {
+    Item(ItemType),
+    Schema,
+    Cluster,
+    Role,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum GrantObjects {
+    Relations(Vec<ObjectName>),
+    Schemas(Vec<String>),
+    AllRelationsInSchemas(Vec<String>),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct CreateTable {
+    pub name: ObjectName,
+    pub if_not_exists: bool,
+    pub columns: Vec<ColumnDefinition>,
+    /// The table constraints, and the `PRIMARY KEY` and `CHECK` constraints of the columns.
+    pub constraints: Vec<Constraint>,
+    pub partitioning: Option<(Vec<String>, u32)>,
+    pub retain_history_ms: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ColumnDefinition {
+    pub name: String,
+    pub scalar_type: ScalarType,
+    pub is_not_null: bool,
+    pub default: Option<SourceExpr>,
+}
+
+/// An expression with its text.
+#[derive(Clone, Debug)]
+pub(crate) struct SourceExpr {
+    pub expression: Expr,
+    pub sql: String,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Constraint {
+    PrimaryKey { name: Option<String>, columns: Vec<String> },
+    Check { name: Option<String>, predicate: SourceExpr },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct CreateView {
+    pub name: ObjectName,
+    pub columns: Vec<String>,
+    pub is_materialized: bool,
+    pub if_not_exists: bool,
+    pub or_replace: bool,
+    pub cluster: Option<String>,
+    pub retain_history_ms: u64,
+    pub query: Query,
+    pub query_sql: String,
+}

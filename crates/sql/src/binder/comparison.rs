@@ -1,0 +1,168 @@
+//! Comparisons of values and of rows: operators, `BETWEEN`, `IN`, `ANY`, `ALL` and the `IS` tests.
+
+use tidemark_expr::{Comparison, Function, ScalarExpr, find_common_type, resolve_operator};
+use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
+
+use super::{Binder, Typed, build_syntax_error, list_types};
+use crate::ast::Expr;
+
+/// Returns the conjunction of `operands`, without a wrapper around a single one.
+fn build_conjunction(mut operands: Vec<ScalarExpr>) -> ScalarExpr {
+    if operands.len() == 1 { operands.swap_remove(0) } else { ScalarExpr::And(operands) }
+}
+
+fn pair_fields(left: Vec<Typed>, right: Vec<Typed>) -> SqlResult<impl DoubleEndedIterator<Item = (Typed, Typed)>> {
+    if left.len() != right.len() {
+        return Err(build_syntax_error("unequal number of entries in row expressions"));
+    }
+    Ok(left.into_iter().zip(right))
+}
+
+impl Binder<'_> {
+    /// Binds the fields of a row constructor, or any other expression as a row of one field.
+    pub(super) fn bind_fields(&mut self, expression: &Expr) -> SqlResult<Vec<Typed>> {
+        match expression {
+            Expr::Row(fields) => self.bind_expressions(fields),
+            other => self.bind_expressions([other]),
+        }
+    }
+
+    pub(super) fn copy_values(&mut self, values: &[Typed]) -> SqlResult<Vec<Typed>> {
+        values.iter().map(|value| self.copy_value(value)).collect()
+    }
+
+    pub(super) fn bind_binary(&mut self, operator: &str, left: &Expr, right: &Expr) -> SqlResult<Typed> {
+        let (left, right) = match (left, right) {
+            (Expr::Row(_), Expr::Row(_)) => (self.bind_fields(left)?, self.bind_fields(right)?),
+            (Expr::Row(_), Expr::Subquery(query)) => (self.bind_fields(left)?, self.bind_row_subquery(query)?),
+            _ => return self.bind_operator(operator, &[left, right]),
+        };
+        self.compare_rows(operator, left, right).map(Typed::new_bool)
+    }
+
+    fn compare_values(&mut self, operator: &str, left: Typed, right: Typed) -> SqlResult<ScalarExpr> {
+        let result = self.apply_operator(operator, vec![left, right])?;
+        self.coerce_argument(result, ScalarType::Bool, "a comparison")
+    }
+
+    /// Compares two rows field by field.
+    pub(super) fn compare_rows(
+        &mut self,
+        operator: &str,
+        left: Vec<Typed>,
+        right: Vec<Typed>,
+    ) -> SqlResult<ScalarExpr> {
+        let field_count = left.len();
+        let pairs = pair_fields(left, right)?;
+        let strict_operator = match Comparison::from_symbol(operator) {
+            Some(Comparison::Lt | Comparison::LtEq) if field_count > 1 => "<",
+            Some(Comparison::Gt | Comparison::GtEq) if field_count > 1 => ">",
+            None if field_count > 1 => return Err(SqlError::unsupported(format_args!("operator {operator} on rows"))),
+            _ => {
+                let results = pairs.map(|(left, right)| self.compare_values(operator, left, right));
+                let results = results.collect::<SqlResult<Vec<_>>>()?;
+                return Ok(if operator == "<>" && field_count > 1 {
+                    ScalarExpr::Or(results)
+                } else {
+                    build_conjunction(results)
+                });
+            }
+        };
+        // One alternative for each field: all earlier fields are equal and this one decides.
+        let (mut alternatives, mut equalities) = (Vec::new(), Vec::new());
+        for (index, (left, right)) in pairs.enumerate() {
+            let (left_copy, right_copy) = (self.copy_value(&left)?, self.copy_value(&right)?);
+            let decider = if index + 1 == field_count { operator } else { strict_operator };
+            self.count_copies(super::count_nodes(&equalities))?;
+            let conjuncts = [equalities.clone(), vec![self.compare_values(decider, left, right)?]];
+            alternatives.push(build_conjunction(conjuncts.concat()));
+            equalities.push(self.compare_values("=", left_copy, right_copy)?);
+        }
+        Ok(ScalarExpr::Or(alternatives))
+    }
+
+    pub(super) fn bind_is_null(&mut self, operand: &Expr, is_negated: bool) -> SqlResult<Typed> {
+        let tests = self.bind_fields(operand)?.into_iter().map(|field| {
+            let is_null = ScalarExpr::new_is_null(field.expression);
+            if is_negated { ScalarExpr::new_not(is_null) } else { is_null }
+        });
+        Ok(Typed::new_bool(build_conjunction(tests.collect())))
+    }
+
+    pub(super) fn bind_is_distinct(&mut self, left: &Expr, right: &Expr) -> SqlResult<Typed> {
+        let mut matches = Vec::new();
+        for (left, right) in pair_fields(self.bind_fields(left)?, self.bind_fields(right)?)? {
+            let equality = resolve_operator("=", &[left.scalar_type, right.scalar_type], self.context.time_zone)?;
+            let operands = self.coerce_all(vec![left, right], &equality.argument_types)?;
+            matches.push(ScalarExpr::new_call(Function::IsNotDistinct, operands));
+        }
+        Ok(Typed::new_bool(ScalarExpr::new_not(build_conjunction(matches))))
+    }
+
+    pub(super) fn bind_between(&mut self, operand: &Expr, bounds: [&Expr; 2], is_symmetric: bool) -> SqlResult<Typed> {
+        let (operand, low, high) =
+            (self.bind_fields(operand)?, self.bind_fields(bounds[0])?, self.bind_fields(bounds[1])?);
+        let mut test_range = |low: &[Typed], high: &[Typed]| {
+            let tests = [(">=", low), ("<=", high)].into_iter().map(|(operator, bound)| {
+                let (left, right) = (self.copy_values(&operand)?, self.copy_values(bound)?);
+                self.compare_rows(operator, left, right)
+            });
+            tests.collect::<SqlResult<_>>().map(ScalarExpr::And)
+        };
+        let test = test_range(&low, &high)?;
+        Ok(Typed::new_bool(if is_symmetric { ScalarExpr::Or(vec![test, test_range(&high, &low)?]) } else { test }))
+    }
+
+    pub(super) fn bind_in_list(&mut self, operand: &Expr, list: &[Expr]) -> SqlResult<Typed> {
+        let operand = self.bind_fields(operand)?;
+        let rows = list.iter().map(|item| self.bind_fields(item)).collect::<SqlResult<Vec<_>>>()?;
+        let is_constant = |row: &Vec<Typed>| row.len() == 1 && row[0].expression.list_columns().is_empty();
+        if operand.len() == 1 && rows.len() > 1 && rows.iter().all(is_constant) {
+            let types: Vec<_> = operand.iter().chain(rows.iter().flatten()).map(|value| value.scalar_type).collect();
+            if find_common_type("IN", &types).and_then(ScalarType::to_array).is_ok() {
+                let values: Vec<_> = operand.into_iter().chain(rows.into_iter().flatten()).collect();
+                return self.build_membership_test(values).map(Typed::new_bool);
+            }
+        }
+        let mut tests = Vec::new();
+        for row in rows {
+            let operand = self.copy_values(&operand)?;
+            tests.push(self.compare_rows("=", operand, row)?);
+        }
+        Ok(Typed::new_bool(if tests.len() == 1 { tests.swap_remove(0) } else { ScalarExpr::Or(tests) }))
+    }
+
+    /// Builds `values[0] = ANY (ARRAY[values[1..]])`.
+    fn build_membership_test(&mut self, values: Vec<Typed>) -> SqlResult<ScalarExpr> {
+        let common = find_common_type("IN", &list_types(&values))?;
+        let equality = resolve_operator("=", &[common; 2], self.context.time_zone)?;
+        let targets = vec![equality.argument_types[0]; values.len()];
+        let mut elements = self.coerce_all(values, &targets)?;
+        let arguments = vec![elements.remove(0), ScalarExpr::new_call(Function::MakeArray, elements)];
+        Ok(ScalarExpr::new_call(Function::Any(Box::new(equality.function)), arguments))
+    }
+
+    pub(super) fn bind_quantified_array(
+        &mut self,
+        operator: &str,
+        left: &Expr,
+        array: &Expr,
+        is_all: bool,
+    ) -> SqlResult<Typed> {
+        let build_error =
+            |message| SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("op ANY/ALL (array) requires {message}"));
+        let (left, array) = (self.bind_expression(left)?, self.bind_expression(array)?);
+        let element_type = match array.scalar_type {
+            ScalarType::Unknown => ScalarType::Unknown,
+            other => other.get_element_type().ok_or_else(|| build_error("array on right side"))?,
+        };
+        let resolution = resolve_operator(operator, &[left.scalar_type, element_type], self.context.time_zone)?;
+        if resolution.result_type != ScalarType::Bool {
+            return Err(build_error("operator to yield boolean"));
+        }
+        let targets = [resolution.argument_types[0], resolution.argument_types[1].to_array()?];
+        let quantify = if is_all { Function::All } else { Function::Any };
+        let arguments = self.coerce_all(vec![left, array], &targets)?;
+        Ok(Typed::new_bool(ScalarExpr::new_call(quantify(Box::new(resolution.function)), arguments)))
+    }
+}

@@ -1,0 +1,249 @@
+//! Changes to the catalog. [`Catalog::apply`](crate::Catalog::apply) checks names and dependencies again.
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use super::Binder;
+use super::write::resolve_column_names;
+use crate::ast::{AlterAction, Ddl, ObjectName, ObjectType};
+use crate::catalog::{CatalogOp, Index, ItemKind, ItemType, QualifiedName};
+use crate::limits::MAX_IDENTIFIER_BYTES;
+use crate::plan::DdlPlan;
+
+/// The operations and notices of a statement.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub operations: Vec<CatalogOp>,
+    pub notices: Vec<String>,
+}
+
+impl From<CatalogOp> for Changes {
+    fn from(operation: CatalogOp) -> Self {
+        Self { operations: vec![operation], notices: Vec::new() }
+    }
+}
+
+impl Changes {
+    pub fn new_skipped(reason: impl std::fmt::Display) -> Self {
+        Self { operations: Vec::new(), notices: vec![format!("{reason}, skipping")] }
+    }
+
+    pub fn append(&mut self, other: Self) {
+        self.operations.extend(other.operations);
+        self.notices.extend(other.notices);
+    }
+}
+
+fn get_tag(ddl: &Ddl) -> &'static str {
+    match ddl {
+        Ddl::CreateTable(_) => "CREATE TABLE",
+        Ddl::CreateView(view) if view.is_materialized => "CREATE MATERIALIZED VIEW",
+        Ddl::CreateView(_) => "CREATE VIEW",
+        Ddl::CreateIndex { .. } => "CREATE INDEX",
+        Ddl::CreateSchema { .. } => "CREATE SCHEMA",
+        Ddl::CreateCluster { .. } => "CREATE CLUSTER",
+        Ddl::CreateRole { .. } => "CREATE ROLE",
+        Ddl::AlterRole { .. } => "ALTER ROLE",
+        Ddl::AlterCluster { .. } => "ALTER CLUSTER",
+        Ddl::AlterItem { item_type: ItemType::Table, .. } => "ALTER TABLE",
+        Ddl::AlterItem { .. } => "ALTER MATERIALIZED VIEW",
+        Ddl::Drop { object_type, .. } => match object_type {
+            ObjectType::Item(ItemType::Table) => "DROP TABLE",
+            ObjectType::Item(ItemType::MaterializedView) => "DROP MATERIALIZED VIEW",
+            ObjectType::Item(ItemType::View) => "DROP VIEW",
+            ObjectType::Item(ItemType::Index) => "DROP INDEX",
+            ObjectType::Schema => "DROP SCHEMA",
+            ObjectType::Cluster => "DROP CLUSTER",
+            ObjectType::Role => "DROP ROLE",
+        },
+        Ddl::Grant { is_granted: true, .. } => "GRANT",
+        Ddl::Grant { .. } => "REVOKE",
+        Ddl::GrantRole { is_granted: true, .. } => "GRANT ROLE",
+        Ddl::GrantRole { .. } => "REVOKE ROLE",
+    }
+}
+
+/// Returns `stem_suffix`, shortened to a valid identifier, with the smallest number that makes it unused.
+pub(super) fn generate_name(stem: &str, suffix: &str, is_used: impl Fn(&str) -> bool) -> String {
+    let build = |number: usize| {
+        let ending = if number == 0 { format!("_{suffix}") } else { format!("_{suffix}{number}") };
+        format!("{}{ending}", &stem[..stem.floor_char_boundary(MAX_IDENTIFIER_BYTES - ending.len())])
+    };
+    (0..usize::MAX).map(build).find(|name| !is_used(name)).unwrap_or_default()
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_ddl(&mut self, ddl: &Ddl) -> SqlResult<DdlPlan> {
+        let Changes { operations, notices } = self.bind_changes(ddl)?;
+        if self.has_parameters {
+            return Err(SqlError::new(
+                SqlState::UNDEFINED_PARAMETER,
+                format!("{} cannot have parameters", get_tag(ddl)),
+            ));
+        }
+        Ok(DdlPlan { operations, tag: get_tag(ddl), notices })
+    }
+
+    fn bind_changes(&mut self, ddl: &Ddl) -> SqlResult<Changes> {
+        match ddl {
+            Ddl::CreateTable(table) => self.bind_create_table(table),
+            Ddl::CreateView(view) => self.bind_create_view(view),
+            Ddl::CreateIndex { name, on, columns, if_not_exists } => {
+                self.bind_create_index(name.as_deref(), on, columns, *if_not_exists)
+            }
+            Ddl::CreateSchema { name, if_not_exists } => {
+                self.check_superuser("create a schema")?;
+                Ok(CatalogOp::CreateSchema {
+                    name: name.clone(),
+                    owner: self.context.user.clone(),
+                    if_not_exists: *if_not_exists,
+                }
+                .into())
+            }
+            &Ddl::CreateCluster { ref name, replication_factor, if_not_exists } => {
+                self.check_superuser("create a cluster")?;
+                Ok(CatalogOp::CreateCluster { name: name.clone(), replication_factor, if_not_exists }.into())
+            }
+            &Ddl::AlterCluster { ref name, replication_factor } => {
+                self.check_superuser("alter a cluster")?;
+                Ok(CatalogOp::AlterCluster { id: self.resolve_cluster(name)?.id, replication_factor }.into())
+            }
+            Ddl::AlterItem { name, if_exists: true, .. } if self.find_relation(name).is_none() => {
+                Ok(Changes::new_skipped(format_args!("relation \"{name}\" does not exist")))
+            }
+            Ddl::AlterItem { item_type, name, actions, .. } => self.bind_alter_item(*item_type, name, actions),
+            Ddl::Drop { object_type: ObjectType::Item(item_type), names, if_exists, cascade } => {
+                self.bind_drop_items(*item_type, names, *if_exists, *cascade)
+            }
+            Ddl::Drop { object_type, names, if_exists, cascade } => {
+                let mut changes = Changes::default();
+                for name in names {
+                    changes.append(self.bind_drop_object(*object_type, &name.name, *if_exists, *cascade)?);
+                }
+                Ok(changes)
+            }
+            Ddl::CreateRole { name, options, member_of } => self.bind_create_role(name, options, member_of),
+            Ddl::AlterRole { name, options } => self.bind_alter_role(name, options),
+            Ddl::Grant { privileges, objects, grantees, is_granted } => {
+                self.bind_grant(privileges.as_ref(), objects, grantees, *is_granted)
+            }
+            Ddl::GrantRole { roles, members, is_granted } => self.bind_grant_role(roles, members, *is_granted),
+        }
+    }
+
+    /// Returns the operation that creates an item with the dependencies that were bound so far.
+    pub(super) fn build_create_item(&self, name: QualifiedName, kind: ItemKind, if_not_exists: bool) -> Changes {
+        if if_not_exists && self.catalog.find_item(&name.schema, &name.item).is_some() {
+            return Changes::new_skipped(format_args!("relation \"{}\" already exists", name.item));
+        }
+        Changes::from(CatalogOp::CreateItem {
+            name,
+            owner: self.context.user.clone(),
+            create_sql: self.statement_text.to_owned(),
+            dependencies: self.dependencies.clone(),
+            kind: Box::new(kind),
+            if_not_exists,
+        })
+    }
+
+    fn bind_create_index(
+        &mut self,
+        name: Option<&str>,
+        on: &ObjectName,
+        columns: &[String],
+        if_not_exists: bool,
+    ) -> SqlResult<Changes> {
+        let item = self.resolve_item(on)?;
+        if !item.is_collection() {
+            let message = format!("cannot create an index on {} \"{on}\"", item.kind.get_type());
+            return Err(
+                SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint("Index a table or a materialized view.")
+            );
+        }
+        self.check_item_ownership(item)?;
+        self.dependencies.insert(item.id);
+        let schema = item.name.schema.clone();
+        let is_used = |name: &str| self.catalog.find_item(&schema, name).is_some();
+        let name = name.map_or_else(
+            || generate_name(&format!("{}_{}", item.name.item, columns.join("_")), "idx", is_used),
+            str::to_owned,
+        );
+        let index = Index { on: item.id, columns: resolve_column_names(item, columns)? };
+        Ok(self.build_create_item(QualifiedName { schema, item: name }, ItemKind::Index(index), if_not_exists))
+    }
+
+    fn bind_alter_item(
+        &mut self,
+        item_type: ItemType,
+        name: &ObjectName,
+        actions: &[AlterAction],
+    ) -> SqlResult<Changes> {
+        let item = self.resolve_typed_item(name, item_type)?;
+        self.check_item_ownership(item)?;
+        let mut changes = Changes::default();
+        for action in actions {
+            changes.append(match action {
+                AlterAction::SetRetainHistory(retain_history_ms) => {
+                    CatalogOp::SetRetainHistory { id: item.id, retain_history_ms: *retain_history_ms }.into()
+                }
+                AlterAction::AddColumn { column, if_not_exists: true }
+                    if item.list_visible_columns().any(|(_, existing)| existing.name == column.name) =>
+                {
+                    Changes::new_skipped(format_args!(
+                        "column \"{}\" of relation \"{name}\" already exists",
+                        column.name
+                    ))
+                }
+                AlterAction::AddColumn { column, .. } => self.bind_add_column(item.id, column)?.into(),
+            });
+        }
+        Ok(changes)
+    }
+
+    fn bind_drop_items(
+        &self,
+        item_type: ItemType,
+        names: &[ObjectName],
+        if_exists: bool,
+        cascade: bool,
+    ) -> SqlResult<Changes> {
+        let (mut changes, mut ids) = (Changes::default(), Vec::new());
+        for name in names {
+            let message = format!("{item_type} \"{name}\" does not exist");
+            match self.find_typed_item(name, item_type)? {
+                Some(item) => ids.push(self.check_item_ownership(item).map(|()| item.id)?),
+                None if if_exists => changes.append(Changes::new_skipped(message)),
+                None if item_type == ItemType::Index => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message)),
+                None => return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)),
+            }
+        }
+        changes.operations.extend((!ids.is_empty()).then_some(CatalogOp::DropItems { ids, if_exists, cascade }));
+        Ok(changes)
+    }
+
+    fn bind_drop_object(
+        &self,
+        object_type: ObjectType,
+        name: &str,
+        if_exists: bool,
+        cascade: bool,
+    ) -> SqlResult<Changes> {
+        let operation = match object_type {
+            ObjectType::Schema => {
+                self.check_schema_ownership(name).map(|()| CatalogOp::DropSchema { name: name.to_owned(), cascade })
+            }
+            ObjectType::Cluster => {
+                self.check_superuser("drop a cluster")?;
+                self.resolve_cluster(name).map(|cluster| CatalogOp::DropCluster { id: cluster.id, cascade })
+            }
+            _ => self.bind_drop_role(name),
+        };
+        match operation {
+            Err(error)
+                if if_exists && matches!(error.state, SqlState::UNDEFINED_OBJECT | SqlState::INVALID_SCHEMA_NAME) =>
+            {
+                Ok(Changes::new_skipped(&error.message))
+            }
+            other => other.map(Changes::from),
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! Scalar expressions.
+
+use tidemark_expr::{CastContext, Function, Resolution, ScalarExpr, find_common_type, resolve_operator};
+use tidemark_repr::{Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState};
+
+use super::scope::{Clause, Frame, Scope};
+use super::{Binder, Typed, build_syntax_error, list_types};
+use crate::ast::{Expr, QueryBody};
+
+impl Binder<'_> {
+    pub(super) fn bind_expression(&mut self, expression: &Expr) -> SqlResult<Typed> {
+        match expression {
+            Expr::Null => Ok(Typed::new(ScalarExpr::new_null(), ScalarType::Unknown)),
+            Expr::Bool(value) => Ok(Typed::new_bool(ScalarExpr::new_literal(*value))),
+            Expr::Number(text) => bind_number(text),
+            Expr::String(text) => Ok(Typed::new(ScalarExpr::new_literal(text.as_str()), ScalarType::Unknown)),
+            Expr::Parameter(index) => self.bind_parameter(*index),
+            Expr::Default => Err(build_syntax_error("DEFAULT is not allowed in this context")),
+            Expr::Column { relation, name } => self.resolve_column(relation.as_ref(), name),
+            Expr::Wildcard(_) => Err(SqlError::unsupported("a whole-row reference inside an expression")),
+            Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
+            Expr::Binary { operator, left, right } => self.bind_binary(operator, left, right),
+            Expr::Subscript { operand, index } => self.bind_operator("[]", &[operand, index]),
+            Expr::And(operands) => self.bind_connective(operands, "AND", ScalarExpr::And),
+            Expr::Or(operands) => self.bind_connective(operands, "OR", ScalarExpr::Or),
+            Expr::Not(operand) => self.bind_test(operand, "NOT", Function::Not),
+            Expr::IsNull { operand, is_negated } => self.bind_is_null(operand, *is_negated),
+            Expr::IsBool { operand, value: Some(true) } => self.bind_test(operand, "IS TRUE", Function::IsTrue),
+            Expr::IsBool { operand, value: Some(false) } => self.bind_test(operand, "IS FALSE", Function::IsFalse),
+            Expr::IsBool { operand, value: None } => self.bind_test(operand, "IS UNKNOWN", Function::IsNull),
+            Expr::IsDistinct { left, right } => self.bind_is_distinct(left, right),
+            Expr::Between { operand, low, high, is_symmetric } => {
+                self.bind_between(operand, [low, high], *is_symmetric)
+            }
+            Expr::InList { operand, list } => self.bind_in_list(operand, list),
+            Expr::QuantifiedArray { operator, left, array, is_all } => {
+                self.bind_quantified_array(operator, left, array, *is_all)
+            }
+            Expr::QuantifiedQuery { operator, left, query, is_all } => {
+                self.bind_quantified_query(operator, left, query, *is_all)
+            }
+            Expr::Exists(query) => self.bind_exists(query),
+            Expr::Subquery(query) => self.bind_scalar_subquery(query),
+            Expr::ArraySubquery(query) => self.bind_array_subquery(query),
+            Expr::Case { operand, branches, otherwise } => {
+                self.bind_case(operand.as_deref(), branches, otherwise.as_deref())
+            }
+            Expr::Cast { operand, target } => self.bind_cast(operand, *target),
+            Expr::Function(call) => self.bind_function(call),
+            Expr::Array(elements) => self.bind_array(elements),
+            Expr::Row(fields) => self.bind_row(fields),
+            Expr::Field { operand, name } => self.bind_field(operand, name),
+        }
+    }
+
+    pub(super) fn bind_expressions<'e>(&mut self, list: impl IntoIterator<Item = &'e Expr>) -> SqlResult<Vec<Typed>> {
+        list.into_iter().map(|expression| self.bind_expression(expression)).collect()
+    }
+
+    /// Binds the Boolean argument of `subject`.
+    pub(super) fn bind_condition(&mut self, expression: &Expr, subject: &str) -> SqlResult<ScalarExpr> {
+        let value = self.bind_expression(expression)?;
+        self.coerce_argument(value, ScalarType::Bool, subject)
+    }
+
+    /// Binds an expression of `clause` that reads no column, and converts it with `convert`.
+    pub(super) fn bind_constant(
+        &mut self,
+        expression: &Expr,
+        clause: &'static str,
+        convert: impl FnOnce(&mut Self, Typed) -> SqlResult<ScalarExpr>,
+    ) -> SqlResult<ScalarExpr> {
+        let (mut bound, _) =
+            self.bind_in_frame(Frame::new(Scope::default(), Clause::new_scalar(clause)), |binder| {
+                let value = binder.bind_expression(expression)?;
+                convert(binder, value)
+            })?;
+        if !bound.list_columns().is_empty() {
+            return Err(SqlError::unsupported(format_args!("a column reference in {clause}")));
+        }
+        bound.fold();
+        Ok(bound)
+    }
+
+    fn bind_parameter(&mut self, index: usize) -> SqlResult<Typed> {
+        if let Some(argument) = self.macro_arguments.as_ref().and_then(|arguments| arguments.get(index)) {
+            return self.copy_value(&argument.clone());
+        }
+        self.has_parameters = true;
+        if self.parameter_types.len() <= index {
+            self.parameter_types.resize(index + 1, ScalarType::Unknown);
+        }
+        Ok(Typed::new(ScalarExpr::Parameter(index), self.parameter_types[index]))
+    }
+
+    pub(super) fn bind_operator(&mut self, operator: &str, operands: &[&Expr]) -> SqlResult<Typed> {
+        let operands = self.bind_expressions(operands.iter().copied())?;
+        self.apply_operator(operator, operands)
+    }
+
+    pub(super) fn apply_operator(&mut self, operator: &str, operands: Vec<Typed>) -> SqlResult<Typed> {
+        let resolution = resolve_operator(operator, &list_types(&operands), self.context.time_zone)?;
+        self.apply_resolution(resolution, operands)
+    }
+
+    pub(super) fn apply_resolution(&mut self, resolution: Resolution, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let arguments = self.coerce_all(arguments, &resolution.argument_types)?;
+        Ok(Typed::new(ScalarExpr::new_call(resolution.function, arguments), resolution.result_type))
+    }
+
+    /// Converts `values`, the alternatives of `construct`, to their common type.
+    pub(super) fn unify(&mut self, construct: &str, values: Vec<Typed>) -> SqlResult<(Vec<ScalarExpr>, ScalarType)> {
+        let common = find_common_type(construct, &list_types(&values))?;
+        let targets = vec![common; values.len()];
+        Ok((self.coerce_all(values, &targets)?, common))
+    }
+
+    fn bind_connective(
+        &mut self,
+        operands: &[Expr],
+        keyword: &str,
+        build: fn(Vec<ScalarExpr>) -> ScalarExpr,
+    ) -> SqlResult<Typed> {
+        let operands = operands.iter().map(|operand| self.bind_condition(operand, keyword));
+        Ok(Typed::new_bool(build(operands.collect::<SqlResult<_>>()?)))
+    }
+
+    fn bind_test(&mut self, operand: &Expr, keyword: &str, function: Function) -> SqlResult<Typed> {
+        Ok(Typed::new_bool(ScalarExpr::new_call(function, vec![self.bind_condition(operand, keyword)?])))
+    }
+
+    fn bind_case(
+        &mut self,
+        operand: Option<&Expr>,
+        branches: &[(Expr, Expr)],
+        otherwise: Option<&Expr>,
+    ) -> SqlResult<Typed> {
+        let operand = operand.map(|operand| self.bind_expression(operand)).transpose()?;
+        let operand = operand.map(|operand| self.resolve_unknown(operand)).transpose()?;
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for (condition, result) in branches {
+            let mut condition = self.bind_expression(condition)?;
+            if let Some(operand) = &operand {
+                let operands = vec![self.copy_value(operand)?, condition];
+                condition = self.apply_operator("=", operands)?;
+            }
+            conditions.push(self.coerce_argument(condition, ScalarType::Bool, "CASE/WHEN")?);
+            results.push(self.bind_expression(result)?);
+        }
+        // PostgreSQL considers the type of ELSE first.
+        results.insert(0, self.bind_expression(otherwise.unwrap_or(&Expr::Null))?);
+        let (mut results, scalar_type) = self.unify("CASE", results)?;
+        let otherwise = results.remove(0);
+        Ok(Typed::new(self.build_case(conditions.into_iter().zip(results).collect(), otherwise)?, scalar_type))
+    }
+
+    /// Nests `branches` as conditionals. A long list is halved, which keeps the height logarithmic.
+    fn build_case(
+        &mut self,
+        mut branches: Vec<(ScalarExpr, ScalarExpr)>,
+        otherwise: ScalarExpr,
+    ) -> SqlResult<ScalarExpr> {
+        const MAX_CHAIN_LENGTH: usize = 64;
+        if branches.len() <= MAX_CHAIN_LENGTH {
+            let chain = branches.into_iter().rev();
+            return Ok(chain.fold(otherwise, |rest, (condition, result)| ScalarExpr::new_if(condition, result, rest)));
+        }
+        let second_half = branches.split_off(branches.len() / 2);
+        self.count_copies(super::count_nodes(branches.iter().map(|(condition, _)| condition)))?;
+        let is_in_first_half = ScalarExpr::Or(branches.iter().map(|(condition, _)| condition.clone()).collect());
+        let first_half = self.build_case(branches, ScalarExpr::new_null())?;
+        Ok(ScalarExpr::new_if(is_in_first_half, first_half, self.build_case(second_half, otherwise)?))
+    }
+
+    pub(super) fn bind_cast(&mut self, operand: &Expr, target: ScalarType) -> SqlResult<Typed> {
+        if let (Expr::Array(elements), Some(element_type)) = (operand, target.get_element_type()) {
+            let elements = elements.iter().map(|element| Ok(self.bind_cast(element, element_type)?.expression));
+            return Ok(Typed::new(
+                ScalarExpr::new_call(Function::MakeArray, elements.collect::<SqlResult<_>>()?),
+                target,
+            ));
+        }
+        let value = self.bind_expression(operand)?;
+        Ok(Typed::new(self.coerce(value, target, CastContext::Explicit)?, target))
+    }
+
+    fn bind_array(&mut self, elements: &[Expr]) -> SqlResult<Typed> {
+        if elements.is_empty() {
+            return Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array")
+                .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."));
+        }
+        let elements = self.bind_expressions(elements)?;
+        let (elements, element_type) = self.unify("ARRAY", elements)?;
+        Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, elements), element_type.to_array()?))
+    }
+
+    fn bind_row(&mut self, fields: &[Expr]) -> SqlResult<Typed> {
+        let fields = self.bind_expressions(fields)?.into_iter().map(|field| field.expression);
+        Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, fields.collect()), ScalarType::Record))
+    }
+
+    fn bind_field(&mut self, operand: &Expr, name: &str) -> SqlResult<Typed> {
+        let record = self.bind_expression(operand)?.expression;
+        let fields = record.as_column().and_then(|id| self.record_fields.get(&id));
+        let fields = fields.ok_or_else(|| SqlError::unsupported("field selection from this expression"))?;
+        let Some(index) = fields.iter().position(|field| field.name == name) else {
+            let message = format!("could not identify column \"{name}\" in record data type");
+            return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+        };
+        // A record is stored like an array, so a subscript reads its field.
+        let array = Typed::new(record, fields[index].scalar_type.to_array()?);
+        self.apply_operator("[]", vec![array, Typed::new(ScalarExpr::new_literal(index as i64 + 1), ScalarType::Int4)])
+    }
+}
+
+fn bind_number(text: &str) -> SqlResult<Typed> {
+    let (datum, scalar_type) = match text.parse::<i64>() {
+        Ok(value) if i32::try_from(value).is_ok() => (Datum::Int(value), ScalarType::Int4),
+        Ok(value) => (Datum::Int(value), ScalarType::Int8),
+        Err(_) => match (Numeric::parse(text), text.parse::<f64>()) {
+            (Ok(value), _) => (Datum::Numeric(value), ScalarType::NUMERIC),
+            // An exponent such as that of 1e300 is beyond `numeric`, and only meaningful for a float.
+            (Err(_), Ok(value)) if text.contains('e') && value.is_normal() => (Datum::Float(value), ScalarType::Float8),
+            (Err(error), _) => return Err(error),
+        },
+    };
+    Ok(Typed::new(ScalarExpr::new_literal(datum), scalar_type))
+}
+
+/// Returns the name of the result column for `expression` without an alias.
+pub(super) fn derive_column_name(expression: &Expr) -> &str {
+    find_name(expression).unwrap_or(match expression {
+        Expr::Cast { target, .. } => target.get_name(),
+        Expr::Case { .. } => "case",
+        _ => "?column?",
+    })
+}
+
+/// Returns the name that `expression` also passes to a cast or `CASE` around it.
+fn find_name(expression: &Expr) -> Option<&str> {
+    match expression {
+        Expr::Column { name, .. } | Expr::Field { name, .. } => Some(name),
+        Expr::Function(call) => Some(&call.name),
+        Expr::Cast { operand, .. } | Expr::Subscript { operand, .. } => find_name(operand),
+        Expr::Case { otherwise, .. } => find_name(otherwise.as_deref()?),
+        Expr::Array(_) | Expr::ArraySubquery(_) => Some("array"),
+        Expr::Row(_) => Some("row"),
+        Expr::Exists(_) => Some("exists"),
+        Expr::Subquery(query) => find_first_column_name(&query.body),
+        _ => None,
+    }
+}
+
+fn find_first_column_name(body: &QueryBody) -> Option<&str> {
+    match body {
+        QueryBody::Select(select) => {
+            let item = select.items.first()?;
+            Some(item.alias.as_deref().unwrap_or_else(|| derive_column_name(&item.expression)))
+        }
+        QueryBody::Values(_) => Some("column1"),
+        QueryBody::Nested(query) => find_first_column_name(&query.body),
+        QueryBody::SetOperation { left, .. } => find_first_column_name(left),
+    }
+}

@@ -1,0 +1,292 @@
+//! `FROM` clauses: relations, derived tables, table functions and joins.
+
+use std::ops::Range;
+
+use tidemark_expr::{JoinKind, RelationExpr, ScalarExpr, is_table_function};
+use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
+
+use super::function::refuse_aggregate_clauses;
+use super::names::Relation;
+use super::scope::{Clause, Frame, Scope, ScopeColumn, ScopeRelation, Step, attach_steps, find_column, list_ids};
+use super::{Binder, count_plan_nodes};
+use crate::ast::{Alias, Expr, FunctionCall, Join, JoinCondition, JoinOperator, ObjectName, Query, TableRef};
+use crate::catalog::{Item, ItemKind, Privilege};
+use crate::logical::{ColumnId, ColumnSet, Node};
+
+/// The bound condition of a join.
+#[derive(Default)]
+struct Condition {
+    conjuncts: Vec<ScalarExpr>,
+    steps: Vec<Step>,
+    /// The columns that `USING` merges, where they are not simply those of one input.
+    merged: Vec<(ColumnId, ScalarExpr)>,
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_from(&mut self, tables: &[TableRef]) -> SqlResult<(Node, Scope)> {
+        let Some((first, rest)) = tables.split_first() else { return Ok((Node::new_unit(), Scope::default())) };
+        let first = self.bind_table_ref(first)?;
+        self.bind_cross_joins(first, rest)
+    }
+
+    pub(super) fn bind_cross_joins(&mut self, first: (Node, Scope), rest: &[TableRef]) -> SqlResult<(Node, Scope)> {
+        rest.iter().try_fold(first, |(left, scope), table| {
+            let ((right, right_scope), mut scope) = self.bind_lateral(scope, table)?;
+            scope.append(right_scope)?;
+            Ok((left.join(JoinKind::Inner, right, Vec::new()), scope))
+        })
+    }
+
+    /// Binds `table` with `left` visible to its `LATERAL` parts, and returns `left` too.
+    fn bind_lateral(&mut self, left: Scope, table: &TableRef) -> SqlResult<((Node, Scope), Scope)> {
+        let frame = Frame { is_lateral: true, ..Frame::new(left, Clause::new("FROM")) };
+        let (right, frame) = self.bind_in_frame(frame, |binder| binder.bind_table_ref(table))?;
+        Ok((right, frame.scope))
+    }
+
+    fn bind_table_ref(&mut self, table: &TableRef) -> SqlResult<(Node, Scope)> {
+        match table {
+            TableRef::Named { name, alias } => self.bind_named_table(name, alias.as_ref()),
+            TableRef::Derived { query, is_lateral, alias } => {
+                self.bind_derived_table(query, *is_lateral, alias.as_ref())
+            }
+            TableRef::Function { call, with_ordinality, alias } => {
+                self.bind_function_table(call, *with_ordinality, alias.as_ref())
+            }
+            TableRef::Join(join) => self.bind_join(join),
+        }
+    }
+
+    /// Returns a leaf for `plan` with new identifiers. `key` holds indexes into `columns`.
+    pub(super) fn build_leaf(
+        &mut self,
+        plan: RelationExpr,
+        columns: &[Column],
+        key: Option<&[usize]>,
+    ) -> (Node, Vec<ScopeColumn>) {
+        let columns = self.allocate_scope_columns(columns);
+        let key = key.map(|key| key.iter().map(|index| columns[*index].id).collect());
+        (Node::new_leaf(plan, list_ids(&columns), key), columns)
+    }
+
+    fn bind_named_table(&mut self, name: &ObjectName, alias: Option<&Alias>) -> SqlResult<(Node, Scope)> {
+        self.count_relation()?;
+        let common_table = if name.schema.is_none() { self.instantiate_common_table(&name.name)? } else { None };
+        let mut name = name.clone();
+        let (node, columns) = match common_table {
+            Some(instance) => instance,
+            None => match self.resolve_relation_name(&name)? {
+                Relation::Item(item) => {
+                    self.check_item_privilege(item, Privilege::Select)?;
+                    return self.bind_item(item, alias);
+                }
+                Relation::System(relation) => {
+                    name.schema = Some(relation.schema.to_owned());
+                    self.build_leaf(relation.build_plan(), &relation.columns, relation.get_key())
+                }
+            },
+        };
+        Ok((node, Scope::new(ScopeRelation { name, columns, primary_key: None }, alias)?))
+    }
+
+    /// Returns a read of `item`. The node has all stored columns, and the scope has the visible ones.
+    pub(super) fn bind_item(&mut self, item: &Item, alias: Option<&Alias>) -> SqlResult<(Node, Scope)> {
+        self.dependencies.insert(item.id);
+        let (plan, key) = match &item.kind {
+            ItemKind::Index(_) => {
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", item.name.item)));
+            }
+            ItemKind::View(view) => {
+                self.count_copies(count_plan_nodes(&view.plan))?;
+                let mut plan = view.plan.clone();
+                self.lowering.renumber_local_ids(&mut plan);
+                (plan, &view.key_columns[..])
+            }
+            _ => (item.build_get(), item.get_key_columns()),
+        };
+        let (node, mut columns) = self.build_leaf(plan, item.get_columns(), Some(key).filter(|key| !key.is_empty()));
+        let primary_key = item.as_table().map(|_| key.iter().map(|index| columns[*index].id).collect());
+        if let Some(hidden_key) = item.as_table().and_then(|table| table.hidden_key) {
+            columns.remove(hidden_key);
+        }
+        let name = ObjectName { schema: Some(item.name.schema.clone()), name: item.name.item.clone() };
+        Ok((node, Scope::new(ScopeRelation { name, columns, primary_key }, alias)?))
+    }
+
+    fn bind_derived_table(
+        &mut self,
+        query: &Query,
+        is_lateral: bool,
+        alias: Option<&Alias>,
+    ) -> SqlResult<(Node, Scope)> {
+        self.count_relation()?;
+        let hidden_count = self.frames.iter().rev().take_while(|frame| frame.is_lateral && !is_lateral).count();
+        let hidden_frames = self.frames.split_off(self.frames.len() - hidden_count);
+        let (node, columns) = self.bind_typed_query(query)?.into_relation();
+        self.frames.extend(hidden_frames);
+        Ok((node, Scope::new_derived(columns, alias)?))
+    }
+
+    fn bind_function_table(
+        &mut self,
+        call: &FunctionCall,
+        with_ordinality: bool,
+        alias: Option<&Alias>,
+    ) -> SqlResult<(Node, Scope)> {
+        if let Some(query) = super::catalog_function::find_table_macro(call)? {
+            let default_alias = Alias { name: call.name.clone(), columns: Vec::new() };
+            return self.bind_derived_table(&query, false, alias.or(Some(&default_alias)));
+        }
+        let frame = Frame::new(Scope::default(), Clause::new("functions in FROM"));
+        let ((node, mut columns), _) =
+            self.bind_in_frame(frame, |binder| binder.bind_function_rows(call, with_ordinality))?;
+        // The alias of a function also names its only column.
+        if let (Some(alias), Some(first)) = (alias, columns.first_mut().filter(|first| first.name == call.name)) {
+            first.name.clone_from(&alias.name);
+        }
+        let name = ObjectName { schema: None, name: call.name.clone() };
+        Ok((node, Scope::new(ScopeRelation { name, columns, primary_key: None }, alias)?))
+    }
+
+    fn bind_function_rows(
+        &mut self,
+        call: &FunctionCall,
+        with_ordinality: bool,
+    ) -> SqlResult<(Node, Vec<ScopeColumn>)> {
+        if is_table_function(&call.name) && call.over.is_none() {
+            refuse_aggregate_clauses(call)?;
+            let (bound, columns) = self.bind_table_call(&call.name, &call.arguments, with_ordinality)?;
+            let columns = columns.into_iter().zip(&bound.columns);
+            let columns = columns
+                .map(|(column, id)| ScopeColumn { name: column.name, id: *id, scalar_type: column.scalar_type })
+                .collect();
+            return Ok((bound.attach(attach_steps(Node::new_unit(), self.take_steps())), columns));
+        }
+        if with_ordinality {
+            return Err(SqlError::unsupported("WITH ORDINALITY on a scalar function"));
+        }
+        self.count_relation()?;
+        let value = self.bind_function(call)?;
+        let columns = self.allocate_scope_columns(&[Column::new(&call.name, value.scalar_type)]);
+        Ok((attach_steps(Node::new_unit(), self.take_steps()).map(vec![(columns[0].id, value.expression)]), columns))
+    }
+
+    fn bind_join(&mut self, join: &Join) -> SqlResult<(Node, Scope)> {
+        let left_start = self.columns.len();
+        let (left, left_scope) = self.bind_table_ref(&join.left)?;
+        let right_start = self.columns.len();
+        let ((right, right_scope), left_scope) = self.bind_lateral(left_scope, &join.right)?;
+        let (left_ids, right_ids) = (left_start..right_start, right_start..self.columns.len());
+        let preserves_right = matches!(join.operator, JoinOperator::Right | JoinOperator::Full);
+        if preserves_right && right.list_free_columns().iter().any(|id| left_ids.contains(id)) {
+            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        let (condition, mut scope) = self.bind_join_condition(join, left_scope, right_scope)?;
+        if preserves_right {
+            self.mark_nullable(left_ids);
+        }
+        if matches!(join.operator, JoinOperator::Left | JoinOperator::Full) {
+            self.mark_nullable(right_ids);
+        }
+        if let Some(alias) = &join.alias {
+            scope = Scope::new_derived(scope.columns, Some(alias))?;
+        }
+        Ok((build_join(join.operator, left, right, condition)?, scope))
+    }
+
+    fn mark_nullable(&mut self, ids: Range<ColumnId>) {
+        self.columns[ids].iter_mut().for_each(|column| column.is_nullable = true);
+    }
+
+    fn bind_join_condition(&mut self, join: &Join, mut left: Scope, right: Scope) -> SqlResult<(Condition, Scope)> {
+        match &join.condition {
+            JoinCondition::Cross => left.append(right).map(|()| (Condition::default(), left)),
+            JoinCondition::On(expression) => {
+                left.append(right)?;
+                self.bind_on(expression, left)
+            }
+            JoinCondition::Using(names) => self.bind_using(join.operator, names, left, right),
+            JoinCondition::Natural => {
+                let shared =
+                    left.columns.iter().filter(|column| right.columns.iter().any(|other| other.name == column.name));
+                let names: Vec<_> = shared.map(|column| column.name.clone()).collect();
+                self.bind_using(join.operator, &names, left, right)
+            }
+        }
+    }
+
+    fn bind_on(&mut self, expression: &Expr, scope: Scope) -> SqlResult<(Condition, Scope)> {
+        let frame = Frame::new(scope, Clause::new("JOIN conditions"));
+        let (predicate, frame) = self.bind_in_frame(frame, |binder| binder.bind_condition(expression, "JOIN/ON"))?;
+        let mut condition = Condition { steps: frame.steps, ..Condition::default() };
+        predicate.split_conjuncts(&mut condition.conjuncts);
+        Ok((condition, frame.scope))
+    }
+
+    fn bind_using(
+        &mut self,
+        operator: JoinOperator,
+        names: &[String],
+        mut left: Scope,
+        mut right: Scope,
+    ) -> SqlResult<(Condition, Scope)> {
+        let (mut condition, mut merged_columns) = (Condition::default(), Vec::new());
+        for name in names {
+            let sides =
+                vec![remove_using_column(&mut left, name, "left")?, remove_using_column(&mut right, name, "right")?];
+            condition.conjuncts.push(self.apply_operator("=", sides.clone())?.expression);
+            let (mut sides, scalar_type) = self.unify("JOIN/USING", sides)?;
+            let value = match operator {
+                JoinOperator::Inner | JoinOperator::Left => sides.swap_remove(0),
+                JoinOperator::Right => sides.swap_remove(1),
+                JoinOperator::Full => ScalarExpr::Coalesce(sides),
+            };
+            let id = value.as_column().unwrap_or_else(|| {
+                let id = self.allocate_column(true);
+                condition.merged.push((id, value));
+                id
+            });
+            merged_columns.push(ScopeColumn { name: name.clone(), id, scalar_type });
+        }
+        left.append(right)?;
+        left.columns.splice(..0, merged_columns);
+        Ok((condition, left))
+    }
+}
+
+fn remove_using_column(scope: &mut Scope, name: &str, side: &str) -> SqlResult<super::Typed> {
+    let Some(column) = find_column(&scope.columns, name)?.map(ScopeColumn::to_value) else {
+        let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
+        return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+    };
+    scope.columns.retain(|column| column.name != name);
+    Ok(column)
+}
+
+fn build_join(operator: JoinOperator, left: Node, right: Node, condition: Condition) -> SqlResult<Node> {
+    let (kind, mut left, mut right) = match operator {
+        JoinOperator::Inner if !condition.steps.is_empty() => {
+            let product = left.join(JoinKind::Inner, right, Vec::new());
+            return Ok(attach_steps(product, condition.steps).filter(condition.conjuncts));
+        }
+        JoinOperator::Inner => (JoinKind::Inner, left, right),
+        JoinOperator::Left => (JoinKind::Left, left, right),
+        JoinOperator::Right => (JoinKind::Left, right, left),
+        JoinOperator::Full => (JoinKind::Full, left, right),
+    };
+    // A subquery in the condition is computed by the input that it reads. If it reads both, the right input does.
+    for step in condition.steps {
+        let Step::Subquery(subquery) = &step else { continue };
+        let free = subquery.list_free_columns();
+        let reads = |input: &Node| !free.is_disjoint(&ColumnSet::from_iter(input.list_columns()));
+        match (reads(&left), reads(&right)) {
+            (_, false) => left = step.attach(left),
+            (true, true) if kind == JoinKind::Full => {
+                return Err(SqlError::unsupported("a subquery that reads both inputs of a FULL JOIN"));
+            }
+            (_, true) => right = step.attach(right),
+        }
+    }
+    Ok(left.join(kind, right, condition.conjuncts).map(condition.merged))
+}

@@ -1,0 +1,130 @@
+//! Function calls: dispatch by kind, and the functions that depend on the session.
+
+use tidemark_expr::{CastContext, ContextValue, ScalarExpr, is_aggregate, is_table_function, resolve_function};
+use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState};
+
+use super::{Binder, Typed, list_types};
+use crate::SERVER_VERSION;
+use crate::ast::FunctionCall;
+use crate::catalog::DATABASE_NAME;
+
+/// Fails if `call`, which is not an aggregate, has a clause that only aggregates take.
+pub(super) fn refuse_aggregate_clauses(call: &FunctionCall) -> SqlResult<()> {
+    let clauses = [
+        (call.has_star, "*"),
+        (call.is_distinct, "DISTINCT"),
+        (!call.order_by.is_empty(), "ORDER BY"),
+        (call.filter.is_some(), "FILTER"),
+    ];
+    match clauses.into_iter().find(|(is_present, _)| *is_present) {
+        Some((_, clause)) => {
+            let message = format!("{clause} specified, but {} is not an aggregate function", call.name);
+            Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message))
+        }
+        None => Ok(()),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_function(&mut self, call: &FunctionCall) -> SqlResult<Typed> {
+        if let Some(window) = &call.over {
+            return self.bind_window_function(call, window);
+        }
+        if is_aggregate(&call.name) {
+            return self.bind_aggregate(call);
+        }
+        refuse_aggregate_clauses(call)?;
+        if is_table_function(&call.name) {
+            return self.bind_table_function_value(call);
+        }
+        let arguments = self.bind_expressions(&call.arguments)?;
+        self.apply_function(&call.name, arguments)
+    }
+
+    fn apply_function(&mut self, name: &str, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
+        if let Some(value) = self.apply_session_function(name, &arguments)? {
+            return Ok(value);
+        }
+        if let Some(value) = self.apply_catalog_function(name, &arguments)? {
+            return Ok(value);
+        }
+        if name == "coalesce" && !arguments.is_empty() {
+            let (operands, scalar_type) = self.unify("COALESCE", arguments)?;
+            return Ok(Typed::new(ScalarExpr::Coalesce(operands), scalar_type));
+        }
+        let error = match resolve_function(name, &list_types(&arguments), self.context.time_zone) {
+            Ok(resolution) => return self.apply_resolution(resolution, arguments),
+            Err(error) => error,
+        };
+        // A type name with one argument is a cast, as in `date(scanned_at)`.
+        match (ScalarType::from_name(name), arguments.pop()) {
+            (Some(target), Some(value)) if arguments.is_empty() => {
+                Ok(Typed::new(self.coerce(value, target, CastContext::Explicit)?, target))
+            }
+            _ => Err(explain_missing_function(name).unwrap_or(error)),
+        }
+    }
+
+    fn apply_session_function(&mut self, name: &str, arguments: &[Typed]) -> SqlResult<Option<Typed>> {
+        use ScalarType::{Date, Int4, MzTimestamp, Name, Text, Time, Timestamp, TimestampTz};
+        let build_context = |value, scalar_type| Typed::new(ScalarExpr::Context(value), scalar_type);
+        let build_text = |text: Option<&str>, scalar_type| Typed::new(ScalarExpr::new_literal(text), scalar_type);
+        Ok(Some(match (name, arguments) {
+            ("mz_now", []) => build_context(ContextValue::MzNow, MzTimestamp),
+            ("now" | "current_timestamp" | "transaction_timestamp", []) => {
+                build_context(ContextValue::Now, TimestampTz)
+            }
+            ("statement_timestamp", []) => build_context(ContextValue::StatementTimestamp, TimestampTz),
+            ("current_date" | "localtimestamp" | "localtime", []) => {
+                let target = match name {
+                    "current_date" => Date,
+                    "localtime" => Time,
+                    _ => Timestamp,
+                };
+                Typed::new(
+                    self.coerce(build_context(ContextValue::Now, TimestampTz), target, CastContext::Explicit)?,
+                    target,
+                )
+            }
+            ("current_user" | "current_role" | "session_user" | "user", []) => {
+                build_context(ContextValue::CurrentUser, Name)
+            }
+            ("pg_backend_pid", []) => build_context(ContextValue::BackendPid, Int4),
+            ("current_setting", [_] | [_, _]) => build_context(bind_setting(arguments)?, Text),
+            ("current_database" | "current_catalog", []) => build_text(Some(DATABASE_NAME), Name),
+            ("current_schema", []) => build_text(self.list_search_path().next(), Name),
+            ("version", []) => {
+                let version = format!("PostgreSQL {SERVER_VERSION} (Tidemark {})", env!("CARGO_PKG_VERSION"));
+                build_text(Some(&version), Text)
+            }
+            ("pg_typeof", [value]) => {
+                Typed::new(ScalarExpr::new_literal(i64::from(value.scalar_type.get_oid())), ScalarType::RegType)
+            }
+            _ => return Ok(None),
+        }))
+    }
+}
+
+fn bind_setting(arguments: &[Typed]) -> SqlResult<ContextValue> {
+    let missing_ok = arguments.get(1).map_or(Some(Datum::Bool(false)), |value| value.expression.as_literal());
+    match (arguments[0].expression.as_literal(), missing_ok) {
+        (Some(Datum::Text(name)), Some(Datum::Bool(missing_ok))) => {
+            Ok(ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok })
+        }
+        _ => Err(SqlError::unsupported("current_setting with arguments that are not literals")),
+    }
+}
+
+/// Returns the error for a function that exists, but not as a plain scalar function.
+fn explain_missing_function(name: &str) -> Option<SqlError> {
+    match name {
+        "row_number" | "rank" | "dense_rank" | "lag" | "lead" | "first_value" | "last_value" => {
+            Some(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("window function {name} requires an OVER clause")))
+        }
+        "set_config" | "pg_cancel_backend" | "pg_terminate_backend" => {
+            Some(SqlError::unsupported(format_args!("{name} other than as a whole item of the outermost select list")))
+        }
+        "current_time" | "clock_timestamp" | "nextval" | "currval" | "pg_sleep" => Some(SqlError::unsupported(name)),
+        _ => None,
+    }
+}

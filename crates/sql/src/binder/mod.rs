@@ -1,0 +1,297 @@
+//! Name resolution, type checking and privilege checks, by PostgreSQL's rules.
+//!
+//! The binder builds a [`Node`](crate::logical::Node) and lowers it to a positional plan. Its result depends only
+//! on the statement, the catalog version, the [`BindContext`] and the parameter hints, so it can be cached.
+
+mod aggregate;
+mod catalog_function;
+mod comparison;
+mod copy;
+mod ddl;
+mod expression;
+mod from;
+mod function;
+mod names;
+mod query;
+mod roles;
+mod scope;
+mod select;
+mod statement;
+mod subquery;
+mod table;
+mod view;
+mod window;
+mod write;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use scope::{Frame, ScopeColumn};
+use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
+use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
+
+use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_PLAN_DEPTH, MAX_RELATION_COUNT, build_limit_error};
+use crate::logical::{ColumnId, Lowering, Node};
+use crate::{BindContext, BoundStatement, Catalog, Statement};
+
+/// Resolves the names and types of `statement` and checks the privileges of the context's user.
+///
+/// `parameter_hints` holds the parameter types that the client declared. The other types are inferred.
+pub fn bind(
+    catalog: &Catalog,
+    context: &BindContext,
+    statement: &Statement,
+    parameter_hints: &[Option<ScalarType>],
+) -> SqlResult<BoundStatement> {
+    let mut binder = Binder {
+        catalog,
+        context,
+        statement_text: &statement.text,
+        parameter_types: parameter_hints.iter().map(|hint| hint.unwrap_or(ScalarType::Unknown)).collect(),
+        has_parameters: false,
+        columns: Vec::new(),
+        record_fields: BTreeMap::new(),
+        untyped_values: BTreeMap::new(),
+        frames: Vec::new(),
+        common_tables: Vec::new(),
+        macro_arguments: None,
+        shared_plans: Vec::new(),
+        lowering: Lowering::default(),
+        dependencies: BTreeSet::new(),
+        relation_count: 0,
+        copied_node_count: 0,
+    };
+    binder.bind_statement(&statement.kind)
+}
+
+/// A bound expression and its type. Its columns are [`ColumnId`]s.
+#[derive(Clone, Debug, PartialEq)]
+struct Typed {
+    expression: ScalarExpr,
+    scalar_type: ScalarType,
+}
+
+impl Typed {
+    fn new(expression: ScalarExpr, scalar_type: ScalarType) -> Self {
+        Self { expression, scalar_type }
+    }
+
+    fn new_bool(expression: ScalarExpr) -> Self {
+        Self::new(expression, ScalarType::Bool)
+    }
+}
+
+fn list_types(values: &[Typed]) -> Vec<ScalarType> {
+    values.iter().map(|value| value.scalar_type).collect()
+}
+
+struct ColumnFacts {
+    is_nullable: bool,
+}
+
+struct Binder<'a> {
+    catalog: &'a Catalog,
+    context: &'a BindContext,
+    statement_text: &'a str,
+    /// `Unknown` until a use decides the type.
+    parameter_types: Vec<ScalarType>,
+    has_parameters: bool,
+    /// Indexed by [`ColumnId`].
+    columns: Vec<ColumnFacts>,
+    /// The fields of the columns that hold a record of a table function.
+    record_fields: BTreeMap<ColumnId, Vec<Column>>,
+    /// The literal or parameter behind each output column whose type `UNION` or `INSERT` may still decide.
+    untyped_values: BTreeMap<ColumnId, ScalarExpr>,
+    /// The enclosing scopes, outermost first.
+    frames: Vec<Frame>,
+    /// The visible `WITH` queries, outermost first.
+    common_tables: Vec<query::CommonTable>,
+    /// While a function that is defined in SQL is expanded, the values of its `$n`.
+    macro_arguments: Option<Vec<Typed>>,
+    /// Uncorrelated plans that become `Let`s around the statement. Each reads only earlier ones.
+    shared_plans: Vec<(LocalId, RelationExpr)>,
+    lowering: Lowering,
+    /// The items that the statement names.
+    dependencies: BTreeSet<CollectionId>,
+    relation_count: usize,
+    copied_node_count: usize,
+}
+
+impl Binder<'_> {
+    fn allocate_column(&mut self, is_nullable: bool) -> ColumnId {
+        self.columns.push(ColumnFacts { is_nullable });
+        self.columns.len() - 1
+    }
+
+    /// Allocates an identifier for each of `columns`.
+    fn allocate_scope_columns(&mut self, columns: &[Column]) -> Vec<ScopeColumn> {
+        let allocate = |column: &Column| ScopeColumn {
+            name: column.name.clone(),
+            id: self.allocate_column(column.nullable),
+            scalar_type: column.scalar_type,
+        };
+        columns.iter().map(allocate).collect()
+    }
+
+    /// Returns false only if `expression` is never NULL.
+    fn is_nullable(&self, expression: &ScalarExpr) -> bool {
+        match expression {
+            ScalarExpr::Column(id) => self.columns[*id].is_nullable,
+            other => other.as_literal().is_none_or(|datum| datum.is_null()),
+        }
+    }
+
+    /// Converts `value` to `target`. This decides the type of a parameter that has none yet.
+    fn coerce(&mut self, mut value: Typed, target: ScalarType, context: CastContext) -> SqlResult<ScalarExpr> {
+        if value.scalar_type == ScalarType::Unknown && target != ScalarType::Unknown {
+            if let Some(original) = value.expression.as_column().and_then(|id| self.untyped_values.get(&id)) {
+                value.expression = original.clone();
+            }
+            if let ScalarExpr::Parameter(index) = value.expression {
+                if self.parameter_types[index] == ScalarType::Unknown {
+                    self.parameter_types[index] = catalog_function::get_input_type(target);
+                }
+                value.scalar_type = self.parameter_types[index];
+            }
+        }
+        match self.cast_object_name(&value, target, context)? {
+            Some(converted) => Ok(converted),
+            None => value.expression.cast(value.scalar_type, target, context, self.context.time_zone),
+        }
+    }
+
+    /// Converts each of `values` to its type in `targets` with an implicit cast.
+    fn coerce_all(&mut self, values: Vec<Typed>, targets: &[ScalarType]) -> SqlResult<Vec<ScalarExpr>> {
+        let pairs = values.into_iter().zip(targets);
+        pairs.map(|(value, target)| self.coerce(value, *target, CastContext::Implicit)).collect()
+    }
+
+    /// Converts `value` to `target` with an assignment cast, and reports a missing cast as the type of `subject`.
+    fn coerce_argument(&mut self, value: Typed, target: ScalarType, subject: &str) -> SqlResult<ScalarExpr> {
+        let source = value.scalar_type;
+        self.coerce(value, target, CastContext::Assignment).map_err(|error| match error.state {
+            SqlState::CANNOT_COERCE => SqlError::new(
+                SqlState::DATATYPE_MISMATCH,
+                format!("argument of {subject} must be type {target}, not type {source}"),
+            ),
+            _ => error,
+        })
+    }
+
+    /// Gives `value` the type `text` if it has no type yet.
+    fn resolve_unknown(&mut self, value: Typed) -> SqlResult<Typed> {
+        match value.scalar_type {
+            ScalarType::Unknown => {
+                Ok(Typed::new(self.coerce(value, ScalarType::Text, CastContext::Assignment)?, ScalarType::Text))
+            }
+            _ => Ok(value),
+        }
+    }
+
+    /// Counts one relation or subquery. The limit also bounds the height of chains of joins.
+    fn count_relation(&mut self) -> SqlResult<()> {
+        self.relation_count += 1;
+        if self.relation_count > MAX_RELATION_COUNT {
+            return Err(build_limit_error(
+                SqlState::STATEMENT_TOO_COMPLEX,
+                MAX_RELATION_COUNT,
+                "relations and subqueries",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Counts nodes that are about to be copied. Without this limit, nested copies would grow exponentially.
+    fn count_copies(&mut self, node_count: usize) -> SqlResult<()> {
+        self.copied_node_count += node_count;
+        if self.copied_node_count > MAX_COPIED_NODE_COUNT {
+            return Err(build_limit_error(
+                SqlState::STATEMENT_TOO_COMPLEX,
+                MAX_COPIED_NODE_COUNT,
+                "expanded plan nodes",
+            ));
+        }
+        Ok(())
+    }
+
+    fn copy_value(&mut self, value: &Typed) -> SqlResult<Typed> {
+        self.count_copies(count_nodes([&value.expression]))?;
+        Ok(value.clone())
+    }
+
+    fn copy_node(&mut self, node: &Node) -> SqlResult<Node> {
+        let mut node_count = 0;
+        node.visit(&mut |node| match node {
+            Node::Leaf { plan, .. } => node_count += count_plan_nodes(plan),
+            _ => node_count += 1 + count_nodes(node.list_scalars()),
+        });
+        self.count_copies(node_count)?;
+        Ok(node.clone())
+    }
+
+    /// Returns a leaf that reads `columns` of the uncorrelated `node`. All its copies share one computation.
+    fn share_node(&mut self, node: Node, columns: Vec<ColumnId>) -> SqlResult<Node> {
+        let key = node.find_key(&columns);
+        let (id, plan) = (self.lowering.allocate_local_id(), self.lowering.lower(node, &columns)?);
+        self.shared_plans.push((id, plan));
+        Ok(Node::new_leaf(RelationExpr::LocalGet { id, arity: columns.len() }, columns, key))
+    }
+
+    /// Wraps `plan` in the shared plans from index `first` on that it needs, and removes all of those.
+    fn attach_shared_plans(&mut self, mut plan: RelationExpr, first: usize) -> RelationExpr {
+        let mut needed = BTreeSet::new();
+        if self.shared_plans.len() > first {
+            collect_local_ids(&plan, &mut needed);
+        }
+        for (id, value) in self.shared_plans.drain(first..).rev() {
+            if needed.contains(&id) {
+                collect_local_ids(&value, &mut needed);
+                plan = RelationExpr::Let { id, value: Box::new(value), body: Box::new(plan) };
+            }
+        }
+        plan
+    }
+
+    /// Returns the complete plan for `columns` of the statement's root `node`.
+    fn finish_plan(&mut self, node: Node, columns: &[ColumnId]) -> SqlResult<RelationExpr> {
+        let plan = self.lowering.lower(node, columns)?;
+        let plan = self.attach_shared_plans(plan, 0);
+        let mut level = vec![&plan];
+        for _ in 0..MAX_PLAN_DEPTH {
+            level = level.into_iter().flat_map(RelationExpr::list_inputs).collect();
+            if level.is_empty() {
+                return Ok(plan);
+            }
+        }
+        Err(build_limit_error(SqlState::STATEMENT_TOO_COMPLEX, MAX_PLAN_DEPTH, "nested plan operators"))
+    }
+}
+
+fn collect_local_ids(plan: &RelationExpr, ids: &mut BTreeSet<LocalId>) {
+    plan.visit(&mut |operator| {
+        if let RelationExpr::LocalGet { id, .. } = operator {
+            ids.insert(*id);
+        }
+    });
+}
+
+/// Returns the size of `expressions`. A long literal counts as one node for every 64 bytes.
+fn count_nodes<'a>(expressions: impl IntoIterator<Item = &'a ScalarExpr>) -> usize {
+    let mut node_count = 0;
+    for expression in expressions {
+        expression.visit(&mut |node| match node {
+            ScalarExpr::Literal(row) => node_count += 1 + row.as_bytes().len() / 64,
+            _ => node_count += 1,
+        });
+    }
+    node_count
+}
+
+fn count_plan_nodes(plan: &RelationExpr) -> usize {
+    let mut node_count = 0;
+    plan.visit(&mut |operator| node_count += 1 + count_nodes(operator.list_scalars()));
+    node_count
+}
+
+fn build_syntax_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::SYNTAX_ERROR, message)
+}

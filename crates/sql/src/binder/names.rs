@@ -1,0 +1,139 @@
+//! Resolution of the names of catalog objects, and privilege checks.
+
+use std::sync::Arc;
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use super::Binder;
+use crate::ast::ObjectName;
+use crate::catalog::{Cluster, Item, ItemType, Privilege, QualifiedName, SYSTEM_SCHEMAS};
+use crate::system::{SystemRelation, find_system_relation};
+
+/// What a relation name refers to.
+#[derive(Clone, Copy)]
+pub(super) enum Relation<'a> {
+    Item(&'a Arc<Item>),
+    System(&'static SystemRelation),
+}
+
+pub(super) fn build_permission_error(message: String) -> SqlError {
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+}
+
+pub(super) fn build_undefined_relation_error(name: &ObjectName) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+impl<'a> Binder<'a> {
+    /// Returns the schemas of the search path that exist.
+    pub(super) fn list_search_path(&self) -> impl Iterator<Item = &'a str> + use<'a> {
+        let (catalog, context) = (self.catalog, self.context);
+        let names = context.search_path.iter().map(|name| if name == "$user" { &context.user } else { name });
+        names.map(String::as_str).filter(|name| catalog.get_schema(name).is_some() || SYSTEM_SCHEMAS.contains(name))
+    }
+
+    pub(super) fn find_relation(&self, name: &ObjectName) -> Option<Relation<'a>> {
+        let find_in = |schema: &str| match self.catalog.find_item(schema, &name.name) {
+            Some(item) => Some(Relation::Item(item)),
+            None => find_system_relation(schema, &name.name).map(Relation::System),
+        };
+        match &name.schema {
+            Some(schema) => find_in(schema),
+            None => std::iter::once("pg_catalog").chain(self.list_search_path()).find_map(find_in),
+        }
+    }
+
+    pub(super) fn resolve_relation_name(&self, name: &ObjectName) -> SqlResult<Relation<'a>> {
+        self.find_relation(name).ok_or_else(|| build_undefined_relation_error(name))
+    }
+
+    /// Returns the item `name`, if it exists. A system relation is an error.
+    pub(super) fn find_item(&self, name: &ObjectName) -> SqlResult<Option<&'a Arc<Item>>> {
+        match self.find_relation(name) {
+            Some(Relation::Item(item)) => Ok(Some(item)),
+            Some(Relation::System(_)) => {
+                Err(build_permission_error(format!("permission denied: \"{name}\" is a system catalog")))
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the item `name`, which must be of `item_type`, if it exists.
+    pub(super) fn find_typed_item(&self, name: &ObjectName, item_type: ItemType) -> SqlResult<Option<&'a Arc<Item>>> {
+        match self.find_item(name)? {
+            Some(item) if item.kind.get_type() != item_type => {
+                let article = if item_type == ItemType::Index { "an" } else { "a" };
+                Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not {article} {item_type}"))
+                    .with_detail(format!("Its type is {}.", item.kind.get_type())))
+            }
+            found => Ok(found),
+        }
+    }
+
+    pub(super) fn resolve_item(&self, name: &ObjectName) -> SqlResult<&'a Arc<Item>> {
+        self.find_item(name)?.ok_or_else(|| build_undefined_relation_error(name))
+    }
+
+    pub(super) fn resolve_typed_item(&self, name: &ObjectName, item_type: ItemType) -> SqlResult<&'a Arc<Item>> {
+        self.find_typed_item(name, item_type)?.ok_or_else(|| build_undefined_relation_error(name))
+    }
+
+    pub(super) fn resolve_cluster(&self, name: &str) -> SqlResult<&'a Cluster> {
+        let cluster = self.catalog.find_cluster(name);
+        cluster.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, format!("cluster \"{name}\" does not exist")))
+    }
+
+    /// Returns the full name of a new item, and checks that the user may create it.
+    pub(super) fn resolve_new_name(&self, name: &ObjectName) -> SqlResult<QualifiedName> {
+        let schema = name.schema.as_deref().or_else(|| self.list_search_path().next());
+        let schema = schema
+            .ok_or_else(|| SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))?;
+        self.check_schema_privilege(schema, Privilege::Create)?;
+        Ok(QualifiedName { schema: schema.to_owned(), item: name.name.clone() })
+    }
+
+    fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
+        let schema = self.catalog.require_schema(name)?;
+        if !self.catalog.has_privilege(&self.context.user, privilege, &schema.owner, &schema.grants) {
+            return Err(build_permission_error(format!("permission denied for schema {name}")));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_item_privilege(&self, item: &Item, privilege: Privilege) -> SqlResult<()> {
+        self.check_schema_privilege(&item.name.schema, Privilege::Usage)?;
+        if !self.catalog.has_privilege(&self.context.user, privilege, &item.owner, &item.grants) {
+            return Err(build_permission_error(format!(
+                "permission denied for {} {}",
+                item.kind.get_type(),
+                item.name.item
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_item_ownership(&self, item: &Item) -> SqlResult<()> {
+        if !self.catalog.has_ownership(&self.context.user, &item.owner) {
+            return Err(build_permission_error(format!(
+                "must be owner of {} {}",
+                item.kind.get_type(),
+                item.name.item
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_schema_ownership(&self, name: &str) -> SqlResult<()> {
+        if !self.catalog.has_ownership(&self.context.user, &self.catalog.require_schema(name)?.owner) {
+            return Err(build_permission_error(format!("must be owner of schema {name}")));
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_superuser(&self, action: &str) -> SqlResult<()> {
+        if !self.catalog.is_superuser(&self.context.user) {
+            return Err(build_permission_error(format!("must be superuser to {action}")));
+        }
+        Ok(())
+    }
+}

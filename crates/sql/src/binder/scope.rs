@@ -1,0 +1,262 @@
+//! The names that an expression can see, and the work that binding an expression leaves for its query.
+
+use tidemark_expr::{AggregateExpr, JoinKind, ScalarExpr};
+use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
+
+use super::window::TableCall;
+use super::{Binder, Typed};
+use crate::ast::{Alias, ObjectName, WindowSpec};
+use crate::logical::{ColumnId, Node, Operator, Window};
+
+#[derive(Clone, Debug)]
+pub(super) struct ScopeColumn {
+    pub name: String,
+    pub id: ColumnId,
+    pub scalar_type: ScalarType,
+}
+
+impl ScopeColumn {
+    pub fn to_value(&self) -> Typed {
+        Typed::new(ScalarExpr::Column(self.id), self.scalar_type)
+    }
+}
+
+pub(super) fn list_ids(columns: &[ScopeColumn]) -> Vec<ColumnId> {
+    columns.iter().map(|column| column.id).collect()
+}
+
+/// An entry of a `FROM` clause.
+#[derive(Clone, Debug)]
+pub(super) struct ScopeRelation {
+    /// The schema is known only for a catalog item without an alias.
+    pub name: ObjectName,
+    pub columns: Vec<ScopeColumn>,
+    /// The primary key of a table, which makes its other columns usable after `GROUP BY`.
+    pub primary_key: Option<Vec<ColumnId>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Scope {
+    /// What qualified names can refer to.
+    pub relations: Vec<ScopeRelation>,
+    /// What unqualified names can refer to, in the order of `*`.
+    pub columns: Vec<ScopeColumn>,
+}
+
+impl Scope {
+    /// Creates the scope of one relation, which `alias` renames.
+    pub fn new(mut relation: ScopeRelation, alias: Option<&Alias>) -> SqlResult<Self> {
+        if let Some(alias) = alias {
+            rename_columns(&mut relation.columns, alias)?;
+            relation.name = ObjectName { schema: None, name: alias.name.clone() };
+        }
+        Ok(Self { columns: relation.columns.clone(), relations: vec![relation] })
+    }
+
+    /// Creates the scope of `columns`, which only `alias` can qualify.
+    pub fn new_derived(columns: Vec<ScopeColumn>, alias: Option<&Alias>) -> SqlResult<Self> {
+        let name = ObjectName { schema: None, name: String::new() };
+        Self::new(ScopeRelation { name, columns, primary_key: None }, alias)
+    }
+
+    pub fn append(&mut self, other: Self) -> SqlResult<()> {
+        for ScopeRelation { name, .. } in other.relations.iter().filter(|relation| !relation.name.name.is_empty()) {
+            let is_duplicate = |existing: &ObjectName| {
+                existing.name == name.name
+                    && (existing.schema == name.schema || existing.schema.is_none() || name.schema.is_none())
+            };
+            if self.relations.iter().any(|existing| is_duplicate(&existing.name)) {
+                let message = format!("table name \"{}\" specified more than once", name.name);
+                return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
+            }
+        }
+        self.relations.extend(other.relations);
+        self.columns.extend(other.columns);
+        Ok(())
+    }
+
+    fn find_relation(&self, name: &ObjectName) -> SqlResult<Option<&ScopeRelation>> {
+        let mut matches = self.relations.iter().filter(|relation| {
+            relation.name.name == name.name && (name.schema.is_none() || relation.name.schema == name.schema)
+        });
+        match (matches.next(), matches.next()) {
+            (first, None) => Ok(first),
+            _ => Err(SqlError::new(SqlState(*b"42P09"), format!("table reference \"{name}\" is ambiguous"))),
+        }
+    }
+}
+
+pub(super) fn rename_columns(columns: &mut [ScopeColumn], alias: &Alias) -> SqlResult<()> {
+    if alias.columns.len() > columns.len() {
+        let (name, available, specified) = (&alias.name, columns.len(), alias.columns.len());
+        let message = format!("table \"{name}\" has {available} columns available but {specified} columns specified");
+        return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    columns.iter_mut().zip(&alias.columns).for_each(|(column, name)| column.name.clone_from(name));
+    Ok(())
+}
+
+/// Returns the only one of `columns` that is called `name`.
+pub(super) fn find_column<'a>(columns: &'a [ScopeColumn], name: &str) -> SqlResult<Option<&'a ScopeColumn>> {
+    let mut matches = columns.iter().filter(|column| column.name == name);
+    match (matches.next(), matches.next()) {
+        (first, None) => Ok(first),
+        _ => Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))),
+    }
+}
+
+pub(super) fn build_undefined_column_error(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"))
+}
+
+/// The part of a statement that an expression belongs to, and what may appear there.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Clause {
+    pub name: &'static str,
+    pub allows_subqueries: bool,
+    pub allows_aggregates: bool,
+    pub allows_windows: bool,
+    pub allows_table_functions: bool,
+}
+
+impl Clause {
+    pub const SELECT: Self =
+        Self { allows_aggregates: true, allows_windows: true, allows_table_functions: true, ..Self::new("SELECT") };
+
+    /// Creates a clause that allows subqueries, but no aggregate, window or table function.
+    pub const fn new(name: &'static str) -> Self {
+        Self {
+            name,
+            allows_subqueries: true,
+            allows_aggregates: false,
+            allows_windows: false,
+            allows_table_functions: false,
+        }
+    }
+
+    /// Creates a clause that is evaluated on one row, without a relational plan.
+    pub const fn new_scalar(name: &'static str) -> Self {
+        Self { allows_subqueries: false, ..Self::new(name) }
+    }
+}
+
+/// An operator that must be added below an expression, to compute a column that the expression reads.
+pub(super) enum Step {
+    /// A subquery that has at most one row for each input row.
+    Subquery(Node),
+    Window(Window),
+    TableFunction(TableCall),
+}
+
+impl Step {
+    pub fn attach(self, input: Node) -> Node {
+        match self {
+            Self::Subquery(subquery) => input.join(JoinKind::Left, subquery, Vec::new()),
+            Self::Window(window) => input.apply(Operator::Window(window)),
+            Self::TableFunction(call) => call.attach(input),
+        }
+    }
+}
+
+pub(super) fn attach_steps(input: Node, steps: Vec<Step>) -> Node {
+    steps.into_iter().fold(input, |input, step| step.attach(input))
+}
+
+/// The state of one query level.
+pub(super) struct Frame {
+    pub scope: Scope,
+    pub clause: Clause,
+    /// Whether the frame holds earlier entries of a `FROM` clause, which only `LATERAL` entries can see.
+    pub is_lateral: bool,
+    /// What the expressions bound so far need, in dependency order.
+    pub steps: Vec<Step>,
+    /// What the group keys and the arguments of aggregates need.
+    pub input_steps: Vec<Step>,
+    pub aggregates: Vec<(ColumnId, AggregateExpr)>,
+    pub named_windows: Vec<(String, WindowSpec)>,
+}
+
+impl Frame {
+    pub fn new(scope: Scope, clause: Clause) -> Self {
+        Self {
+            scope,
+            clause,
+            is_lateral: false,
+            steps: Vec::new(),
+            input_steps: Vec::new(),
+            aggregates: Vec::new(),
+            named_windows: Vec::new(),
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn get_frame(&mut self) -> &mut Frame {
+        self.frames.last_mut().expect("expressions are bound inside a frame")
+    }
+
+    /// Runs `action` with `frame` as the innermost frame, and returns the frame too.
+    pub(super) fn bind_in_frame<T>(
+        &mut self,
+        frame: Frame,
+        action: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<(T, Frame)> {
+        self.frames.push(frame);
+        let result = action(self)?;
+        Ok((result, self.frames.pop().expect("the frame was pushed")))
+    }
+
+    /// Runs `action` with `clause` as the clause of the innermost frame.
+    pub(super) fn bind_in_clause<T>(
+        &mut self,
+        clause: Clause,
+        action: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let outer = std::mem::replace(&mut self.get_frame().clause, clause);
+        let result = action(self)?;
+        self.get_frame().clause = outer;
+        Ok(result)
+    }
+
+    pub(super) fn take_steps(&mut self) -> Vec<Step> {
+        std::mem::take(&mut self.get_frame().steps)
+    }
+
+    pub(super) fn resolve_relation(&self, name: &ObjectName) -> SqlResult<&ScopeRelation> {
+        for frame in self.frames.iter().rev() {
+            if let Some(relation) = frame.scope.find_relation(name)? {
+                return Ok(relation);
+            }
+        }
+        let message = format!("missing FROM-clause entry for table \"{}\"", name.name);
+        Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
+    }
+
+    pub(super) fn resolve_column(&self, relation: Option<&ObjectName>, name: &str) -> SqlResult<Typed> {
+        if let Some(relation) = relation {
+            let column = find_column(&self.resolve_relation(relation)?.columns, name)?;
+            let message = || format!("column {}.{name} does not exist", relation.name);
+            return Ok(column.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_COLUMN, message()))?.to_value());
+        }
+        for frame in self.frames.iter().rev() {
+            if let Some(column) = find_column(&frame.scope.columns, name)? {
+                return Ok(column.to_value());
+            }
+        }
+        match self.resolve_relation(&ObjectName { schema: None, name: name.to_owned() }) {
+            Ok(_) => Err(SqlError::unsupported(format_args!("the whole-row reference \"{name}\""))),
+            Err(_) => Err(build_undefined_column_error(name)),
+        }
+    }
+
+    /// Returns the columns of `*` or `relation.*`.
+    pub(super) fn expand_wildcard(&mut self, relation: Option<&ObjectName>) -> SqlResult<Vec<ScopeColumn>> {
+        match relation {
+            Some(name) => Ok(self.resolve_relation(name)?.columns.clone()),
+            None if self.get_frame().scope.relations.is_empty() => {
+                Err(super::build_syntax_error("SELECT * with no tables specified is not valid"))
+            }
+            None => Ok(self.get_frame().scope.columns.clone()),
+        }
+    }
+}

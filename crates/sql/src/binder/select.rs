@@ -1,0 +1,276 @@
+//! One `SELECT`, in the order of evaluation: `FROM`, `WHERE`, `GROUP BY`, `HAVING`, windows, the select list,
+//! `DISTINCT`.
+
+use tidemark_expr::{ColumnOrder, ScalarExpr};
+use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
+
+use super::aggregate::Grouping;
+use super::expression::derive_column_name;
+use super::query::BoundQuery;
+use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, find_column, list_ids};
+use super::window::resolve_window;
+use super::{Binder, Typed, build_syntax_error};
+use crate::ast::{Expr, OrderItem, Select, SelectItem};
+use crate::catalog::check_column_count;
+use crate::logical::{ColumnId, Node, Operator, TopK};
+
+/// An entry of a select list, with wildcards expanded.
+pub(super) struct Target<'a> {
+    pub name: String,
+    pub source: Source<'a>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) enum Source<'a> {
+    Syntax(&'a Expr),
+    Bound(Typed),
+}
+
+/// An expression that later clauses can refer to by repeating its syntax or its value.
+struct Computed<'a> {
+    source: Source<'a>,
+    value: Typed,
+    id: ColumnId,
+}
+
+/// The bound clauses above `GROUP BY`.
+struct Projection<'a> {
+    /// The select list, followed by the expressions that only `ORDER BY` and `DISTINCT ON` use.
+    computed: Vec<Computed<'a>>,
+    columns: Vec<ScopeColumn>,
+    order: Vec<ColumnOrder>,
+    distinct_on: Vec<ColumnId>,
+    steps: Vec<Step>,
+    having: Vec<ScalarExpr>,
+    having_steps: Vec<Step>,
+}
+
+/// Returns the index of the target that `expression` in `clause` names, by position or by output name.
+pub(super) fn find_target(targets: &[Target<'_>], expression: &Expr, clause: &str) -> SqlResult<Option<usize>> {
+    match expression {
+        Expr::Number(text) if text.parse::<i64>().is_ok() => match text.parse::<usize>() {
+            Ok(position) if (1..=targets.len()).contains(&position) => Ok(Some(position - 1)),
+            _ => {
+                let message = format!("{clause} position {text} is not in select list");
+                Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message))
+            }
+        },
+        Expr::Number(_) | Expr::String(_) | Expr::Null => {
+            Err(build_syntax_error(format!("non-integer constant in {clause}")))
+        }
+        Expr::Column { relation: None, name } => {
+            let mut matches = targets.iter().enumerate().filter(|(_, target)| target.name == *name);
+            let Some((index, first)) = matches.next() else { return Ok(None) };
+            if matches.any(|(_, other)| other.source != first.source) {
+                return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous")));
+            }
+            Ok(Some(index))
+        }
+        _ => Ok(None),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_select(&mut self, select: &Select, order_by: &[OrderItem]) -> SqlResult<BoundQuery> {
+        let frame = Frame::new(Scope::default(), Clause::SELECT);
+        let (bound, _) = self.bind_in_frame(frame, |binder| {
+            let (node, scope) = binder.bind_from(&select.from)?;
+            binder.get_frame().scope = scope;
+            let node = binder.bind_where(node, select.filter.as_ref())?;
+            binder.bind_select_list(node, select, order_by)
+        })?;
+        Ok(bound)
+    }
+
+    fn bind_select_list(&mut self, mut node: Node, select: &Select, order_by: &[OrderItem]) -> SqlResult<BoundQuery> {
+        for (name, spec) in &select.windows {
+            let named_windows = &mut self.get_frame().named_windows;
+            named_windows.push((name.clone(), resolve_window(spec, named_windows)?));
+        }
+        let targets = self.expand_targets(&select.items)?;
+        let keys = self.bind_group_keys(select.group_by.as_deref().unwrap_or_default(), &targets, &node)?;
+        let mut projection = self.bind_projection(select, order_by, &targets, &keys)?;
+        if select.group_by.is_some() || select.having.is_some() || !self.get_frame().aggregates.is_empty() {
+            node = self.apply_grouping(node, keys, &mut projection)?;
+        }
+        node = attach_steps(node, projection.having_steps).filter(projection.having);
+        node = self.attach_select_steps(node, projection.steps);
+        let all_ids: Vec<_> = projection.computed.iter().map(|computed| computed.id).collect();
+        node = node
+            .map(projection.computed.into_iter().map(|computed| (computed.id, computed.value.expression)).collect());
+        let (columns, order) = (projection.columns, projection.order);
+        if select.is_distinct {
+            if all_ids.len() > columns.len() {
+                let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
+                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+            }
+            node = node.apply(Operator::Distinct(list_ids(&columns)));
+        } else if !projection.distinct_on.is_empty() {
+            node = apply_distinct_on(node, all_ids, projection.distinct_on, &order)?;
+        }
+        Ok(BoundQuery { order, ..BoundQuery::new(node, columns) })
+    }
+
+    pub(super) fn expand_targets<'e>(&mut self, items: &'e [SelectItem]) -> SqlResult<Vec<Target<'e>>> {
+        let mut targets = Vec::with_capacity(items.len());
+        for SelectItem { expression, alias } in items {
+            if let Expr::Wildcard(relation) = expression {
+                let columns = self.expand_wildcard(relation.as_ref())?.into_iter();
+                targets.extend(
+                    columns.map(|column| Target { source: Source::Bound(column.to_value()), name: column.name }),
+                );
+            } else {
+                let name = alias.as_deref().unwrap_or_else(|| derive_column_name(expression)).to_owned();
+                // Columns are resolved here so that `a`, `t.a` and the `a` of `*` compare as equal.
+                let source = match expression {
+                    Expr::Column { .. } => Source::Bound(self.bind_expression(expression)?),
+                    _ => Source::Syntax(expression),
+                };
+                targets.push(Target { name, source });
+            }
+            check_column_count(targets.len())?;
+        }
+        Ok(targets)
+    }
+
+    pub(super) fn bind_source(&mut self, source: &Source<'_>) -> SqlResult<Typed> {
+        match source {
+            Source::Syntax(expression) => self.bind_expression(expression),
+            Source::Bound(value) => Ok(value.clone()),
+        }
+    }
+
+    fn bind_group_keys<'e>(
+        &mut self,
+        group_by: &'e [Expr],
+        targets: &[Target<'e>],
+        input: &Node,
+    ) -> SqlResult<Vec<Computed<'e>>> {
+        check_column_count(group_by.len())?;
+        let input_columns = if group_by.is_empty() { Vec::new() } else { input.list_columns() };
+        let mut keys: Vec<Computed<'e>> = Vec::new();
+        for expression in group_by {
+            // Unlike in ORDER BY, an input column takes precedence over an output column.
+            let target = match expression {
+                Expr::Column { name, .. }
+                    if find_column(&self.get_frame().scope.columns, name).is_ok_and(|found| found.is_some()) =>
+                {
+                    None
+                }
+                _ => find_target(targets, expression, "GROUP BY")?,
+            };
+            let source = target.map_or(Source::Syntax(expression), |index| targets[index].source.clone());
+            let value = self.bind_in_clause(Clause::new("GROUP BY"), |binder| binder.bind_source(&source))?;
+            let value = self.resolve_unknown(value)?;
+            let duplicate = keys.iter().find(|key| key.value.expression == value.expression).map(|key| key.id);
+            let input_column = value.expression.as_column().filter(|id| input_columns.contains(id));
+            let id = duplicate.or(input_column).unwrap_or_else(|| self.allocate_column(true));
+            keys.push(Computed { source, value, id });
+        }
+        self.get_frame().input_steps = self.take_steps();
+        Ok(keys)
+    }
+
+    /// Binds `source` as a new column. If it repeats the syntax of one of the group `keys`, it reads that key.
+    fn compute_column<'e>(&mut self, source: Source<'e>, keys: &[Computed<'e>]) -> SqlResult<Computed<'e>> {
+        let value = match keys.iter().find(|key| key.source == source) {
+            Some(key) => self.copy_value(&key.value)?,
+            None => self.bind_source(&source)?,
+        };
+        let id = self.allocate_column(self.is_nullable(&value.expression));
+        if let Some(fields) = value.expression.as_column().and_then(|source| self.record_fields.get(&source)) {
+            self.record_fields.insert(id, fields.clone());
+        }
+        if value.scalar_type == ScalarType::Unknown {
+            self.untyped_values.insert(id, value.expression.clone());
+        }
+        Ok(Computed { source, value, id })
+    }
+
+    fn bind_projection<'e>(
+        &mut self,
+        select: &'e Select,
+        order_by: &'e [OrderItem],
+        targets: &[Target<'e>],
+        keys: &[Computed<'e>],
+    ) -> SqlResult<Projection<'e>> {
+        let mut having = Vec::new();
+        if let Some(condition) = &select.having {
+            let clause = Clause { allows_aggregates: true, ..Clause::new("HAVING") };
+            self.bind_in_clause(clause, |binder| binder.bind_condition(condition, "HAVING"))?
+                .split_conjuncts(&mut having);
+        }
+        let having_steps = self.take_steps();
+        let computed = targets.iter().map(|target| self.compute_column(target.source.clone(), keys));
+        let mut computed = computed.collect::<SqlResult<Vec<_>>>()?;
+        let columns = targets.iter().zip(&computed).map(|(target, computed)| ScopeColumn {
+            name: target.name.clone(),
+            id: computed.id,
+            scalar_type: computed.value.scalar_type,
+        });
+        let columns = columns.collect();
+        let mut find_sort_column = |expression: &'e Expr, clause: &str| {
+            let source = Source::Syntax(expression);
+            let index = find_target(targets, expression, clause)?;
+            if let Some(index) = index.or_else(|| computed.iter().position(|existing| existing.source == source)) {
+                return Ok(computed[index].id);
+            }
+            let added = self.compute_column(source, keys)?;
+            let id =
+                computed.iter().find(|existing| existing.value == added.value).map_or(added.id, |existing| existing.id);
+            computed.extend((id == added.id).then_some(added));
+            check_column_count(computed.len()).map(|()| id)
+        };
+        let mut order = Vec::new();
+        for item in order_by {
+            let column = find_sort_column(&item.expression, "ORDER BY")?;
+            order.push(ColumnOrder { column, descending: item.descending, nulls_first: item.nulls_first });
+        }
+        let distinct_on = select.distinct_on.iter().map(|expression| find_sort_column(expression, "DISTINCT ON"));
+        let distinct_on = distinct_on.collect::<SqlResult<_>>()?;
+        Ok(Projection { computed, columns, order, distinct_on, steps: self.take_steps(), having, having_steps })
+    }
+
+    fn apply_grouping(
+        &mut self,
+        input: Node,
+        keys: Vec<Computed<'_>>,
+        projection: &mut Projection<'_>,
+    ) -> SqlResult<Node> {
+        let frame = self.get_frame();
+        let mut grouping = Grouping {
+            scope: &frame.scope,
+            input_columns: input.list_columns().into_iter().collect(),
+            keys: Vec::new(),
+        };
+        for key in keys {
+            if !grouping.keys.iter().any(|(id, _)| *id == key.id) {
+                grouping.keys.push((key.id, key.value.expression));
+            }
+        }
+        let values = projection.computed.iter_mut().map(|computed| &mut computed.value.expression);
+        values.chain(&mut projection.having).try_for_each(|expression| grouping.rewrite(expression))?;
+        projection
+            .steps
+            .iter_mut()
+            .chain(&mut projection.having_steps)
+            .try_for_each(|step| grouping.rewrite_step(step))?;
+        let reduce = Operator::Reduce { keys: grouping.keys, aggregates: std::mem::take(&mut frame.aggregates) };
+        Ok(attach_steps(input, std::mem::take(&mut frame.input_steps)).apply(reduce))
+    }
+}
+
+fn apply_distinct_on(
+    input: Node,
+    columns: Vec<ColumnId>,
+    group_key: Vec<ColumnId>,
+    order: &[ColumnOrder],
+) -> SqlResult<Node> {
+    let (prefix, rest) = order.split_at(order.iter().take_while(|item| group_key.contains(&item.column)).count());
+    if !rest.is_empty() && !group_key.iter().all(|id| prefix.iter().any(|item| item.column == *id)) {
+        let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
+        return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    let limit = Some(ScalarExpr::new_literal(1i64));
+    Ok(input.apply(Operator::TopK(Box::new(TopK { columns, group_key, order: rest.to_vec(), limit, offset: None }))))
+}

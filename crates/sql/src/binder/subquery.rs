@@ -1,0 +1,251 @@
+//! Subqueries in expressions, and `WHERE` clauses.
+//!
+//! A subquery becomes a join whose right input may read the left one. `EXISTS`, `IN` and their negations are semi
+//! and anti joins when they are conjuncts of `WHERE`. Elsewhere a subquery is a left join with at most one row.
+
+use tidemark_expr::{
+    AggregateExpr, AggregateFunction, AggregateKind, Comparison, Function, JoinKind, ScalarExpr, SortDirection,
+};
+use tidemark_repr::{ScalarType, SqlError, SqlResult};
+
+use super::query::BoundQuery;
+use super::scope::{Clause, ScopeColumn, Step, attach_steps, list_ids};
+use super::{Binder, Typed, build_syntax_error};
+use crate::ast::{Expr, Query};
+use crate::logical::{ColumnSet, Node, Operator, reads_any};
+
+/// The question whether `node` has a row for which all of `conditions` are true.
+struct Existence {
+    node: Node,
+    conditions: Vec<ScalarExpr>,
+}
+
+impl Existence {
+    /// Applies the conjuncts of `condition` that read only `node` to it directly.
+    fn new(node: Node, condition: ScalarExpr) -> Self {
+        let (own_columns, mut conditions) = (ColumnSet::from_iter(node.list_columns()), Vec::new());
+        condition.split_conjuncts(&mut conditions);
+        let own = conditions.extract_if(.., |condition| condition.list_columns().is_subset(&own_columns)).collect();
+        Self { node: node.filter(own), conditions }
+    }
+}
+
+/// `left operator ANY (query)`: true if `is_true` holds, else NULL if any of `is_unknown` holds, else false.
+struct AnyTest {
+    is_true: Existence,
+    is_unknown: Vec<Existence>,
+}
+
+/// Appends the conjuncts of `expression` to `conjuncts`.
+fn split_conjuncts<'a>(expression: &'a Expr, conjuncts: &mut Vec<&'a Expr>) {
+    match expression {
+        Expr::And(operands) => operands.iter().for_each(|operand| split_conjuncts(operand, conjuncts)),
+        other => conjuncts.push(other),
+    }
+}
+
+/// Returns `expression` without the `NOT`s around it, and whether their number is odd.
+fn strip_negations(mut expression: &Expr) -> (&Expr, bool) {
+    let mut is_negated = false;
+    while let Expr::Not(operand) = expression {
+        (expression, is_negated) = (operand, !is_negated);
+    }
+    (expression, is_negated)
+}
+
+fn build_aggregate(function: AggregateFunction, arguments: Vec<ScalarExpr>) -> AggregateExpr {
+    AggregateExpr { function, arguments, is_distinct: false, filter: None }
+}
+
+fn get_only_column<T>(mut columns: Vec<T>) -> SqlResult<T> {
+    let column = columns.pop().filter(|_| columns.is_empty());
+    column.ok_or_else(|| build_syntax_error("subquery must return only one column"))
+}
+
+impl Binder<'_> {
+    /// Filters `input`, whose columns are in the innermost frame, by `condition`.
+    pub(super) fn bind_where(&mut self, input: Node, condition: Option<&Expr>) -> SqlResult<Node> {
+        let mut conjuncts = Vec::new();
+        condition.into_iter().for_each(|condition| split_conjuncts(condition, &mut conjuncts));
+        // Conjuncts without a subquery come first, so that subqueries run only for the rows that pass them.
+        let (mut plain, mut joins, mut dependent) = (Vec::new(), Vec::new(), Vec::new());
+        self.bind_in_clause(Clause::new("WHERE"), |binder| {
+            for conjunct in conjuncts {
+                let (mut predicates, own_joins) = (Vec::new(), binder.bind_filtering_joins(conjunct)?);
+                if own_joins.is_empty() {
+                    binder.bind_condition(conjunct, "WHERE")?.split_conjuncts(&mut predicates);
+                }
+                match binder.take_steps() {
+                    steps if steps.is_empty() && own_joins.is_empty() => plain.extend(predicates),
+                    steps if own_joins.is_empty() => dependent.push((steps, predicates)),
+                    steps => joins.push((steps, own_joins)),
+                }
+            }
+            Ok(())
+        })?;
+        let mut node = input.filter(plain);
+        for (steps, own_joins) in joins {
+            node = attach_steps(node, steps);
+            node = own_joins.into_iter().fold(node, |node, (kind, test)| node.join(kind, test.node, test.conditions));
+        }
+        Ok(dependent.into_iter().fold(node, |node, (steps, predicates)| attach_steps(node, steps).filter(predicates)))
+    }
+
+    /// Returns the semi or anti joins that are equivalent to filtering by `conjunct`, or none.
+    fn bind_filtering_joins(&mut self, conjunct: &Expr) -> SqlResult<Vec<(JoinKind, Existence)>> {
+        match strip_negations(conjunct) {
+            (Expr::Exists(query), is_negated) => {
+                Ok(vec![(if is_negated { JoinKind::Anti } else { JoinKind::Semi }, self.bind_existence(query)?)])
+            }
+            (Expr::QuantifiedQuery { operator, left, query, is_all }, is_negated) => {
+                let is_anti = is_negated != *is_all;
+                let test = self.bind_any_test(operator, left, query, *is_all, is_anti)?;
+                let kind = if is_anti { JoinKind::Anti } else { JoinKind::Semi };
+                Ok(std::iter::once(test.is_true).chain(test.is_unknown).map(|test| (kind, test)).collect())
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    fn bind_subquery(&mut self, query: &Query) -> SqlResult<BoundQuery> {
+        let clause = self.get_frame().clause;
+        if !clause.allows_subqueries {
+            return Err(SqlError::unsupported(format_args!("a subquery in {}", clause.name)));
+        }
+        self.count_relation()?;
+        self.bind_typed_query(query)
+    }
+
+    fn bind_existence(&mut self, query: &Query) -> SqlResult<Existence> {
+        let node = match self.bind_subquery(query)?.into_relation().0 {
+            // The select list does not affect the result, and must not raise errors.
+            Node::Unary { input, operator: Operator::Map(_) } => *input,
+            other => other,
+        };
+        Ok(Existence { node, conditions: Vec::new() })
+    }
+
+    /// Binds `left operator ANY (query)`, or the negation of `left operator ALL (query)`.
+    fn bind_any_test(
+        &mut self,
+        operator: &str,
+        left: &Expr,
+        query: &Query,
+        is_all: bool,
+        needs_unknown: bool,
+    ) -> SqlResult<AnyTest> {
+        let left = self.bind_fields(left)?;
+        let (mut node, columns) = self.bind_subquery(query)?.into_relation();
+        if left.len() != columns.len() {
+            let quantity = if left.len() < columns.len() { "many" } else { "few" };
+            return Err(build_syntax_error(format!("subquery has too {quantity} columns")));
+        }
+        let negated_operator =
+            Comparison::from_symbol(operator).filter(|_| is_all).map(|symbol| symbol.negate().get_symbol());
+        let right = columns.iter().map(ScopeColumn::to_value).collect();
+        let mut condition = self.compare_rows(negated_operator.unwrap_or(operator), left, right)?;
+        if is_all && negated_operator.is_none() {
+            condition = ScalarExpr::new_not(condition);
+        }
+        // A comparison is NULL exactly if an operand is, and each operand can be tested without a nested loop.
+        let nullable_parts = match condition.as_comparison() {
+            _ if !needs_unknown => Vec::new(),
+            Some((_, left, right)) => [left, right].into_iter().filter(|operand| self.is_nullable(operand)).collect(),
+            None => vec![&condition],
+        };
+        if !nullable_parts.is_empty() && !node.is_correlated() {
+            node = self.share_node(node, list_ids(&columns))?;
+        }
+        let mut is_unknown = Vec::new();
+        for part in nullable_parts {
+            self.count_copies(super::count_nodes([part]))?;
+            self.count_relation()?;
+            is_unknown.push(Existence::new(self.copy_node(&node)?, ScalarExpr::new_is_null(part.clone())));
+        }
+        Ok(AnyTest { is_true: Existence::new(node, condition), is_unknown })
+    }
+
+    /// Returns the answer to `test` as a Boolean that is never NULL.
+    fn evaluate_existence(&mut self, mut test: Existence) -> ScalarExpr {
+        let own_columns = ColumnSet::from_iter(test.node.list_columns());
+        let outer_conditions = test.conditions.extract_if(.., |condition| !reads_any(condition, &own_columns));
+        let mut conjuncts: Vec<_> =
+            outer_conditions.map(|condition| ScalarExpr::new_call(Function::IsTrue, vec![condition])).collect();
+        let marker = self.allocate_column(true);
+        let node = test.node.filter(test.conditions).apply(Operator::Distinct(Vec::new()));
+        self.get_frame().steps.push(Step::Subquery(node.map(vec![(marker, ScalarExpr::new_literal(true))])));
+        conjuncts.push(ScalarExpr::new_not(ScalarExpr::new_is_null(ScalarExpr::Column(marker))));
+        ScalarExpr::And(conjuncts)
+    }
+
+    pub(super) fn bind_exists(&mut self, query: &Query) -> SqlResult<Typed> {
+        let test = self.bind_existence(query)?;
+        Ok(Typed::new_bool(self.evaluate_existence(test)))
+    }
+
+    pub(super) fn bind_quantified_query(
+        &mut self,
+        operator: &str,
+        left: &Expr,
+        query: &Query,
+        is_all: bool,
+    ) -> SqlResult<Typed> {
+        let test = self.bind_any_test(operator, left, query, is_all, true)?;
+        let is_true = self.evaluate_existence(test.is_true);
+        let is_unknown = test.is_unknown.into_iter().map(|test| self.evaluate_existence(test)).collect();
+        let any =
+            ScalarExpr::Or(vec![is_true, ScalarExpr::And(vec![ScalarExpr::Or(is_unknown), ScalarExpr::new_null()])]);
+        Ok(Typed::new_bool(if is_all { ScalarExpr::new_not(any) } else { any }))
+    }
+
+    pub(super) fn bind_scalar_subquery(&mut self, query: &Query) -> SqlResult<Typed> {
+        get_only_column(self.bind_row_subquery(query)?)
+    }
+
+    /// Returns the fields of the only row of `query`, which are NULL if it has no row.
+    pub(super) fn bind_row_subquery(&mut self, query: &Query) -> SqlResult<Vec<Typed>> {
+        let (mut node, columns) = self.bind_subquery(query)?.into_relation();
+        let mut values: Vec<_> = columns.iter().map(ScopeColumn::to_value).collect();
+        columns.iter().for_each(|column| self.columns[column.id].is_nullable = true);
+        if node.find_key(&[]).is_none() {
+            // The error is part of the expression, so it is not raised in a branch of CASE that is not taken.
+            let row_count = self.allocate_column(true);
+            let mut aggregates = vec![(row_count, build_aggregate(AggregateKind::Count.into(), Vec::new()))];
+            for value in &mut values {
+                let id = self.allocate_column(true);
+                aggregates.push((id, build_aggregate(AggregateKind::Min.into(), vec![value.expression.take()])));
+                value.expression = check_row_count(row_count, id);
+            }
+            node = node.apply(Operator::Reduce { keys: Vec::new(), aggregates });
+        }
+        self.get_frame().steps.push(Step::Subquery(node));
+        Ok(values)
+    }
+
+    pub(super) fn bind_array_subquery(&mut self, query: &Query) -> SqlResult<Typed> {
+        let bound = self.bind_subquery(query)?;
+        let order = bound.order.clone();
+        let (node, columns) = bound.into_relation();
+        let column = get_only_column(columns)?;
+        let directions =
+            order.iter().map(|item| SortDirection { descending: item.descending, nulls_first: item.nulls_first });
+        let function = AggregateFunction { kind: AggregateKind::ArrayAgg, order: directions.collect() };
+        let arguments = std::iter::once(column.id).chain(order.iter().map(|item| item.column)).map(ScalarExpr::Column);
+        let id = self.allocate_column(true);
+        let aggregates = vec![(id, build_aggregate(function, arguments.collect()))];
+        self.get_frame().steps.push(Step::Subquery(node.apply(Operator::Reduce { keys: Vec::new(), aggregates })));
+        let empty_array = ScalarExpr::new_call(Function::MakeArray, Vec::new());
+        let array_type: ScalarType = column.scalar_type.to_array()?;
+        Ok(Typed::new(ScalarExpr::Coalesce(vec![ScalarExpr::Column(id), empty_array]), array_type))
+    }
+}
+
+/// Returns the column `value`, or error 21000 if the column `row_count` exceeds one.
+fn check_row_count(row_count: usize, value: usize) -> ScalarExpr {
+    let message = "more than one row returned by a subquery used as an expression";
+    ScalarExpr::new_if(
+        ScalarExpr::new_comparison(Comparison::Gt, ScalarExpr::Column(row_count), ScalarExpr::new_literal(1i64)),
+        ScalarExpr::Error(SqlError::new(tidemark_repr::SqlState::CARDINALITY_VIOLATION, message)),
+        ScalarExpr::Column(value),
+    )
+}

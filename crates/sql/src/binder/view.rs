@@ -1,0 +1,90 @@
+//! `CREATE VIEW` and `CREATE MATERIALIZED VIEW`.
+
+use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
+use tidemark_repr::{ClusterId, SqlError, SqlResult, SqlState};
+
+use super::Binder;
+use super::ddl::Changes;
+use super::query::find_key_indexes;
+use super::scope::{list_ids, rename_columns};
+use super::statement::to_result_columns;
+use super::table::check_columns;
+use crate::ast::{Alias, CreateView, ObjectName};
+use crate::catalog::{CatalogOp, ItemKind, MaterializedView, View};
+
+impl Binder<'_> {
+    pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {
+        let name = self.resolve_new_name(&definition.name)?;
+        let (node, mut columns) = self.bind_typed_query(&definition.query)?.into_relation();
+        rename_columns(&mut columns, &Alias { name: name.item.clone(), columns: definition.columns.clone() })?;
+        let key_columns = find_key_indexes(&node, &columns).unwrap_or_default();
+        let plan = self.finish_plan(node, &list_ids(&columns))?;
+        let (columns, query_sql) = (to_result_columns(&columns), definition.query_sql.clone());
+        check_columns(&columns)?;
+        let kind = if definition.is_materialized {
+            ItemKind::MaterializedView(MaterializedView {
+                columns,
+                key_columns,
+                is_temporal: check_maintainable(&plan, "a materialized view")?,
+                plan,
+                query_sql,
+                cluster: self.select_cluster(definition.cluster.as_deref())?,
+                retain_history_ms: definition.retain_history_ms,
+            })
+        } else {
+            ItemKind::View(View { columns, key_columns, plan, query_sql })
+        };
+        let mut changes = Changes::default();
+        let qualified_name = ObjectName { schema: Some(name.schema.clone()), name: name.item.clone() };
+        if definition.or_replace
+            && let Some(existing) = self.find_typed_item(&qualified_name, kind.get_type())?
+        {
+            self.check_item_ownership(existing)?;
+            changes.operations.push(CatalogOp::DropItems { ids: vec![existing.id], if_exists: true, cascade: false });
+        }
+        changes.append(self.build_create_item(name, kind, definition.if_not_exists && !definition.or_replace));
+        Ok(changes)
+    }
+
+    fn select_cluster(&self, name: Option<&str>) -> SqlResult<ClusterId> {
+        match name.or(self.context.cluster.as_deref()) {
+            Some(name) => Ok(self.resolve_cluster(name)?.id),
+            None => self.catalog.list_clusters().next().map(|cluster| cluster.id).ok_or_else(|| {
+                SqlError::new(SqlState::UNDEFINED_OBJECT, "no cluster exists")
+                    .with_hint("Create one with CREATE CLUSTER.")
+            }),
+        }
+    }
+}
+
+/// Fails if the result of `plan`, which belongs to `subject`, is not a function of its collections and the
+/// timestamp. Returns whether it depends on the timestamp.
+pub(super) fn check_maintainable(plan: &RelationExpr, subject: &str) -> SqlResult<bool> {
+    let (mut result, mut is_temporal) = (Ok(()), false);
+    let mut refuse = |construct: &str, hint: Option<&str>| {
+        let error = SqlError::unsupported(format_args!("{construct} in {subject}"));
+        result = Err(hint.into_iter().fold(error, SqlError::with_hint));
+    };
+    plan.visit(&mut |operator| {
+        match operator {
+            RelationExpr::System { name, .. } => refuse(&format!("the system relation {name}"), None),
+            RelationExpr::Recursive { .. } => refuse("WITH RECURSIVE", None),
+            _ => {}
+        }
+        for scalar in operator.list_scalars() {
+            scalar.visit(&mut |expression| match expression {
+                ScalarExpr::Context(ContextValue::MzNow) => is_temporal = true,
+                ScalarExpr::Context(ContextValue::Now | ContextValue::StatementTimestamp) => refuse(
+                    "now(), current_timestamp or current_date",
+                    Some("Use a temporal filter, such as WHERE mz_now() < scanned_at + INTERVAL '15 minutes'."),
+                ),
+                ScalarExpr::Context(_) => refuse("a value that depends on the session", None),
+                ScalarExpr::Call { function, .. } if function.is_volatile() => {
+                    refuse(&format!("the volatile function {function}"), None)
+                }
+                _ => {}
+            });
+        }
+    });
+    result.map(|()| is_temporal)
+}

@@ -1,0 +1,405 @@
+//! Conversion of a [`Node`] to a positional plan without correlation.
+//!
+//! A correlated join input is handled in one of two ways. If only filters are correlated, they move into the join
+//! condition. Otherwise the input is computed once for each row of a *domain*, the distinct values of its free
+//! columns, and joined back on those values. Invariant: a node lowered with a domain outputs the domain's columns,
+//! and its rows for one domain row are the node's result for those values.
+
+use std::collections::BTreeMap;
+
+use tidemark_expr::{AggregateKind, ColumnOrder, Comparison, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
+use tidemark_repr::{SqlError, SqlResult};
+
+use super::{AggregateExpr, ColumnId, ColumnSet, Node, Operator, TopK, Window, reads_any};
+
+/// The state that all conversions of one statement share.
+#[derive(Default)]
+pub(crate) struct Lowering {
+    next_local_id: u32,
+}
+
+/// A positional plan and the position of each column in it. Several columns may share a position.
+struct Lowered {
+    plan: RelationExpr,
+    positions: BTreeMap<ColumnId, usize>,
+    arity: usize,
+}
+
+/// The distinct values of the free columns of a subquery.
+struct Domain {
+    id: LocalId,
+    columns: Vec<ColumnId>,
+}
+
+impl Domain {
+    fn build_get(&self) -> Lowered {
+        Lowered::new(RelationExpr::LocalGet { id: self.id, arity: self.columns.len() }, &self.columns)
+    }
+}
+
+/// Returns the columns of `domain` followed by `columns`.
+fn prepend_domain(domain: Option<&Domain>, columns: &[ColumnId]) -> Vec<ColumnId> {
+    domain.iter().flat_map(|domain| &domain.columns).chain(columns).copied().collect()
+}
+
+impl Lowered {
+    fn new(plan: RelationExpr, columns: &[ColumnId]) -> Self {
+        Self { plan, positions: columns.iter().copied().zip(0..).collect(), arity: columns.len() }
+    }
+
+    fn get_position(&self, id: ColumnId) -> SqlResult<usize> {
+        self.positions.get(&id).copied().ok_or_else(|| SqlError::internal(format!("column {id} is not in scope")))
+    }
+
+    fn get_positions(&self, columns: &[ColumnId]) -> SqlResult<Vec<usize>> {
+        columns.iter().map(|id| self.get_position(*id)).collect()
+    }
+
+    /// Replaces the identifiers in `scalars` with positions.
+    fn resolve<'a>(&self, scalars: impl IntoIterator<Item = &'a mut ScalarExpr>) -> SqlResult<()> {
+        let mut result = Ok(());
+        for scalar in scalars {
+            scalar.map_columns(|id| self.get_position(id).map_err(|error| result = Err(error)).unwrap_or(0));
+            scalar.fold();
+        }
+        result
+    }
+
+    fn wrap(mut self, build: impl FnOnce(Box<RelationExpr>) -> RelationExpr) -> Self {
+        self.plan = build(Box::new(self.plan));
+        self
+    }
+
+    fn append_columns(&mut self, columns: impl IntoIterator<Item = ColumnId>) {
+        for id in columns {
+            self.positions.insert(id, self.arity);
+            self.arity += 1;
+        }
+    }
+
+    /// Returns the position of the positional `expression`, which is appended unless it is a column.
+    fn compute_column(&mut self, expression: ScalarExpr) -> usize {
+        expression.as_column().unwrap_or_else(|| {
+            self.plan = self.plan.take().map(vec![expression]);
+            self.arity += 1;
+            self.arity - 1
+        })
+    }
+
+    /// Defines or redefines the column `id`.
+    fn define_column(&mut self, id: ColumnId, mut expression: ScalarExpr) -> SqlResult<()> {
+        self.resolve([&mut expression])?;
+        let position = self.compute_column(expression);
+        self.positions.insert(id, position);
+        Ok(())
+    }
+
+    fn filter(mut self, mut predicates: Vec<ScalarExpr>) -> SqlResult<Self> {
+        self.resolve(&mut predicates)?;
+        self.plan = self.plan.filter(predicates);
+        Ok(self)
+    }
+
+    fn project(self, columns: &[ColumnId]) -> SqlResult<Self> {
+        let positions = self.get_positions(columns)?;
+        Ok(Self::new(self.plan.project(positions), columns))
+    }
+
+    /// Appends the columns of `right`. A column that both have keeps its position in `self`.
+    fn append_layout(&mut self, right: &Self) {
+        for (id, position) in &right.positions {
+            self.positions.entry(*id).or_insert(self.arity + position);
+        }
+        self.arity += right.arity;
+    }
+
+    /// Returns the cross product, as one flat `Join` below the filters of `self`.
+    fn multiply(mut self, right: Self) -> Self {
+        self.append_layout(&right);
+        let (left, predicates) = match self.plan {
+            RelationExpr::Filter { input, predicates } if matches!(*input, RelationExpr::Join { .. }) => {
+                (*input, predicates)
+            }
+            other => (other, Vec::new()),
+        };
+        self.plan = match left {
+            _ if left == RelationExpr::new_unit() => right.plan,
+            RelationExpr::Join { mut inputs, equivalences } => {
+                inputs.push(right.plan);
+                RelationExpr::Join { inputs, equivalences }.filter(predicates)
+            }
+            _ => RelationExpr::Join { inputs: vec![left, right.plan], equivalences: Vec::new() },
+        };
+        self
+    }
+
+    /// Joins on `on` and on the `shared` columns, which both inputs have and in which NULLs are equal.
+    fn join(mut self, kind: JoinKind, mut right: Self, shared: &[ColumnId], on: Vec<ScalarExpr>) -> SqlResult<Self> {
+        if kind == JoinKind::Inner && shared.is_empty() {
+            return self.multiply(right).filter(on);
+        }
+        let (left_arity, mut keys) = (self.arity, Vec::new());
+        for id in shared {
+            let [left, right] = [self.get_position(*id)?, right.get_position(*id)?].map(ScalarExpr::Column);
+            keys.push(JoinKey { left, right, nulls_equal: true });
+        }
+        let left_positions = (!kind.has_right_columns()).then(|| self.positions.clone());
+        self.append_layout(&right);
+        let mut residual = on;
+        self.resolve(&mut residual)?;
+        residual.retain(|predicate| to_join_key(predicate, left_arity).map(|key| keys.push(key)).is_none());
+        if let Some(positions) = left_positions {
+            (self.positions, self.arity) = (positions, left_arity);
+            let reads_right = |predicate: &ScalarExpr| predicate.list_columns().last() >= Some(&left_arity);
+            if keys.is_empty() && !residual.iter().any(reads_right) {
+                right.plan = right.plan.project(Vec::new()).distinct();
+            }
+        }
+        Ok(self.wrap(|left| RelationExpr::BinaryJoin { kind, left, right: Box::new(right.plan), keys, residual }))
+    }
+}
+
+/// Returns the key for a positional `predicate` that equates an expression of each input.
+fn to_join_key(predicate: &ScalarExpr, left_arity: usize) -> Option<JoinKey> {
+    let (Comparison::Eq, first, second) = predicate.as_comparison()? else { return None };
+    let is_left = |operand: &ScalarExpr| {
+        let columns = operand.list_columns();
+        let (starts_left, ends_left) = (*columns.first()? < left_arity, *columns.last()? < left_arity);
+        (starts_left == ends_left && !operand.is_volatile()).then_some(starts_left)
+    };
+    let (left, mut right) = match (is_left(first)?, is_left(second)?) {
+        (true, false) => (first.clone(), second.clone()),
+        (false, true) => (second.clone(), first.clone()),
+        _ => return None,
+    };
+    right.map_columns(|position| position - left_arity);
+    Some(JoinKey { left, right, nulls_equal: false })
+}
+
+impl Lowering {
+    pub fn allocate_local_id(&mut self) -> LocalId {
+        self.next_local_id += 1;
+        LocalId(self.next_local_id - 1)
+    }
+
+    /// Gives the bindings of the inlined `plan` identifiers that the statement does not use yet.
+    pub fn renumber_local_ids(&mut self, plan: &mut RelationExpr) {
+        let mut renumbered = BTreeMap::new();
+        plan.visit_mut(&mut |operator| {
+            if let RelationExpr::Let { id, .. }
+            | RelationExpr::LocalGet { id, .. }
+            | RelationExpr::Recursive { id, .. } = operator
+            {
+                *id = *renumbered.entry(*id).or_insert_with(|| self.allocate_local_id());
+            }
+        });
+    }
+
+    /// Returns the plan for `columns` of the uncorrelated `node`.
+    pub fn lower(&mut self, node: Node, columns: &[ColumnId]) -> SqlResult<RelationExpr> {
+        Ok(self.lower_node(node, None)?.project(columns)?.plan)
+    }
+
+    fn lower_node(&mut self, node: Node, domain: Option<&Domain>) -> SqlResult<Lowered> {
+        if let Some(domain) = domain.filter(|_| !node.is_correlated()) {
+            return Ok(domain.build_get().multiply(self.lower_node(node, None)?));
+        }
+        match node {
+            Node::Leaf { plan, columns, .. } => Ok(Lowered::new(*plan, &columns)),
+            Node::Unary { input, operator } => lower_operator(self.lower_node(*input, domain)?, operator, domain),
+            Node::Join { kind: JoinKind::Full, left, right, on } => self.lower_full_join(*left, *right, on, domain),
+            Node::Join { kind, left, right, on } => {
+                let left = self.lower_node(*left, domain)?;
+                self.lower_join(kind, left, *right, on)
+            }
+            Node::Union { inputs, columns } => self.lower_union(inputs, &columns, domain),
+        }
+    }
+
+    fn lower_union(
+        &mut self,
+        inputs: Vec<(Node, Vec<ColumnId>)>,
+        columns: &[ColumnId],
+        domain: Option<&Domain>,
+    ) -> SqlResult<Lowered> {
+        let mut plans = Vec::new();
+        for (input, columns) in inputs {
+            match self.lower_node(input, domain)?.project(&prepend_domain(domain, &columns))?.plan {
+                RelationExpr::Union { inputs } => plans.extend(inputs),
+                other => plans.push(other),
+            }
+        }
+        Ok(Lowered::new(RelationExpr::Union { inputs: plans }, &prepend_domain(domain, columns)))
+    }
+
+    fn lower_full_join(
+        &mut self,
+        left: Node,
+        right: Node,
+        on: Vec<ScalarExpr>,
+        domain: Option<&Domain>,
+    ) -> SqlResult<Lowered> {
+        let (left, right) = (self.lower_node(left, domain)?, self.lower_node(right, domain)?);
+        let shared = prepend_domain(domain, &[]);
+        let (left_arity, right_positions) = (left.arity, right.get_positions(&shared)?);
+        let mut joined = left.join(JoinKind::Full, right, &shared, on)?;
+        for (id, right_position) in shared.into_iter().zip(right_positions) {
+            let sides = [joined.get_position(id)?, left_arity + right_position].map(ScalarExpr::Column);
+            let position = joined.compute_column(ScalarExpr::Coalesce(sides.into()));
+            joined.positions.insert(id, position);
+        }
+        Ok(joined)
+    }
+
+    /// Joins `left`, which has every free column of `right`.
+    fn lower_join(
+        &mut self,
+        kind: JoinKind,
+        mut left: Lowered,
+        mut right: Node,
+        mut on: Vec<ScalarExpr>,
+    ) -> SqlResult<Lowered> {
+        let free = right.list_free_columns();
+        if free.is_empty() || has_only_correlated_filters(&right, &free) {
+            extract_correlated_filters(&mut right, &free, &mut on);
+            return left.join(kind, self.lower_node(right, None)?, &[], on);
+        }
+        if kind == JoinKind::Inner && is_row_function(&right) {
+            return apply_row_function(left, right)?.filter(on);
+        }
+        let left_id = self.allocate_local_id();
+        let shared_left = RelationExpr::LocalGet { id: left_id, arity: left.arity };
+        let left_plan = std::mem::replace(&mut left.plan, shared_left.clone());
+        let domain = Domain { id: self.allocate_local_id(), columns: free.into_iter().collect() };
+        let domain_plan = shared_left.project(left.get_positions(&domain.columns)?).distinct();
+        let right = self.lower_node(right, Some(&domain))?;
+        Ok(left
+            .join(kind, right, &domain.columns, on)?
+            .wrap(|body| RelationExpr::Let { id: domain.id, value: Box::new(domain_plan), body })
+            .wrap(|body| RelationExpr::Let { id: left_id, value: Box::new(left_plan), body }))
+    }
+}
+
+/// Returns whether `node` computes rows from its free columns alone, as `LATERAL unnest(column)` does.
+fn is_row_function(node: &Node) -> bool {
+    match node {
+        Node::Leaf { plan, .. } => **plan == RelationExpr::new_unit(),
+        Node::Unary { input, operator: Operator::Map(_) | Operator::Filter(_) | Operator::FlatMap { .. } } => {
+            is_row_function(input)
+        }
+        _ => false,
+    }
+}
+
+fn apply_row_function(left: Lowered, function: Node) -> SqlResult<Lowered> {
+    match function {
+        Node::Unary { input, operator } => lower_operator(apply_row_function(left, *input)?, operator, None),
+        _ => Ok(left),
+    }
+}
+
+/// Returns whether every use of `free` is a filter that can be evaluated after the rest of `node`.
+fn has_only_correlated_filters(node: &Node, free: &ColumnSet) -> bool {
+    let is_independent = |node: &Node| node.list_free_columns().is_disjoint(free);
+    if is_independent(node) {
+        return true;
+    }
+    match node {
+        Node::Unary { input, operator: Operator::Filter(_) } => has_only_correlated_filters(input, free),
+        // The expressions would also see rows that the filters remove, so they must not fail.
+        Node::Unary { input, operator: Operator::Map(list) } => {
+            list.iter().all(|(_, expression)| !reads_any(expression, free) && !expression.can_fail())
+                && has_only_correlated_filters(input, free)
+        }
+        Node::Join { kind, left, right, on } => {
+            let has_movable_condition =
+                *kind == JoinKind::Inner || (*kind != JoinKind::Full && !on.iter().any(|term| reads_any(term, free)));
+            has_movable_condition && is_independent(right) && has_only_correlated_filters(left, free)
+        }
+        _ => false,
+    }
+}
+
+/// Moves the filters that [`has_only_correlated_filters`] found to `extracted`.
+fn extract_correlated_filters(node: &mut Node, free: &ColumnSet, extracted: &mut Vec<ScalarExpr>) {
+    match node {
+        _ if free.is_empty() => {}
+        Node::Unary { input, operator: Operator::Filter(predicates) }
+        | Node::Join { left: input, on: predicates, .. } => {
+            extracted.extend(predicates.extract_if(.., |predicate| reads_any(predicate, free)));
+            extract_correlated_filters(input, free, extracted);
+        }
+        Node::Unary { input, operator: Operator::Map(_) } => extract_correlated_filters(input, free, extracted),
+        _ => {}
+    }
+}
+
+fn lower_operator(mut input: Lowered, operator: Operator, domain: Option<&Domain>) -> SqlResult<Lowered> {
+    match operator {
+        Operator::Map(list) => {
+            list.into_iter().try_for_each(|(id, expression)| input.define_column(id, expression))?;
+            Ok(input)
+        }
+        Operator::Filter(predicates) => input.filter(predicates),
+        Operator::FlatMap { function, mut arguments, columns } => {
+            input.resolve(&mut arguments)?;
+            let with_ordinality = columns.len() > function.get_arity();
+            input.append_columns(columns);
+            Ok(input.wrap(|input| RelationExpr::FlatMap { input, function, arguments, with_ordinality }))
+        }
+        Operator::Reduce { keys, aggregates } => lower_reduce(input, keys, aggregates, domain),
+        Operator::Distinct(columns) => {
+            Ok(input.project(&prepend_domain(domain, &columns))?.wrap(|input| RelationExpr::Distinct { input }))
+        }
+        Operator::TopK(top_k) => lower_top_k(input, *top_k, domain),
+        Operator::Window(window) => lower_window(input, window, domain),
+        Operator::Negate => Ok(input.wrap(|input| RelationExpr::Negate { input })),
+        Operator::Threshold => Ok(input.wrap(|input| RelationExpr::Threshold { input })),
+    }
+}
+
+fn lower_reduce(
+    input: Lowered,
+    keys: Vec<(ColumnId, ScalarExpr)>,
+    aggregates: Vec<(ColumnId, AggregateExpr)>,
+    domain: Option<&Domain>,
+) -> SqlResult<Lowered> {
+    let is_scalar = keys.is_empty();
+    let counts: Vec<_> =
+        aggregates.iter().filter(|(_, call)| call.function.kind == AggregateKind::Count).map(|(id, _)| *id).collect();
+    let domain_keys = prepend_domain(domain, &[]).into_iter().map(|id| (id, ScalarExpr::Column(id)));
+    let (mut columns, mut group_key): (Vec<_>, Vec<_>) = domain_keys.chain(keys).unzip();
+    let (aggregate_ids, mut aggregates): (Vec<_>, Vec<_>) = aggregates.into_iter().unzip();
+    columns.extend(aggregate_ids);
+    input.resolve(aggregates.iter_mut().flat_map(AggregateExpr::list_scalars_mut).chain(&mut group_key))?;
+    let reduced = Lowered::new(RelationExpr::Reduce { input: Box::new(input.plan), group_key, aggregates }, &columns);
+    let Some(domain) = domain.filter(|_| is_scalar) else { return Ok(reduced) };
+    // A domain row without input rows still has one result: zero for a count and NULL otherwise.
+    let mut padded = domain.build_get().join(JoinKind::Left, reduced, &domain.columns, Vec::new())?;
+    for id in counts {
+        padded.define_column(id, ScalarExpr::Coalesce(vec![ScalarExpr::Column(id), ScalarExpr::new_literal(0i64)]))?;
+    }
+    Ok(padded)
+}
+
+fn lower_top_k(input: Lowered, top_k: TopK, domain: Option<&Domain>) -> SqlResult<Lowered> {
+    let TopK { columns, group_key, mut order, limit, offset } = top_k;
+    let input = input.project(&prepend_domain(domain, &columns))?;
+    let group_key = input.get_positions(&prepend_domain(domain, &group_key))?;
+    for item in &mut order {
+        item.column = input.get_position(item.column)?;
+    }
+    Ok(input.wrap(|input| RelationExpr::TopK { input, group_key, order, limit, offset }))
+}
+
+fn lower_window(mut input: Lowered, mut window: Window, domain: Option<&Domain>) -> SqlResult<Lowered> {
+    input.resolve(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key))?;
+    let mut partition_key = input.get_positions(&prepend_domain(domain, &[]))?;
+    partition_key.extend(window.partition_key.into_iter().map(|key| input.compute_column(key)));
+    let order = window.order.into_iter().map(|(key, item)| ColumnOrder { column: input.compute_column(key), ..item });
+    let order = order.collect();
+    let (columns, mut functions): (Vec<_>, Vec<_>) = window.functions.into_iter().unzip();
+    input.resolve(functions.iter_mut().flat_map(|function| function.list_scalars_mut()))?;
+    input.append_columns(columns);
+    Ok(input.wrap(|input| RelationExpr::Window { input, partition_key, order, functions }))
+}

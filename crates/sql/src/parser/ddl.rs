@@ -1,0 +1,367 @@
+//! `CREATE`, `ALTER`, `DROP`, `GRANT` and `REVOKE`.
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use super::expression::Precedence;
+use super::{Parser, TokenKind};
+use crate::ast::*;
+use crate::catalog::{ItemType, Privilege, RoleOptions};
+
+impl Parser<'_> {
+    pub(super) fn parse_ddl(&mut self) -> SqlResult<Ddl> {
+        match self.advance() {
+            "create" => self.parse_create(),
+            "alter" => self.parse_alter(),
+            "drop" => self.parse_drop(),
+            keyword => self.parse_grant(keyword == "grant"),
+        }
+    }
+
+    pub(super) fn parse_item_type(&mut self) -> Option<ItemType> {
+        const TYPES: [(&[&str], ItemType); 4] = [
+            (&["table"], ItemType::Table),
+            (&["view"], ItemType::View),
+            (&["materialized", "view"], ItemType::MaterializedView),
+            (&["index"], ItemType::Index),
+        ];
+        TYPES.iter().find(|(phrase, _)| self.accept_all(phrase)).map(|(_, item_type)| *item_type)
+    }
+
+    fn parse_object_type(&mut self, context: &str) -> SqlResult<ObjectType> {
+        match self.parse_item_type() {
+            Some(item_type) => Ok(ObjectType::Item(item_type)),
+            None if self.accept("schema") => Ok(ObjectType::Schema),
+            None if self.accept("cluster") => Ok(ObjectType::Cluster),
+            None if self.accept_any(&["role", "user"]) => Ok(ObjectType::Role),
+            None if self.is_at(&["unique", "index"]) => Err(SqlError::unsupported("a UNIQUE index")),
+            None => Err(self.build_unsupported_error(context)),
+        }
+    }
+
+    fn parse_create(&mut self) -> SqlResult<Ddl> {
+        let or_replace = self.accept_all(&["or", "replace"]);
+        let is_user = self.peek() == "user";
+        let object_type = self.parse_object_type("CREATE")?;
+        if let ObjectType::Item(ItemType::Index) = object_type {
+            // Creating an index never blocks writes.
+            self.accept("concurrently");
+        }
+        let if_not_exists = !matches!(object_type, ObjectType::Role) && self.accept_all(&["if", "not", "exists"]);
+        match object_type {
+            ObjectType::Item(item_type @ (ItemType::View | ItemType::MaterializedView)) => {
+                self.parse_create_view(item_type == ItemType::MaterializedView, if_not_exists, or_replace)
+            }
+            _ if or_replace => Err(SqlError::new(SqlState::SYNTAX_ERROR, "OR REPLACE applies only to views")),
+            ObjectType::Item(ItemType::Table) => self.parse_create_table(if_not_exists),
+            ObjectType::Item(_) => self.parse_create_index(if_not_exists),
+            ObjectType::Schema => {
+                self.refuse("CREATE SCHEMA", &["authorization"])?;
+                let name = self.parse_identifier()?;
+                self.refuse("CREATE SCHEMA ...", &["authorization", "create", "grant"])?;
+                Ok(Ddl::CreateSchema { name, if_not_exists })
+            }
+            ObjectType::Cluster => {
+                let name = self.parse_identifier()?;
+                self.accept("with");
+                let replication_factor = if self.is_at_statement_end() { 1 } else { self.parse_cluster_options()? };
+                Ok(Ddl::CreateCluster { name, replication_factor, if_not_exists })
+            }
+            ObjectType::Role => {
+                let name = self.parse_identifier()?;
+                let mut options = RoleOptions { can_login: Some(is_user), ..RoleOptions::default() };
+                self.parse_role_options(&mut options)?;
+                let member_of = self.parse_list_after(&["in", "role"], Self::parse_identifier)?;
+                self.parse_role_options(&mut options)?;
+                Ok(Ddl::CreateRole { name, options, member_of })
+            }
+        }
+    }
+
+    /// Parses `(REPLICATION FACTOR [=] n)`.
+    fn parse_cluster_options(&mut self) -> SqlResult<u32> {
+        self.expect("(")?;
+        if !self.accept_all(&["replication", "factor"]) {
+            return Err(self.build_unsupported_error("the cluster option"));
+        }
+        self.accept("=");
+        let replication_factor = self.parse_integer()?;
+        if self.accept(",") {
+            return Err(self.build_unsupported_error("the cluster option"));
+        }
+        self.expect(")").map(|()| replication_factor)
+    }
+
+    /// Parses `(RETAIN HISTORY [=] FOR 'duration')`.
+    fn parse_retain_history(&mut self) -> SqlResult<u64> {
+        self.expect("(")?;
+        if !self.accept_all(&["retain", "history"]) {
+            return Err(self.build_unsupported_error("the option"));
+        }
+        self.accept("=");
+        self.expect("for")?;
+        let retain_history_ms = self.parse_duration_ms()?;
+        self.expect(")").map(|()| retain_history_ms)
+    }
+
+    fn parse_role_options(&mut self, options: &mut RoleOptions) -> SqlResult<()> {
+        self.accept("with");
+        while !self.is_at_statement_end() && self.peek() != "in" {
+            match self.advance() {
+                word @ ("login" | "nologin") => options.can_login = Some(word == "login"),
+                word @ ("superuser" | "nosuperuser") => options.is_superuser = Some(word == "superuser"),
+                "password" if self.accept("null") => options.password_verifier = Some(None),
+                "password" => {
+                    options.password_verifier =
+                        Some(Some(self.parse_string()?).filter(|password| !password.is_empty()));
+                }
+                // Every role has these attributes.
+                "encrypted" | "inherit" | "nocreatedb" | "nocreaterole" | "noreplication" | "nobypassrls" => {}
+                _ => {
+                    self.index -= 1;
+                    return Err(self.build_unsupported_error("the role option"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn parse_create_view(&mut self, is_materialized: bool, if_not_exists: bool, or_replace: bool) -> SqlResult<Ddl> {
+        let (name, columns) = (self.parse_object_name()?, self.parse_optional_columns()?);
+        let (mut cluster, mut retain_history_ms) = (None, 0);
+        if is_materialized {
+            cluster = self.parse_after(&["in", "cluster"], Self::parse_identifier)?;
+            retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?.unwrap_or(0);
+        }
+        self.refuse("CREATE VIEW ...", &["with"])?;
+        self.expect("as")?;
+        let (query, query_sql) = self.parse_with_text(Self::parse_query)?;
+        if !(is_materialized && self.accept_all(&["with", "data"])) && self.accept("with") {
+            return Err(self.build_unsupported_error("CREATE VIEW ... WITH"));
+        }
+        Ok(Ddl::CreateView(CreateView {
+            name,
+            columns,
+            is_materialized,
+            if_not_exists,
+            or_replace,
+            cluster,
+            retain_history_ms,
+            query: *query,
+            query_sql: query_sql.to_owned(),
+        }))
+    }
+
+    fn parse_create_index(&mut self, if_not_exists: bool) -> SqlResult<Ddl> {
+        let name = if self.peek() == "on" { None } else { Some(self.parse_identifier()?) };
+        self.refuse("CREATE INDEX ...", &["in"])?;
+        self.expect("on")?;
+        let on = self.parse_object_name()?;
+        if self.accept("using") && !self.accept_any(&["btree", "hash"]) {
+            return Err(self.build_unsupported_error("the index method"));
+        }
+        let columns = self.parse_parenthesized_list(|parser| {
+            let Expr::Column { relation: None, name } = parser.parse_expression()? else {
+                return Err(SqlError::unsupported("an index on an expression"));
+            };
+            // An index is read in either direction.
+            parser.parse_direction();
+            Ok(name)
+        })?;
+        self.refuse("CREATE INDEX ...", &["where", "include", "with", "tablespace", "nulls"])?;
+        Ok(Ddl::CreateIndex { name, on, columns, if_not_exists })
+    }
+
+    fn parse_create_table(&mut self, if_not_exists: bool) -> SqlResult<Ddl> {
+        let name = self.parse_object_name()?;
+        self.refuse("CREATE TABLE ...", &["as", "of", "partition"])?;
+        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+        if !self.accept_all(&["(", ")"]) {
+            self.parse_parenthesized_list(|parser| {
+                parser.refuse("CREATE TABLE ...", &["like"])?;
+                if parser.is_at_identifier() && !parser.is_at(&["exclude", "using"]) {
+                    columns.push(parser.parse_column_definition(&mut constraints)?);
+                } else {
+                    let name = parser.parse_after(&["constraint"], Self::parse_identifier)?;
+                    constraints.push(parser.parse_constraint(name, None)?);
+                }
+                Ok(())
+            })?;
+        }
+        let mut retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?;
+        let partitioning = self.parse_after(&["partition", "by"], Self::parse_partitioning)?;
+        if retain_history_ms.is_none() {
+            retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?;
+        }
+        self.refuse("CREATE TABLE ...", &["inherits", "using", "tablespace", "on", "as"])?;
+        let retain_history_ms = retain_history_ms.unwrap_or(0);
+        Ok(Ddl::CreateTable(CreateTable { name, if_not_exists, columns, constraints, partitioning, retain_history_ms }))
+    }
+
+    fn parse_partitioning(&mut self) -> SqlResult<(Vec<String>, u32)> {
+        if !self.accept("hash") {
+            return Err(self.build_unsupported_error("PARTITION BY"));
+        }
+        let columns = self.parse_parenthesized_list(Self::parse_identifier)?;
+        self.expect("partitions")?;
+        Ok((columns, self.parse_integer()?))
+    }
+
+    fn parse_source_expression(&mut self, precedence: Precedence) -> SqlResult<SourceExpr> {
+        let (expression, sql) = self.parse_with_text(|parser| parser.parse_operand(precedence))?;
+        Ok(SourceExpr { expression, sql: sql.to_owned() })
+    }
+
+    /// Parses a column, and appends its `PRIMARY KEY` and `CHECK` constraints to `constraints`.
+    fn parse_column_definition(&mut self, constraints: &mut Vec<Constraint>) -> SqlResult<ColumnDefinition> {
+        let (name, scalar_type) = (self.parse_identifier()?, self.parse_type()?);
+        let mut column = ColumnDefinition { name, scalar_type, is_not_null: false, default: None };
+        while self.peek_kind() == TokenKind::Word {
+            let name = self.parse_after(&["constraint"], Self::parse_identifier)?;
+            if self.accept_all(&["not", "null"]) {
+                column.is_not_null = true;
+            } else if self.peek() == "collate" {
+                self.parse_collation()?;
+            } else if column.default.is_none() && self.accept("default") {
+                column.default = Some(self.parse_source_expression(Precedence::Is)?);
+            } else if !self.accept("null") {
+                constraints.push(self.parse_constraint(name, Some(&column.name))?);
+            }
+        }
+        Ok(column)
+    }
+
+    /// Parses a constraint of `column`, or of the table for `None`.
+    fn parse_constraint(&mut self, name: Option<String>, column: Option<&str>) -> SqlResult<Constraint> {
+        self.refuse("the constraint", &["unique", "references", "foreign", "exclude", "generated", "deferrable"])?;
+        if self.accept("check") {
+            let predicate = self.parse_parenthesized(|parser| parser.parse_source_expression(Precedence::Lowest))?;
+            return Ok(Constraint::Check { name, predicate });
+        }
+        self.expect_all(&["primary", "key"])?;
+        let columns = match column {
+            Some(column) => vec![column.to_owned()],
+            None => self.parse_parenthesized_list(Self::parse_identifier)?,
+        };
+        Ok(Constraint::PrimaryKey { name, columns })
+    }
+
+    fn parse_alter(&mut self) -> SqlResult<Ddl> {
+        match self.parse_object_type("ALTER")? {
+            ObjectType::Item(item_type) => {
+                let if_exists = self.accept_all(&["if", "exists"]);
+                self.accept("only");
+                let name = self.parse_object_name()?;
+                let actions = self.parse_list(|parser| parser.parse_alter_action(item_type))?;
+                Ok(Ddl::AlterItem { item_type, name, if_exists, actions })
+            }
+            ObjectType::Cluster => {
+                let name = self.parse_identifier()?;
+                if !self.accept("set") {
+                    return Err(self.build_unsupported_error("ALTER CLUSTER ..."));
+                }
+                Ok(Ddl::AlterCluster { name, replication_factor: self.parse_cluster_options()? })
+            }
+            ObjectType::Role => {
+                let (name, mut options) = (self.parse_identifier()?, RoleOptions::default());
+                self.parse_role_options(&mut options)?;
+                Ok(Ddl::AlterRole { name, options })
+            }
+            ObjectType::Schema => Err(SqlError::unsupported("ALTER SCHEMA")),
+        }
+    }
+
+    fn parse_alter_action(&mut self, item_type: ItemType) -> SqlResult<AlterAction> {
+        if matches!(item_type, ItemType::Table | ItemType::MaterializedView) {
+            if self.accept_all(&["reset", "(", "retain", "history", ")"]) {
+                return Ok(AlterAction::SetRetainHistory(0));
+            }
+            if self.peek_at(1) == "(" && self.accept("set") {
+                return self.parse_retain_history().map(AlterAction::SetRetainHistory);
+            }
+        }
+        if item_type != ItemType::Table || !self.accept("add") {
+            return Err(self.build_unsupported_error(&format!("ALTER {} ...", item_type.to_string().to_uppercase())));
+        }
+        self.refuse("ALTER TABLE ... ADD", &["constraint", "primary", "unique", "check", "foreign"])?;
+        self.accept("column");
+        let if_not_exists = self.accept_all(&["if", "not", "exists"]);
+        let mut constraints = Vec::new();
+        let column = self.parse_column_definition(&mut constraints)?;
+        if !constraints.is_empty() {
+            return Err(SqlError::unsupported("ADD COLUMN with PRIMARY KEY or CHECK"));
+        }
+        Ok(AlterAction::AddColumn { column, if_not_exists })
+    }
+
+    fn parse_drop(&mut self) -> SqlResult<Ddl> {
+        let object_type = self.parse_object_type("DROP")?;
+        self.accept("concurrently");
+        let if_exists = self.accept_all(&["if", "exists"]);
+        let names = self.parse_list(|parser| match object_type {
+            ObjectType::Item(_) => parser.parse_object_name(),
+            _ => Ok(ObjectName { schema: None, name: parser.parse_identifier()? }),
+        })?;
+        let cascade = !self.accept("restrict") && self.accept("cascade");
+        Ok(Ddl::Drop { object_type, names, if_exists, cascade })
+    }
+
+    fn parse_grant(&mut self, is_granted: bool) -> SqlResult<Ddl> {
+        let preposition = if is_granted { "to" } else { "from" };
+        if self.peek_at(1) == "option" {
+            return Err(SqlError::unsupported("a grant option"));
+        }
+        let names = if self.accept("all") {
+            self.accept("privileges");
+            None
+        } else {
+            Some(self.parse_list(Self::parse_label)?)
+        };
+        if self.peek() == "(" {
+            return Err(SqlError::unsupported("a column privilege"));
+        }
+        let ddl = match names {
+            Some(roles) if self.accept(preposition) => {
+                Ddl::GrantRole { roles, members: self.parse_list(Self::parse_identifier)?, is_granted }
+            }
+            _ => {
+                let privileges = names.map(|names| names.iter().map(|name| find_privilege(name)).collect());
+                let objects = self.parse_grant_objects()?;
+                self.expect(preposition)?;
+                let grantees = self.parse_list(Self::parse_identifier)?;
+                Ddl::Grant { privileges: privileges.transpose()?, objects, grantees, is_granted }
+            }
+        };
+        if self.peek() == "with" {
+            return Err(SqlError::unsupported("a grant option"));
+        }
+        // Without grant options no privilege depends on another.
+        self.accept_any(&["cascade", "restrict"]);
+        Ok(ddl)
+    }
+
+    fn parse_grant_objects(&mut self) -> SqlResult<GrantObjects> {
+        self.expect("on")?;
+        if self.accept_all(&["all", "tables", "in", "schema"]) {
+            return self.parse_list(Self::parse_identifier).map(GrantObjects::AllRelationsInSchemas);
+        }
+        if self.accept("schema") {
+            return self.parse_list(Self::parse_identifier).map(GrantObjects::Schemas);
+        }
+        if !self.accept("table") && !matches!(self.peek_at(1), "to" | "from" | "," | ".") {
+            return Err(self.build_unsupported_error("a privilege on"));
+        }
+        self.parse_list(Self::parse_object_name).map(GrantObjects::Relations)
+    }
+}
+
+fn find_privilege(name: &str) -> SqlResult<Privilege> {
+    match name {
+        "select" => Ok(Privilege::Select),
+        "insert" => Ok(Privilege::Insert),
+        "update" => Ok(Privilege::Update),
+        "delete" => Ok(Privilege::Delete),
+        "usage" => Ok(Privilege::Usage),
+        "create" => Ok(Privilege::Create),
+        _ => Err(SqlError::unsupported(format_args!("the privilege {}", name.to_uppercase()))),
+    }
+}

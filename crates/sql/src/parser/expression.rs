@@ -1,0 +1,239 @@
+//! Operators, parsed by precedence climbing.
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use super::{Parser, TokenKind};
+use crate::ast::Expr;
+
+/// PostgreSQL's operator precedence, loosest first.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Precedence {
+    Lowest,
+    Or,
+    And,
+    Not,
+    Is,
+    Comparison,
+    /// `BETWEEN`, `IN` and `LIKE`.
+    Membership,
+    Other,
+    Additive,
+    Multiplicative,
+    Exponent,
+    TimeZone,
+    Collate,
+    Sign,
+    Postfix,
+}
+
+/// The collations that order text by its bytes.
+const COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
+
+impl<'a> Parser<'a> {
+    pub(super) fn parse_expression(&mut self) -> SqlResult<Expr> {
+        self.parse_operand(Precedence::Lowest)
+    }
+
+    /// Parses an expression whose operators bind more tightly than `precedence`.
+    pub(super) fn parse_operand(&mut self, precedence: Precedence) -> SqlResult<Expr> {
+        self.parse_nested(|parser| {
+            let mut left = parser.parse_prefix()?;
+            loop {
+                let next = parser.peek_precedence();
+                if next <= precedence {
+                    return Ok(left);
+                }
+                parser.add_level()?;
+                left = parser.parse_infix(left, next)?;
+            }
+        })
+    }
+
+    fn parse_boxed_operand(&mut self, precedence: Precedence) -> SqlResult<Box<Expr>> {
+        self.parse_operand(precedence).map(Box::new)
+    }
+
+    fn peek_precedence(&self) -> Precedence {
+        match self.peek() {
+            "or" => Precedence::Or,
+            "and" => Precedence::And,
+            "is" | "isnull" | "notnull" => Precedence::Is,
+            "=" | "<>" | "!=" | "<" | "<=" | ">" | ">=" => Precedence::Comparison,
+            "between" | "in" | "like" | "ilike" | "similar" | "overlaps" => Precedence::Membership,
+            "not" if matches!(self.peek_at(1), "between" | "in" | "like" | "ilike" | "similar") => {
+                Precedence::Membership
+            }
+            "operator" if self.peek_at(1) == "(" => Precedence::Other,
+            "+" | "-" => Precedence::Additive,
+            "*" | "/" | "%" => Precedence::Multiplicative,
+            "^" => Precedence::Exponent,
+            "at" if self.peek_at(1) == "time" => Precedence::TimeZone,
+            "collate" => Precedence::Collate,
+            "::" | "[" => Precedence::Postfix,
+            _ if self.peek_kind() == TokenKind::Operator => Precedence::Other,
+            _ => Precedence::Lowest,
+        }
+    }
+
+    fn parse_prefix(&mut self) -> SqlResult<Expr> {
+        let precedence = match self.peek() {
+            "not" => {
+                self.advance();
+                return Ok(Expr::Not(self.parse_boxed_operand(Precedence::Not)?));
+            }
+            "+" | "-" => Precedence::Sign,
+            _ if self.peek_kind() == TokenKind::Operator && self.peek_precedence() == Precedence::Other => {
+                Precedence::Other
+            }
+            _ => return self.parse_primary(),
+        };
+        Ok(match (self.advance(), self.parse_operand(precedence)?) {
+            // The sign is part of the literal, so that -2147483648 is an integer.
+            ("-", Expr::Number(digits)) if !digits.starts_with('-') => Expr::Number(format!("-{digits}")),
+            (operator, operand) => Expr::Prefix { operator: operator.to_owned(), operand: Box::new(operand) },
+        })
+    }
+
+    fn parse_infix(&mut self, left: Expr, precedence: Precedence) -> SqlResult<Expr> {
+        match precedence {
+            Precedence::Or => self.parse_chain(left, "or", precedence).map(Expr::Or),
+            Precedence::And => self.parse_chain(left, "and", precedence).map(Expr::And),
+            Precedence::Is => self.parse_is(Box::new(left)),
+            Precedence::Membership => self.parse_membership(Box::new(left)),
+            Precedence::TimeZone => {
+                self.expect_all(&["at", "time", "zone"])?;
+                Ok(Expr::new_call("timezone", vec![self.parse_operand(precedence)?, left]))
+            }
+            Precedence::Collate => self.parse_collation().map(|()| left),
+            Precedence::Postfix => self.parse_postfix(Box::new(left)),
+            _ => {
+                let operator = self.parse_operator()?;
+                let result = self.parse_right_operand(Box::new(left), operator, precedence)?;
+                // Comparisons are not associative: `a < b < c` is an error.
+                if matches!(result, Expr::Binary { .. })
+                    && precedence == Precedence::Comparison
+                    && self.peek_precedence() == precedence
+                {
+                    return Err(self.build_syntax_error());
+                }
+                Ok(result)
+            }
+        }
+    }
+
+    fn parse_chain(&mut self, first: Expr, keyword: &str, precedence: Precedence) -> SqlResult<Vec<Expr>> {
+        let mut operands = vec![first];
+        while self.accept(keyword) {
+            operands.push(self.parse_operand(precedence)?);
+        }
+        Ok(operands)
+    }
+
+    fn parse_postfix(&mut self, operand: Box<Expr>) -> SqlResult<Expr> {
+        if self.advance() == "::" {
+            return Ok(Expr::Cast { operand, target: self.parse_type()? });
+        }
+        let index = if self.peek() == ":" { Expr::Null } else { self.parse_expression()? };
+        if self.peek() == ":" {
+            return Err(SqlError::unsupported("an array slice"));
+        }
+        self.expect("]")?;
+        Ok(Expr::Subscript { operand, index: Box::new(index) })
+    }
+
+    /// Parses `COLLATE name`. Every accepted collation is the default one.
+    pub(super) fn parse_collation(&mut self) -> SqlResult<()> {
+        self.expect("collate")?;
+        self.accept_all(&["pg_catalog", "."]);
+        match self.parse_label()? {
+            name if COLLATIONS.contains(&name.as_str()) => Ok(()),
+            name => Err(SqlError::unsupported(format_args!("collation \"{name}\""))),
+        }
+    }
+
+    fn parse_operator(&mut self) -> SqlResult<&'a str> {
+        let is_wrapped = self.accept_all(&["operator", "("]);
+        if is_wrapped {
+            self.accept_all(&["pg_catalog", "."]);
+        }
+        if self.peek_kind() != TokenKind::Operator {
+            return Err(self.build_syntax_error());
+        }
+        let operator = self.advance();
+        if is_wrapped {
+            self.expect(")")?;
+        }
+        Ok(if operator == "!=" { "<>" } else { operator })
+    }
+
+    fn parse_right_operand(&mut self, left: Box<Expr>, operator: &str, precedence: Precedence) -> SqlResult<Expr> {
+        let operator = operator.to_owned();
+        if !matches!(self.peek(), "any" | "some" | "all") {
+            return Ok(Expr::Binary { operator, left, right: self.parse_boxed_operand(precedence)? });
+        }
+        let is_all = self.advance() == "all";
+        if self.is_at_query(1) {
+            return Ok(Expr::QuantifiedQuery { operator, left, query: self.parse_subquery()?, is_all });
+        }
+        let array = Box::new(self.parse_parenthesized(Self::parse_expression)?);
+        Ok(Expr::QuantifiedArray { operator, left, array, is_all })
+    }
+
+    fn parse_is(&mut self, operand: Box<Expr>) -> SqlResult<Expr> {
+        let keyword = self.advance();
+        if keyword != "is" {
+            return Ok(Expr::IsNull { operand, is_negated: keyword == "notnull" });
+        }
+        let is_negated = self.accept("not");
+        if self.accept("null") {
+            return Ok(Expr::IsNull { operand, is_negated });
+        }
+        if self.accept_all(&["distinct", "from"]) {
+            let right = self.parse_boxed_operand(Precedence::Is)?;
+            return Ok(Expr::IsDistinct { left: operand, right }.negate_if(is_negated));
+        }
+        let value = match self.peek() {
+            "true" => Some(true),
+            "false" => Some(false),
+            "unknown" => None,
+            "json" | "document" | "normalized" => return Err(self.build_unsupported_error("IS")),
+            _ => return Err(self.build_syntax_error()),
+        };
+        self.advance();
+        Ok(Expr::IsBool { operand, value }.negate_if(is_negated))
+    }
+
+    fn parse_membership(&mut self, operand: Box<Expr>) -> SqlResult<Expr> {
+        let is_negated = self.accept("not");
+        let result = match self.advance() {
+            "between" => {
+                let is_symmetric = !self.accept("asymmetric") && self.accept("symmetric");
+                let low = self.parse_boxed_operand(Precedence::Membership)?;
+                self.expect("and")?;
+                Expr::Between { operand, low, high: self.parse_boxed_operand(Precedence::Membership)?, is_symmetric }
+            }
+            "in" if self.is_at_query(1) => {
+                let query = self.parse_subquery()?;
+                Expr::QuantifiedQuery { operator: "=".to_owned(), left: operand, query, is_all: false }
+            }
+            "in" => Expr::InList { operand, list: self.parse_parenthesized_list(Self::parse_expression)? },
+            "like" => return self.parse_like(operand, if is_negated { "!~~" } else { "~~" }),
+            "ilike" => return self.parse_like(operand, if is_negated { "!~~*" } else { "~~*" }),
+            "similar" => return Err(SqlError::unsupported("SIMILAR TO")),
+            _ => return Err(SqlError::unsupported("OVERLAPS")),
+        };
+        Ok(result.negate_if(is_negated))
+    }
+
+    fn parse_like(&mut self, operand: Box<Expr>, operator: &str) -> SqlResult<Expr> {
+        let mut result = self.parse_right_operand(operand, operator, Precedence::Membership)?;
+        if self.accept("escape") {
+            let Expr::Binary { right, .. } = &mut result else {
+                return Err(SqlError::new(SqlState::SYNTAX_ERROR, "ESCAPE cannot follow ANY or ALL"));
+            };
+            let pattern = std::mem::replace(right.as_mut(), Expr::Null);
+            **right = Expr::new_call("like_escape", vec![pattern, self.parse_operand(Precedence::Membership)?]);
+        }
+        Ok(result)
+    }
+}

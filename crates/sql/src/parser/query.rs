@@ -1,0 +1,304 @@
+//! Queries and `FROM` clauses.
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use super::Parser;
+use super::expression::Precedence;
+use crate::ast::*;
+
+impl Parser<'_> {
+    /// Returns whether a query starts at `distance`. It looks past parentheses, which distinguishes
+    /// `(SELECT 1) UNION ...` from `(SELECT 1) + 1` and from `(SELECT 1) t JOIN ...`.
+    pub(super) fn is_at_query(&self, mut distance: usize) -> bool {
+        while self.peek_at(distance) == "(" {
+            let Some(closing_distance) = (self.get_token(distance).value as usize).checked_sub(self.index) else {
+                return false;
+            };
+            let follower = self.peek_at(closing_distance + 1);
+            if !matches!(follower, ")" | "union" | "intersect" | "except" | "order" | "limit" | "offset" | "fetch") {
+                return false;
+            }
+            distance += 1;
+        }
+        matches!(
+            (self.peek_at(distance), self.peek_at(distance + 1)),
+            ("select" | "with" | "table", _) | ("values", "(")
+        )
+    }
+
+    pub(super) fn parse_subquery(&mut self) -> SqlResult<Box<Query>> {
+        // A subquery counts twice, because binding it takes several times the stack of an operator.
+        self.parse_nested(|parser| parser.parse_parenthesized(Self::parse_query))
+    }
+
+    pub(super) fn parse_query(&mut self) -> SqlResult<Box<Query>> {
+        let with = self.parse_with()?;
+        self.parse_query_after_with(with)
+    }
+
+    pub(super) fn parse_query_after_with(&mut self, with: With) -> SqlResult<Box<Query>> {
+        let mut query = match self.parse_nested(Self::parse_union)? {
+            // Clauses after a parenthesized query belong to it, unless it has them already.
+            QueryBody::Nested(inner) if !inner.has_finishing() && with.tables.is_empty() => inner,
+            body => Box::new(Query { with, ..Query::new(body) }),
+        };
+        query.order_by = self.parse_order_by()?;
+        self.parse_limits(&mut query)?;
+        if self.peek() == "for" {
+            return Err(SqlError::unsupported("a locking clause (FOR UPDATE or FOR SHARE)")
+                .with_hint("Read-write transactions are serializable without locks."));
+        }
+        Ok(query)
+    }
+
+    pub(super) fn parse_with(&mut self) -> SqlResult<With> {
+        if !self.accept("with") {
+            return Ok(With::default());
+        }
+        self.refuse("WITH", &["mutually"])?;
+        Ok(With { is_recursive: self.accept("recursive"), tables: self.parse_list(Self::parse_common_table)? })
+    }
+
+    fn parse_common_table(&mut self) -> SqlResult<CommonTable> {
+        let alias = Alias { name: self.parse_identifier()?, columns: self.parse_optional_columns()? };
+        self.expect("as")?;
+        // Both are planner hints that cannot change the result.
+        let _ = self.accept("materialized") || self.accept_all(&["not", "materialized"]);
+        if matches!(self.peek_at(1), "insert" | "update" | "delete") {
+            return Err(SqlError::unsupported("a data-modifying statement in WITH"));
+        }
+        let query = *self.parse_subquery()?;
+        self.refuse("WITH ...", &["search", "cycle"])?;
+        Ok(CommonTable { alias, query })
+    }
+
+    fn parse_limits(&mut self, query: &mut Query) -> SqlResult<()> {
+        loop {
+            if query.limit.is_none() && self.accept("limit") {
+                query.limit = Some(if self.accept("all") { Expr::Null } else { self.parse_expression()? });
+            } else if query.offset.is_none() && self.accept("offset") {
+                query.offset = Some(self.parse_expression()?);
+                self.accept_any(&["row", "rows"]);
+            } else if query.limit.is_none() && self.accept("fetch") {
+                query.limit = Some(self.parse_fetch_count()?);
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn parse_fetch_count(&mut self) -> SqlResult<Expr> {
+        if !self.accept("first") {
+            self.expect("next")?;
+        }
+        let count = match self.peek() {
+            "row" | "rows" => Expr::Number("1".to_owned()),
+            _ => self.parse_operand(Precedence::Sign)?,
+        };
+        if !self.accept("row") {
+            self.expect("rows")?;
+        }
+        if self.is_at(&["with", "ties"]) {
+            return Err(SqlError::unsupported("FETCH ... WITH TIES").with_hint("Filter on rank() instead."));
+        }
+        self.expect("only").map(|()| count)
+    }
+
+    pub(super) fn parse_order_by(&mut self) -> SqlResult<Vec<OrderItem>> {
+        self.parse_list_after(&["order", "by"], |parser| {
+            let expression = parser.parse_expression()?;
+            parser.refuse("ORDER BY ...", &["using"])?;
+            let (descending, nulls_first) = parser.parse_direction();
+            Ok(OrderItem { expression, descending, nulls_first })
+        })
+    }
+
+    /// Parses `[ASC | DESC] [NULLS FIRST | LAST]` and returns whether the order descends and NULLs come first.
+    pub(super) fn parse_direction(&mut self) -> (bool, bool) {
+        let descending = !self.accept("asc") && self.accept("desc");
+        let nulls_first = self.accept_all(&["nulls", "first"]) || (!self.accept_all(&["nulls", "last"]) && descending);
+        (descending, nulls_first)
+    }
+
+    fn parse_union(&mut self) -> SqlResult<QueryBody> {
+        let mut left = self.parse_intersection()?;
+        loop {
+            let operator = match self.peek() {
+                "union" => SetOperator::Union,
+                "except" => SetOperator::Except,
+                _ => return Ok(left),
+            };
+            left = self.parse_set_operation(left, operator, Self::parse_intersection)?;
+        }
+    }
+
+    fn parse_intersection(&mut self) -> SqlResult<QueryBody> {
+        let mut left = self.parse_simple_query()?;
+        while self.peek() == "intersect" {
+            left = self.parse_set_operation(left, SetOperator::Intersect, Self::parse_simple_query)?;
+        }
+        Ok(left)
+    }
+
+    fn parse_set_operation(
+        &mut self,
+        left: QueryBody,
+        operator: SetOperator,
+        parse_right: fn(&mut Self) -> SqlResult<QueryBody>,
+    ) -> SqlResult<QueryBody> {
+        self.advance();
+        self.add_level()?;
+        let is_all = !self.accept("distinct") && self.accept("all");
+        let right = Box::new(self.parse_nested(parse_right)?);
+        Ok(QueryBody::SetOperation { operator, is_all, left: Box::new(left), right })
+    }
+
+    fn parse_simple_query(&mut self) -> SqlResult<QueryBody> {
+        if self.accept("select") {
+            self.parse_select().map(QueryBody::Select)
+        } else if self.accept("values") {
+            self.parse_list(|parser| parser.parse_parenthesized_list(Self::parse_expression)).map(QueryBody::Values)
+        } else if self.accept("table") {
+            Ok(Query::new_scan(self.parse_object_name()?, Vec::new()).body)
+        } else {
+            self.parse_subquery().map(QueryBody::Nested)
+        }
+    }
+
+    fn parse_select(&mut self) -> SqlResult<Box<Select>> {
+        let mut select = Box::<Select>::default();
+        if self.accept_all(&["distinct", "on"]) {
+            select.distinct_on = self.parse_parenthesized_list(Self::parse_expression)?;
+        } else {
+            select.is_distinct = !self.accept("all") && self.accept("distinct");
+        }
+        if !matches!(self.peek(), "from" | "where" | ")" | ";" | "") {
+            select.items = self.parse_list(Self::parse_select_item)?;
+        }
+        self.refuse("SELECT ...", &["into"])?;
+        select.from = self.parse_list_after(&["from"], Self::parse_table_ref)?;
+        select.filter = self.parse_after(&["where"], Self::parse_expression)?;
+        select.group_by = self.parse_after(&["group", "by"], Self::parse_group_by)?;
+        select.having = self.parse_after(&["having"], Self::parse_expression)?;
+        select.windows = self.parse_list_after(&["window"], |parser| {
+            let name = parser.parse_identifier()?;
+            parser.expect("as")?;
+            Ok((name, parser.parse_window()?))
+        })?;
+        Ok(select)
+    }
+
+    fn parse_group_by(&mut self) -> SqlResult<Vec<Expr>> {
+        let elements = self.parse_list(|parser| {
+            if matches!((parser.peek(), parser.peek_at(1)), ("rollup" | "cube", "(") | ("grouping", "sets")) {
+                return Err(SqlError::unsupported("GROUP BY with ROLLUP, CUBE or GROUPING SETS"));
+            }
+            if parser.accept_all(&["(", ")"]) {
+                return Ok(Vec::new());
+            }
+            Ok(match parser.parse_expression()? {
+                Expr::Row(fields) => fields,
+                expression => vec![expression],
+            })
+        })?;
+        Ok(elements.into_iter().flatten().collect())
+    }
+
+    /// Accepts the `AS` of an alias, but not that of `AS OF time`.
+    fn accept_alias_keyword(&mut self) -> bool {
+        let is_as_of = self.peek_at(1) == "of" && !matches!(self.peek_at(2), "," | "from" | ")" | ";" | "");
+        !is_as_of && self.accept("as")
+    }
+
+    pub(super) fn parse_select_item(&mut self) -> SqlResult<SelectItem> {
+        if self.accept("*") {
+            return Ok(SelectItem { expression: Expr::Wildcard(None), alias: None });
+        }
+        let expression = self.parse_expression()?;
+        let has_alias = self.accept_alias_keyword() || self.is_at_identifier();
+        Ok(SelectItem { expression, alias: if has_alias { Some(self.parse_label()?) } else { None } })
+    }
+
+    fn parse_alias(&mut self) -> SqlResult<Option<Alias>> {
+        if !self.accept_alias_keyword() && !self.is_at_identifier() {
+            return Ok(None);
+        }
+        Ok(Some(Alias { name: self.parse_identifier()?, columns: self.parse_optional_columns()? }))
+    }
+
+    pub(super) fn parse_table_ref(&mut self) -> SqlResult<TableRef> {
+        self.parse_nested(|parser| {
+            let mut left = parser.parse_table_primary()?;
+            while parser.is_at_join() {
+                parser.add_level()?;
+                left = parser.parse_join(left)?;
+            }
+            Ok(left)
+        })
+    }
+
+    fn is_at_join(&self) -> bool {
+        matches!(self.peek(), "join" | "inner" | "left" | "right" | "full" | "cross" | "natural")
+    }
+
+    fn parse_join(&mut self, left: TableRef) -> SqlResult<TableRef> {
+        let is_cross = self.accept("cross");
+        let is_natural = !is_cross && self.accept("natural");
+        let operator = match self.peek() {
+            "left" if !is_cross => JoinOperator::Left,
+            "right" if !is_cross => JoinOperator::Right,
+            "full" if !is_cross => JoinOperator::Full,
+            _ => JoinOperator::Inner,
+        };
+        if operator == JoinOperator::Inner {
+            self.accept("inner");
+        } else {
+            self.advance();
+            self.accept("outer");
+        }
+        self.expect("join")?;
+        let (right, condition) = if is_cross || is_natural {
+            let condition = if is_cross { JoinCondition::Cross } else { JoinCondition::Natural };
+            (self.parse_nested(Self::parse_table_primary)?, condition)
+        } else {
+            // The right side may itself be a join, as in `a JOIN b JOIN c ON x ON y`.
+            (self.parse_table_ref()?, self.parse_join_condition()?)
+        };
+        Ok(TableRef::Join(Box::new(Join { operator, left, right, condition, alias: None })))
+    }
+
+    fn parse_join_condition(&mut self) -> SqlResult<JoinCondition> {
+        if self.accept("using") {
+            return self.parse_parenthesized_list(Self::parse_identifier).map(JoinCondition::Using);
+        }
+        self.expect("on")?;
+        self.parse_expression().map(JoinCondition::On)
+    }
+
+    fn parse_table_primary(&mut self) -> SqlResult<TableRef> {
+        let is_lateral = self.accept("lateral");
+        if self.peek() == "(" {
+            if self.is_at_query(1) {
+                return Ok(TableRef::Derived { query: self.parse_subquery()?, is_lateral, alias: self.parse_alias()? });
+            }
+            let TableRef::Join(mut join) = self.parse_parenthesized(Self::parse_table_ref)? else {
+                return Err(SqlError::new(SqlState::SYNTAX_ERROR, "parentheses in FROM must hold a join or a query"));
+            };
+            join.alias = self.parse_alias()?.or(join.alias);
+            return Ok(TableRef::Join(join));
+        }
+        if self.is_at(&["rows", "from"]) {
+            return Err(SqlError::unsupported("ROWS FROM"));
+        }
+        self.accept("only");
+        let name = self.parse_object_name()?;
+        if self.peek() == "(" {
+            let call = self.parse_call(name.schema.as_deref(), name.name)?;
+            let with_ordinality = self.accept_all(&["with", "ordinality"]);
+            return Ok(TableRef::Function { call, with_ordinality, alias: self.parse_alias()? });
+        }
+        let alias = self.parse_alias()?;
+        self.refuse("", &["tablesample"])?;
+        Ok(TableRef::Named { name, alias })
+    }
+}

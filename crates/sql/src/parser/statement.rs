@@ -1,0 +1,171 @@
+//! Statement dispatch, and the statements that wrap a query.
+
+use std::sync::Arc;
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use super::Parser;
+use crate::Statement;
+use crate::ast::*;
+
+/// The first keywords of PostgreSQL statements that Tidemark does not have.
+const UNSUPPORTED_STATEMENTS: &[&str] = &[
+    "analyse",
+    "analyze",
+    "call",
+    "checkpoint",
+    "cluster",
+    "comment",
+    "do",
+    "import",
+    "listen",
+    "load",
+    "lock",
+    "merge",
+    "notify",
+    "reassign",
+    "refresh",
+    "reindex",
+    "security",
+    "truncate",
+    "vacuum",
+];
+
+impl Parser<'_> {
+    pub(super) fn parse_statement(&mut self) -> SqlResult<Statement> {
+        let (kind, text) = self.parse_with_text(|parser| parser.parse_nested(Self::parse_statement_kind))?;
+        Ok(Statement { kind, text: text.into() })
+    }
+
+    fn parse_statement_kind(&mut self) -> SqlResult<StatementKind> {
+        self.refuse("", UNSUPPORTED_STATEMENTS)?;
+        let rule = match self.peek() {
+            "select" | "values" | "table" | "with" | "(" | "insert" | "update" | "delete" => {
+                return self.parse_query_or_write();
+            }
+            "create" | "alter" | "drop" | "grant" | "revoke" => {
+                return self.parse_ddl().map(|ddl| StatementKind::Ddl(Box::new(ddl)));
+            }
+            "copy" => Self::parse_copy,
+            "subscribe" => Self::parse_subscribe,
+            "explain" => Self::parse_explain,
+            "declare" => Self::parse_declare,
+            "prepare" => Self::parse_prepare,
+            "execute" => Self::parse_execute,
+            "show" => Self::parse_show,
+            _ => return self.parse_session_command().map(StatementKind::Session),
+        };
+        self.advance();
+        rule(self)
+    }
+
+    fn parse_query_or_write(&mut self) -> SqlResult<StatementKind> {
+        let with = self.parse_with()?;
+        if matches!(self.peek(), "insert" | "update" | "delete") {
+            return self.parse_write(with);
+        }
+        let query = self.parse_query_after_with(with)?;
+        Ok(StatementKind::Query { query, as_of: self.parse_as_of()? })
+    }
+
+    fn parse_as_of(&mut self) -> SqlResult<Option<Expr>> {
+        if self.is_at(&["as", "of", "at", "least"]) {
+            return Err(SqlError::unsupported("AS OF AT LEAST"));
+        }
+        self.parse_after(&["as", "of"], Self::parse_expression)
+    }
+
+    /// Parses the query or subscription inside the statement `context`.
+    pub(super) fn parse_row_source(&mut self, context: &str) -> SqlResult<StatementKind> {
+        if self.accept("subscribe") {
+            return self.parse_subscribe();
+        }
+        match self.parse_query_or_write()? {
+            StatementKind::Write(_) => Err(SqlError::unsupported(format_args!("a write inside {context}"))),
+            query => Ok(query),
+        }
+    }
+
+    fn parse_subscribe(&mut self) -> SqlResult<StatementKind> {
+        self.accept("to");
+        let query = match self.peek() {
+            "(" => *self.parse_subquery()?,
+            _ => Query::new_scan(self.parse_object_name()?, Vec::new()),
+        };
+        let mut subscribe =
+            Subscribe { query, upsert_key: None, with_snapshot: true, with_progress: false, as_of: None, up_to: None };
+        if self.accept("envelope") {
+            if !self.accept("upsert") {
+                return Err(self.build_unsupported_error("ENVELOPE"));
+            }
+            self.expect_all(&["(", "key"])?;
+            subscribe.upsert_key = Some(self.parse_parenthesized_list(Self::parse_identifier)?);
+            self.expect(")")?;
+        }
+        self.refuse("SUBSCRIBE ...", &["within"])?;
+        if self.accept("with") {
+            for (name, value) in self.parse_parenthesized_list(Self::parse_option)? {
+                match name.as_str() {
+                    "snapshot" => subscribe.with_snapshot = value.to_bool(&name)?,
+                    "progress" => subscribe.with_progress = value.to_bool(&name)?,
+                    _ => {
+                        return Err(SqlError::new(SqlState::SYNTAX_ERROR, format!("option \"{name}\" not recognized")));
+                    }
+                }
+            }
+        }
+        subscribe.as_of = self.parse_as_of()?;
+        subscribe.up_to = self.parse_after(&["up", "to"], Self::parse_expression)?;
+        Ok(StatementKind::Subscribe(Box::new(subscribe)))
+    }
+
+    fn parse_explain(&mut self) -> SqlResult<StatementKind> {
+        self.refuse("EXPLAIN", &["analyze", "analyse", "verbose"])?;
+        if self.peek() == "(" && !self.is_at_query(1) {
+            return Err(SqlError::unsupported("EXPLAIN with options"));
+        }
+        let is_timestamp = self.accept_all(&["timestamp", "for"]);
+        if !is_timestamp {
+            self.accept_all(&["plan", "for"]);
+            if self.accept_all(&["materialized", "view"]) {
+                return self.parse_object_name().map(StatementKind::ExplainMaterializedView);
+            }
+        }
+        let statement = Box::new(self.parse_nested(Self::parse_statement_kind)?);
+        Ok(StatementKind::Explain { statement, is_timestamp })
+    }
+
+    fn parse_declare(&mut self) -> SqlResult<StatementKind> {
+        let name = self.parse_identifier()?;
+        while self.accept_any(&["insensitive", "asensitive"]) || self.accept_all(&["no", "scroll"]) {}
+        self.refuse("DECLARE ...", &["binary", "scroll"])?;
+        self.expect("cursor")?;
+        if self.is_at(&["with", "hold"]) {
+            return Err(SqlError::unsupported("DECLARE ... WITH HOLD"));
+        }
+        self.accept_all(&["without", "hold"]);
+        self.expect("for")?;
+        Ok(StatementKind::Declare { name, statement: Box::new(self.parse_row_source("DECLARE")?) })
+    }
+
+    fn parse_prepare(&mut self) -> SqlResult<StatementKind> {
+        self.refuse("PREPARE", &["transaction"])?;
+        let name = self.parse_identifier()?;
+        let parameter_types = match self.peek() {
+            "(" => self.parse_parenthesized_list(Self::parse_type)?,
+            _ => Vec::new(),
+        };
+        self.expect("as")?;
+        let (kind, text) = self.parse_with_text(Self::parse_query_or_write)?;
+        Ok(StatementKind::Prepare { name, parameter_types, statement: Arc::new(Statement { kind, text: text.into() }) })
+    }
+
+    fn parse_execute(&mut self) -> SqlResult<StatementKind> {
+        let name = self.parse_identifier()?;
+        let arguments = match self.peek() {
+            "(" => self.parse_parenthesized_list(Self::parse_expression)?,
+            _ => Vec::new(),
+        };
+        Ok(StatementKind::Execute { name, arguments })
+    }
+}

@@ -1,0 +1,129 @@
+//! Type names and durations.
+
+use tidemark_repr::{Interval, ScalarType, SqlError, SqlResult, SqlState};
+
+use super::{Parser, TokenKind};
+
+const MAX_NUMERIC_PRECISION: u32 = 1000;
+const MAX_STRING_LENGTH: u32 = 10_485_760;
+
+/// Types that PostgreSQL has and Tidemark does not.
+const UNSUPPORTED_TYPES: &[&str] = &[
+    "bigserial",
+    "bit",
+    "box",
+    "cidr",
+    "circle",
+    "daterange",
+    "inet",
+    "int4range",
+    "int8range",
+    "line",
+    "macaddr",
+    "money",
+    "numrange",
+    "point",
+    "polygon",
+    "serial",
+    "serial2",
+    "serial4",
+    "serial8",
+    "smallserial",
+    "timetz",
+    "tsquery",
+    "tsrange",
+    "tstzrange",
+    "tsvector",
+    "varbit",
+    "xml",
+];
+
+fn build_modifier_error(message: String) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}
+
+impl Parser<'_> {
+    pub(super) fn parse_type(&mut self) -> SqlResult<ScalarType> {
+        let element_type = self.parse_element_type()?;
+        let mut is_array = self.accept("array");
+        while self.accept("[") {
+            if self.peek_kind() == TokenKind::Number {
+                self.advance();
+            }
+            self.expect("]")?;
+            is_array = true;
+        }
+        if is_array && element_type != element_type.without_modifier() && element_type != ScalarType::Char(Some(1)) {
+            return Err(SqlError::unsupported(format_args!("an array of {element_type}")));
+        }
+        if is_array { element_type.to_array() } else { Ok(element_type) }
+    }
+
+    /// Returns whether a type name and a string come next, as in `DATE '2030-01-01'`.
+    pub(super) fn is_at_typed_literal(&self) -> bool {
+        self.get_token(1).kind == TokenKind::String
+            || matches!(
+                (self.peek(), self.peek_at(1), self.peek_at(2)),
+                ("double", "precision", _)
+                    | ("character", "varying", _)
+                    | ("time" | "timestamp", "with" | "without", "time")
+            )
+    }
+
+    pub(super) fn parse_element_type(&mut self) -> SqlResult<ScalarType> {
+        let is_qualified = self.accept_all(&["pg_catalog", "."]);
+        let is_keyword = !is_qualified && self.peek_kind() == TokenKind::Word;
+        let name = self.parse_identifier()?;
+        let base = match name.as_str() {
+            "double" if self.accept("precision") => ScalarType::Float8,
+            "character" | "char" if is_keyword && self.accept("varying") => ScalarType::Varchar(None),
+            "character" | "char" if is_keyword => ScalarType::Char(Some(1)),
+            _ if UNSUPPORTED_TYPES.contains(&name.as_str()) => {
+                return Err(SqlError::unsupported(format_args!("type {name}")));
+            }
+            _ => ScalarType::from_name(&name)
+                .ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")))?,
+        };
+        let scalar_type = match self.peek() {
+            "(" => apply_modifiers(base, &name, &self.parse_parenthesized_list(Self::parse_integer)?)?,
+            _ => base,
+        };
+        if matches!(base, ScalarType::Time | ScalarType::Timestamp) {
+            if self.accept_all(&["with", "time", "zone"]) {
+                return match base {
+                    ScalarType::Time => Err(SqlError::unsupported("type time with time zone")),
+                    _ => Ok(ScalarType::TimestampTz),
+                };
+            }
+            self.accept_all(&["without", "time", "zone"]);
+        }
+        Ok(scalar_type)
+    }
+
+    /// Parses a quoted duration such as `'1s'` and returns it in milliseconds.
+    pub(super) fn parse_duration_ms(&mut self) -> SqlResult<u64> {
+        self.accept("interval");
+        let text = self.parse_string()?;
+        u64::try_from(Interval::parse(&text)?.to_total_microseconds().div_euclid(1000))
+            .map_err(|_| build_modifier_error(format!("duration \"{text}\" must not be negative")))
+    }
+}
+
+fn apply_modifiers(base: ScalarType, name: &str, modifiers: &[u32]) -> SqlResult<ScalarType> {
+    use ScalarType::*;
+    match (base, modifiers) {
+        (Numeric(_), &[precision]) => apply_modifiers(base, name, &[precision, 0]),
+        (Numeric(_), &[precision @ 1..=MAX_NUMERIC_PRECISION, scale @ 0..=255]) => {
+            Ok(Numeric(Some((precision as u16, scale as u8))))
+        }
+        (Varchar(_), &[length @ 1..=MAX_STRING_LENGTH]) => Ok(Varchar(Some(length))),
+        (Char(_), &[length @ 1..=MAX_STRING_LENGTH]) => Ok(Char(Some(length))),
+        (Float8, &[1..=24]) if name == "float" => Ok(Float4),
+        (Float8, &[25..=53]) if name == "float" => Ok(Float8),
+        (Time | Timestamp | TimestampTz | Interval, &[6]) => Ok(base),
+        (Time | Timestamp | TimestampTz | Interval, &[precision]) => {
+            Err(SqlError::unsupported(format_args!("precision {precision} for type {name}")))
+        }
+        _ => Err(build_modifier_error(format!("invalid type modifier {modifiers:?} for type {name}"))),
+    }
+}

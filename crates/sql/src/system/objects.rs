@@ -1,0 +1,72 @@
+//! The relations of the `tidemark` schema that derive from the catalog.
+
+use super::relations::{list_constraints, list_indexes};
+use super::{Definition, Rows, define, get_item_oid, push_row};
+use crate::catalog::{Catalog, Item, ItemKind, MaterializedView, View};
+use crate::parser::keywords::{FUNCTION_ONLY_WORDS, RESERVED_WORDS};
+
+pub(super) const DEFINITIONS: &[Definition] = &[
+    define(
+        "tidemark.objects",
+        "oid oid, id int8, schema text, name text, type text, owner text, cluster text, partition_count int4, \
+         retain_history_ms int8, created_at int8, create_sql text",
+        build_objects,
+    ),
+    define("tidemark.dependencies", "id int8, dependency_id int8", |catalog, rows| {
+        for item in catalog.list_items() {
+            item.dependencies
+                .iter()
+                .for_each(|dependency| push_row!(rows, { id: item.id.0, dependency_id: dependency.0 }));
+        }
+    }),
+    define("tidemark.clusters", "id int8, name text, replication_factor int4", |catalog, rows| {
+        for cluster in catalog.list_clusters() {
+            push_row!(rows, { id: cluster.id.0, name: &cluster.name, replication_factor: cluster.replication_factor });
+        }
+    }),
+    define("tidemark.definitions", "oid oid, definition text", build_definitions),
+    define("tidemark.keywords", "word text, catcode char, catdesc text", |_, rows| {
+        RESERVED_WORDS.iter().for_each(|word| push_row!(rows, { word: *word, catcode: "R", catdesc: "reserved" }));
+        for word in FUNCTION_ONLY_WORDS {
+            push_row!(rows, { word: *word, catcode: "T", catdesc: "reserved (can be function or type name)" });
+        }
+    }),
+];
+
+fn build_objects(catalog: &Catalog, rows: &mut Rows<'_>) {
+    for item in catalog.list_items() {
+        let cluster = item.as_materialized_view().and_then(|view| catalog.get_cluster(view.cluster));
+        push_row!(rows, {
+            oid: get_item_oid(item.id),
+            id: item.id.0,
+            schema: &item.name.schema,
+            name: &item.name.item,
+            r#type: &item.kind.get_type().to_string(),
+            owner: &item.owner,
+            cluster: cluster.map(|cluster| &cluster.name),
+            partition_count: item.is_collection().then(|| item.get_partition_count()),
+            retain_history_ms: item.is_collection().then(|| item.get_retain_history_ms()),
+            created_at: item.created_at,
+            create_sql: &item.create_sql,
+        });
+    }
+}
+
+/// Returns the query of a view or a materialized view, as `pg_get_viewdef` formats it.
+pub(super) fn format_view_definition(item: &Item) -> Option<String> {
+    match &item.kind {
+        ItemKind::View(View { query_sql, .. }) | ItemKind::MaterializedView(MaterializedView { query_sql, .. }) => {
+            Some(format!(" {query_sql};"))
+        }
+        _ => None,
+    }
+}
+
+fn build_definitions(catalog: &Catalog, rows: &mut Rows<'_>) {
+    let views = catalog.list_items().filter_map(|item| Some((get_item_oid(item.id), format_view_definition(item)?)));
+    let indexes = list_indexes(catalog).map(|index| (index.oid, index.format_definition()));
+    let constraints = list_constraints(catalog).into_iter().map(|constraint| (constraint.oid, constraint.definition));
+    for (oid, definition) in views.chain(indexes).chain(constraints) {
+        push_row!(rows, { oid: oid, definition: &definition });
+    }
+}

@@ -1,0 +1,150 @@
+//! The relations of `pg_catalog` that are the same in every deployment. Many are empty, because Tidemark has no
+//! object of their kind; clients still join them.
+
+use tidemark_repr::{ScalarType, TYPE_DESCRIPTORS};
+
+use super::*;
+use crate::catalog::DATABASE_NAME;
+
+pub(super) const HEAP_OID: u32 = 2;
+pub(super) const BTREE_OID: u32 = 403;
+const DATABASE_OID: u32 = 5;
+const DEFAULT_COLLATION_OID: u32 = 100;
+const PG_CATALOG_OID: u32 = SCHEMA_OIDS[0].1;
+const UTF8_ENCODING: i32 = 6;
+const ARRAY_IN_OID: u32 = 750;
+const ARRAY_SUBSCRIPT_OID: u32 = 6179;
+
+/// The procedures by which clients recognize array types.
+const PROCEDURES: [(&str, u32); 2] = [("array_in", ARRAY_IN_OID), ("array_subscript_handler", ARRAY_SUBSCRIPT_OID)];
+
+pub(crate) fn find_procedure_oid(name: &str) -> Option<u32> {
+    PROCEDURES.iter().find(|(procedure, _)| *procedure == name).map(|(_, oid)| *oid)
+}
+
+pub(super) fn get_collation_oid(scalar_type: ScalarType) -> u32 {
+    if scalar_type.get_element_type().unwrap_or(scalar_type).is_string() { DEFAULT_COLLATION_OID } else { 0 }
+}
+
+pub(super) const DEFINITIONS: &[Definition] = &[
+    define(
+        "pg_catalog.pg_type",
+        "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typbyval bool, typtype char, typcategory char, \
+         typispreferred bool, typisdefined bool, typdelim char, typrelid oid, typsubscript regproc, typelem oid, typarray oid, \
+         typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, typalign char, typstorage char, \
+         typnotnull bool, typbasetype oid, typtypmod int4, typndims int4, typcollation oid, typdefaultbin text, \
+         typdefault text, typacl text[]",
+        |_, rows| {
+            for descriptor in TYPE_DESCRIPTORS {
+                push_type(rows, descriptor.scalar_type, descriptor.name, descriptor.array_oid);
+                if let Ok(array_type) = descriptor.scalar_type.to_array() {
+                    push_type(rows, array_type, &format!("_{}", descriptor.name), 0);
+                }
+            }
+        },
+    ),
+    define(
+        "pg_catalog.pg_database",
+        "oid oid, datname name, datdba oid, encoding int4, datlocprovider char, datistemplate bool, datallowconn bool, \
+         datconnlimit int4, dattablespace oid, datcollate text, datctype text, daticulocale text, datacl text[]",
+        |_, rows| {
+            push_row!(rows, {
+                oid: DATABASE_OID, datname: DATABASE_NAME, datdba: SUPERUSER_OID, encoding: UTF8_ENCODING, datlocprovider: "c",
+                datallowconn: true, datconnlimit: -1, datcollate: "C", datctype: "C",
+            });
+        },
+    ),
+    define("pg_catalog.pg_am", "oid oid, amname name, amhandler regproc, amtype char", |_, rows| {
+        push_row!(rows, { oid: HEAP_OID, amname: "heap", amtype: "t" });
+        push_row!(rows, { oid: BTREE_OID, amname: "btree", amtype: "i" });
+    }),
+    define(
+        "pg_catalog.pg_collation",
+        "oid oid, collname name, collnamespace oid, collowner oid, collprovider char, collisdeterministic bool, \
+         collencoding int4, collcollate text, collctype text, colliculocale text, collversion text",
+        |_, rows| {
+            push_row!(rows, {
+                oid: DEFAULT_COLLATION_OID, collname: "default", collnamespace: PG_CATALOG_OID, collowner: SUPERUSER_OID,
+                collprovider: "d", collisdeterministic: true, collencoding: -1,
+            });
+        },
+    ),
+    define(
+        "pg_catalog.pg_proc",
+        "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, proretset bool, provolatile char, \
+         pronargs int2, prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes char[], proargnames text[], \
+         prosrc text, proacl text[]",
+        |_, rows| {
+            for (name, oid) in PROCEDURES {
+                push_row!(rows, { oid: oid, proname: name, pronamespace: PG_CATALOG_OID, proowner: SUPERUSER_OID, prokind: "f" });
+            }
+        },
+    ),
+    define_empty("pg_catalog.pg_description", "objoid oid, classoid oid, objsubid int4, description text"),
+    define_empty("pg_catalog.pg_shdescription", "objoid oid, classoid oid, description text"),
+    define_empty(
+        "pg_catalog.pg_depend",
+        "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
+    ),
+    define_empty("pg_catalog.pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
+    define_empty("pg_catalog.pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, extversion text"),
+    define_empty(
+        "pg_catalog.pg_opclass",
+        "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, \
+         opcdefault bool, opckeytype oid",
+    ),
+    define_empty(
+        "pg_catalog.pg_range",
+        "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, rngcanonical regproc, rngsubdiff regproc",
+    ),
+    define_empty("pg_catalog.pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
+    define_empty(
+        "pg_catalog.pg_partitioned_table",
+        "partrelid oid, partstrat char, partnatts int2, partattrs int2vector",
+    ),
+    define_empty(
+        "pg_catalog.pg_sequence",
+        "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool",
+    ),
+    define_empty("pg_catalog.pg_tablespace", "oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]"),
+    define_empty(
+        "pg_catalog.pg_rewrite",
+        "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, ev_action text",
+    ),
+    define_empty(
+        "pg_catalog.pg_trigger",
+        "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, tgisinternal bool, \
+         tgconstraint oid",
+    ),
+    define_empty(
+        "pg_catalog.pg_policy",
+        "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles oid[], polqual text, polwithcheck text",
+    ),
+    define_empty(
+        "pg_catalog.pg_statistic_ext",
+        "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, stxkeys int2vector, \
+         stxkind char[], stxexprs text",
+    ),
+    define_empty(
+        "pg_catalog.pg_publication",
+        "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool, \
+         pubtruncate bool, pubviaroot bool",
+    ),
+    define_empty("pg_catalog.pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector"),
+    define_empty("pg_catalog.pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
+    define_empty("pg_catalog.pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions text[]"),
+];
+
+fn push_type(rows: &mut Rows<'_>, scalar_type: ScalarType, name: &str, array_oid: u32) {
+    let (category, length) = (scalar_type.get_category(), scalar_type.get_length());
+    let is_array = matches!(scalar_type, ScalarType::Array(_));
+    let element_oid = scalar_type.get_element_type().map(ScalarType::get_oid);
+    push_row!(rows, {
+        oid: scalar_type.get_oid(), typname: name, typnamespace: PG_CATALOG_OID, typowner: SUPERUSER_OID,
+        typlen: i32::from(length), typbyval: (1..=8).contains(&length),
+        typtype: if matches!(category, 'P' | 'X') { "p" } else { "b" }, typcategory: &category.to_string(),
+        typisdefined: true, typdelim: ",", typsubscript: element_oid.map_or(0, |_| ARRAY_SUBSCRIPT_OID),
+        typelem: element_oid.unwrap_or(0), typarray: array_oid, typinput: if is_array { ARRAY_IN_OID } else { 0 },
+        typalign: "i", typstorage: "p", typtypmod: -1, typcollation: get_collation_oid(scalar_type),
+    });
+}
