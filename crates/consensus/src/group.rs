@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tempfile::NamedTempFile;
 use tidemark_repr::{LogPosition, NodeId};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
 use crate::proposal::ProposalQueue;
 use crate::replica::{Replica, run_blocking};
@@ -44,15 +45,15 @@ pub struct Snapshot {
 }
 
 /// Resolves to the position of an appended entry once it is committed. Dropping it does not cancel
-/// the append. While the leader is cut off from its quorum, it stays pending.
-pub struct PendingAppend(oneshot::Receiver<Result<LogPosition>>);
+/// the append. It fails at most one election timeout after this replica learns of a later term; a
+/// leader that is cut off from all peers learns of none.
+pub struct PendingAppend(BoxFuture<'static, Result<LogPosition>>);
 
 impl Future for PendingAppend {
     type Output = Result<LogPosition>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let outcome = Pin::new(&mut self.get_mut().0).poll(context);
-        outcome.map(|outcome| outcome.unwrap_or(Err(Error::OutcomeUnknown)))
+        self.get_mut().0.as_mut().poll(context)
     }
 }
 
@@ -73,7 +74,7 @@ impl Group {
     /// Appends `payload` if this replica still leads in `term`. It never blocks, and entries enter
     /// the log in call order.
     pub fn append(&self, term: Term, payload: Bytes) -> PendingAppend {
-        PendingAppend(self.proposals.enqueue(term, payload))
+        PendingAppend(Box::pin(self.proposals.enqueue(term, payload)))
     }
 
     /// Returns consecutive entries from `first_index` up to at most `through`, which the caller

@@ -29,6 +29,7 @@ struct Proposal {
 
 #[derive(Clone)]
 pub struct ProposalQueue {
+    replica: Arc<Replica>,
     sender: mpsc::UnboundedSender<Proposal>,
     capacity: Arc<Semaphore>,
     limit_bytes: u64,
@@ -38,21 +39,38 @@ impl ProposalQueue {
     pub fn start(runtime: &Handle, replica: Arc<Replica>) -> Self {
         let limit_bytes = replica.options.pending_bytes.min(u32::MAX.into());
         let (sender, receiver) = mpsc::unbounded_channel();
-        runtime.spawn(submit_proposals(replica, receiver));
-        Self { sender, capacity: Arc::new(Semaphore::new(limit_bytes as usize)), limit_bytes }
+        runtime.spawn(submit_proposals(replica.clone(), receiver));
+        Self { replica, sender, capacity: Arc::new(Semaphore::new(limit_bytes as usize)), limit_bytes }
     }
 
-    pub fn enqueue(&self, term: Term, payload: Bytes) -> oneshot::Receiver<Result<LogPosition>> {
-        let (outcome, receiver) = oneshot::channel();
-        let (outcome, error) = match self.reserve_capacity(payload.len() as u64) {
-            Ok(permit) => match self.sender.send(Proposal { term, payload, outcome, permit }) {
-                Ok(()) => return receiver,
-                Err(unsent) => (unsent.0.outcome, Error::Closed),
-            },
-            Err(error) => (outcome, error),
+    /// Queues the proposal at once, and returns the future of its outcome.
+    pub fn enqueue(&self, term: Term, payload: Bytes) -> impl Future<Output = Result<LogPosition>> + use<> {
+        let queued = self.send_proposal(term, payload);
+        let (mut status, election_timeout) = (self.replica.status.subscribe(), self.replica.options.election_timeout);
+        // Raft usually reports the true outcome soon after a leader change, but not while it is
+        // waiting for a failing disk.
+        let expiry = async move {
+            status.wait_for(|status| status.leading_term != Some(term)).await.ok();
+            tokio::time::sleep(election_timeout).await;
         };
-        outcome.send(Err(error)).ok();
-        receiver
+        async move {
+            tokio::select! {
+                biased;
+                outcome = queued? => outcome.unwrap_or(Err(Error::OutcomeUnknown)),
+                () = expiry => Err(Error::OutcomeUnknown),
+            }
+        }
+    }
+
+    fn send_proposal(&self, term: Term, payload: Bytes) -> Result<oneshot::Receiver<Result<LogPosition>>> {
+        let status = self.replica.status.borrow();
+        if status.leading_term != Some(term) {
+            return Err(Error::NotLeader { leader: status.leader });
+        }
+        let permit = self.reserve_capacity(payload.len() as u64)?;
+        let (outcome, receiver) = oneshot::channel();
+        self.sender.send(Proposal { term, payload, outcome, permit }).map_err(|_| Error::Closed)?;
+        Ok(receiver)
     }
 
     fn reserve_capacity(&self, size_bytes: u64) -> Result<OwnedSemaphorePermit> {

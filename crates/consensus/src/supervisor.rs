@@ -164,8 +164,11 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
     loop {
         raft.metrics().borrow_watched().running_state.clone()?;
         let metrics = server_metrics.borrow_watched().clone();
-        let is_leader = metrics.state.is_leader();
         let term = to_term(metrics.vote.leader_id);
+        // The metrics are stale while Raft waits for a later vote to reach the disk.
+        let is_current = replica.wal.lock_index().vote.is_none_or(|vote| vote.term <= term);
+        let is_leader = is_current && metrics.state.is_leader();
+        let leader = metrics.current_leader.filter(|_| is_current);
         let committed_term = committed.borrow_and_update().map(Term::from_position);
         let leading_term = (is_leader && committed_term == Some(term)).then_some(term);
         let is_caught_up = has_reached_floor(replica);
@@ -176,11 +179,11 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
             raft.runtime_config().elect(may_campaign);
         }
         replica.update_status(|status| {
-            if metrics.current_leader.is_some() && status.leader != metrics.current_leader {
+            if leader.is_some() && status.leader != leader {
                 tracing::info!(group = %replica.id, ?term, "new leader");
                 metrics::counter!("tidemark_raft_leader_changes_total").increment(1);
             }
-            status.leader = metrics.current_leader;
+            status.leader = leader;
             status.leading_term = leading_term;
             status.voters = metrics.membership_config.voter_ids().collect();
             status.is_caught_up |= is_caught_up;

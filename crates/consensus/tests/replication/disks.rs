@@ -128,6 +128,7 @@ async fn locked_and_foreign_directories_are_refused() {
 #[tokio::test]
 async fn leader_with_an_unwritable_disk_steps_down_and_resumes_later() {
     let mut cluster = Cluster::start(3).await;
+    cluster.assert_replicated(&cluster.commit_entries(1).await).await;
     let leader = cluster.wait_for_leader().await.leader.0;
     // Creating the next segment fails while the directory is missing, as it does on a full disk.
     let directory = cluster.get_directory(leader);
@@ -136,6 +137,7 @@ async fn leader_with_an_unwritable_disk_steps_down_and_resumes_later() {
     wait_until("the error", || cluster.groups[&leader].get_status().storage_error.is_some()).await;
     wait_until("another leader", || cluster.find_leading_term().is_some_and(|term| term.leader != NodeId(leader)))
         .await;
+    wait_until("the step-down", || cluster.groups[&leader].get_status().leading_term.is_none()).await;
     committed.extend(cluster.commit_entries(5).await);
 
     fs::rename(directory.with_extension("moved"), &directory).unwrap();

@@ -53,6 +53,7 @@ async fn appends_keep_call_order_and_are_fenced_by_term() {
 async fn followers_take_over_from_a_stopped_leader() {
     let mut cluster = Cluster::start(3).await;
     let mut committed = cluster.commit_entries(20).await;
+    cluster.assert_replicated(&committed).await;
     let leader = cluster.wait_for_leader().await.leader.0;
     cluster.stop_node(leader).await;
     committed.extend(cluster.commit_entries(20).await);
@@ -66,6 +67,8 @@ async fn isolated_leader_neither_commits_nor_confirms() {
     cluster.options.pending_bytes = 1000;
     cluster.start_members().await;
     let mut committed = cluster.commit_entries(5).await;
+    // A member that has not rejoined yet would wait for the isolated leader's report.
+    cluster.assert_replicated(&committed).await;
     let old_term = cluster.wait_for_leader().await;
     let old_leader = &cluster.groups[&old_term.leader.0];
     cluster.isolate_node(old_term.leader.0);
