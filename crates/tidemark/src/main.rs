@@ -1,5 +1,6 @@
 //! The `tidemark` command.
 
+mod bench;
 mod certificates;
 mod deployment;
 mod drain;
@@ -19,6 +20,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "tidemark", version)]
 enum Command {
+    /// Start a temporary cluster, run the freight workload, check the answers and print the latencies.
+    Demo(bench::DemoOptions),
     /// Start or restart a local cluster, one process per node, and stay in the foreground.
     Up(up::UpOptions),
     /// Run one node. `tidemark node --role ROLE --help` lists the options of a role.
@@ -31,18 +34,26 @@ enum Command {
     Status(deployment::TargetOptions),
     /// Move a node's logs and views away, so that it can leave.
     Drain(drain::DrainOptions),
+    /// Run the freight workload against a running deployment.
+    #[command(subcommand)]
+    Bench(Box<bench::BenchCommand>),
     /// Create the certificates of a deployment.
     Certificates(certificates::CertificateOptions),
 }
 
 fn run_async(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    tokio::runtime::Runtime::new()?.block_on(task)
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(task);
+    runtime.shutdown_background();
+    result
 }
 
 fn main() -> ExitCode {
     // Thousands of client and peer sockets exceed the usual soft limit of 1,024 files.
     rlimit::increase_nofile_limit(u64::MAX).ok();
     let result = match Command::parse() {
+        Command::Demo(options) => run_async(bench::run_demo(options)),
+        Command::Bench(command) => run_async(bench::run_bench(*command)),
         Command::Up(options) => run_async(up::run_cluster(options)),
         Command::Node { arguments } => node::run_node(arguments),
         Command::Status(target) => run_async(status::print_status(target)),

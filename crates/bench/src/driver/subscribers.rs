@@ -1,0 +1,164 @@
+//! The subscribers. All check the order of their stream; sampled ones also keep its content.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use postgres_protocol::message::backend::Message;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use super::{RECONNECT_DELAY, Run};
+use crate::freight::hash_values;
+use crate::record::{Digest, Measure, StreamHistory};
+use crate::wire::{ServerError, parse_number};
+
+/// The number of subscribers per process whose content and latency are recorded.
+const SAMPLED_SUBSCRIBERS: usize = 16;
+/// The number of views that have subscribers.
+const SUBSCRIBED_VIEWS: usize = 110;
+/// One subscriber in a hundred reconnects each second.
+const MEAN_CONNECTION_SECONDS: f64 = 100.0;
+/// The streams stay open this long after the last write is scheduled.
+const DRAIN_TIME: Duration = Duration::from_secs(2);
+
+/// Each progress timestamp with the time at which it arrived.
+pub(super) type Arrivals = Vec<(u64, Instant)>;
+
+struct Subscriber {
+    run: Arc<Run>,
+    is_sampled: bool,
+    history: StreamHistory,
+    arrivals: Arrivals,
+    /// The sum of the digests of all rows that a progress row has covered.
+    sum: u64,
+    /// The timestamp and the signed digest of each later row.
+    pending: Vec<(u64, u64)>,
+    /// The time of the snapshot, once the first progress row has named it.
+    as_of: Option<u64>,
+}
+
+impl Subscriber {
+    fn has_snapshot(&self) -> bool {
+        self.as_of.is_some_and(|as_of| self.history.upper > as_of)
+    }
+
+    fn restart_from_snapshot(&mut self) {
+        let view = self.history.view;
+        let history = std::mem::replace(&mut self.history, StreamHistory { view, ..StreamHistory::default() });
+        if !history.sums.is_empty() {
+            self.run.record.lock().streams.push(history);
+        }
+        (self.sum, self.as_of) = (0, None);
+    }
+
+    async fn follow_stream(&mut self, frontend: usize) -> anyhow::Result<()> {
+        self.pending.clear();
+        let mut connection = self.run.workload.target.connect(frontend).await?;
+        let options = if self.has_snapshot() {
+            self.run.record.lock().resume_count += 1;
+            format!("(SNAPSHOT = false, PROGRESS) AS OF {}", self.history.upper - 1)
+        } else {
+            self.restart_from_snapshot();
+            "(PROGRESS)".into()
+        };
+        let name = &self.run.workload.views[self.history.view].name;
+        connection.queue_query(&format!("COPY (SUBSCRIBE {name} WITH {options}) TO STDOUT"))?;
+        connection.flush().await?;
+        let mut is_first_row = true;
+        loop {
+            match connection.receive().await? {
+                Message::CopyData(body) => {
+                    for line in body.data().split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
+                        self.handle_row(line, std::mem::take(&mut is_first_row))?;
+                    }
+                }
+                Message::CopyDone => anyhow::bail!("the subscription ended"),
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_row(&mut self, line: &[u8], is_first_row: bool) -> anyhow::Result<()> {
+        let mut values = line.split(|byte| *byte == b'\t');
+        let timestamp: u64 = parse_number(values.next())?;
+        let is_progress = values.next() == Some(b"t");
+        if is_first_row && is_progress {
+            self.as_of.get_or_insert(timestamp);
+            return Ok(());
+        }
+        let last_timestamp = self.pending.last().map_or(self.history.upper, |(timestamp, _)| *timestamp);
+        if is_first_row || timestamp < last_timestamp {
+            self.run.record_violation(format!("a subscription delivered {timestamp} after {last_timestamp}"));
+        }
+        if is_progress {
+            self.handle_progress(timestamp);
+            return Ok(());
+        }
+        if self.pending.last().is_none_or(|(pending, _)| *pending != timestamp) {
+            self.run.observe_timestamp(timestamp);
+            self.pending.push((timestamp, 0));
+        }
+        if let Some((_, sum)) = self.pending.last_mut().filter(|_| self.is_sampled) {
+            let diff: i64 = parse_number(values.next())?;
+            *sum = sum.wrapping_add(Digest::default().extend(values).0.wrapping_mul(diff as u64));
+        }
+        Ok(())
+    }
+
+    fn handle_progress(&mut self, upper: u64) {
+        let complete = self.pending.drain(..self.pending.partition_point(|(timestamp, _)| *timestamp < upper));
+        self.history.upper = upper;
+        self.run.observe_timestamp(upper);
+        if self.is_sampled {
+            if self.history.sums.is_empty() {
+                self.history.sums.extend(self.as_of.map(|as_of| (as_of, 0)));
+            }
+            for (timestamp, sum) in complete {
+                self.sum = self.sum.wrapping_add(sum);
+                self.history.sums.push((timestamp, self.sum));
+            }
+            self.arrivals.push((upper, Instant::now()));
+        }
+    }
+}
+
+/// Follows one view until the run ends. `rank` counts the subscribers of this process.
+pub(super) async fn run_subscriber(run: Arc<Run>, index: usize, rank: usize) -> Option<Arrivals> {
+    let (profile, view_count) = (&run.workload.profile, run.workload.views.len());
+    let subscribed_count = SUBSCRIBED_VIEWS.min(view_count);
+    let view = index * 7 % subscribed_count * view_count / subscribed_count;
+    let mut random = SmallRng::seed_from_u64(hash_values(&[profile.seed, index as u64, 4]));
+    let mut subscriber = Subscriber {
+        run: run.clone(),
+        is_sampled: rank < SAMPLED_SUBSCRIBERS,
+        history: StreamHistory { view, ..StreamHistory::default() },
+        arrivals: Vec::new(),
+        sum: 0,
+        pending: Vec::new(),
+        as_of: None,
+    };
+    let end = run.measured.end + DRAIN_TIME;
+    tokio::time::sleep_until(run.started_at.into()).await;
+    for frontend in (rank..).take_while(|_| Instant::now() < end) {
+        let lifetime = Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() * MEAN_CONNECTION_SECONDS);
+        let stream =
+            tokio::time::timeout_at(end.min(Instant::now() + lifetime).into(), subscriber.follow_stream(frontend));
+        if let Ok(Err(error)) = stream.await {
+            run.record_error(&error);
+            if error.downcast_ref::<ServerError>().is_some_and(|error| error.state == "72000") {
+                subscriber.restart_from_snapshot();
+            }
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+    subscriber.restart_from_snapshot();
+    subscriber.is_sampled.then_some(subscriber.arrivals)
+}
+
+/// Records, for each write, the time until one subscriber's first progress row after its timestamp.
+pub(super) fn record_progress_latencies(run: &Run, arrivals: &Arrivals, writes: &[(Instant, u64)]) {
+    for (scheduled_at, timestamp) in writes {
+        let arrival = arrivals.get(arrivals.partition_point(|(upper, _)| upper <= timestamp));
+        run.record_latency(Measure::WriteToProgress, *scheduled_at, arrival.map(|(_, arrived_at)| *arrived_at));
+    }
+}

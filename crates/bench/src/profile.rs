@@ -1,0 +1,108 @@
+//! The parameters of a workload.
+
+use serde::{Deserialize, Serialize};
+
+/// A named set of parameters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum ProfileName {
+    /// Runs on 2 cores.
+    Demo,
+    /// Runs on one 32-core machine, the load included.
+    Host,
+    /// The reference customer's load, on separate machines.
+    Hiloft,
+}
+
+macro_rules! define_parameters {
+    ($(#[doc = $doc:literal] $name:ident: $type:ty = [$demo:expr, $host:expr, $hiloft:expr],)*) => {
+        /// Every parameter of a workload.
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+        pub struct Profile {
+            $(#[doc = $doc] pub $name: $type,)*
+        }
+
+        /// A profile with overrides.
+        #[derive(Clone, Debug, clap::Args)]
+        pub struct WorkloadOptions {
+            /// The defaults of the workload parameters.
+            #[arg(long, value_enum, default_value = "demo")]
+            pub profile: ProfileName,
+            $(#[doc = $doc] #[arg(long)] pub $name: Option<$type>,)*
+        }
+
+        impl WorkloadOptions {
+            fn merge(&self) -> Profile {
+                Profile { $($name: self.$name.unwrap_or([$demo, $host, $hiloft][self.profile as usize]),)* }
+            }
+        }
+    };
+}
+
+define_parameters! {
+    /// Seeds the data, the views and the reads.
+    seed: u64 = [1, 1, 1],
+    /// The number of materialized views.
+    views: usize = [30, 450, 450],
+    /// The number of live rows in the feed tables.
+    rows: u64 = [100_000, 4_000_000, 20_000_000],
+    /// The number of partitions of each feed table.
+    partitions: u64 = [2, 4, 40],
+    /// The number of writing connections. Each owns a set of keys in one partition.
+    writers: u64 = [4, 48, 240],
+    /// The row changes in one transaction.
+    batch_changes: u64 = [100, 500, 1000],
+    /// The mean row changes per second. The rate doubles for one second in every twenty.
+    changes_per_second: u64 = [5_000, 200_000, 1_500_000],
+    /// The read transactions per second.
+    reads_per_second: u64 = [200, 8_000, 25_000],
+    /// The number of reading sessions.
+    sessions: usize = [40, 2_000, 4_000],
+    /// The number of subscribers.
+    subscribers: usize = [8, 400, 800],
+    /// The number of sessions that aggregate whole views in a loop.
+    analysts: usize = [2, 2, 2],
+    /// An analyst's pause between two queries.
+    analyst_pause_ms: u64 = [100, 0, 0],
+    /// The seconds of load before the measurement.
+    warmup_seconds: u64 = [2, 10, 20],
+    /// The seconds that are measured.
+    seconds: u64 = [20, 60, 600],
+    /// All reads in one 10 ms span of timestamps out of this many milliseconds are recomputed.
+    check_interval_ms: u64 = [100, 2_000, 10_000],
+}
+
+impl WorkloadOptions {
+    /// Returns the parameters, or an error that names the invalid one.
+    pub fn resolve(&self) -> anyhow::Result<Profile> {
+        let profile = self.merge();
+        let Profile { views, rows, partitions, writers, batch_changes, sessions, seconds, .. } = profile;
+        anyhow::ensure!(views >= 10, "--views {views} is below the minimum of 10");
+        anyhow::ensure!((1..=64).contains(&partitions), "--partitions {partitions} is not between 1 and 64");
+        anyhow::ensure!(
+            writers >= 1 && rows >= 40 * writers,
+            "--rows {rows} is below 40 for each of {writers} writers"
+        );
+        anyhow::ensure!(
+            batch_changes > 0 && batch_changes % 5 == 0,
+            "--batch-changes {batch_changes} is not a positive multiple of 5"
+        );
+        anyhow::ensure!(sessions >= 1 && seconds >= 1, "--sessions and --seconds must be at least 1");
+        anyhow::ensure!(profile.check_interval_ms >= 10, "--check-interval-ms must be at least 10");
+        Ok(profile)
+    }
+}
+
+impl Profile {
+    /// Returns whether reads at `timestamp` are recomputed.
+    pub(crate) fn is_checked(&self, timestamp: u64) -> bool {
+        timestamp % self.check_interval_ms < 10
+    }
+
+    /// Returns the seconds after the start at which `change_count` changes have been scheduled.
+    pub(crate) fn get_change_time(&self, change_count: u64) -> f64 {
+        // A cycle of 20 s holds 21 units of work: the second from 10 s to 11 s holds two.
+        let units = change_count as f64 * 21.0 / (self.changes_per_second as f64 * 20.0);
+        let (cycles, rest) = ((units / 21.0).floor(), units % 21.0);
+        cycles * 20.0 + rest - (rest - 10.0).clamp(0.0, 2.0) / 2.0
+    }
+}

@@ -1,0 +1,192 @@
+//! A small PostgreSQL client with full control over pipelining.
+
+use std::fmt;
+
+use anyhow::{Context, bail};
+use bytes::{BufMut, BytesMut};
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::IsNull;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::backend::{DataRowBody, Message};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+/// The frontends that receive the load.
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// Their SQL addresses.
+    pub addresses: Vec<String>,
+    /// The password of the user `postgres`, if the frontends ask for one.
+    pub password: Option<String>,
+}
+
+impl Target {
+    /// Connects to the frontend `index`, or to the next one that accepts.
+    pub(crate) async fn connect(&self, index: usize) -> anyhow::Result<Connection> {
+        let mut result = Err(anyhow::anyhow!("no frontend address is given"));
+        for offset in 0..self.addresses.len() {
+            let address = &self.addresses[(index + offset) % self.addresses.len()];
+            let attempt = tokio::time::timeout(
+                crate::driver::REQUEST_TIMEOUT,
+                Connection::open(address, self.password.as_deref()),
+            );
+            result = attempt
+                .await
+                .unwrap_or_else(|error| Err(error.into()))
+                .with_context(|| format!("cannot connect to {address}"));
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+}
+
+/// An error response of the server.
+#[derive(Debug)]
+pub(crate) struct ServerError {
+    pub(crate) state: String,
+    message: String,
+}
+
+impl fmt::Display for ServerError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.state, self.message)
+    }
+}
+
+impl std::error::Error for ServerError {}
+
+/// A row in text format.
+pub(crate) struct TextRow(DataRowBody);
+
+impl TextRow {
+    /// Lists the values, with NULL spelled as in `COPY`.
+    pub(crate) fn list_values(&self) -> impl Iterator<Item = &[u8]> {
+        let ranges = self.0.ranges().iterator().map_while(Result::ok);
+        ranges.map(|range| range.map_or(&b"\\N"[..], |range| &self.0.buffer()[range]))
+    }
+}
+
+/// Parses a number in text format.
+pub(crate) fn parse_number<T: std::str::FromStr>(value: Option<&[u8]>) -> anyhow::Result<T> {
+    let number = value.and_then(|value| std::str::from_utf8(value).ok()?.parse().ok());
+    number.with_context(|| format!("expected a number, not {:?}", value.map(String::from_utf8_lossy)))
+}
+
+/// After any error the connection is in an unknown state and must be dropped.
+pub(crate) struct Connection {
+    stream: TcpStream,
+    input: BytesMut,
+    output: BytesMut,
+}
+
+impl Connection {
+    async fn open(address: &str, password: Option<&str>) -> anyhow::Result<Self> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let mut connection = Self { stream, input: BytesMut::new(), output: BytesMut::new() };
+        frontend::startup_message([("user", "postgres"), ("database", "postgres")], &mut connection.output)?;
+        let mut scram = ScramSha256::new(password.unwrap_or_default().as_bytes(), ChannelBinding::unsupported());
+        loop {
+            connection.flush().await?;
+            match connection.receive().await? {
+                Message::AuthenticationSasl(_) => {
+                    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut connection.output)?;
+                }
+                Message::AuthenticationSaslContinue(body) => {
+                    scram.update(body.data())?;
+                    frontend::sasl_response(scram.message(), &mut connection.output)?;
+                }
+                Message::AuthenticationSaslFinal(body) => scram.finish(body.data())?,
+                Message::ReadyForQuery(_) => return Ok(connection),
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn queue_query(&mut self, sql: &str) -> anyhow::Result<()> {
+        Ok(frontend::query(sql, &mut self.output)?)
+    }
+
+    pub(crate) fn queue_copy(&mut self, sql: &str, data: &[u8]) -> anyhow::Result<()> {
+        self.queue_query(sql)?;
+        frontend::CopyData::new(data)?.write(&mut self.output);
+        frontend::copy_done(&mut self.output);
+        Ok(())
+    }
+
+    pub(crate) fn queue_prepare(&mut self, name: &str, sql: &str) -> anyhow::Result<()> {
+        Ok(frontend::parse(name, sql, [], &mut self.output)?)
+    }
+
+    pub(crate) fn queue_execute(&mut self, name: &str, parameter: Option<u16>) -> anyhow::Result<()> {
+        let write_value = |value: u16, output: &mut BytesMut| {
+            output.put_slice(itoa::Buffer::new().format(value).as_bytes());
+            Ok(IsNull::No)
+        };
+        if frontend::bind("", name, [], parameter, write_value, [], &mut self.output).is_err() {
+            bail!("cannot encode the parameters of statement {name}");
+        }
+        Ok(frontend::execute("", 0, &mut self.output)?)
+    }
+
+    pub(crate) fn queue_sync(&mut self) {
+        frontend::sync(&mut self.output);
+    }
+
+    pub(crate) async fn flush(&mut self) -> anyhow::Result<()> {
+        Ok(self.stream.write_all_buf(&mut self.output).await?)
+    }
+
+    /// Returns the next message; an error response becomes a [`ServerError`]. Cancel safe.
+    pub(crate) async fn receive(&mut self) -> anyhow::Result<Message> {
+        loop {
+            match Message::parse(&mut self.input)? {
+                Some(Message::ErrorResponse(body)) => {
+                    let find_field = |kind: u8| {
+                        let field = body.fields().find(|field| Ok(field.type_() == kind)).ok().flatten();
+                        field.map(|field| String::from_utf8_lossy(field.value_bytes()).into_owned()).unwrap_or_default()
+                    };
+                    bail!(ServerError { state: find_field(b'C'), message: find_field(b'M') });
+                }
+                Some(message) => return Ok(message),
+                None => self.input.reserve(8192),
+            }
+            if self.stream.read_buf(&mut self.input).await? == 0 {
+                bail!("the server closed the connection");
+            }
+        }
+    }
+
+    /// Flushes and reads up to the next `ReadyForQuery`. Each row comes with the number of statements
+    /// that completed before it.
+    pub(crate) async fn read_response(
+        &mut self,
+        mut handle_row: impl FnMut(usize, TextRow) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.flush().await?;
+        let mut statement_index = 0;
+        loop {
+            match self.receive().await? {
+                Message::DataRow(body) => handle_row(statement_index, TextRow(body))?,
+                Message::CommandComplete(_) => statement_index += 1,
+                Message::ReadyForQuery(_) => return Ok(()),
+                _ => {}
+            }
+        }
+    }
+
+    /// Runs `sql` and returns its rows.
+    pub(crate) async fn query_rows(&mut self, sql: &str) -> anyhow::Result<Vec<Vec<String>>> {
+        let mut rows = Vec::new();
+        self.queue_query(sql)?;
+        let collect_row = |_, row: TextRow| {
+            rows.push(row.list_values().map(|value| String::from_utf8_lossy(value).into_owned()).collect());
+            Ok(())
+        };
+        self.read_response(collect_row).await.with_context(|| sql.to_owned())?;
+        Ok(rows)
+    }
+}
