@@ -1,1 +1,45 @@
 //! The compute role: maintenance of materialized views.
+//!
+//! A worker follows the placements in the metadata. For each of its views it follows the inputs'
+//! update streams, steps a dataflow, and appends the output to a partition that peeks and
+//! downstream streams read. It persists nothing and never sees a cut: progress arrives on streams.
+//!
+//! **Invariant:** a view's upper passes `t` only after its exact changes at `t` are in its
+//! partition. A failure that is not a function of the inputs, such as a memory limit, therefore
+//! never becomes an update. The view is rebuilt instead, and its readers wait.
+
+mod frontiers;
+mod history;
+mod pipeline;
+pub mod scheduler;
+mod view;
+mod worker;
+
+use std::time::Duration;
+
+use tidemark_dataplane::HostConfig;
+use tidemark_rpc::NodeContext;
+
+use crate::scheduler::SchedulerConfig;
+
+/// The settings of a compute worker.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// The largest operator state of one view. A view that exceeds it stops and is retried later.
+    #[arg(long, default_value_t = 8 << 30)]
+    pub view_memory_limit_bytes: usize,
+    /// How far before the present a rebuilt view starts. Older history is restored separately.
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pub rebuild_lookback: Duration,
+    /// The settings of the threads that step views.
+    #[command(flatten)]
+    pub scheduler: SchedulerConfig,
+    /// The settings of the services that read views.
+    #[command(flatten)]
+    pub host: HostConfig,
+}
+
+/// Runs a compute worker until its connection to the coordinators is closed for good.
+pub async fn run(context: NodeContext, config: Config) -> anyhow::Result<()> {
+    tokio::spawn(worker::run_worker(context, config)).await?
+}

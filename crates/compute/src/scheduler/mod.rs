@@ -140,10 +140,7 @@ impl ProcessorStopwatch {
             .filter(|(read_at, _)| started_at - *read_at < Self::MAX_READING_AGE)
             .unwrap_or_else(|| (started_at, read_thread_processor_time()));
         LAST_READING.set(Some(reading));
-        Self {
-            started_at,
-            processor_time: reading.1,
-        }
+        Self { started_at, processor_time: reading.1 }
     }
 
     fn exceeds_threshold(&self, threshold: Duration) -> bool {
@@ -153,10 +150,7 @@ impl ProcessorStopwatch {
 }
 
 fn read_thread_processor_time() -> Duration {
-    let mut time = libc::timespec {
-        tv_sec: 0,
-        tv_nsec: 0,
-    };
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is a valid `timespec`. If the call fails, it stays zero.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)

@@ -122,8 +122,11 @@ fn check_one_shot(plan: &RelationExpr, oracle: &mut Oracle, expected: &Rows) {
     let mut bound_plan = plan.clone();
     let get_value = |_: &ContextValue| Ok(Row::pack([Datum::Int(oracle.timestamp as i64)]));
     bound_plan.list_scalars_mut().into_iter().for_each(|scalar: &mut ScalarExpr| scalar.bind(&[], &get_value));
-    let inputs: Vec<RowBatch> =
-        plan.list_inputs().into_iter().map(|input| oracle.evaluate_plan(input).unwrap().into_iter().collect()).collect();
+    let inputs: Vec<RowBatch> = plan
+        .list_inputs()
+        .into_iter()
+        .map(|input| oracle.evaluate_plan(input).unwrap().into_iter().collect())
+        .collect();
     let actual = evaluate_operator(&bound_plan, &inputs.iter().collect::<Vec<_>>()).unwrap();
     assert_eq!(actual.consolidate(), expected.iter().cloned().collect(), "one-shot evaluation of {plan:?}");
 }

@@ -32,7 +32,8 @@ fn stateless_operators_match_recomputation() {
 
 #[test]
 fn joins_on_keys_match_recomputation() {
-    let computed_key = JoinKey { left: apply_operator("/", Column(VALUE), create_integer(10)), ..create_key(KEY, false) };
+    let computed_key =
+        JoinKey { left: apply_operator("/", Column(VALUE), create_integer(10)), ..create_key(KEY, false) };
     for kind in JOIN_KINDS {
         for keys in [
             vec![create_key(KEY, false)],
@@ -128,7 +129,9 @@ fn window_functions_match_recomputation() {
         vec![create_shift(true, create_integer(2)), create_shift(true, create_integer(-1))],
         vec![create_shift(true, Column(KEY))],
     ];
-    for (start, end) in [(Unbounded, Peers), (Peers, Unbounded), (Rows(-1), Rows(1)), (Rows(1), Rows(2)), (Rows(-1), Rows(-2))] {
+    for (start, end) in
+        [(Unbounded, Peers), (Peers, Unbounded), (Rows(-1), Rows(1)), (Rows(1), Rows(2)), (Rows(-1), Rows(-2))]
+    {
         let frame = WindowFrame { start, end };
         let aggregates = list_aggregates().into_iter().skip(1).step_by(2);
         let mut functions: Vec<_> = aggregates.map(|aggregate| WindowExpr::Aggregate(aggregate, frame)).collect();
@@ -166,7 +169,8 @@ fn temporal_filters_match_recomputation() {
 
 #[test]
 fn errors_are_retracted_with_their_rows() {
-    let divide_by = |column| apply_operator("/", create_integer(100), apply_operator("-", Column(column), create_integer(2)));
+    let divide_by =
+        |column| apply_operator("/", create_integer(100), apply_operator("-", Column(column), create_integer(2)));
     let frame = WindowFrame { start: FrameBound::Rows(-1), end: FrameBound::Rows(0) };
     let failing_sum = create_aggregate(SUM, Some(divide_by(KEY)));
     let failing_key = JoinKey { left: divide_by(KEY), ..create_key(KEY, false) };
@@ -177,8 +181,18 @@ fn errors_are_retracted_with_their_rows() {
         counts.map(vec![divide_by(1)]),
         create_reduce(get_table(0), &[TEXT], vec![create_aggregate(AggregateKind::Count, None), failing_sum.clone()]),
         create_join(JoinKind::Left, [get_table(0), get_table(1)], vec![failing_key], vec![]),
-        create_join(JoinKind::Anti, [get_table(0), get_table(1)], vec![create_key(TEXT, false)], vec![failing_residual]),
-        create_window(get_table(0), &[], create_order(VALUE, false, false), vec![WindowExpr::Aggregate(failing_sum, frame)]),
+        create_join(
+            JoinKind::Anti,
+            [get_table(0), get_table(1)],
+            vec![create_key(TEXT, false)],
+            vec![failing_residual],
+        ),
+        create_window(
+            get_table(0),
+            &[],
+            create_order(VALUE, false, false),
+            vec![WindowExpr::Aggregate(failing_sum, frame)],
+        ),
         get_table(0).filter(vec![apply_operator("<", MZ_NOW, divide_by(KEY))]),
     ] {
         assert!(check_plan(&plan, 12).error_count > 0, "{plan:?} never fails");
@@ -215,8 +229,12 @@ fn generate_plan(depth: u32, has_binding: bool, random: &mut SmallRng) -> Relati
             let residual = random.random_bool(0.5).then(|| compare_columns(Comparison::Gt, VALUE, ARITY + VALUE));
             let keys = vec![create_key(KEY, random.random()), create_key(TEXT, false)];
             let value_column = VALUE + if kind.has_right_columns() { ARITY } else { 0 };
-            create_join(kind, [input, other], keys, residual.into_iter().collect())
-                .project(vec![KEY, value_column, NUMERIC, TEXT])
+            create_join(kind, [input, other], keys, residual.into_iter().collect()).project(vec![
+                KEY,
+                value_column,
+                NUMERIC,
+                TEXT,
+            ])
         }
     }
 }

@@ -272,7 +272,13 @@ impl Oracle<'_> {
         Ok(Row::pack([result.into()]))
     }
 
-    fn evaluate_window(&self, function: &WindowExpr, rows: &[Row], order: &[ColumnOrder], index: usize) -> SqlResult<Row> {
+    fn evaluate_window(
+        &self,
+        function: &WindowExpr,
+        rows: &[Row],
+        order: &[ColumnOrder],
+        index: usize,
+    ) -> SqlResult<Row> {
         let compare_to_current = |other: usize| compare_by_order(order, &rows[other], &rows[index]);
         let list_frame = |frame: &WindowFrame| -> Vec<Row> {
             let compare_to_bound = |other: usize, bound| match bound {
@@ -280,18 +286,20 @@ impl Oracle<'_> {
                 FrameBound::Peers => compare_to_current(other),
                 FrameBound::Rows(offset) => (other as i64).cmp(&(index as i64 + offset)),
             };
-            let is_inside =
-                |other: &usize| compare_to_bound(*other, frame.start).is_ge() && compare_to_bound(*other, frame.end).is_le();
+            let is_inside = |other: &usize| {
+                compare_to_bound(*other, frame.start).is_ge() && compare_to_bound(*other, frame.end).is_le()
+            };
             (0..rows.len()).filter(is_inside).map(|other| rows[other].clone()).collect()
         };
-        let evaluate_on = |value, row: Option<&Row>| row.map_or(Ok(create_nulls(1)), |row| self.evaluate_scalars([value], row));
+        let evaluate_on =
+            |value, row: Option<&Row>| row.map_or(Ok(create_nulls(1)), |row| self.evaluate_scalars([value], row));
         let pack_rank = |preceding_count: usize| Ok(Row::pack([Datum::Int(preceding_count as i64 + 1)]));
         match function {
             WindowExpr::RowNumber => pack_rank(index),
             WindowExpr::Rank => pack_rank((0..index).filter(|other| compare_to_current(*other).is_lt()).count()),
-            WindowExpr::DenseRank => {
-                pack_rank(rows[..=index].windows(2).filter(|pair| compare_by_order(order, &pair[0], &pair[1]).is_lt()).count())
-            }
+            WindowExpr::DenseRank => pack_rank(
+                rows[..=index].windows(2).filter(|pair| compare_by_order(order, &pair[0], &pair[1]).is_lt()).count(),
+            ),
             WindowExpr::Shift { is_lead, value, offset, default } => {
                 let Some(offset) = self.evaluate_scalars([offset], &rows[index])?.get_datum(0).as_int() else {
                     return Ok(create_nulls(1));

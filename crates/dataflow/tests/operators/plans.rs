@@ -77,7 +77,12 @@ pub fn create_window(
     order: ColumnOrder,
     functions: Vec<WindowExpr>,
 ) -> RelationExpr {
-    RelationExpr::Window { input: Box::new(input), partition_key: partition_key.to_vec(), order: vec![order], functions }
+    RelationExpr::Window {
+        input: Box::new(input),
+        partition_key: partition_key.to_vec(),
+        order: vec![order],
+        functions,
+    }
 }
 
 pub fn create_difference(left: RelationExpr, right: RelationExpr) -> RelationExpr {

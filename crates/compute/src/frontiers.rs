@@ -1,0 +1,29 @@
+//! Reports of the views' uppers to the coordinator.
+//!
+//! Whichever thread completes the slowest healthy view sends the report, so no timer and no thread
+//! switch lies between a step and the publication that waits for it.
+
+use parking_lot::Mutex;
+use tidemark_rpc::ControlClient;
+use tidemark_timeline::WorkerFrontiers;
+
+/// The frontiers of one worker, shared by its views.
+pub(crate) struct FrontierReporter {
+    control: ControlClient,
+    frontiers: Mutex<WorkerFrontiers>,
+}
+
+impl FrontierReporter {
+    pub fn new(control: ControlClient) -> Self {
+        Self { control, frontiers: Mutex::default() }
+    }
+
+    /// Applies `update` and sends the report that it makes due. The lock orders the reports.
+    pub fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers)) {
+        let mut frontiers = self.frontiers.lock();
+        update(&mut frontiers);
+        if let Some(report) = frontiers.take_report() {
+            self.control.report_frontiers(report);
+        }
+    }
+}

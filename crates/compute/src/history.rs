@@ -1,0 +1,109 @@
+//! Restores the history that a rebuilt view owes to its range holds.
+//!
+//! A second, temporary dataflow replays the inputs from the view's since to the snapshot of the
+//! live one. Dataflows are deterministic, so its updates are exactly those that the lost replica
+//! emitted, and they lead to the live dataflow's snapshot. Until they are installed, requests for
+//! older times wait instead of failing.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tidemark_dataplane::{HostedPartition, StreamError};
+use tidemark_repr::{Timestamp, UpdateBatch};
+use tidemark_timeline::Compaction;
+
+use crate::pipeline::{Pipeline, PipelineError};
+use crate::scheduler::Priority;
+use crate::view::{COMPACTED_RETRY_DELAY, View};
+
+/// How long a restoration waits for the other views of the worker to hydrate.
+const HYDRATION_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A since that has overtaken a replay is moving, so the next attempt starts this much later.
+const RETRY_MARGIN_MS: u64 = 200;
+
+/// Extends `partition`, whose snapshot is at `as_of`, back to the view's since as far as the inputs
+/// allow. It does not keep the partition registered.
+pub(crate) async fn restore_history(
+    view: Arc<View>,
+    partition: Weak<HostedPartition>,
+    as_of: Timestamp,
+    priority: Priority,
+) {
+    let mut compaction_watch = view.worker.control.watch_compaction();
+    // Before the first command every time is 0, and the holds are unknown.
+    let _ = compaction_watch.wait_for(|compaction| compaction.index_since > 0).await;
+    let history = tokio::select! {
+        biased;
+        _ = compaction_watch.wait_for(|compaction| !is_history_required(&view, compaction, as_of)) => None,
+        history = replay_with_retries(&view, as_of, &priority) => history,
+    };
+    let Some(partition) = partition.upgrade() else {
+        return;
+    };
+    if let Some((since, batches)) = history {
+        tracing::info!(view = %view.item.name, since, as_of, "restored the history of the view");
+        partition.get_store().restore_history(since, batches);
+    }
+    partition.set_restoring_history(false);
+}
+
+/// The history that every collection keeps by default is promised to nobody, and is not replayed.
+fn is_history_required(view: &View, compaction: &Compaction, as_of: Timestamp) -> bool {
+    let id = view.item.id;
+    let metadata = view.worker.control.get_metadata();
+    let is_retained = metadata.catalog.get_item(id).is_some_and(|item| item.get_retain_history_ms() > 0);
+    (is_retained || compaction.sinces.contains_key(&id)) && compaction.get_since(id).max(view.item.created_at) < as_of
+}
+
+/// Returns a since and all updates after it through `as_of`.
+async fn replay_with_retries(
+    view: &View,
+    as_of: Timestamp,
+    priority: &Priority,
+) -> Option<(Timestamp, Vec<Arc<UpdateBatch>>)> {
+    let _ = tokio::time::timeout(HYDRATION_WAIT_TIMEOUT, view.worker.hydrating_views.closed()).await;
+    let mut since = view.get_required_since();
+    while since < as_of {
+        match replay_updates(view, since, as_of, priority).await {
+            Ok(batches) => return Some((since, batches)),
+            Err(PipelineError::Input(StreamError::Compacted { since: input_since, .. })) => {
+                tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
+                since = view.get_required_since().max(input_since.max(since) + RETRY_MARGIN_MS);
+            }
+            Err(error) => {
+                tracing::warn!(view = %view.item.name, %error, "cannot restore the history of the view");
+                break;
+            }
+        }
+    }
+    None
+}
+
+async fn replay_updates(
+    view: &View,
+    since: Timestamp,
+    as_of: Timestamp,
+    priority: &Priority,
+) -> Result<Vec<Arc<UpdateBatch>>, PipelineError> {
+    let mut pipeline = Pipeline::open(view, since)?;
+    let mut advance = pipeline.receive_advance().await?;
+    // The inputs have their history by now, so the holder of a slot waits for no other restoration.
+    let _slot = view.worker.restoration_slots.acquire().await;
+    let mut batches = Vec::new();
+    loop {
+        priority.move_to_background().await;
+        advance.updates.retain(|update| update.batch.timestamp <= as_of);
+        advance.upper = advance.upper.min(as_of + 1);
+        let is_complete = advance.upper > as_of;
+        pipeline.apply_advance(advance, |batch| {
+            if batch.timestamp > since {
+                batches.push(Arc::new(batch));
+            }
+        })?;
+        if is_complete {
+            return Ok(batches);
+        }
+        advance = pipeline.receive_advance().await?;
+    }
+}

@@ -1,0 +1,207 @@
+//! The life of one view on one worker: hydration, maintenance and rebuilding.
+//!
+//! A view starts from a snapshot of its inputs shortly before the present, so that current reads
+//! come back first. The lookback covers the consumers that were live when an earlier replica
+//! failed. Older history is restored separately (see [`crate::history`]).
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use tidemark_dataplane::{HostedPartition, StreamAdvance, StreamError};
+use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch};
+use tidemark_sql::catalog::{Catalog, Item};
+use tidemark_timeline::WorkerFrontiers;
+
+use crate::history::restore_history;
+use crate::pipeline::{Pipeline, PipelineError};
+use crate::scheduler::Priority;
+use crate::worker::Worker;
+
+/// The first and the longest delay before a view that exceeded a limit is rebuilt.
+const RETRY_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+
+/// The delay before a view whose input was compacted is rebuilt.
+pub(crate) const COMPACTED_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// How often a view that waits for its snapshot checks the sinces of the views that it reads.
+const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Work that takes longer than this reports its progress and is rescheduled.
+const TIME_SLICE: Duration = Duration::from_millis(5);
+
+/// One materialized view that is placed on this worker.
+pub(crate) struct View {
+    pub worker: Arc<Worker>,
+    pub item: Arc<Item>,
+    /// The catalog at the time of the placement.
+    pub catalog: Arc<Catalog>,
+    /// Set, under the lock of the frontiers, when the placement is removed.
+    pub is_cancelled: Arc<AtomicBool>,
+    pub priority: Priority,
+}
+
+impl View {
+    pub fn new(worker: Arc<Worker>, item: Arc<Item>, catalog: Arc<Catalog>) -> Self {
+        Self { worker, item, catalog, is_cancelled: Arc::default(), priority: Priority::default() }
+    }
+
+    pub fn get_partition_id(&self) -> PartitionId {
+        PartitionId { collection: self.item.id, index: 0 }
+    }
+
+    /// Returns the first time at which the view should be readable.
+    pub fn get_required_since(&self) -> Timestamp {
+        self.worker.control.get_compaction().get_since(self.item.id).max(self.item.created_at)
+    }
+
+    /// Returns the time of the snapshot for a build that starts now, at least `min_as_of`.
+    pub fn select_as_of(&self, min_as_of: Timestamp) -> Timestamp {
+        let lookback_ms = self.worker.config.rebuild_lookback.as_millis() as u64;
+        let published = self.worker.control.get_published().timestamp;
+        published.saturating_sub(lookback_ms).max(self.get_required_since()).max(min_as_of)
+    }
+
+    fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers, PartitionId)) {
+        self.worker.reporter.update_frontiers(|frontiers| {
+            if !self.is_cancelled.load(Ordering::Relaxed) {
+                update(frontiers, self.get_partition_id());
+            }
+        });
+    }
+
+    fn report_hydrating(&self, as_of: Timestamp) {
+        self.update_frontiers(|frontiers, id| frontiers.insert_partition(id, as_of + 1));
+    }
+
+    fn advance_upper(&self, partition: &HostedPartition, upper: Timestamp) {
+        partition.advance_upper(upper);
+        self.update_frontiers(|frontiers, id| frontiers.advance_partition(id, upper));
+    }
+
+    /// Builds the view, and rebuilds it after each failure. Returns once the view is cancelled.
+    pub async fn maintain_view(self: Arc<Self>) {
+        let name = &self.item.name;
+        let mut min_as_of = 0;
+        let mut retry_delay = RETRY_DELAYS.0;
+        loop {
+            let Err(error) = self.run_build(self.select_as_of(min_as_of)).await;
+            if self.is_cancelled.load(Ordering::Relaxed) {
+                return;
+            }
+            metrics::counter!("tidemark_view_rebuilds_total").increment(1);
+            let delay = match error {
+                PipelineError::Input(StreamError::Compacted { since, .. }) => {
+                    tracing::info!(view = %name, %error, "rebuilding the view from a newer snapshot");
+                    min_as_of = since.max(min_as_of);
+                    COMPACTED_RETRY_DELAY
+                }
+                // The view is dropped with its input, so its cancellation follows.
+                PipelineError::Input(StreamError::Dropped { .. }) => RETRY_DELAYS.0,
+                PipelineError::Evaluation(_) => {
+                    tracing::error!(view = %name, %error, ?retry_delay, "the view has stopped");
+                    let next_delay = RETRY_DELAYS.1.min(2 * retry_delay);
+                    std::mem::replace(&mut retry_delay, next_delay)
+                }
+            };
+            self.report_hydrating(self.select_as_of(min_as_of));
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    /// Loads the snapshot at `as_of` and follows the inputs until something fails.
+    async fn run_build(self: &Arc<Self>, as_of: Timestamp) -> Result<Infallible, PipelineError> {
+        let started_at = Instant::now();
+        self.report_hydrating(as_of);
+        let partition = Arc::new(self.register_partition(as_of));
+        let mut pipeline = match Pipeline::open(self, as_of) {
+            Ok(pipeline) => pipeline,
+            Err(error) => return Ok(self.serve_error(&partition, as_of, error).await),
+        };
+        let hydration_guard = self.worker.hydrating_views.subscribe();
+        let snapshot = tokio::select! {
+            advance = pipeline.receive_advance() => advance?,
+            error = self.wait_for_newer_input(as_of) => return Err(error.into()),
+        };
+        let transfer_ms = started_at.elapsed().as_millis();
+        if as_of == self.item.created_at {
+            // Readers of a rebuilt view are waiting for it. A new view yields to existing ones.
+            self.priority.move_to_background().await;
+        }
+        self.apply_advance(&mut pipeline, snapshot, &partition).await?;
+        drop(hydration_guard);
+        let total_ms = started_at.elapsed().as_millis();
+        tracing::info!(view = %self.item.name, as_of, transfer_ms, total_ms, "hydrated the view");
+
+        let priority = Priority::default();
+        let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of, priority.clone());
+        let _restoration_task = self.worker.scheduler.spawn_task(priority, restoration);
+        loop {
+            let advance = pipeline.receive_advance().await?;
+            self.apply_advance(&mut pipeline, advance, &partition).await?;
+        }
+    }
+
+    fn register_partition(&self, as_of: Timestamp) -> HostedPartition {
+        let key_columns = self.item.get_key_columns().to_vec();
+        let partition = self.worker.host.create_partition(self.get_partition_id(), key_columns, as_of);
+        partition.set_restoring_history(self.get_required_since() < as_of);
+        partition
+    }
+
+    async fn apply_advance(
+        &self,
+        pipeline: &mut Pipeline,
+        advance: StreamAdvance,
+        partition: &HostedPartition,
+    ) -> Result<(), SqlError> {
+        let upper = advance.upper;
+        let started_at = Instant::now();
+        let mut reported_at = started_at;
+        pipeline.apply_advance(advance, |batch| {
+            let timestamp = batch.timestamp;
+            partition.append(batch);
+            if timestamp + 2 < upper && reported_at.elapsed() > TIME_SLICE {
+                self.advance_upper(partition, timestamp + 1);
+                reported_at = Instant::now();
+            }
+        })?;
+        self.advance_upper(partition, upper);
+        if started_at.elapsed() > TIME_SLICE {
+            // A view that never catches up never waits, so it must yield to get its priority.
+            futures_lite::future::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Makes `error`, which every replica gets from the same definition, the view's contents.
+    async fn serve_error(&self, partition: &HostedPartition, as_of: Timestamp, error: SqlError) -> Infallible {
+        tracing::error!(view = %self.item.name, %error, "the view cannot be planned");
+        partition.append(UpdateBatch { timestamp: as_of, errors: vec![(error, 1)], ..UpdateBatch::default() });
+        partition.set_restoring_history(false);
+        self.advance_upper(partition, Timestamp::MAX);
+        std::future::pending().await
+    }
+
+    /// Returns when all replicas of an input view start after `as_of`. Such a replica was rebuilt
+    /// at about the same time, and would serve `as_of` only after restoring its whole history.
+    async fn wait_for_newer_input(&self, as_of: Timestamp) -> StreamError {
+        let plan_inputs = self.item.as_materialized_view().map(|view| view.plan.list_collections());
+        let is_view = |id: &_| self.catalog.get_item(*id).is_some_and(|item| item.as_materialized_view().is_some());
+        let input_views: Vec<_> = plan_inputs.into_iter().flatten().filter(is_view).collect();
+        if input_views.is_empty() {
+            return std::future::pending().await;
+        }
+        loop {
+            tokio::time::sleep(INPUT_CHECK_INTERVAL).await;
+            let statuses = self.worker.introspection.fetch_statuses().await;
+            for &collection in &input_views {
+                let replicas = statuses.iter().filter(|status| status.partition.collection == collection);
+                if let Some(since) = replicas.map(|status| status.since).min().filter(|since| *since > as_of) {
+                    return StreamError::Compacted { collection, timestamp: as_of, since };
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Starts and stops views as the placements change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+
+use anyhow::Context;
+use tidemark_dataplane::{IntrospectionClient, PartitionHost, StreamClient};
+use tidemark_repr::CollectionId;
+use tidemark_rpc::{ControlClient, Metadata, NodeContext};
+use tidemark_timeline::WorkerFrontiers;
+use tokio::sync::{Semaphore, watch};
+
+use crate::Config;
+use crate::frontiers::FrontierReporter;
+use crate::scheduler::{Scheduler, Task};
+use crate::view::View;
+
+/// The number of views that replay their history at the same time.
+const MAX_CONCURRENT_RESTORATIONS: usize = 2;
+
+/// What the views of one worker share.
+pub(crate) struct Worker {
+    pub config: Config,
+    pub control: ControlClient,
+    pub host: PartitionHost,
+    pub streams: StreamClient,
+    pub introspection: IntrospectionClient,
+    pub scheduler: Scheduler,
+    pub reporter: FrontierReporter,
+    /// Each view holds a receiver until it has loaded its snapshot.
+    pub hydrating_views: watch::Sender<()>,
+    pub restoration_slots: Semaphore,
+}
+
+struct RunningView {
+    view: Arc<View>,
+    _task: Task<()>,
+}
+
+/// The views that are placed on this worker.
+struct Placements {
+    worker: Arc<Worker>,
+    running_views: BTreeMap<CollectionId, RunningView>,
+    /// A view's task holds its lock. A cancelled task may still be in a step when the view is
+    /// placed here again, and must end before its successor registers the partition.
+    task_locks: BTreeMap<CollectionId, Weak<tokio::sync::Mutex<()>>>,
+}
+
+impl Placements {
+    fn apply_metadata(&mut self, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
+        let node_id = self.worker.control.get_node_id();
+        let placements = metadata.placements.iter().filter(|(_, nodes)| nodes.contains(&node_id));
+        let placed_ids: BTreeSet<CollectionId> =
+            placements.map(|(id, _)| *id).filter(|id| metadata.catalog.get_item(*id).is_some()).collect();
+        for (_, removed) in self.running_views.extract_if(.., |id, _| !placed_ids.contains(id)) {
+            tracing::info!(view = %removed.view.item.name, "stopping the view");
+            removed.view.is_cancelled.store(true, Ordering::Relaxed);
+            frontiers.remove_partition(removed.view.get_partition_id());
+        }
+        self.task_locks.retain(|_, lock| lock.strong_count() > 0);
+        for id in placed_ids {
+            if !self.running_views.contains_key(&id) {
+                self.start_view(id, metadata, frontiers);
+            }
+        }
+        frontiers.set_metadata_version(metadata.version);
+        metrics::gauge!("tidemark_compute_views").set(self.running_views.len() as f64);
+    }
+
+    fn start_view(&mut self, id: CollectionId, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
+        let Some(item) = metadata.catalog.get_item(id) else {
+            return;
+        };
+        let view = Arc::new(View::new(self.worker.clone(), item.clone(), metadata.catalog.clone()));
+        frontiers.insert_partition(view.get_partition_id(), view.select_as_of(0) + 1);
+        let lock = self.task_locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+        self.task_locks.insert(id, Arc::downgrade(&lock));
+        let maintained_view = view.clone();
+        let task = self.worker.scheduler.spawn_task(view.priority.clone(), async move {
+            let _guard = lock.lock_owned().await;
+            maintained_view.maintain_view().await;
+        });
+        self.running_views.insert(id, RunningView { view, _task: task });
+    }
+}
+
+pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::Result<()> {
+    let control = context.control.clone();
+    let worker = Arc::new(Worker {
+        host: PartitionHost::start(&context, config.host.clone())?,
+        streams: StreamClient::new(&context),
+        introspection: IntrospectionClient::new(&context),
+        scheduler: Scheduler::new(&config.scheduler, tokio::runtime::Handle::current()),
+        reporter: FrontierReporter::new(control.clone()),
+        hydrating_views: watch::Sender::new(()),
+        restoration_slots: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
+        control: control.clone(),
+        config,
+    });
+    let mut placements =
+        Placements { worker: worker.clone(), running_views: BTreeMap::new(), task_locks: BTreeMap::new() };
+    // Without a published timestamp, every view would start from its creation.
+    control.wait_until_published(1).await;
+    let (mut metadata_watch, mut published_watch) = (control.watch_metadata(), control.watch_published());
+    metadata_watch.mark_changed();
+    loop {
+        tokio::select! {
+            biased;
+            changed = metadata_watch.changed() => {
+                changed.context("the metadata feed has ended")?;
+                let metadata = metadata_watch.borrow_and_update().clone();
+                worker.reporter.update_frontiers(|frontiers| placements.apply_metadata(&metadata, frontiers));
+            }
+            changed = published_watch.changed() => {
+                changed.context("the feed of published timestamps has ended")?;
+                let timestamp = published_watch.borrow_and_update().timestamp;
+                worker.reporter.update_frontiers(|frontiers| frontiers.record_publication(timestamp));
+            }
+        }
+    }
+}
