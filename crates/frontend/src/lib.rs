@@ -1,1 +1,48 @@
 //! The frontend role: the PostgreSQL wire protocol and sessions.
+//!
+//! A frontend keeps no durable state. Each connection is one task that owns its session.
+//!
+//! Invariant: **nothing leaves the frontend ahead of the oracle.** A write is acknowledged, a read
+//! answered and a subscription's row or progress marker at `t` delivered only once a timestamp of
+//! at least `t` is published. Every later strict read, on any frontend, therefore sees at least `t`.
+
+mod activity;
+mod config;
+mod connection;
+mod copy;
+mod handshake;
+mod introspection;
+mod protocol;
+mod security;
+mod server;
+mod session;
+mod settings;
+mod statement;
+mod subscribe;
+
+pub use config::Config;
+pub use server::run;
+use tidemark_repr::{SqlError, SqlState};
+
+/// Work on more input than this would delay the other sessions of its runtime thread.
+const MAX_INLINE_WORK_BYTES: usize = 128 << 10;
+
+/// Runs `work` on `input_bytes` of input. For a large input, other tasks first move off this thread.
+fn run_computation<T>(input_bytes: usize, work: impl FnOnce() -> T) -> T {
+    use tokio::runtime::{Handle, RuntimeFlavor};
+    if input_bytes > MAX_INLINE_WORK_BYTES && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+        tokio::task::block_in_place(work)
+    } else {
+        work()
+    }
+}
+
+/// Returns the 54000 error for a `subject` that exceeds `limit_name`.
+fn build_limit_error(subject: &str, limit_name: &str, limit: usize) -> SqlError {
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("{subject} exceeds {limit_name} ({limit})"))
+}
+
+/// Returns the wall-clock time in microseconds since the Unix epoch.
+fn read_clock_us() -> i64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as i64)
+}

@@ -1,0 +1,275 @@
+//! The sessions of all frontends: what they are doing, and the signals that interrupt them.
+//!
+//! A process identifier names its frontend, so a cancel request that a load balancer sends to
+//! another frontend is forwarded.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_rpc::{NodeContext, NodeStatus, Role, RpcPool, Service, serve_requests};
+
+/// Each frontend owns a range of this many process identifiers.
+const PROCESS_ID_RANGE: i32 = 1_000_000;
+/// The number of ranges that fit into a positive 32-bit integer.
+const RANGE_COUNT: u32 = (i32::MAX / PROCESS_ID_RANGE) as u32;
+/// A frontend that does not answer within this time is skipped.
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An interruption of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    /// Ends the running statement.
+    Cancel = 1,
+    /// Ends the session.
+    Terminate = 2,
+}
+
+/// What entitles the sender of a signal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SignalAuthority {
+    /// The key that the target session gave its client.
+    SecretKey(i32),
+    /// A role, which may signal its own sessions.
+    Role(String),
+    /// A superuser.
+    Superuser,
+}
+
+/// The `state` column of `pg_stat_activity`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionState {
+    #[default]
+    Idle,
+    Active,
+    IdleInTransaction,
+    IdleInFailedTransaction,
+}
+
+/// What a session is doing. Times are microseconds since the Unix epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Activity {
+    pub state: SessionState,
+    pub application_name: String,
+    /// The running or the latest statement.
+    pub query: Option<Arc<str>>,
+    pub query_start_us: Option<i64>,
+    pub transaction_start_us: Option<i64>,
+    pub state_change_us: i64,
+    /// The timestamp of the transaction's snapshot hold.
+    pub held_timestamp: Option<Timestamp>,
+}
+
+/// One row of `pg_stat_activity`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionDescription {
+    pub frontend: String,
+    pub process_id: i32,
+    pub user: String,
+    pub client_address: SocketAddr,
+    pub start_us: i64,
+    pub activity: Activity,
+}
+
+/// The part of a session that other tasks can reach.
+pub struct SessionHandle {
+    pub process_id: i32,
+    pub secret_key: i32,
+    pub activity: Mutex<Activity>,
+    /// Woken after each signal.
+    pub waker: AtomicWaker,
+    user: String,
+    client_address: SocketAddr,
+    start_us: i64,
+    /// The bits of the pending [`Signal`]s.
+    signals: AtomicU8,
+}
+
+impl SessionHandle {
+    /// Returns whether `signal` is pending.
+    pub fn has_signal(&self, signal: Signal) -> bool {
+        self.signals.load(Ordering::Acquire) & signal as u8 != 0
+    }
+
+    /// Clears a pending cancel signal, and returns whether there was one.
+    pub fn take_cancel(&self) -> bool {
+        let is_pending = self.has_signal(Signal::Cancel);
+        if is_pending {
+            self.signals.fetch_and(!(Signal::Cancel as u8), Ordering::AcqRel);
+        }
+        is_pending
+    }
+}
+
+/// Keeps a session listed until it is dropped.
+pub struct Registration {
+    registry: Arc<SessionRegistry>,
+    handle: Arc<SessionHandle>,
+}
+
+impl std::ops::Deref for Registration {
+    type Target = SessionHandle;
+
+    fn deref(&self) -> &SessionHandle {
+        &self.handle
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.registry.table.lock().handles.remove(&self.handle.process_id);
+        metrics::gauge!("tidemark_sql_sessions").decrement(1);
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum PeerRequest {
+    ListSessions,
+    Signal { process_id: i32, signal: Signal, authority: SignalAuthority },
+}
+
+#[derive(Serialize, Deserialize)]
+enum PeerResponse {
+    Sessions(Vec<SessionDescription>),
+    Signaled(SqlResult<bool>),
+}
+
+#[derive(Default)]
+struct SessionTable {
+    handles: HashMap<i32, Arc<SessionHandle>>,
+    last_offset: i32,
+}
+
+/// The sessions of this frontend, and the connections to the other frontends.
+pub struct SessionRegistry {
+    node: NodeContext,
+    peers: RpcPool<PeerRequest, PeerResponse>,
+    table: Mutex<SessionTable>,
+}
+
+impl SessionRegistry {
+    /// Creates the registry and serves it to the other frontends.
+    pub fn start(node: &NodeContext) -> Arc<Self> {
+        let peers = RpcPool::new(&node.network, Service::Frontend);
+        let registry = Arc::new(Self { node: node.clone(), peers, table: Mutex::default() });
+        let served = registry.clone();
+        let handler = move |request| std::future::ready(served.answer_request(request));
+        tokio::spawn(serve_requests(&node.network, Service::Frontend, handler));
+        registry
+    }
+
+    /// Adds a session, unless there are already `max_session_count`.
+    pub fn register(
+        self: &Arc<Self>,
+        user: &str,
+        client_address: SocketAddr,
+        max_session_count: usize,
+    ) -> Option<Registration> {
+        let mut table = self.table.lock();
+        if table.handles.len() >= max_session_count {
+            return None;
+        }
+        let range_start = compute_range_start(self.node.control.get_node_id());
+        let mut offsets = (table.last_offset + 1..PROCESS_ID_RANGE).chain(1..=table.last_offset);
+        table.last_offset = offsets.find(|offset| !table.handles.contains_key(&(range_start + offset)))?;
+        let handle = Arc::new(SessionHandle {
+            process_id: range_start + table.last_offset,
+            secret_key: rand::random(),
+            activity: Mutex::default(),
+            waker: AtomicWaker::new(),
+            user: user.to_owned(),
+            client_address,
+            start_us: crate::read_clock_us(),
+            signals: AtomicU8::new(0),
+        });
+        table.handles.insert(handle.process_id, handle.clone());
+        metrics::gauge!("tidemark_sql_sessions").increment(1);
+        Some(Registration { registry: self.clone(), handle })
+    }
+
+    /// Lists the sessions of every frontend that answers.
+    pub async fn list_sessions(&self) -> Vec<SessionDescription> {
+        let responses = self.ask_frontends(PeerRequest::ListSessions, |_| true).await.into_iter();
+        let lists = responses.filter_map(|response| match response {
+            PeerResponse::Sessions(sessions) => Some(sessions),
+            PeerResponse::Signaled(_) => None,
+        });
+        lists.flatten().collect()
+    }
+
+    /// Sends `signal` to the session `process_id` of any frontend. Returns whether it was found.
+    pub async fn send_signal(&self, process_id: i32, signal: Signal, authority: SignalAuthority) -> SqlResult<bool> {
+        let is_owner = |node| compute_range_start(node) == process_id - process_id % PROCESS_ID_RANGE;
+        let mut is_found = false;
+        for response in self.ask_frontends(PeerRequest::Signal { process_id, signal, authority }, is_owner).await {
+            if let PeerResponse::Signaled(result) = response {
+                is_found |= result?;
+            }
+        }
+        Ok(is_found)
+    }
+
+    async fn ask_frontends(&self, request: PeerRequest, is_selected: impl Fn(NodeId) -> bool) -> Vec<PeerResponse> {
+        let (metadata, own_id) = (self.node.control.get_metadata(), self.node.control.get_node_id());
+        let mut calls = Vec::new();
+        for peer in metadata.list_nodes(Role::Frontend) {
+            if peer.id != own_id && peer.status == NodeStatus::Up && is_selected(peer.id) {
+                let (client, request) = (self.peers.get_client(&peer.address), request.clone());
+                calls.push(tokio::time::timeout(PEER_TIMEOUT, async move { client.call(request).await }));
+            }
+        }
+        let local_response = is_selected(own_id).then(|| self.answer_request(request));
+        join_all(calls).await.into_iter().flatten().flatten().chain(local_response).collect()
+    }
+
+    fn answer_request(&self, request: PeerRequest) -> PeerResponse {
+        match request {
+            PeerRequest::ListSessions => {
+                let handles: Vec<_> = self.table.lock().handles.values().cloned().collect();
+                PeerResponse::Sessions(handles.iter().map(|handle| self.describe_session(handle)).collect())
+            }
+            PeerRequest::Signal { process_id, signal, authority } => {
+                let handle = self.table.lock().handles.get(&process_id).cloned();
+                PeerResponse::Signaled(handle.map_or(Ok(false), |handle| deliver_signal(&handle, signal, &authority)))
+            }
+        }
+    }
+
+    fn describe_session(&self, handle: &SessionHandle) -> SessionDescription {
+        SessionDescription {
+            frontend: self.node.name.clone(),
+            process_id: handle.process_id,
+            user: handle.user.clone(),
+            client_address: handle.client_address,
+            start_us: handle.start_us,
+            activity: handle.activity.lock().clone(),
+        }
+    }
+}
+
+fn compute_range_start(node: NodeId) -> i32 {
+    (node.0 % RANGE_COUNT) as i32 * PROCESS_ID_RANGE
+}
+
+fn deliver_signal(handle: &SessionHandle, signal: Signal, authority: &SignalAuthority) -> SqlResult<bool> {
+    let is_permitted = match authority {
+        SignalAuthority::SecretKey(secret_key) => *secret_key == handle.secret_key,
+        SignalAuthority::Role(user) => *user == handle.user,
+        SignalAuthority::Superuser => true,
+    };
+    if !is_permitted {
+        let message =
+            format!("permission denied to signal process {}, which belongs to another role", handle.process_id);
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    }
+    handle.signals.fetch_or(signal as u8, Ordering::AcqRel);
+    handle.waker.wake();
+    Ok(true)
+}

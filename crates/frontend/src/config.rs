@@ -1,0 +1,35 @@
+//! The settings of a frontend.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+/// The settings of a frontend.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "frontend")]
+pub struct Config {
+    /// The address of the PostgreSQL listener. An address off loopback
+    /// requires TLS and a superuser password.
+    #[arg(long, default_value = "127.0.0.1:6875")]
+    pub sql_listen: SocketAddr,
+    /// The PEM certificate chain of the PostgreSQL listener.
+    #[arg(long, requires = "sql_tls_key")]
+    pub sql_tls_certificate: Option<PathBuf>,
+    /// The PEM private key of the PostgreSQL listener.
+    #[arg(long, requires = "sql_tls_certificate")]
+    pub sql_tls_key: Option<PathBuf>,
+    /// A file with the password of the role `postgres`. It applies until ALTER ROLE sets one.
+    #[arg(long)]
+    pub superuser_password_file: Option<PathBuf>,
+    /// The largest number of sessions. Superusers may open 8 more.
+    #[arg(long, default_value_t = 20_000)]
+    pub max_connections: usize,
+    /// The largest SQL string.
+    #[arg(long, default_value_t = 8 << 20)]
+    pub max_statement_bytes: usize,
+    /// The largest input of one COPY, and the largest protocol message.
+    #[arg(long, default_value_t = 256 << 20)]
+    pub max_copy_bytes: usize,
+    /// The most memory that one query, or the snapshot of one subscription, may use for rows.
+    #[arg(long, default_value_t = 1 << 30)]
+    pub max_result_bytes: usize,
+}

@@ -1,0 +1,203 @@
+//! A session's client: its messages, and everything that can interrupt a wait.
+//!
+//! A session waits only through this type, so no statement outlives a cancel request, its timeout
+//! or its client. An interruption drops the awaited future, which releases whatever it holds.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
+
+use crate::activity::{Registration, SessionHandle, Signal};
+use crate::protocol::{Frame, Output, Severity, Socket};
+
+/// Output is sent before the next `Sync` once it reaches this size.
+const FLUSH_THRESHOLD_BYTES: usize = 64 << 10;
+/// A statement keeps waiting this long after its client closes the stream, because a client may
+/// close right after it has sent a write.
+const DISCONNECT_DELAY: Duration = Duration::from_secs(1);
+/// The longest wait to send the error that closes a connection.
+const FATAL_SEND_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The connection of an authenticated client.
+pub struct Connection {
+    /// The messages to send at the next flush.
+    pub output: Output,
+    /// The longest wait for the client to send or to receive. It is set while a transaction is open.
+    pub idle_timeout: Option<Duration>,
+    socket: Socket,
+    registration: Registration,
+    statement_timeout: Option<Duration>,
+    /// The end of the statement's time, once the statement has waited.
+    deadline: Option<Instant>,
+    /// Whether the last error ends the session.
+    is_fatal: bool,
+    /// Whether a send was abandoned, possibly in the middle of a message.
+    is_desynchronized: bool,
+}
+
+impl Connection {
+    /// Takes over after the handshake.
+    pub fn new(socket: Socket, output: Output, registration: Registration) -> Self {
+        Self {
+            output,
+            idle_timeout: None,
+            socket,
+            registration,
+            statement_timeout: None,
+            deadline: None,
+            is_fatal: false,
+            is_desynchronized: false,
+        }
+    }
+
+    /// Returns the part of the session that other tasks can reach.
+    pub fn get_handle(&self) -> &SessionHandle {
+        &self.registration
+    }
+
+    /// Returns a counter that increases whenever input arrives.
+    pub fn get_receive_count(&self) -> u64 {
+        self.socket.get_receive_count()
+    }
+
+    /// Returns whether the last error ends the session.
+    pub fn is_fatal(&self) -> bool {
+        self.is_fatal
+    }
+
+    /// Gives the waits from now on a common time limit.
+    pub fn restart_timeout(&mut self, statement_timeout: Option<Duration>) {
+        (self.statement_timeout, self.deadline) = (statement_timeout, None);
+    }
+
+    /// Returns the next frame if it has already been received.
+    pub fn take_buffered_frame(&mut self) -> SqlResult<Option<Frame>> {
+        self.socket.take_buffered_frame().inspect_err(|_| self.is_fatal = true)
+    }
+
+    /// Waits for the next frame.
+    pub async fn read_frame(&mut self) -> SqlResult<Frame> {
+        let result = wait_for_client(&self.registration, self.idle_timeout, self.socket.read_frame()).await;
+        result.inspect_err(|_| self.is_fatal = true)
+    }
+
+    /// Returns whether the next message is `Sync`. A client sends `Sync` or `Flush` before it waits.
+    pub async fn is_sync_next(&mut self) -> SqlResult<bool> {
+        let result = wait_for_client(&self.registration, self.idle_timeout, self.socket.peek_tag()).await;
+        Ok(result.inspect_err(|_| self.is_fatal = true)? == b'S')
+    }
+
+    /// Sends the pending output.
+    pub async fn flush(&mut self) -> SqlResult<()> {
+        let send = self.socket.send(self.output.as_bytes());
+        let result = wait_for_client(&self.registration, self.idle_timeout, send).await;
+        self.output.clear();
+        result.inspect_err(|_| (self.is_fatal, self.is_desynchronized) = (true, true))
+    }
+
+    /// Returns whether the output should be sent without waiting for `Sync`.
+    pub fn is_output_full(&self) -> bool {
+        self.output.get_byte_size() >= FLUSH_THRESHOLD_BYTES
+    }
+
+    /// Sends a part of a large result, and fails if the statement is interrupted.
+    pub async fn flush_partial_result(&mut self) -> SqlResult<()> {
+        Box::pin(self.flush()).await?;
+        self.check_interruptions()
+    }
+
+    /// Sends the `error` that closes the connection, if the client can still receive it.
+    pub async fn send_fatal_error(&mut self, error: &SqlError) {
+        if !self.is_desynchronized && error.state != SqlState::CONNECTION_FAILURE {
+            self.output.write_error(Severity::Fatal, error);
+            let _ = tokio::time::timeout(FATAL_SEND_TIMEOUT, self.socket.send(self.output.as_bytes())).await;
+        }
+    }
+
+    /// Fails if the statement is cancelled or timed out, or the session is terminated.
+    pub fn check_interruptions(&mut self) -> SqlResult<()> {
+        check_termination(&self.registration).inspect_err(|_| self.is_fatal = true)?;
+        if self.registration.take_cancel() {
+            return Err(SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request"));
+        }
+        if let Some(timeout) = self.statement_timeout {
+            let now = Instant::now();
+            if *self.deadline.get_or_insert(now + timeout) <= now {
+                return Err(build_timeout_error());
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for `future`, unless the statement is interrupted.
+    pub async fn wait_for<T>(&mut self, future: impl Future<Output = T>) -> SqlResult<T> {
+        self.check_interruptions()?;
+        let mut future = pin!(future);
+        let mut statement_timer = pin!(self.deadline.map(sleep_until));
+        let mut disconnect_timer = pin!(None);
+        poll_fn(|context| {
+            if let Poll::Ready(value) = future.as_mut().poll(context) {
+                return Poll::Ready(Ok(value));
+            }
+            self.registration.waker.register(context.waker());
+            self.check_interruptions()?;
+            if has_elapsed(statement_timer.as_mut(), context) {
+                return Poll::Ready(Err(build_timeout_error()));
+            }
+            if disconnect_timer.is_none() && self.socket.poll_closed(context).is_ready() {
+                disconnect_timer.set(Some(sleep(DISCONNECT_DELAY)));
+            }
+            if has_elapsed(disconnect_timer.as_mut(), context) {
+                self.is_fatal = true;
+                return Poll::Ready(Err(SqlError::new(SqlState::CONNECTION_FAILURE, "the client disconnected")));
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+/// Waits for I/O with the client. A cancel request cannot interrupt it, because that could split a message.
+async fn wait_for_client<T>(
+    handle: &SessionHandle,
+    idle_timeout: Option<Duration>,
+    operation: impl Future<Output = SqlResult<T>>,
+) -> SqlResult<T> {
+    let mut operation = pin!(operation);
+    let mut idle_timer = pin!(None);
+    poll_fn(|context| {
+        if let Poll::Ready(result) = operation.as_mut().poll(context) {
+            return Poll::Ready(result);
+        }
+        handle.waker.register(context.waker());
+        check_termination(handle)?;
+        if idle_timer.is_none() {
+            idle_timer.set(idle_timeout.map(sleep));
+        }
+        if has_elapsed(idle_timer.as_mut(), context) {
+            let message = "terminating connection due to idle-in-transaction timeout";
+            return Poll::Ready(Err(SqlError::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message)));
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+fn has_elapsed(timer: Pin<&mut Option<Sleep>>, context: &mut Context<'_>) -> bool {
+    timer.as_pin_mut().is_some_and(|timer| timer.poll(context).is_ready())
+}
+
+fn check_termination(handle: &SessionHandle) -> SqlResult<()> {
+    match handle.has_signal(Signal::Terminate) {
+        true => Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, "terminating connection due to administrator command")),
+        false => Ok(()),
+    }
+}
+
+fn build_timeout_error() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")
+}

@@ -1,0 +1,256 @@
+//! Converts the input of `COPY FROM STDIN` to rows.
+//!
+//! Every error names the line, the column where there is one, and the cause.
+
+use std::borrow::Cow;
+
+use tidemark_repr::{
+    Arena, Column, Datum, Diff, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState, TimeZone,
+    parse_binary, parse_text,
+};
+use tidemark_rpc::write::{DELETE, UPSERT};
+use tidemark_sql::plan::{CopyFormat, CopyOptions};
+
+use super::records::{Field, RecordReader};
+use super::{BINARY_SIGNATURE, build_format_error, resolve_encoding};
+use crate::protocol::Reader;
+
+/// The layout of the input.
+pub struct CopyInput<'a> {
+    /// The table, for error messages.
+    pub table_name: &'a str,
+    /// The column of each field.
+    pub columns: Vec<&'a Column>,
+    /// For `WITH (CHANGES)`, whether each of `columns` is part of the key.
+    pub key_flags: Option<Vec<bool>>,
+    /// The format.
+    pub options: &'a CopyOptions,
+    /// The zone of `timestamptz` text without an offset.
+    pub time_zone: TimeZone,
+}
+
+/// Decodes `bytes` to one entry per record, in input order, with a datum for each column.
+/// The diff is [`DELETE`] for a `D` record, whose non-key columns are NULL, and otherwise [`UPSERT`].
+pub fn decode_rows(input: &CopyInput<'_>, bytes: &[u8]) -> SqlResult<RowBatch> {
+    let mut decoder = Decoder {
+        input,
+        line_number: 1,
+        column: None,
+        arena: Arena::new(),
+        packer: RowPacker::new(),
+        rows: RowBatchBuilder::with_capacity(bytes.len()),
+    };
+    let result = match input.options.format {
+        CopyFormat::Text | CopyFormat::Csv => decoder.decode_delimited(bytes),
+        CopyFormat::Binary => decoder.decode_binary(bytes),
+    };
+    result.map_err(|error| decoder.add_location(error))?;
+    Ok(decoder.rows.finish())
+}
+
+/// One field of any format.
+#[derive(Clone, Copy)]
+enum Value<'a> {
+    Null,
+    Text(&'a str),
+    Binary(&'a [u8]),
+}
+
+struct Decoder<'a> {
+    input: &'a CopyInput<'a>,
+    line_number: u64,
+    /// The column being decoded.
+    column: Option<&'a Column>,
+    arena: Arena,
+    packer: RowPacker,
+    rows: RowBatchBuilder,
+}
+
+impl Decoder<'_> {
+    /// Returns the number of fields before the first column.
+    fn count_leading_fields(&self) -> usize {
+        usize::from(self.input.key_flags.is_some())
+    }
+
+    fn decode_delimited(&mut self, bytes: &[u8]) -> SqlResult<()> {
+        let options = self.input.options;
+        let text = self.decode_characters(bytes)?;
+        let mut reader = RecordReader::new(&text, options);
+        let mut fields = Vec::new();
+        let mut expects_header = options.has_header;
+        let leading_count = self.count_leading_fields();
+        loop {
+            self.line_number = reader.get_line_number();
+            let has_record = reader.read_record(&mut fields).inspect_err(|_| {
+                let index = fields.len().checked_sub(leading_count);
+                self.column = index.and_then(|index| self.input.columns.get(index).copied());
+            })?;
+            if !has_record {
+                return Ok(());
+            }
+            // A blank line cannot be a record of several fields.
+            let is_blank = matches!(&fields[..], [field] if field.text.is_empty());
+            if is_blank && leading_count + self.input.columns.len() != 1 {
+                continue;
+            }
+            if std::mem::take(&mut expects_header) {
+                self.check_header(&fields)?;
+                continue;
+            }
+            let values = fields
+                .iter()
+                .enumerate()
+                .map(|(index, field)| convert_field(field, index.wrapping_sub(leading_count), options));
+            self.push_record(values).map_err(|error| self.add_layout_hint(error, &fields))?;
+        }
+    }
+
+    /// Decodes the characters. A byte order mark selects the encoding and is removed.
+    fn decode_characters<'b>(&mut self, bytes: &'b [u8]) -> SqlResult<Cow<'b, str>> {
+        let (text, encoding, has_errors) = resolve_encoding(self.input.options)?.decode(bytes);
+        let invalid_index = match has_errors {
+            true => text.find(char::REPLACEMENT_CHARACTER),
+            false => memchr::memchr(0, text.as_bytes()),
+        };
+        let Some(invalid_index) = invalid_index else {
+            return Ok(text);
+        };
+        self.line_number += text[..invalid_index].matches('\n').count() as u64;
+        let message = format!("invalid byte sequence for encoding \"{}\"", encoding.name());
+        Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
+            .with_hint("Name the file's encoding, for example WITH (ENCODING 'WIN1252')."))
+    }
+
+    fn check_header(&self, fields: &[Field<'_>]) -> SqlResult<()> {
+        let names = fields.iter().skip(self.count_leading_fields());
+        let names: Vec<&str> = names.map(|field| field.text.as_ref()).collect();
+        let expected: Vec<&str> = self.input.columns.iter().map(|column| column.name.as_str()).collect();
+        if !self.input.options.must_match_header || names == expected {
+            return Ok(());
+        }
+        Err(build_format_error(format!("header has the columns {names:?}, expected {expected:?}")))
+    }
+
+    fn decode_binary(&mut self, bytes: &[u8]) -> SqlResult<()> {
+        let body = bytes.strip_prefix(BINARY_SIGNATURE);
+        let mut reader = Reader::new(body.ok_or_else(|| build_format_error("binary signature not recognized"))?);
+        let report_truncation = |_| build_format_error("binary data ends inside a field");
+        let flags = reader.read_i32().map_err(report_truncation)?;
+        if flags >> 16 != 0 {
+            return Err(build_format_error(format!("unrecognized critical header flags {flags:#x}")));
+        }
+        // The header extension has the layout of a value.
+        reader.read_value().map_err(report_truncation)?;
+        let mut values = Vec::new();
+        while !reader.is_empty() {
+            let field_count = reader.read_count().map_err(report_truncation)?;
+            if field_count == usize::from(u16::MAX) {
+                break;
+            }
+            for _ in 0..field_count {
+                let value = reader.read_value().map_err(report_truncation)?;
+                values.push(value.map_or(Value::Null, Value::Binary));
+            }
+            self.push_record(values.drain(..))?;
+            self.line_number += 1;
+        }
+        match reader.is_empty() {
+            true => Ok(()),
+            false => Err(build_format_error("data follows the binary trailer")),
+        }
+    }
+
+    fn push_record<'b>(&mut self, mut values: impl ExactSizeIterator<Item = Value<'b>>) -> SqlResult<()> {
+        let input = self.input;
+        let (diff, key_flags) = match &input.key_flags {
+            Some(key_flags) => (parse_operation(values.next())?, key_flags.as_slice()),
+            None => (UPSERT, &[][..]),
+        };
+        // A delete lists either all columns or only those of the key.
+        let has_only_key = diff == DELETE && values.len() == key_flags.iter().filter(|&&flag| flag).count();
+        if !has_only_key {
+            self.check_field_count(values.len())?;
+        }
+        self.packer.clear();
+        for (index, &column) in input.columns.iter().enumerate() {
+            let is_ignored = diff == DELETE && !key_flags[index];
+            let value = if is_ignored && has_only_key { None } else { values.next() };
+            self.column = Some(column);
+            self.packer.push(match value {
+                _ if is_ignored => Datum::Null,
+                Some(Value::Text(text)) => parse_text(text, column.scalar_type, input.time_zone, &self.arena)?,
+                Some(Value::Binary(bytes)) => parse_binary(bytes, column.scalar_type, &self.arena)?,
+                _ if column.nullable => Datum::Null,
+                _ => {
+                    return Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint"));
+                }
+            });
+        }
+        self.column = None;
+        self.rows.push(self.packer.as_row(), diff);
+        self.arena.reset();
+        Ok(())
+    }
+
+    fn check_field_count(&mut self, field_count: usize) -> SqlResult<()> {
+        let expected_count = self.input.columns.len();
+        if field_count == expected_count {
+            return Ok(());
+        }
+        self.column = self.input.columns.get(field_count).copied();
+        let cause = match self.column {
+            Some(_) => "missing data",
+            None => "extra data after last expected column",
+        };
+        Err(build_format_error(format!("{cause}: found {field_count} fields, expected {expected_count}")))
+    }
+
+    /// Suggests the option that would explain why the record of `fields` failed.
+    fn add_layout_hint(&self, error: SqlError, fields: &[Field<'_>]) -> SqlError {
+        let is_column_name = |field: &Field<'_>| {
+            let mut columns = self.input.columns.iter();
+            columns.any(|column| column.name.eq_ignore_ascii_case(field.text.trim()))
+        };
+        if self.rows.is_empty() && fields.iter().any(is_column_name) {
+            return error.with_hint("The line looks like a header. WITH (HEADER) skips the first line.");
+        }
+        let is_unsplit = fields.len() < self.input.columns.len();
+        let separators = [(';', "';'"), ('\t', "E'\\t'"), ('|', "'|'"), (',', "','")];
+        match separators.iter().find(|(separator, _)| fields[0].text.contains(*separator)) {
+            Some((_, literal)) if is_unsplit => {
+                error.with_hint(format!("The file may need WITH (DELIMITER {literal})."))
+            }
+            _ => error,
+        }
+    }
+
+    fn add_location(&self, cause: SqlError) -> SqlError {
+        let column = self.column.map(|column| format!(", column \"{}\"", column.name));
+        let prefix = format!("COPY {}, line {}{}", self.input.table_name, self.line_number, column.unwrap_or_default());
+        let mut error = SqlError::new(cause.state, format!("{prefix}: {}", cause.message));
+        if let Some(detail) = &cause.detail {
+            error = error.with_detail(detail);
+        }
+        match &cause.hint {
+            Some(hint) => error.with_hint(hint),
+            None => error,
+        }
+    }
+}
+
+/// Applies the NULL options to the `field` of the column at `column_index`.
+fn convert_field<'a>(field: &'a Field<'_>, column_index: usize, options: &CopyOptions) -> Value<'a> {
+    let is_null = match field.is_null_marker {
+        true => !options.force_not_null.contains(&column_index),
+        false => options.force_null.contains(&column_index) && field.text == options.null,
+    };
+    if is_null { Value::Null } else { Value::Text(&field.text) }
+}
+
+fn parse_operation(value: Option<Value<'_>>) -> SqlResult<Diff> {
+    match value {
+        Some(Value::Text("U") | Value::Binary(b"U")) => Ok(UPSERT),
+        Some(Value::Text("D") | Value::Binary(b"D")) => Ok(DELETE),
+        _ => Err(build_format_error("the first field must be U (upsert) or D (delete)")),
+    }
+}

@@ -1,0 +1,122 @@
+//! Converts rows to the output of `COPY TO STDOUT`, one `CopyData` message per row.
+
+use tidemark_repr::{Column, RowRef, SqlError, SqlResult, TimeZone, write_text};
+use tidemark_sql::plan::{CopyFormat, CopyOptions};
+
+use super::{BINARY_SIGNATURE, get_wire_format, resolve_encoding};
+use crate::protocol::{Formats, Output, RowEncoding, Signal};
+
+/// The encoder of one `COPY TO STDOUT`.
+pub struct CopyEncoder<'a> {
+    options: &'a CopyOptions,
+    columns: &'a [Column],
+    formats: Formats,
+    time_zone: TimeZone,
+    /// The binary header until it is sent. Clients expect it in the message of the first row.
+    pending_header: Vec<u8>,
+    field_text: Vec<u8>,
+}
+
+impl<'a> CopyEncoder<'a> {
+    /// Announces the copy and writes the header line.
+    pub fn start(
+        options: &'a CopyOptions,
+        columns: &'a [Column],
+        time_zone: TimeZone,
+        output: &mut Output,
+    ) -> SqlResult<Self> {
+        if resolve_encoding(options)? != encoding_rs::UTF_8 {
+            return Err(SqlError::unsupported("COPY TO with an encoding other than UTF8"));
+        }
+        let format = get_wire_format(options);
+        output.write_copy_out_response(format, columns.len());
+        let mut encoder = Self {
+            options,
+            columns,
+            formats: Formats::repeat(format),
+            time_zone,
+            pending_header: Vec::new(),
+            field_text: Vec::new(),
+        };
+        if options.format == CopyFormat::Binary {
+            encoder.pending_header = [BINARY_SIGNATURE, &[0; 8]].concat();
+        } else if options.has_header {
+            output.write_copy_data(|line| encoder.encode_header_line(line));
+        }
+        Ok(encoder)
+    }
+
+    /// Writes one row.
+    pub fn write_row(&mut self, row: &RowRef, output: &mut Output) {
+        output.write_copy_data(|data| match self.options.format {
+            CopyFormat::Text | CopyFormat::Csv => self.encode_line(row, data),
+            CopyFormat::Binary => {
+                data.append(&mut self.pending_header);
+                let encoding = RowEncoding { columns: self.columns, formats: &self.formats, time_zone: self.time_zone };
+                encoding.encode_tuple(row, data);
+            }
+        });
+    }
+
+    /// Ends the copy.
+    pub fn finish(self, output: &mut Output) {
+        if self.options.format == CopyFormat::Binary {
+            output.write_copy_data(|data| data.extend(self.pending_header.iter().chain(&[0xff; 2])));
+        }
+        output.write_signal(Signal::CopyDone);
+    }
+
+    fn encode_header_line(&self, line: &mut Vec<u8>) {
+        for (index, column) in self.columns.iter().enumerate() {
+            line.extend((index > 0).then_some(self.options.delimiter));
+            self.encode_field(column.name.as_bytes(), false, line);
+        }
+        line.push(b'\n');
+    }
+
+    fn encode_line(&mut self, row: &RowRef, line: &mut Vec<u8>) {
+        for (index, (column, datum)) in self.columns.iter().zip(row).enumerate() {
+            line.extend((index > 0).then_some(self.options.delimiter));
+            if datum.is_null() {
+                line.extend_from_slice(self.options.null.as_bytes());
+                continue;
+            }
+            self.field_text.clear();
+            write_text(datum, column.scalar_type, self.time_zone, &mut self.field_text);
+            self.encode_field(&self.field_text, self.options.force_quote.contains(&index), line);
+        }
+        line.push(b'\n');
+    }
+
+    fn encode_field(&self, text: &[u8], is_quote_forced: bool, line: &mut Vec<u8>) {
+        let CopyOptions { delimiter, quote, escape, .. } = *self.options;
+        if self.options.format == CopyFormat::Text {
+            return escape_text(text, delimiter, line);
+        }
+        let is_special = |byte: &u8| [delimiter, quote, b'\n', b'\r'].contains(byte);
+        let is_marker = text == self.options.null.as_bytes() || text == b"\\.";
+        if !is_quote_forced && !is_marker && !text.iter().any(is_special) {
+            return line.extend_from_slice(text);
+        }
+        line.push(quote);
+        for &byte in text {
+            line.extend((byte == quote || byte == escape).then_some(escape));
+            line.push(byte);
+        }
+        line.push(quote);
+    }
+}
+
+fn escape_text(text: &[u8], delimiter: u8, line: &mut Vec<u8>) {
+    let is_special = |byte: u8| byte == delimiter || matches!(byte, 8..=13 | b'\\');
+    if !text.iter().copied().any(is_special) {
+        return line.extend_from_slice(text);
+    }
+    for &byte in text {
+        match byte {
+            8..=13 => line.extend([b'\\', b"btnvfr"[usize::from(byte - 8)]]),
+            _ if is_special(byte) => line.extend([b'\\', byte]),
+            _ => line.push(byte),
+        }
+    }
+}

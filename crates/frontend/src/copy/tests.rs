@@ -1,0 +1,147 @@
+use proptest::prelude::*;
+use tidemark_repr::{Column, Datum, Row, ScalarType, TimeZone};
+
+use super::*;
+use crate::protocol::{Output, Reader};
+
+const FORMATS: [CopyFormat; 3] = [CopyFormat::Text, CopyFormat::Csv, CopyFormat::Binary];
+
+fn build_options(format: CopyFormat) -> CopyOptions {
+    let is_csv = format == CopyFormat::Csv;
+    CopyOptions {
+        format,
+        delimiter: if is_csv { b',' } else { b'\t' },
+        null: if is_csv { "" } else { "\\N" }.to_owned(),
+        has_header: false,
+        must_match_header: false,
+        quote: b'"',
+        escape: b'"',
+        force_quote: Vec::new(),
+        force_null: Vec::new(),
+        force_not_null: Vec::new(),
+        encoding: None,
+    }
+}
+
+fn build_columns() -> [Column; 2] {
+    let id = Column { nullable: false, ..Column::new("id", ScalarType::Int4) };
+    [id, Column::new("note", ScalarType::Text)]
+}
+
+fn decode_bytes(options: &CopyOptions, is_changes: bool, bytes: &[u8]) -> SqlResult<Vec<(Row, i64)>> {
+    let columns = build_columns();
+    let input = CopyInput {
+        table_name: "docks",
+        columns: columns.iter().collect(),
+        key_flags: is_changes.then(|| vec![true, false]),
+        options,
+        time_zone: TimeZone::UTC,
+    };
+    let rows = decode_rows(&input, bytes)?;
+    Ok(rows.iter().map(|(row, diff)| (row.to_row(), diff)).collect())
+}
+
+fn build_row(id: i64, note: Option<&str>) -> Row {
+    Row::pack([Datum::Int(id), note.map_or(Datum::Null, Datum::Text)])
+}
+
+/// Returns the concatenated `CopyData` of `rows`.
+fn encode_rows(options: &CopyOptions, rows: &[Row]) -> Vec<u8> {
+    let (columns, mut output) = (build_columns(), Output::default());
+    let mut encoder = CopyEncoder::start(options, &columns, TimeZone::UTC, &mut output).unwrap();
+    rows.iter().for_each(|row| encoder.write_row(row, &mut output));
+    encoder.finish(&mut output);
+    let (mut reader, mut data) = (Reader::new(output.as_bytes()), Vec::new());
+    while let Ok(&[tag]) = reader.read_bytes(1) {
+        let length = reader.read_i32().unwrap() as usize;
+        let body = reader.read_bytes(length - 4).unwrap();
+        data.extend(body.iter().filter(|_| tag == b'd'));
+    }
+    data
+}
+
+#[test]
+fn reads_csv_as_spreadsheets_save_it() {
+    let text = "\u{feff}id;note\r\n1;\"a;\"\"b\"\"\r\nc\"\r\n\r\n2;\r\n3;\"\"\r\n4;Zürich";
+    let options =
+        CopyOptions { delimiter: b';', has_header: true, must_match_header: true, ..build_options(CopyFormat::Csv) };
+    let notes = [Some("a;\"b\"\r\nc"), None, Some(""), Some("Zürich")];
+    let expected: Vec<_> = (1..).zip(notes).map(|(id, note)| (build_row(id, note), 1)).collect();
+    let utf16: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(decode_bytes(&options, false, text.as_bytes()).unwrap(), expected);
+    assert_eq!(decode_bytes(&options, false, &utf16).unwrap(), expected);
+}
+
+#[test]
+fn reads_a_named_encoding_and_bare_carriage_returns() {
+    let options = CopyOptions { encoding: Some("WIN1252".into()), ..build_options(CopyFormat::Csv) };
+    let expected = [(build_row(1, Some("ü€")), 1), (build_row(2, None), 1)];
+    assert_eq!(decode_bytes(&options, false, b"1,\xfc\x80\r2,\r").unwrap(), expected);
+}
+
+#[test]
+fn reads_text_escapes_and_the_end_marker() {
+    let input = b"1\t\\101\\x42\\t\\\\N\n2\t\\N\n\\.\n";
+    let expected = [(build_row(1, Some("AB\t\\N")), 1), (build_row(2, None), 1)];
+    assert_eq!(decode_bytes(&build_options(CopyFormat::Text), false, input).unwrap(), expected);
+}
+
+#[test]
+fn reads_deletes_with_all_columns_or_only_the_key() {
+    let rows = decode_bytes(&build_options(CopyFormat::Csv), true, b"U,1,a\nD,1,a\nD,2\n");
+    let expected = [(build_row(1, Some("a")), 1), (build_row(1, None), -1), (build_row(2, None), -1)];
+    assert_eq!(rows.unwrap(), expected);
+}
+
+#[test]
+fn errors_name_the_line_the_column_and_the_cause() {
+    let cases: [(&[u8], &str, &str); 8] = [
+        (b"1,\"a\nb\"\nx,c\n", "line 3, column \"id\": invalid input syntax", ""),
+        (b"1;a\n", "line 1, column \"note\": missing data", "DELIMITER ';'"),
+        (b"id,note\n", "line 1, column \"id\": invalid input syntax", "HEADER"),
+        (b"1,a\n2,b,c\n", "line 2: extra data", ""),
+        (b"1,a\n2,5\" pipe\n", "line 2, column \"note\": unterminated", "doubled"),
+        (b"1,a\n,b\n", "line 2, column \"id\": null value", ""),
+        (b"1,a\n2,\xfc\n", "line 2: invalid byte sequence", "ENCODING"),
+        (b"1,a\n2,b\r3,c\n", "line 2: line ending", "Quote"),
+    ];
+    for (input, expected_message, expected_hint) in cases {
+        let error = decode_bytes(&build_options(CopyFormat::Csv), false, input).unwrap_err();
+        assert!(error.message.contains(expected_message), "{error}");
+        assert!(error.hint.as_deref().unwrap_or("").contains(expected_hint), "{error:?}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn decoding_inverts_encoding(
+        format in prop::sample::select(&FORMATS[..]),
+        escape in prop::sample::select(&b"\"\\"[..]),
+        notes in prop::collection::vec(prop::option::of("[aN.ü,\"\\\\\t\r\n\x08]{0,5}"), 0..5),
+    ) {
+        let options = CopyOptions { escape, ..build_options(format) };
+        let rows: Vec<Row> =
+            (0..).zip(&notes).map(|(id, note)| build_row(id, note.as_deref())).collect();
+        let decoded = decode_bytes(&options, false, &encode_rows(&options, &rows)).unwrap();
+        prop_assert_eq!(decoded.into_iter().map(|(row, _)| row).collect::<Vec<_>>(), rows);
+    }
+
+    #[test]
+    fn corrupt_input_loads_or_fails_with_a_line_number(
+        format in prop::sample::select(&FORMATS[..]),
+        is_changes: bool,
+        edits in prop::collection::vec(
+            (any::<prop::sample::Index>(), prop::sample::select(&b"\0\xff\xc3UD1x\\\".,\t\r\n"[..])),
+            1..6,
+        ),
+    ) {
+        let options = build_options(format);
+        let mut bytes = encode_rows(&options, &[build_row(1, Some("ü,\t\"")), build_row(2, None)]);
+        for (index, byte) in edits {
+            *index.get_mut(&mut bytes) = byte;
+        }
+        if let Err(error) = decode_bytes(&options, is_changes, &bytes) {
+            prop_assert!(error.message.starts_with("COPY docks, line "));
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The system relations that describe the running deployment rather than the catalog.
+//!
+//! None waits for a view, and a node that does not answer is left out or estimated, so they answer
+//! while views lag or workers are down.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use tidemark_dataplane::PartitionStatus;
+use tidemark_repr::{CollectionId, Column, Datum, NodeId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_rpc::control::ClusterDescription;
+use tidemark_rpc::{ControlClient, Metadata};
+use tidemark_sql::catalog::{DATABASE_NAME, DEFAULT_SCHEMA};
+use tidemark_sql::{Catalog, Item};
+use tidemark_timeline::InputFrontier;
+
+use crate::activity::{SessionDescription, SessionState};
+use crate::server::Frontend;
+use crate::settings::Definition;
+
+/// Returns the name of a collection, qualified unless it is in the default schema.
+pub fn format_collection_name(catalog: &Catalog, id: CollectionId) -> String {
+    match catalog.get_item(id) {
+        Some(item) if item.name.schema == DEFAULT_SCHEMA => item.name.item.clone(),
+        Some(item) => item.name.to_string(),
+        None => format!("collection {id}"),
+    }
+}
+
+/// Returns the frontiers of `item` as the coordinator's broadcast implies them. An item that is not
+/// known to lag counts as complete through `read_timestamp`.
+pub fn estimate_frontier(control: &ControlClient, item: &Item, read_timestamp: Timestamp) -> InputFrontier {
+    let mut frontier = InputFrontier { collection: item.id, since: item.created_at, upper: read_timestamp + 1 };
+    if item.is_collection() {
+        frontier.since = frontier.since.max(control.get_compaction().get_since(item.id));
+        let (metadata, summary) = (control.get_metadata(), control.get_summary());
+        for partition in metadata.list_partitions(item.id) {
+            let replicas = metadata.get_replicas(partition).iter();
+            let uppers = replicas.map(|&node| summary.get_lagging_upper(partition, node).unwrap_or(Timestamp::MAX));
+            frontier.upper = frontier.upper.min(uppers.max().unwrap_or(0).max(item.created_at));
+        }
+    }
+    frontier
+}
+
+/// Returns the rows of the system relation `name` for a session of `user` with the given `settings`.
+pub async fn build_runtime_rows(
+    frontend: &Frontend,
+    name: &str,
+    catalog: &Catalog,
+    user: &str,
+    settings: &[(&Definition, Cow<'_, str>)],
+) -> SqlResult<Vec<Row>> {
+    let columns = tidemark_sql::get_system_columns(name).unwrap_or_default();
+    let mut builder = RelationBuilder {
+        frontend,
+        catalog,
+        metadata: &frontend.node.control.get_metadata(),
+        columns,
+        rows: Vec::new(),
+    };
+    match name {
+        "tidemark.nodes" => builder.push_nodes().await?,
+        "tidemark.frontiers" => builder.push_frontiers().await,
+        "tidemark.placements" => builder.push_placements().await,
+        "tidemark.holds" => builder.push_holds().await?,
+        "pg_catalog.pg_stat_activity" => {
+            for session in frontend.sessions.list_sessions().await {
+                builder.push_session(&session, session.user == user || catalog.is_superuser(user));
+            }
+        }
+        "pg_catalog.pg_settings" => {
+            for (definition, text) in settings {
+                builder.push_row(&[
+                    ("name", Datum::Text(definition.name)),
+                    ("setting", Datum::Text(text)),
+                    ("short_desc", Datum::Text(definition.description)),
+                    ("boot_val", Datum::Text(definition.default)),
+                ]);
+            }
+        }
+        _ => return Err(SqlError::internal(format!("system relation {name} has no rows"))),
+    }
+    Ok(builder.rows)
+}
+
+struct RelationBuilder<'a> {
+    frontend: &'a Frontend,
+    catalog: &'a Catalog,
+    metadata: &'a Metadata,
+    columns: Vec<Column>,
+    rows: Vec<Row>,
+}
+
+impl RelationBuilder<'_> {
+    /// Appends a row from `values` by column name. Other columns are NULL.
+    fn push_row(&mut self, values: &[(&str, Datum<'_>)]) {
+        let find_value =
+            |column: &Column| values.iter().find(|(name, _)| *name == column.name).map_or(Datum::Null, |value| value.1);
+        self.rows.push(self.columns.iter().map(find_value).collect());
+    }
+
+    async fn describe_cluster(&self) -> SqlResult<ClusterDescription> {
+        self.frontend.node.control.describe_cluster().await.map_err(|error| {
+            SqlError::new(
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                format!("the coordinator leader does not answer: {error}"),
+            )
+        })
+    }
+
+    /// Returns the replicas of every worker that answers.
+    async fn fetch_replicas(&self) -> HashMap<(PartitionId, NodeId), PartitionStatus> {
+        let statuses = self.frontend.workers.fetch_statuses().await.into_iter();
+        statuses.map(|status| ((status.partition, status.node), status)).collect()
+    }
+
+    async fn push_nodes(&mut self) -> SqlResult<()> {
+        let description = self.describe_cluster().await?;
+        for node in self.metadata.nodes.values() {
+            let report = description.nodes.iter().find(|report| report.id == node.id);
+            let led_log_count = report.map_or(0, |report| report.led_logs.len());
+            self.push_row(&[
+                ("name", Datum::Text(&node.name)),
+                ("role", Datum::Text(&node.role.to_string())),
+                ("cluster", convert_text(node.cluster.as_deref())),
+                ("status", Datum::Text(node.get_status_name())),
+                ("is_leader", Datum::Bool(node.id == description.leader || led_log_count > 0)),
+                ("memory_bytes", convert_integer(report.map(|report| report.memory_bytes))),
+                ("address", Datum::Text(&node.address)),
+            ]);
+        }
+        Ok(())
+    }
+
+    async fn push_frontiers(&mut self) {
+        let control = &self.frontend.node.control;
+        let published = control.get_published().timestamp;
+        let replicas = self.fetch_replicas().await;
+        for item in self.catalog.list_collections() {
+            let estimate = estimate_frontier(control, item, published);
+            let (mut since, mut upper, mut history_bytes) = (item.created_at, Timestamp::MAX, 0);
+            for partition in self.metadata.list_partitions(item.id) {
+                let nodes = self.metadata.get_replicas(partition).iter();
+                let statuses = nodes.filter_map(|&node| replicas.get(&(partition, node)));
+                since = since.max(statuses.clone().map(|status| status.since).min().unwrap_or(estimate.since));
+                upper = upper.min(statuses.clone().map(|status| status.upper).max().unwrap_or(estimate.upper));
+                history_bytes += statuses.map(|status| status.history_bytes as u64).max().unwrap_or(0);
+            }
+            // A collection that has just been dropped has no partitions.
+            if upper != Timestamp::MAX {
+                self.push_row(&[
+                    ("name", Datum::Text(&format_collection_name(self.catalog, item.id))),
+                    ("since", convert_integer(Some(since))),
+                    ("upper", convert_integer(Some(upper))),
+                    ("lag_ms", convert_integer(Some((published + 1).saturating_sub(upper)))),
+                    ("is_lagging", Datum::Bool(estimate.upper <= published)),
+                    ("history_bytes", convert_integer(Some(history_bytes))),
+                ]);
+            }
+        }
+    }
+
+    async fn push_placements(&mut self) {
+        let (replicas, summary) = (self.fetch_replicas().await, self.frontend.node.control.get_summary());
+        for partition in self.catalog.list_collections().flat_map(|item| self.metadata.list_partitions(item.id)) {
+            let name = format_collection_name(self.catalog, partition.collection);
+            for (replica, &node) in self.metadata.get_replicas(partition).iter().enumerate() {
+                let has_snapshot = replicas.get(&(partition, node)).is_some_and(|status| status.since < status.upper);
+                self.push_row(&[
+                    ("name", Datum::Text(&name)),
+                    ("partition", Datum::Int(partition.index.into())),
+                    ("replica", Datum::Int(replica as i64)),
+                    ("node", convert_text(self.metadata.get_node(node).map(|node| node.name.as_str()))),
+                    ("is_hydrated", Datum::Bool(has_snapshot && !summary.is_hydrating(partition, node))),
+                ]);
+            }
+        }
+    }
+
+    /// Lists the coordinator's holds, with the frontends' snapshots broken down by session.
+    async fn push_holds(&mut self) -> SqlResult<()> {
+        let (description, sessions) = tokio::join!(self.describe_cluster(), self.frontend.sessions.list_sessions());
+        let description = description?;
+        let mut session_holds = std::collections::HashSet::new();
+        for session in &sessions {
+            if let Some(timestamp) = session.activity.held_timestamp {
+                let owner = format!("session {} of {} on {}", session.process_id, session.user, session.frontend);
+                self.push_hold(&owner, "snapshot", None, timestamp, Some(session.process_id));
+                session_holds.insert((session.frontend.as_str(), timestamp));
+            }
+        }
+        for hold in &description.holds {
+            if hold.kind != "snapshot" || !session_holds.contains(&(hold.owner.as_str(), hold.timestamp)) {
+                self.push_hold(&hold.owner, &hold.kind, hold.collection, hold.timestamp, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn push_hold(
+        &mut self,
+        owner: &str,
+        kind: &str,
+        collection: Option<CollectionId>,
+        timestamp: Timestamp,
+        process_id: Option<i32>,
+    ) {
+        let published = self.frontend.node.control.get_published().timestamp;
+        self.push_row(&[
+            ("owner", Datum::Text(owner)),
+            ("kind", Datum::Text(kind)),
+            ("collection", convert_text(collection.map(|id| format_collection_name(self.catalog, id)).as_deref())),
+            ("timestamp", convert_integer(Some(timestamp))),
+            ("age_ms", convert_integer(Some(published.saturating_sub(timestamp)))),
+            ("pid", process_id.map_or(Datum::Null, |process_id| Datum::Int(process_id.into()))),
+        ]);
+    }
+
+    fn push_session(&mut self, session: &SessionDescription, is_query_visible: bool) {
+        let activity = &session.activity;
+        let state = match activity.state {
+            SessionState::Idle => "idle",
+            SessionState::Active => "active",
+            SessionState::IdleInTransaction => "idle in transaction",
+            SessionState::IdleInFailedTransaction => "idle in transaction (aborted)",
+        };
+        let query =
+            if is_query_visible { activity.query.as_deref().unwrap_or_default() } else { "<insufficient privilege>" };
+        self.push_row(&[
+            ("datname", Datum::Text(DATABASE_NAME)),
+            ("pid", Datum::Int(session.process_id.into())),
+            ("usesysid", convert_integer(self.catalog.get_role(&session.user).map(|role| role.oid.into()))),
+            ("usename", Datum::Text(&session.user)),
+            ("application_name", Datum::Text(&activity.application_name)),
+            ("client_addr", Datum::Text(&session.client_address.ip().to_string())),
+            ("client_port", Datum::Int(session.client_address.port().into())),
+            ("backend_start", Datum::TimestampTz(session.start_us)),
+            ("xact_start", activity.transaction_start_us.map_or(Datum::Null, Datum::TimestampTz)),
+            ("query_start", activity.query_start_us.map_or(Datum::Null, Datum::TimestampTz)),
+            ("state_change", Datum::TimestampTz(activity.state_change_us)),
+            ("state", Datum::Text(state)),
+            ("query", Datum::Text(query)),
+            ("backend_type", Datum::Text("client backend")),
+            ("frontend", Datum::Text(&session.frontend)),
+        ]);
+    }
+}
+
+fn convert_text(text: Option<&str>) -> Datum<'_> {
+    text.map_or(Datum::Null, Datum::Text)
+}
+
+fn convert_integer(value: Option<u64>) -> Datum<'static> {
+    value.map_or(Datum::Null, |value| Datum::Int(value as i64))
+}

@@ -1,0 +1,197 @@
+//! A client's byte stream, split into frames.
+
+use std::io;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, BytesMut};
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::TlsAcceptor;
+
+use super::{Frame, StartupRequest, build_violation};
+
+/// The capacity of an idle connection's input buffer.
+const INPUT_BUFFER_BYTES: usize = 8 << 10;
+/// The largest single growth of the input buffer, so that memory follows the bytes received and
+/// not the length that a frame declares.
+const MAX_READ_BYTES: usize = 1 << 20;
+/// The largest frame that a client may send before it is authenticated.
+const MAX_STARTUP_BYTES: usize = 10_000;
+
+trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
+
+/// A plain or TLS stream with an input buffer. Reads are cancellation safe.
+pub struct Socket {
+    stream: Box<dyn Stream>,
+    input: BytesMut,
+    max_frame_bytes: usize,
+    has_large_buffer: bool,
+    receive_count: u64,
+}
+
+impl Socket {
+    /// Wraps an accepted stream.
+    pub fn new(stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
+        Self {
+            stream: Box::new(stream),
+            input: BytesMut::new(),
+            max_frame_bytes: MAX_STARTUP_BYTES,
+            has_large_buffer: false,
+            receive_count: 0,
+        }
+    }
+
+    /// Raises the frame size limit, once the client is authenticated.
+    pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.max_frame_bytes = max_frame_bytes;
+    }
+
+    /// Returns a counter that increases whenever input arrives.
+    pub fn get_receive_count(&self) -> u64 {
+        self.receive_count
+    }
+
+    /// Performs the TLS handshake.
+    pub async fn accept_tls(self, acceptor: &TlsAcceptor) -> SqlResult<Self> {
+        // Bytes that arrived before the handshake would later count as encrypted input.
+        if !self.input.is_empty() {
+            return Err(build_violation("received plain text after a TLS request"));
+        }
+        let stream = acceptor.accept(self.stream).await;
+        Ok(Self::new(stream.map_err(convert_io_error)?))
+    }
+
+    /// Reads a message without a type byte, as a connection starts with.
+    pub async fn read_startup(&mut self) -> SqlResult<StartupRequest> {
+        let length = self.buffer_frame(0).await?;
+        StartupRequest::decode(&self.input.split_to(length)[4..])
+    }
+
+    /// Reads the next frame.
+    pub async fn read_frame(&mut self) -> SqlResult<Frame> {
+        let length = self.buffer_frame(1).await?;
+        Ok(self.split_frame(length))
+    }
+
+    /// Returns the next frame if it has already been received.
+    pub fn take_buffered_frame(&mut self) -> SqlResult<Option<Frame>> {
+        let length = self.get_frame_length(1)?;
+        let length = length.filter(|&length| length <= self.input.len());
+        Ok(length.map(|length| self.split_frame(length)))
+    }
+
+    /// Returns the type of the next frame without consuming it.
+    pub async fn peek_tag(&mut self) -> SqlResult<u8> {
+        while self.input.is_empty() {
+            self.receive(0).await?;
+        }
+        Ok(self.input[0])
+    }
+
+    /// Buffers input until the client closes the stream. Stays pending once the buffer is full.
+    pub fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        while self.input.len() < INPUT_BUFFER_BYTES {
+            let receive = std::pin::pin!(self.receive(0));
+            if std::task::ready!(receive.poll(context)).is_err() {
+                return Poll::Ready(());
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Sends all of `bytes`.
+    pub async fn send(&mut self, bytes: &[u8]) -> SqlResult<()> {
+        let stream = &mut self.stream;
+        stream.write_all(bytes).await.map_err(convert_io_error)?;
+        stream.flush().await.map_err(convert_io_error)
+    }
+
+    fn split_frame(&mut self, length: usize) -> Frame {
+        let tag = self.input[0];
+        self.input.advance(5);
+        let body = self.input.split_to(length - 5).freeze();
+        Frame { tag, body }
+    }
+
+    /// Receives until a whole frame is buffered, and returns its length.
+    async fn buffer_frame(&mut self, tag_bytes: usize) -> SqlResult<usize> {
+        loop {
+            let missing_bytes = match self.get_frame_length(tag_bytes)? {
+                Some(length) if length <= self.input.len() => return Ok(length),
+                Some(length) => length - self.input.len(),
+                None => 0,
+            };
+            self.receive(missing_bytes).await?;
+        }
+    }
+
+    /// Returns the length of the next frame with its header, if the header is buffered.
+    fn get_frame_length(&self, tag_bytes: usize) -> SqlResult<Option<usize>> {
+        let Some(mut header) = self.input.get(tag_bytes..tag_bytes + 4) else {
+            return Ok(None);
+        };
+        let length = header.get_u32() as usize;
+        if length < 4 {
+            return Err(build_violation(format!("invalid message length {length}")));
+        }
+        if length > self.max_frame_bytes {
+            return Err(SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                format!("message of {length} bytes exceeds the message size limit of {} bytes", self.max_frame_bytes),
+            ));
+        }
+        Ok(Some(length + tag_bytes))
+    }
+
+    async fn receive(&mut self, missing_bytes: usize) -> SqlResult<()> {
+        if self.has_large_buffer && self.input.is_empty() {
+            self.input = BytesMut::new();
+            self.has_large_buffer = false;
+        }
+        self.has_large_buffer |= missing_bytes > INPUT_BUFFER_BYTES;
+        let spare_bytes = self.input.capacity() - self.input.len();
+        if spare_bytes < missing_bytes.clamp(INPUT_BUFFER_BYTES / 2, MAX_READ_BYTES) {
+            let additional_bytes = missing_bytes.clamp(INPUT_BUFFER_BYTES, MAX_READ_BYTES);
+            self.input.reserve(additional_bytes);
+        }
+        match self.stream.read_buf(&mut self.input).await {
+            Ok(0) => Err(convert_io_error(io::ErrorKind::UnexpectedEof.into())),
+            Ok(_) => {
+                self.receive_count += 1;
+                Ok(())
+            }
+            Err(error) => Err(convert_io_error(error)),
+        }
+    }
+}
+
+fn convert_io_error(error: io::Error) -> SqlError {
+    SqlError::new(SqlState::CONNECTION_FAILURE, format!("connection to the client failed: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn reassembles_frames_from_single_bytes() {
+        let (mut client, server) = tokio::io::duplex(1);
+        tokio::spawn(async move { client.write_all(b"Q\0\0\0\x06a\0S\0\0\0\x04").await });
+        let mut socket = Socket::new(server);
+        let frame = socket.read_frame().await.unwrap();
+        assert_eq!((frame.tag, &frame.body[..]), (b'Q', &b"a\0"[..]));
+        assert_eq!(socket.peek_tag().await, Ok(b'S'));
+        assert!(socket.read_frame().await.unwrap().body.is_empty());
+        let error = socket.read_frame().await.unwrap_err();
+        assert_eq!(error.state, SqlState::CONNECTION_FAILURE);
+    }
+
+    #[tokio::test]
+    async fn refuses_an_oversized_frame_from_its_header() {
+        let (mut client, server) = tokio::io::duplex(16);
+        client.write_all(b"Q\x7f\0\0\0").await.unwrap();
+        let error = Socket::new(server).read_frame().await.unwrap_err();
+        assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+    }
+}

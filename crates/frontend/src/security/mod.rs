@@ -1,0 +1,75 @@
+//! Who may connect, and how they prove it. The binder checks privileges.
+//!
+//! A role with a password always authenticates with SCRAM. A role without one may connect only to a
+//! loopback listener that has no superuser password. A listener off loopback requires TLS.
+
+pub mod scram;
+mod tls;
+
+use anyhow::{Context, ensure};
+use scram::Verifier;
+use tidemark_sql::catalog::{Catalog, CatalogOp, DEFAULT_ROLE};
+use tokio_rustls::TlsAcceptor;
+
+use crate::Config;
+
+/// The authentication rules of a listener.
+pub struct Security {
+    /// Present if the listener offers TLS.
+    pub tls_acceptor: Option<TlsAcceptor>,
+    /// Whether clients must use TLS.
+    pub requires_tls: bool,
+    /// The verifier of `--superuser-password-file`.
+    superuser_verifier: Option<Verifier>,
+    decoy_secret: [u8; 32],
+}
+
+impl Security {
+    /// Loads the credentials of `config`, and refuses a public listener without them.
+    pub fn load(config: &Config, catalog: &Catalog) -> anyhow::Result<Self> {
+        let tls_paths = config.sql_tls_certificate.as_ref().zip(config.sql_tls_key.as_ref());
+        let tls_acceptor = tls_paths.map(|(certificate, key)| tls::load_acceptor(certificate, key)).transpose()?;
+        let superuser_verifier = config.superuser_password_file.as_deref().map(load_verifier).transpose()?;
+        let address = config.sql_listen;
+        let requires_tls = !address.ip().is_loopback();
+        let has_password = superuser_verifier.is_some()
+            || catalog.get_role(DEFAULT_ROLE).is_some_and(|role| role.password_verifier.is_some());
+        ensure!(
+            !requires_tls || (tls_acceptor.is_some() && has_password),
+            "--sql-listen {address} is not a loopback address, so it requires --sql-tls-certificate, \
+             --sql-tls-key and --superuser-password-file"
+        );
+        Ok(Self { tls_acceptor, requires_tls, superuser_verifier, decoy_secret: rand::random() })
+    }
+
+    /// Returns the verifier that `user` must satisfy, or `None` if it needs no password.
+    pub fn find_verifier(&self, catalog: &Catalog, user: &str) -> Option<Verifier> {
+        let verifier = match catalog.get_role(user).and_then(|role| role.password_verifier.as_deref()) {
+            Some(text) => Verifier::parse(text),
+            None if !self.requires_tls && self.superuser_verifier.is_none() => return None,
+            None => self.superuser_verifier.clone().filter(|_| user == DEFAULT_ROLE),
+        };
+        Some(verifier.unwrap_or_else(|| Verifier::build_decoy(&self.decoy_secret, user)))
+    }
+}
+
+fn load_verifier(path: &std::path::Path) -> anyhow::Result<Verifier> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let password = text.trim_end_matches(['\r', '\n']);
+    ensure!(!password.is_empty(), "the password file {} is empty", path.display());
+    Ok(Verifier::from_password(password))
+}
+
+/// Replaces the passwords that the binder left in `operations` with verifiers. Returns whether there was one.
+pub fn hash_passwords(operations: &mut [CatalogOp]) -> bool {
+    let mut has_password = false;
+    for operation in operations {
+        if let CatalogOp::CreateRole { options, .. } | CatalogOp::AlterRole { options, .. } = operation
+            && let Some(Some(password)) = &mut options.password_verifier
+        {
+            *password = Verifier::from_password(password).to_string();
+            has_password = true;
+        }
+    }
+    has_password
+}

@@ -1,0 +1,109 @@
+//! The listener, and the state that all sessions share.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use socket2::{SockRef, TcpKeepalive};
+use tidemark_dataplane::{IntrospectionClient, PeekClient, StreamClient};
+use tidemark_query::ClusterSource;
+use tidemark_rpc::write::WriteClient;
+use tidemark_rpc::{NodeContext, ReadCoordinator};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::activity::SessionRegistry;
+use crate::security::Security;
+use crate::statement::StatementCache;
+use crate::{Config, handshake};
+
+/// The connections that may be in their handshake at once. Others wait in the listen backlog.
+const MAX_HANDSHAKE_COUNT: usize = 4096;
+/// The kernel lowers this to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 16_384;
+/// The pause after a failed `accept`, such as when no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A client that vanishes is detected after this idle time and three unanswered probes.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The state that all sessions of a frontend share.
+pub struct Frontend {
+    pub config: Config,
+    pub node: NodeContext,
+    pub security: Security,
+    pub sessions: Arc<SessionRegistry>,
+    pub statements: StatementCache,
+    pub reads: ReadCoordinator,
+    pub source: ClusterSource,
+    pub streams: StreamClient,
+    pub workers: IntrospectionClient,
+    pub writes: WriteClient,
+    /// The time from the start of a batch of reads to its last result.
+    pub read_seconds: metrics::Histogram,
+    /// The time from sending a commit to its publication.
+    pub commit_seconds: metrics::Histogram,
+}
+
+/// Serves SQL until the runtime stops.
+pub async fn run(node: NodeContext, config: Config) -> anyhow::Result<()> {
+    let security = Security::load(&config, &node.control.get_metadata().catalog)?;
+    let listener =
+        bind_listener(config.sql_listen).with_context(|| format!("cannot listen on {}", config.sql_listen))?;
+    let frontend = Arc::new(Frontend {
+        security,
+        sessions: SessionRegistry::start(&node),
+        statements: StatementCache::default(),
+        reads: ReadCoordinator::start(&node.network, &node.control),
+        source: ClusterSource::new(PeekClient::new(&node), node.control.clone()),
+        streams: StreamClient::new(&node),
+        workers: IntrospectionClient::new(&node),
+        writes: WriteClient::new(node.network.clone(), node.control.clone()),
+        read_seconds: metrics::histogram!("tidemark_sql_read_seconds"),
+        commit_seconds: metrics::histogram!("tidemark_sql_commit_seconds"),
+        config,
+        node,
+    });
+    tracing::info!(address = %listener.local_addr()?, "serving SQL");
+    tokio::spawn(accept_clients(frontend, listener)).await?
+}
+
+async fn accept_clients(frontend: Arc<Frontend>, listener: TcpListener) -> anyhow::Result<()> {
+    let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    loop {
+        let permit = handshake_permits.clone().acquire_owned().await?;
+        match listener.accept().await {
+            Ok((stream, peer)) => {
+                if let Err(error) = configure_stream(&stream) {
+                    tracing::debug!(%peer, %error, "cannot set the socket options of a client");
+                }
+                let frontend = frontend.clone();
+                tokio::spawn(async move {
+                    let session = Box::pin(handshake::open_session(frontend, stream, peer)).await;
+                    drop(permit);
+                    if let Some(session) = session {
+                        session.run().await;
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a SQL connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn configure_stream(stream: &TcpStream) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(stream).set_tcp_keepalive(&keepalive.with_retries(3))
+}

@@ -1,0 +1,97 @@
+//! The values that expressions read from their session.
+
+use std::borrow::Cow;
+
+use tidemark_expr::{Context, ContextValue, ScalarExpr};
+use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, SqlState, Timestamp};
+
+use super::Session;
+use crate::settings::{Values, format_boolean};
+
+/// The session as one statement sees it.
+#[derive(Clone, Copy)]
+pub struct SessionContext<'a> {
+    pub settings: &'a Values,
+    /// The value of `mz_now()`.
+    pub timestamp: Timestamp,
+    pub process_id: i32,
+    pub transaction_start_us: i64,
+    pub statement_start_us: i64,
+    pub is_read_only: bool,
+    pub last_commit_timestamp: Option<Timestamp>,
+}
+
+/// Returns the [`SessionContext`] of a session. Unlike a method, it leaves the connection unborrowed.
+macro_rules! borrow_context {
+    ($session:expr, $timestamp:expr) => {
+        $crate::session::context::SessionContext {
+            settings: &$session.settings,
+            timestamp: $timestamp,
+            process_id: $session.connection.get_handle().process_id,
+            transaction_start_us: $session.transaction.start_us.unwrap_or($session.statement_start_us),
+            statement_start_us: $session.statement_start_us,
+            is_read_only: $session.is_read_only(),
+            last_commit_timestamp: $session.timeline.last_commit_timestamp,
+        }
+    };
+}
+pub(super) use borrow_context;
+
+impl<'a> SessionContext<'a> {
+    /// Returns the text of the setting `name`.
+    pub fn get_setting(&self, name: &str) -> SqlResult<Cow<'a, str>> {
+        Ok(match name.to_ascii_lowercase().as_str() {
+            "transaction_read_only" => format_boolean(self.is_read_only).into(),
+            "last_commit_timestamp" => self.last_commit_timestamp.unwrap_or(0).to_string().into(),
+            _ => self.settings.get_text(name)?.into(),
+        })
+    }
+}
+
+impl Context for SessionContext<'_> {
+    fn get_value(&self, value: &ContextValue) -> SqlResult<Row> {
+        Ok(Row::pack([match value {
+            ContextValue::MzNow => Datum::Int(self.timestamp as i64),
+            ContextValue::Now => Datum::TimestampTz(self.transaction_start_us),
+            ContextValue::StatementTimestamp => Datum::TimestampTz(self.statement_start_us),
+            ContextValue::CurrentUser => Datum::Text(&self.settings.bind_context.user),
+            ContextValue::BackendPid => Datum::Int(self.process_id.into()),
+            ContextValue::Setting { name, missing_ok } => match self.get_setting(name) {
+                Ok(text) => return Ok(Row::pack([Datum::Text(&text)])),
+                Err(_) if *missing_ok => Datum::Null,
+                Err(error) => return Err(error),
+            },
+        }]))
+    }
+}
+
+impl Session {
+    /// Evaluates an expression that reads no column, to a row of one column.
+    pub(super) fn evaluate_constant(&self, expression: &ScalarExpr, parameters: &Row) -> SqlResult<Row> {
+        let published = self.frontend.node.control.get_published().timestamp;
+        let timestamp = self.transaction.snapshot.as_ref().map_or(published, |snapshot| snapshot.timestamp);
+        let mut expression = expression.clone();
+        expression.bind(&parameters.unpack(), &borrow_context!(self, timestamp));
+        Ok(Row::pack([expression.evaluate(&[], &Arena::new())?]))
+    }
+
+    /// Evaluates the optional `AS OF` or `UP TO` clause called `clause`.
+    pub(super) fn evaluate_timestamp(
+        &self,
+        expression: Option<&ScalarExpr>,
+        parameters: &Row,
+        clause: &str,
+    ) -> SqlResult<Option<Timestamp>> {
+        let Some(expression) = expression else {
+            return Ok(None);
+        };
+        let value = self.evaluate_constant(expression, parameters)?;
+        match value.get_datum(0) {
+            Datum::Int(timestamp @ 0..) => Ok(Some(timestamp as Timestamp)),
+            datum => Err(SqlError::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!("{clause} must be a timestamp of at least 0, not {datum}"),
+            )),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The execution of one portal.
+
+use std::sync::Arc;
+
+use tidemark_expr::ScalarExpr;
+use tidemark_repr::{Arena, Datum, Row, RowPacker, SqlError, SqlResult, SqlState, parse_text};
+
+use super::Session;
+use super::portal::{CommandTag, Portal, PortalState, RowSource};
+use super::prepare::Prepared;
+use super::query::build_text_rows;
+use crate::protocol::{Formats, Signal};
+use crate::statement::{Action, Compiled};
+use tidemark_sql::plan::SessionCommand;
+
+/// Where a statement stands in the client's input. That decides whether it ends an implicit transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position {
+    /// Further statements follow in its simple query.
+    InsideQuery,
+    /// It is the last statement of a simple query.
+    EndOfQuery,
+    /// It arrived in an `Execute` message.
+    Extended,
+}
+
+impl Session {
+    /// Starts or continues `portal`, and sends up to `row_limit` rows.
+    pub(super) async fn execute_portal(
+        &mut self,
+        portal: &mut Portal,
+        row_limit: usize,
+        position: Position,
+    ) -> SqlResult<()> {
+        let compiled = &portal.prepared.compiled;
+        let command = match &compiled.action {
+            Action::Session(command) => Some(command),
+            _ => None,
+        };
+        self.check_transaction_usable(command)?;
+        if let (PortalState::Unstarted, Action::Select(select)) = (&portal.state, &compiled.action)
+            && row_limit == usize::MAX
+            && select.is_deferrable()
+        {
+            return self.defer_read(portal).await;
+        }
+        self.run_pending_reads(matches!(command, Some(SessionCommand::Commit | SessionCommand::Rollback))).await?;
+        self.mark_active(compiled);
+        let source = match (std::mem::replace(&mut portal.state, PortalState::Finished), command) {
+            (PortalState::Unstarted, Some(command)) => self.execute_command(command, compiled).await?,
+            (PortalState::Unstarted, None) => Box::pin(self.start_statement(portal, position)).await?,
+            (PortalState::Running(source), _) => Some(source),
+            (PortalState::Finished, _) if compiled.columns.is_some() => {
+                Some(RowSource::new(None, [], CommandTag::Counted("SELECT")))
+            }
+            (PortalState::Finished, _) => {
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run"));
+            }
+        };
+        if let Some(mut source) = source
+            && !Box::pin(self.send_rows(&mut source, &portal.formats, row_limit)).await?
+        {
+            portal.state = PortalState::Running(source);
+        }
+        Ok(())
+    }
+
+    /// Runs a statement. Returns its rows, or `None` if it has sent its whole response.
+    async fn start_statement(&mut self, portal: &mut Portal, position: Position) -> SqlResult<Option<RowSource>> {
+        if let Action::Execute { name, arguments } = &portal.prepared.compiled.action {
+            (portal.prepared, portal.parameters) = self.bind_arguments(name, arguments, &portal.parameters)?;
+        }
+        let (prepared, parameters) = (portal.prepared.as_ref(), &portal.parameters);
+        match &prepared.compiled.action {
+            Action::Empty => self.connection.output.write_signal(Signal::EmptyQuery),
+            Action::Select(_) | Action::Subscribe(_) => return self.open_rows(prepared, parameters).await.map(Some),
+            Action::Mutate { tag, .. } => return self.execute_mutation(prepared, parameters, tag, position).await,
+            Action::CopyFrom(plan) => self.execute_copy_from(prepared, plan, position).await?,
+            Action::CopyTo { options, .. } => {
+                let source = self.open_rows(prepared, parameters).await?;
+                self.copy_rows(source, options).await?;
+            }
+            Action::Explain(_) | Action::ExplainTimestamp(_) => {
+                return self.execute_explain(prepared, parameters).await.map(Some);
+            }
+            Action::Ddl(_) => self.execute_ddl(prepared).await?,
+            Action::Declare { name, source } => self.declare_cursor(name, source, prepared, parameters).await?,
+            Action::Prepare { name, statement, parameter_types } => {
+                let hints: Vec<_> = parameter_types.iter().copied().map(Some).collect();
+                let prepared = self.prepare_statement(statement, &hints).await?;
+                self.statements.insert_statement(name, prepared)?;
+                self.connection.output.write_completion("PREPARE");
+            }
+            Action::Session(_) | Action::Execute { .. } => {
+                return Err(SqlError::unsupported("EXECUTE of a statement that is not a query or a write"));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the target of `EXECUTE name (arguments)` with its parameters.
+    fn bind_arguments(
+        &self,
+        name: &str,
+        arguments: &[ScalarExpr],
+        parameters: &Row,
+    ) -> SqlResult<(Arc<Prepared>, Row)> {
+        let prepared = self.statements.get_statement(name)?;
+        let types = &prepared.compiled.parameter_types;
+        if arguments.len() != types.len() {
+            let message =
+                format!("prepared statement \"{name}\" takes {} parameters, not {}", types.len(), arguments.len());
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+        }
+        let (arena, mut packer) = (Arena::new(), RowPacker::new());
+        for (argument, &scalar_type) in arguments.iter().zip(types) {
+            let value = self.evaluate_constant(argument, parameters)?;
+            packer.push(match value.get_datum(0).as_text() {
+                Some(text) => parse_text(text, scalar_type, self.settings.bind_context.time_zone, &arena)?,
+                None => Datum::Null,
+            });
+        }
+        Ok((prepared.clone(), packer.finish()))
+    }
+
+    async fn declare_cursor(
+        &mut self,
+        name: &str,
+        source: &Arc<Compiled>,
+        prepared: &Prepared,
+        parameters: &Row,
+    ) -> SqlResult<()> {
+        self.check_transaction_block("DECLARE CURSOR")?;
+        let rows = self.open_rows(prepared, parameters).await?;
+        let cursor = Portal {
+            prepared: Arc::new(Prepared { parsed: None, compiled: source.clone() }),
+            parameters: Row::EMPTY,
+            formats: Formats::default(),
+            state: PortalState::Running(rows),
+        };
+        self.portals.insert_portal(name, cursor)?;
+        self.connection.output.write_completion("DECLARE CURSOR");
+        Ok(())
+    }
+
+    async fn execute_explain(&mut self, prepared: &Prepared, parameters: &Row) -> SqlResult<RowSource> {
+        let catalog = self.resolve_catalog().await?;
+        let compiled = self.resolve_plan(prepared, &catalog)?;
+        let text = match &compiled.action {
+            Action::Explain(text) => text.clone(),
+            Action::ExplainTimestamp(select) => self.explain_timestamp(select, parameters).await?,
+            _ => return Err(SqlError::internal("EXPLAIN was compiled to another statement")),
+        };
+        Ok(RowSource::new(compiled.columns.clone(), build_text_rows(text.lines()), CommandTag::Plain("EXPLAIN")))
+    }
+}

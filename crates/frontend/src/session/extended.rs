@@ -1,0 +1,129 @@
+//! The messages of the extended query protocol.
+
+use std::sync::Arc;
+
+use tidemark_repr::{
+    Arena, Datum, Row, RowPacker, ScalarType, SqlError, SqlResult, SqlState, decode_utf8, parse_binary, parse_text,
+};
+
+use super::Session;
+use super::execute::Position;
+use super::portal::Portal;
+use super::prepare::Prepared;
+use crate::protocol::{Bind, Format, Formats, Signal, Target, build_violation};
+use crate::statement::{Action, Compiled};
+
+impl Session {
+    pub(super) async fn handle_parse(&mut self, name: &str, text: &str, type_oids: &[u8]) -> SqlResult<()> {
+        if name.is_empty() {
+            self.statements.remove_statement(name);
+        } else {
+            // If a pending read fails, this message is skipped and must not create the statement.
+            Box::pin(self.run_pending_reads(false)).await?;
+        }
+        let oids = type_oids.as_chunks().0.iter().map(|&bytes| u32::from_be_bytes(bytes));
+        let parameter_hints = oids.map(convert_type_oid).collect::<SqlResult<Vec<_>>>()?;
+        let prepared = match &*self.parse_script(text)? {
+            [] => Arc::new(Prepared { parsed: None, compiled: Arc::new(Compiled::new_empty()) }),
+            [parsed] => self.prepare_statement(parsed, &parameter_hints).await?,
+            _ => {
+                let message = "cannot insert multiple commands into a prepared statement";
+                return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+            }
+        };
+        self.statements.insert_statement(name, prepared)?;
+        self.connection.output.write_signal(Signal::ParseComplete);
+        Ok(())
+    }
+
+    pub(super) fn handle_bind(&mut self, mut bind: Bind<'_>) -> SqlResult<()> {
+        let prepared = self.statements.get_statement(bind.statement)?.clone();
+        if let Some(columns) = &prepared.compiled.columns {
+            bind.result_formats.check_count(columns.len(), "result columns")?;
+        }
+        let parameters = self.decode_parameters(&mut bind, &prepared.compiled.parameter_types)?;
+        self.portals.insert_portal(bind.portal, Portal::new(prepared, parameters, bind.result_formats))?;
+        self.connection.output.write_signal(Signal::BindComplete);
+        Ok(())
+    }
+
+    fn decode_parameters(&self, bind: &mut Bind<'_>, types: &[ScalarType]) -> SqlResult<Row> {
+        if bind.parameter_count != types.len() {
+            return Err(build_violation(format!(
+                "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                bind.parameter_count,
+                bind.statement,
+                types.len()
+            )));
+        }
+        bind.parameter_formats.check_count(types.len(), "parameters")?;
+        let (arena, mut packer) = (Arena::new(), RowPacker::new());
+        let time_zone = self.settings.bind_context.time_zone;
+        for (index, &scalar_type) in types.iter().enumerate() {
+            packer.push(match (bind.parameters.read_value()?, bind.parameter_formats.get_format(index)) {
+                (None, _) => Datum::Null,
+                (Some(bytes), Format::Text) => parse_text(decode_utf8(bytes)?, scalar_type, time_zone, &arena)?,
+                (Some(bytes), Format::Binary) => parse_binary(bytes, scalar_type, &arena)?,
+            });
+        }
+        Ok(packer.finish())
+    }
+
+    pub(super) fn handle_describe(&mut self, target: Target<'_>) -> SqlResult<()> {
+        let text_formats = Formats::default();
+        let (compiled, formats) = match target {
+            Target::Statement(name) => {
+                let compiled = &self.statements.get_statement(name)?.compiled;
+                self.connection.output.write_parameter_description(&compiled.parameter_types);
+                (compiled, &text_formats)
+            }
+            Target::Portal(name) => {
+                let portal = self.portals.get_portal(name)?;
+                (&portal.prepared.compiled, &portal.formats)
+            }
+        };
+        match &compiled.columns {
+            Some(columns) => self.connection.output.write_row_description(columns, formats),
+            None => match self.find_result_columns(compiled) {
+                Some(columns) => self.connection.output.write_row_description(&columns, formats),
+                None => self.connection.output.write_signal(Signal::NoData),
+            },
+        }
+        Ok(())
+    }
+
+    pub(super) async fn handle_execute(&mut self, name: &str, row_limit: usize) -> SqlResult<()> {
+        let mut portal = self.portals.take_portal(name)?;
+        self.execute_portal(&mut portal, row_limit, Position::Extended).await?;
+        // A session command may have closed every portal, this one included.
+        if portal.has_rows_left() || !matches!(portal.prepared.compiled.action, Action::Session(_)) {
+            self.portals.restore_portal(name, portal);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn handle_close(&mut self, target: Target<'_>) -> SqlResult<()> {
+        match target {
+            Target::Statement(name) => {
+                self.run_pending_reads(false).await?;
+                self.statements.remove_statement(name);
+            }
+            Target::Portal(name) => drop(self.portals.take_portal(name)),
+        }
+        self.connection.output.write_signal(Signal::CloseComplete);
+        Ok(())
+    }
+
+    pub(super) async fn handle_flush(&mut self) -> SqlResult<()> {
+        self.run_pending_reads(false).await?;
+        self.connection.flush().await
+    }
+}
+
+/// Returns the type that a `Parse` message requests, or `None` if it is to be inferred.
+fn convert_type_oid(oid: u32) -> SqlResult<Option<ScalarType>> {
+    match ScalarType::from_oid(oid) {
+        None if oid != 0 => Err(SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"))),
+        scalar_type => Ok(scalar_type.filter(|&scalar_type| scalar_type != ScalarType::Unknown)),
+    }
+}

@@ -1,0 +1,232 @@
+//! One client's session.
+//!
+//! Messages are handled in order, with one exception: consecutive queries are collected and then
+//! run concurrently (see [`pipeline`]). Output is sent once per `Sync` or simple query.
+
+mod commands;
+mod context;
+mod execute;
+mod extended;
+mod pipeline;
+mod portal;
+mod prepare;
+mod query;
+mod snapshot;
+mod transaction;
+mod write;
+
+use std::sync::Arc;
+
+use tidemark_repr::{Row, SqlError, SqlResult, SqlState, Timestamp};
+
+use self::execute::Position;
+use self::pipeline::PendingRead;
+use self::portal::{Portal, Portals};
+use self::prepare::PreparedStatements;
+use self::snapshot::SessionTimeline;
+use self::transaction::{Block, TransactionState};
+use crate::activity::SessionState;
+use crate::connection::Connection;
+use crate::protocol::{Formats, Frame, Request, Severity, Signal, TransactionStatus};
+use crate::server::Frontend;
+use crate::settings::{Settings, Values};
+use crate::statement::Compiled;
+
+/// The state of one connection.
+pub struct Session {
+    frontend: Arc<Frontend>,
+    connection: Connection,
+    settings: Settings,
+    timeline: SessionTimeline,
+    transaction: TransactionState,
+    statements: PreparedStatements,
+    portals: Portals,
+    /// The queries that have been received and not yet run.
+    pending_reads: Vec<PendingRead>,
+    /// Whether messages are ignored until `Sync`, after an error in the extended protocol.
+    is_skipping: bool,
+    /// The start of the running statement, in microseconds since the Unix epoch.
+    statement_start_us: i64,
+}
+
+impl Session {
+    /// Creates the session of a client that connected at `read_timestamp`.
+    pub fn new(frontend: Arc<Frontend>, connection: Connection, values: Values, read_timestamp: Timestamp) -> Self {
+        Self {
+            frontend,
+            connection,
+            timeline: SessionTimeline::new(read_timestamp, values.min_timestamp),
+            settings: Settings::new(values),
+            transaction: TransactionState::default(),
+            statements: PreparedStatements::default(),
+            portals: Portals::default(),
+            pending_reads: Vec::new(),
+            is_skipping: false,
+            statement_start_us: 0,
+        }
+    }
+
+    /// Serves the client until it disconnects. An open transaction is rolled back.
+    pub async fn run(mut self: Box<Self>) {
+        if let Err(error) = self.serve_messages().await {
+            tracing::debug!(process_id = self.connection.get_handle().process_id, %error, "closing a session");
+            self.reset_transaction(false);
+            self.connection.send_fatal_error(&error).await;
+        }
+    }
+
+    /// Returns an error only if it ends the session.
+    async fn serve_messages(&mut self) -> SqlResult<()> {
+        self.send_ready().await?;
+        loop {
+            let frame = self.receive_frame().await?;
+            self.connection.restart_timeout(self.settings.statement_timeout);
+            match frame.tag {
+                b'X' => return Ok(()),
+                b'S' => self.handle_sync().await?,
+                _ if self.is_skipping => {}
+                tag => {
+                    if let Err(error) = self.handle_frame(&frame).await {
+                        Box::pin(self.report_error(error)).await?;
+                        self.is_skipping = true;
+                    }
+                    if matches!(tag, b'Q' | b'F') {
+                        self.handle_sync().await?;
+                    } else if self.is_skipping || (self.connection.is_output_full() && self.pending_reads.is_empty()) {
+                        // After an error, `Flush` is skipped too, so the client must not need it.
+                        Box::pin(self.connection.flush()).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn receive_frame(&mut self) -> SqlResult<Frame> {
+        if let Some(frame) = self.connection.take_buffered_frame()? {
+            return Ok(frame);
+        }
+        self.timeline.discard_oracle_answer();
+        self.update_idle_timeout();
+        let frame = self.connection.read_frame().await?;
+        if self.pending_reads.is_empty() {
+            // A cancel request that finds no running statement has no effect.
+            self.connection.get_handle().take_cancel();
+        }
+        Ok(frame)
+    }
+
+    async fn handle_frame(&mut self, frame: &Frame) -> SqlResult<()> {
+        match frame.decode()? {
+            Request::Query(text) => self.handle_query(text).await,
+            Request::Parse { name, text, type_oids } => self.handle_parse(name, text, type_oids).await,
+            Request::Bind(bind) => self.handle_bind(bind),
+            Request::Describe(target) => self.handle_describe(target),
+            Request::Execute { portal, row_limit } => self.handle_execute(portal, row_limit).await,
+            Request::Close(target) => Box::pin(self.handle_close(target)).await,
+            Request::Flush => Box::pin(self.handle_flush()).await,
+            // The rest of a `COPY` that has failed.
+            Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => Ok(()),
+            Request::Sync | Request::Terminate => Ok(()),
+        }
+    }
+
+    async fn handle_query(&mut self, text: &str) -> SqlResult<()> {
+        let script = self.parse_script(text)?;
+        if script.is_empty() {
+            self.connection.output.write_signal(Signal::EmptyQuery);
+        }
+        for (index, parsed) in script.iter().enumerate() {
+            self.connection.restart_timeout(self.settings.statement_timeout);
+            let prepared = self.prepare_statement(parsed, &[]).await?;
+            if !prepared.compiled.parameter_types.is_empty() {
+                return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
+            }
+            let mut portal = Portal::new(prepared, Row::EMPTY, Formats::default());
+            if let Some(columns) = self.find_result_columns(&portal.prepared.compiled) {
+                self.connection.output.write_row_description(&columns, &portal.formats);
+            }
+            let position = if index + 1 == script.len() { Position::EndOfQuery } else { Position::InsideQuery };
+            self.execute_portal(&mut portal, usize::MAX, position).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends an implicit transaction and tells the client that the session is ready.
+    async fn handle_sync(&mut self) -> SqlResult<()> {
+        self.is_skipping = false;
+        let is_implicit = self.transaction.block == Block::Implicit;
+        let mut result = self.run_pending_reads(is_implicit).await;
+        if result.is_ok() && is_implicit {
+            result = self.commit_transaction().await;
+        }
+        if let Err(error) = result {
+            Box::pin(self.report_error(error)).await?;
+        }
+        self.send_ready().await
+    }
+
+    async fn send_ready(&mut self) -> SqlResult<()> {
+        let (status, state) = match self.transaction.block {
+            Block::Implicit => (TransactionStatus::Idle, SessionState::Idle),
+            Block::Explicit => (TransactionStatus::InBlock, SessionState::IdleInTransaction),
+            Block::Failed => (TransactionStatus::Failed, SessionState::IdleInFailedTransaction),
+        };
+        let have_settings_changed = self.settings.report_changes(&mut self.connection.output);
+        {
+            let mut activity = self.connection.get_handle().activity.lock();
+            (activity.state, activity.state_change_us) = (state, crate::read_clock_us());
+            activity.transaction_start_us = self.transaction.start_us;
+            if have_settings_changed {
+                activity.application_name = self.settings.get_text("application_name")?.to_owned();
+            }
+        }
+        self.connection.output.write_ready(status);
+        self.update_idle_timeout();
+        self.connection.flush().await
+    }
+
+    /// Sends `error` and fails the transaction. Returns the error if it ends the session.
+    async fn report_error(&mut self, mut error: SqlError) -> SqlResult<()> {
+        // The pending reads precede the failed message, and so does an error of theirs.
+        if !self.connection.is_fatal() {
+            error = self.run_pending_reads(true).await.err().unwrap_or(error);
+        }
+        if self.connection.is_fatal() {
+            self.discard_pending_reads();
+            return Err(error);
+        }
+        if error.state == SqlState::INTERNAL_ERROR {
+            tracing::error!(%error, "a statement failed with an internal error");
+        }
+        metrics::counter!("tidemark_sql_errors_total", "sqlstate" => error.state.to_string()).increment(1);
+        self.connection.output.write_error(Severity::Error, &error);
+        self.fail_transaction();
+        Ok(())
+    }
+
+    /// Sends a warning or a notice, unless `client_min_messages` suppresses it.
+    fn send_notice(&mut self, severity: Severity, state: SqlState, message: &str) {
+        let is_sent =
+            if severity == Severity::Notice { self.settings.sends_notices } else { self.settings.sends_warnings };
+        if is_sent {
+            self.connection.output.write_error(severity, &SqlError::new(state, message));
+        }
+    }
+
+    /// Records that `compiled` starts to run.
+    fn mark_active(&mut self, compiled: &Compiled) {
+        self.statement_start_us = crate::read_clock_us();
+        self.transaction.start_us.get_or_insert(self.statement_start_us);
+        let mut activity = self.connection.get_handle().activity.lock();
+        (activity.state, activity.state_change_us) = (SessionState::Active, self.statement_start_us);
+        activity.query = Some(compiled.activity_text.clone());
+        activity.query_start_us = Some(self.statement_start_us);
+        activity.transaction_start_us = self.transaction.start_us;
+    }
+
+    /// Limits how long a client can keep a transaction open without sending or receiving.
+    fn update_idle_timeout(&mut self) {
+        let is_open = self.transaction.block != Block::Implicit || self.transaction.snapshot.is_some();
+        self.connection.idle_timeout = self.settings.idle_in_transaction_timeout.filter(|_| is_open);
+    }
+}

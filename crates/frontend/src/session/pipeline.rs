@@ -1,0 +1,131 @@
+//! Runs the consecutive queries of a pipeline concurrently.
+//!
+//! A query's `Execute` only records it, with the offset at which its result belongs in the output.
+//! Any message whose effect could be observed runs the recorded queries first. They read one
+//! snapshot and change nothing, so their order is irrelevant. After the first one that fails, all
+//! later output is discarded, so the client receives exactly the messages of serial execution.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidemark_repr::{Row, SqlError, SqlResult};
+
+use super::Session;
+use super::portal::{Portal, PortalState};
+use super::prepare::Prepared;
+use super::query::{QueryRequest, ReadScope};
+use crate::protocol::{Formats, RowEncoding};
+use crate::statement::Compiled;
+
+/// The largest number of queries that run at once.
+const MAX_PENDING_READ_COUNT: usize = 64;
+
+/// A query that has been received and not yet run.
+pub struct PendingRead {
+    prepared: Arc<Prepared>,
+    /// The plan for the transaction's catalog, if the prepared plan is for another.
+    recompiled: Option<Arc<Compiled>>,
+    parameters: Row,
+    formats: Formats,
+    /// The size of the output that precedes the result.
+    output_offset: usize,
+}
+
+impl PendingRead {
+    fn get_plan(&self) -> &Compiled {
+        self.recompiled.as_ref().unwrap_or(&self.prepared.compiled)
+    }
+}
+
+impl Session {
+    /// Records the query of `portal`.
+    pub(super) async fn defer_read(&mut self, portal: &mut Portal) -> SqlResult<()> {
+        portal.state = PortalState::Finished;
+        self.pending_reads.push(PendingRead {
+            prepared: portal.prepared.clone(),
+            recompiled: None,
+            parameters: std::mem::take(&mut portal.parameters),
+            formats: std::mem::take(&mut portal.formats),
+            output_offset: self.connection.output.get_byte_size(),
+        });
+        if self.pending_reads.len() == MAX_PENDING_READ_COUNT || self.connection.is_output_full() {
+            Box::pin(self.run_pending_reads(false)).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops the pending reads and all output that follows the first of them.
+    pub(super) fn discard_pending_reads(&mut self) {
+        if let Some(first) = self.pending_reads.drain(..).next() {
+            self.connection.output.split_off(first.output_offset);
+        }
+    }
+
+    /// Runs the pending reads and writes their results. `is_final` says that the transaction has no further statement.
+    pub(super) async fn run_pending_reads(&mut self, is_final: bool) -> SqlResult<()> {
+        if self.pending_reads.is_empty() {
+            return Ok(());
+        }
+        let mut reads = std::mem::take(&mut self.pending_reads);
+        let result = Box::pin(self.run_reads(&mut reads, is_final)).await;
+        reads.clear();
+        self.pending_reads = reads;
+        result
+    }
+
+    async fn run_reads(&mut self, reads: &mut Vec<PendingRead>, is_final: bool) -> SqlResult<()> {
+        let start = Instant::now();
+        self.mark_active(&reads[0].prepared.compiled);
+        let base_offset = reads[0].output_offset;
+        let later_output = self.connection.output.split_off(base_offset);
+        let plans = reads.iter().map(|read| read.prepared.compiled.as_ref());
+        let snapshot = self.select_read_snapshot(plans, is_final).await?;
+        let failure = self.recompile_reads(reads, &snapshot.catalog);
+        let scope = if is_final { ReadScope::FinalStatements } else { ReadScope::Transaction };
+        let requests =
+            reads.iter().map(|read| QueryRequest { compiled: read.get_plan(), parameters: &read.parameters });
+        let results = self.run_queries(requests, &snapshot, &[], scope).await;
+        self.frontend.read_seconds.record(start.elapsed());
+
+        let mut copied_size = 0;
+        for (read, result) in reads.iter().zip(results) {
+            let end = read.output_offset - base_offset;
+            self.connection.output.write_encoded(&later_output[copied_size..end]);
+            copied_size = end;
+            self.send_result(read, result?).await?;
+        }
+        let end = failure.as_ref().map_or(later_output.len(), |(output_offset, _)| output_offset - base_offset);
+        self.connection.output.write_encoded(&later_output[copied_size..end]);
+        failure.map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Makes every plan valid for `catalog`. If one fails, it removes that read and the later ones,
+    /// and returns its output offset and error.
+    fn recompile_reads(
+        &self,
+        reads: &mut Vec<PendingRead>,
+        catalog: &Arc<tidemark_sql::Catalog>,
+    ) -> Option<(usize, SqlError)> {
+        let (index, error) = reads.iter_mut().enumerate().find_map(|(index, read)| {
+            let result = self.recompile_statement(&read.prepared, catalog);
+            result.map(|recompiled| read.recompiled = recompiled).err().map(|error| (index, error))
+        })?;
+        let output_offset = reads[index].output_offset;
+        reads.truncate(index);
+        Some((output_offset, error))
+    }
+
+    async fn send_result(&mut self, read: &PendingRead, rows: Vec<Row>) -> SqlResult<()> {
+        let columns = read.prepared.compiled.columns.as_deref().unwrap_or_default();
+        let encoding = RowEncoding { columns, formats: &read.formats, time_zone: self.settings.bind_context.time_zone };
+        let row_count = rows.len();
+        for row in rows {
+            self.connection.output.write_data_row(&row, encoding);
+            if self.connection.is_output_full() {
+                self.connection.flush_partial_result().await?;
+            }
+        }
+        self.connection.output.write_counted_completion("SELECT", row_count as u64);
+        Ok(())
+    }
+}

@@ -1,0 +1,263 @@
+//! Portals and cursors, which are one thing: a statement with its parameters and its unsent rows.
+//!
+//! A row leaves its portal only when it is written to the output, with no wait in between, so an
+//! interrupted `FETCH` loses none.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidemark_repr::{Column, Row, SqlError, SqlResult, SqlState};
+
+use super::Session;
+use super::prepare::Prepared;
+use crate::build_limit_error;
+use crate::copy::CopyEncoder;
+use crate::protocol::{Formats, RowEncoding, Signal};
+use crate::subscribe::Subscription;
+
+/// The largest number of named portals and cursors of a session.
+const MAX_PORTAL_COUNT: usize = 1000;
+/// A `FETCH` stops adding further timestamps of a subscription once it has this many rows.
+const MAX_FETCH_BACKLOG_ROWS: usize = 100_000;
+
+/// A statement with its parameters.
+pub struct Portal {
+    pub prepared: Arc<Prepared>,
+    pub parameters: Row,
+    pub formats: Formats,
+    pub state: PortalState,
+}
+
+/// The progress of a [`Portal`].
+pub enum PortalState {
+    Unstarted,
+    Running(RowSource),
+    Finished,
+}
+
+impl Portal {
+    /// Creates a portal that has not started.
+    pub fn new(prepared: Arc<Prepared>, parameters: Row, formats: Formats) -> Self {
+        Self { prepared, parameters, formats, state: PortalState::Unstarted }
+    }
+
+    /// Returns whether a further `Execute` continues the result.
+    pub fn has_rows_left(&self) -> bool {
+        matches!(self.state, PortalState::Running(_))
+    }
+}
+
+/// The unsent rows of a statement.
+pub struct RowSource {
+    pub columns: Arc<[Column]>,
+    pub rows: VecDeque<Row>,
+    /// The origin of further rows.
+    pub subscription: Option<Box<Subscription>>,
+    pub tag: CommandTag,
+}
+
+/// The text of `CommandComplete`.
+#[derive(Clone, Copy)]
+pub enum CommandTag {
+    Plain(&'static str),
+    /// The text followed by the number of rows sent.
+    Counted(&'static str),
+}
+
+impl RowSource {
+    /// Creates the source of a complete result.
+    pub fn new(columns: Option<Arc<[Column]>>, rows: impl Into<VecDeque<Row>>, tag: CommandTag) -> Self {
+        Self { columns: columns.unwrap_or_default(), rows: rows.into(), subscription: None, tag }
+    }
+
+    /// Returns the subscription if it can produce more rows.
+    fn get_live_subscription(&mut self) -> Option<(&mut Subscription, &mut VecDeque<Row>)> {
+        let subscription = self.subscription.as_deref_mut().filter(|subscription| !subscription.is_finished())?;
+        Some((subscription, &mut self.rows))
+    }
+}
+
+/// The portals of a session. They end with their transaction.
+#[derive(Default)]
+pub struct Portals {
+    unnamed: Option<Portal>,
+    named: foldhash::HashMap<String, Portal>,
+}
+
+impl Portals {
+    /// Returns the portal `name`.
+    pub fn get_portal(&self, name: &str) -> SqlResult<&Portal> {
+        let portal = if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) };
+        portal.ok_or_else(|| build_missing_error(name))
+    }
+
+    /// Removes and returns the portal `name`.
+    pub fn take_portal(&mut self, name: &str) -> SqlResult<Portal> {
+        let portal = if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) };
+        portal.ok_or_else(|| build_missing_error(name))
+    }
+
+    /// Puts back a portal after [`take_portal`](Self::take_portal).
+    pub fn restore_portal(&mut self, name: &str, portal: Portal) {
+        if name.is_empty() {
+            self.unnamed = Some(portal);
+        } else {
+            self.named.insert(name.to_owned(), portal);
+        }
+    }
+
+    /// Adds a portal. Only the unnamed one can be replaced.
+    pub fn insert_portal(&mut self, name: &str, portal: Portal) -> SqlResult<()> {
+        if !name.is_empty() && self.named.contains_key(name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        if !name.is_empty() && self.named.len() >= MAX_PORTAL_COUNT {
+            return Err(build_limit_error("the number of cursors", "the limit per session", MAX_PORTAL_COUNT));
+        }
+        self.restore_portal(name, portal);
+        Ok(())
+    }
+
+    /// Returns the names of the named portals.
+    pub fn list_names(&self) -> Vec<String> {
+        self.named.keys().cloned().collect()
+    }
+
+    /// Closes the named portals other than `names`.
+    pub fn retain_named(&mut self, names: &[String]) {
+        self.named.retain(|name, _| names.contains(name));
+    }
+
+    /// Closes all portals.
+    pub fn clear(&mut self) {
+        self.unnamed = None;
+        self.named.clear();
+    }
+}
+
+fn build_missing_error(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{name}\" does not exist"))
+}
+
+impl Session {
+    /// Sends up to `row_limit` rows and the message that follows them. Returns whether the result has ended.
+    pub(super) async fn send_rows(
+        &mut self,
+        source: &mut RowSource,
+        formats: &Formats,
+        row_limit: usize,
+    ) -> SqlResult<bool> {
+        let (columns, time_zone) = (source.columns.clone(), self.settings.bind_context.time_zone);
+        let encoding = RowEncoding { columns: &columns, formats, time_zone };
+        let mut row_count = 0;
+        while row_count < row_limit {
+            let Some(row) = self.take_next_row(source).await? else {
+                match source.tag {
+                    CommandTag::Plain(tag) => self.connection.output.write_completion(tag),
+                    CommandTag::Counted(tag) => self.connection.output.write_counted_completion(tag, row_count as u64),
+                }
+                return Ok(true);
+            };
+            self.connection.output.write_data_row(&row, encoding);
+            row_count += 1;
+        }
+        self.connection.output.write_signal(Signal::PortalSuspended);
+        Ok(false)
+    }
+
+    /// Sends all rows as the output of `COPY TO STDOUT`.
+    pub(super) async fn copy_rows(
+        &mut self,
+        mut source: RowSource,
+        options: &tidemark_sql::plan::CopyOptions,
+    ) -> SqlResult<()> {
+        let (columns, time_zone) = (source.columns.clone(), self.settings.bind_context.time_zone);
+        let mut encoder = CopyEncoder::start(options, &columns, time_zone, &mut self.connection.output)?;
+        let mut row_count = 0;
+        while let Some(row) = self.take_next_row(&mut source).await? {
+            encoder.write_row(&row, &mut self.connection.output);
+            row_count += 1;
+        }
+        encoder.finish(&mut self.connection.output);
+        self.connection.output.write_counted_completion("COPY", row_count);
+        Ok(())
+    }
+
+    /// Returns the next row. It first sends the output if that is large, or if it must wait for the row.
+    async fn take_next_row(&mut self, source: &mut RowSource) -> SqlResult<Option<Row>> {
+        // A cancelled FETCH must not lose the rows that it has already taken from its cursor.
+        if self.connection.is_output_full() {
+            match source.tag {
+                CommandTag::Counted(FETCH_TAG) => Box::pin(self.connection.flush()).await?,
+                _ => self.connection.flush_partial_result().await?,
+            }
+        }
+        if source.rows.is_empty()
+            && let Some((subscription, rows)) = source.get_live_subscription()
+        {
+            let wait = async {
+                self.connection.flush().await?;
+                self.connection.wait_for(subscription.produce_rows(rows)).await?
+            };
+            Box::pin(wait).await?;
+            self.timeline.raise_floor(subscription.get_progress());
+        }
+        Ok(source.rows.pop_front())
+    }
+
+    /// Executes `FETCH`: takes up to `row_count` rows from the cursor `name`.
+    ///
+    /// On a subscription it waits for the first row, at most for `timeout`, and adds what else is ready.
+    pub(super) async fn fetch_rows(
+        &mut self,
+        name: &str,
+        row_count: usize,
+        timeout: Option<Duration>,
+    ) -> SqlResult<RowSource> {
+        let mut portal = self.portals.take_portal(name)?;
+        let result = self.fetch_from_portal(&mut portal, row_count, timeout).await;
+        let columns = portal.prepared.compiled.columns.clone();
+        self.portals.restore_portal(name, portal);
+        Ok(RowSource::new(columns, result?, CommandTag::Counted(FETCH_TAG)))
+    }
+
+    async fn fetch_from_portal(
+        &mut self,
+        portal: &mut Portal,
+        row_count: usize,
+        timeout: Option<Duration>,
+    ) -> SqlResult<VecDeque<Row>> {
+        let source = match &mut portal.state {
+            PortalState::Running(source) => source,
+            PortalState::Finished => return Ok(VecDeque::new()),
+            PortalState::Unstarted => {
+                return Err(SqlError::unsupported("FETCH from a portal that has not been executed"));
+            }
+        };
+        while let Some((subscription, rows)) = source.get_live_subscription()
+            && rows.len() < row_count.min(MAX_FETCH_BACKLOG_ROWS)
+        {
+            let is_produced = match (rows.is_empty(), timeout) {
+                // The subscription repeats an error, after the rows that precede it have been fetched.
+                (false, _) => subscription.produce_rows(rows).now_or_never().is_some_and(|result| result.is_ok()),
+                (true, None) => self.connection.wait_for(subscription.produce_rows(rows)).await?.map(|()| true)?,
+                (true, Some(timeout)) => {
+                    let production = tokio::time::timeout(timeout, subscription.produce_rows(rows));
+                    self.connection.wait_for(production).await?.ok().transpose()?.is_some()
+                }
+            };
+            self.timeline.raise_floor(subscription.get_progress());
+            if !is_produced {
+                break;
+            }
+        }
+        Ok(match row_count < source.rows.len() {
+            true => source.rows.drain(..row_count).collect(),
+            false => std::mem::take(&mut source.rows),
+        })
+    }
+}
+
+const FETCH_TAG: &str = "FETCH";

@@ -1,0 +1,245 @@
+//! Queries and the start of subscriptions.
+
+use std::collections::VecDeque;
+
+use futures::future::join_all;
+use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
+use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
+use tidemark_sql::Catalog;
+use tidemark_sql::plan::{Effect, SubscribePlan};
+
+use super::Session;
+use super::context::{SessionContext, borrow_context};
+use super::portal::{CommandTag, RowSource};
+use super::prepare::Prepared;
+use super::snapshot::{StatementSnapshot, TimestampRequest};
+use crate::activity::{Signal, SignalAuthority};
+use crate::introspection::build_runtime_rows;
+use crate::server::Frontend;
+use crate::settings::DEFINITIONS;
+use crate::statement::{Action, Compiled, Select};
+use crate::subscribe::{Subscription, SubscriptionRequest};
+
+/// The rows of the system relations that a statement reads, by name.
+pub type SystemRows = Vec<(String, Vec<Row>)>;
+
+/// One query of a batch.
+pub struct QueryRequest<'a> {
+    pub compiled: &'a Compiled,
+    pub parameters: &'a Row,
+}
+
+/// What the queries of a batch belong to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReadScope {
+    /// The transaction, which may write later.
+    Transaction,
+    /// The transaction, which has no further statement.
+    FinalStatements,
+    /// An `AS OF` time, at which the transaction's writes do not exist.
+    Historical,
+}
+
+impl Session {
+    /// Runs queries concurrently and returns their results in order. An interruption is the error of the first.
+    pub(super) async fn run_queries<'a>(
+        &mut self,
+        requests: impl Iterator<Item = QueryRequest<'a>>,
+        snapshot: &StatementSnapshot,
+        system_rows: &[(String, Vec<Row>)],
+        scope: ReadScope,
+    ) -> Vec<SqlResult<Vec<Row>>> {
+        // Reads need to be recorded only if a write can depend on them.
+        if scope == ReadScope::Transaction && self.transaction.snapshot.is_some() {
+            self.ensure_work();
+        }
+        let unrecorded_work = Transaction::new(true);
+        let work =
+            self.transaction.work.as_deref().filter(|_| scope != ReadScope::Historical).unwrap_or(&unrecorded_work);
+        let (values, report) = (borrow_context!(self, snapshot.timestamp), WaitReport::default());
+        let (frontend, values, report) = (&*self.frontend, &values, &report);
+        let pending_ddl_check = self.check_no_pending_ddl();
+        let pending_ddl_check = &pending_ddl_check;
+        let queries = requests.map(|request| async move {
+            let query = &request.compiled.as_select()?.query;
+            if !query.get_collections().is_empty() {
+                pending_ddl_check.clone()?;
+            }
+            let parameters: smallvec::SmallVec<[Datum<'_>; 4]> = request.parameters.iter().collect();
+            let context = build_statement_context(frontend, snapshot, &parameters, values, system_rows, report);
+            work.execute_query(query, &context, &frontend.source).await
+        });
+        let outcome = self.connection.wait_for(join_all(queries)).await;
+        outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, report))])
+    }
+
+    /// Starts the query or the subscription of `prepared`, which may be inside `COPY TO` or `DECLARE`.
+    pub(super) async fn open_rows(&mut self, prepared: &Prepared, parameters: &Row) -> SqlResult<RowSource> {
+        let source = prepared.compiled.get_row_source();
+        let mut rows = RowSource::new(source.columns.clone(), VecDeque::new(), CommandTag::Counted("SELECT"));
+        match &source.action {
+            Action::Subscribe(plan) => {
+                rows.subscription = Some(self.start_subscription(prepared, plan, parameters).await?)
+            }
+            _ => rows.rows = self.run_select(prepared, source.as_select()?, parameters).await?.into(),
+        }
+        Ok(rows)
+    }
+
+    async fn run_select(&mut self, prepared: &Prepared, select: &Select, parameters: &Row) -> SqlResult<Vec<Row>> {
+        let (snapshot, _hold, scope) = match self.evaluate_timestamp(select.as_of.as_ref(), parameters, "AS OF")? {
+            Some(as_of) => {
+                let (snapshot, hold) = self.select_historical_snapshot(prepared, Some(as_of)).await?;
+                (snapshot, Some(hold), ReadScope::Historical)
+            }
+            None => {
+                let plans = std::iter::once(prepared.compiled.get_row_source());
+                (self.select_read_snapshot(plans, false).await?, None, ReadScope::Transaction)
+            }
+        };
+        let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
+        let compiled = compiled.get_row_source();
+        let select = compiled.as_select()?;
+        let system_rows = self.load_system_rows(&select.query, &snapshot.catalog).await?;
+        let results = self
+            .run_queries(std::iter::once(QueryRequest { compiled, parameters }), &snapshot, &system_rows, scope)
+            .await;
+        let mut rows = results.into_iter().next().unwrap_or(Ok(Vec::new()))?;
+        for (column, effect) in &select.effects {
+            for row in &mut rows {
+                *row = self.apply_effect(effect, row, *column, &snapshot.catalog).await?;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Selects the time of a statement that reads outside the transaction's snapshot.
+    async fn select_historical_snapshot(
+        &mut self,
+        prepared: &Prepared,
+        as_of: Option<tidemark_repr::Timestamp>,
+    ) -> SqlResult<(StatementSnapshot, tidemark_timeline::SnapshotHold)> {
+        self.check_no_pending_ddl()?;
+        // The wait for a future `as_of` comes first, so that names resolve in a catalog of at least that time.
+        let current = self.select_snapshot(&TimestampRequest { as_of, ..TimestampRequest::STRICT }).await?;
+        let compiled = self.resolve_plan(prepared, &current.catalog)?;
+        let source = compiled.get_row_source();
+        let mut collections = source.dependencies.clone();
+        match &source.action {
+            Action::Subscribe(plan) => collections.extend(plan.relation.list_collections()),
+            _ => collections.extend(source.as_select()?.query.get_collections()),
+        }
+        self.check_readable(&current, &collections)?;
+        Ok((StatementSnapshot { timestamp: current.timestamp, catalog: current.catalog }, current.hold))
+    }
+
+    async fn start_subscription(
+        &mut self,
+        prepared: &Prepared,
+        plan: &SubscribePlan,
+        parameters: &Row,
+    ) -> SqlResult<Box<Subscription>> {
+        let as_of = self.evaluate_timestamp(plan.as_of.as_ref(), parameters, "AS OF")?;
+        let up_to = self.evaluate_timestamp(plan.up_to.as_ref(), parameters, "UP TO")?;
+        let (StatementSnapshot { timestamp, catalog }, hold) = self.select_historical_snapshot(prepared, as_of).await?;
+        // A subscription can outlive any snapshot hold that is reasonable.
+        self.timeline.discard_oracle_answer();
+        if let Some(up_to) = up_to.filter(|&up_to| up_to < timestamp) {
+            let message = format!("UP TO {up_to} is earlier than the start of the subscription at {timestamp}");
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
+        let compiled = self.resolve_plan(prepared, &catalog)?;
+        let Action::Subscribe(plan) = &compiled.get_row_source().action else {
+            return Err(SqlError::internal("SUBSCRIBE was compiled to another statement"));
+        };
+        let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
+        let request = SubscriptionRequest { plan, catalog, as_of: hold, up_to, parameters, context };
+        Subscription::start(&self.frontend, request).map(Box::new)
+    }
+
+    /// Returns the rows of the system relations that `query` reads.
+    pub(super) async fn load_system_rows(&mut self, query: &PreparedQuery, catalog: &Catalog) -> SqlResult<SystemRows> {
+        let mut system_rows = Vec::new();
+        for name in query.get_system_relations() {
+            let rows = match tidemark_sql::build_system_rows(catalog, name) {
+                Some(rows) => rows,
+                None => {
+                    let context = borrow_context!(self, 0);
+                    let settings =
+                        DEFINITIONS.iter().map(|definition| Ok((definition, context.get_setting(definition.name)?)));
+                    let settings = settings.collect::<SqlResult<Vec<_>>>()?;
+                    let rows =
+                        build_runtime_rows(&self.frontend, name, catalog, &self.settings.bind_context.user, &settings);
+                    self.connection.wait_for(Box::pin(rows)).await??
+                }
+            };
+            system_rows.push((name.clone(), rows));
+        }
+        Ok(system_rows)
+    }
+
+    /// Calls the function whose arguments are in `column`, and returns `row` with its result instead.
+    async fn apply_effect(&mut self, effect: &Effect, row: &Row, column: usize, catalog: &Catalog) -> SqlResult<Row> {
+        let mut datums = row.unpack();
+        let arguments = datums[column].as_array().map(RowRef::unpack).unwrap_or_default();
+        let signal = match (effect, &arguments[..]) {
+            (Effect::SetConfig, &[Datum::Text(name), value, is_local]) => {
+                self.set_value(name, value.as_text(), is_local.is_true())?;
+                datums[column] = Datum::Text(self.settings.get_text(name)?);
+                return Ok(Row::pack(datums));
+            }
+            (Effect::SetConfig, _) => {
+                return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "set_config requires a parameter name"));
+            }
+            (Effect::CancelBackend, _) => Signal::Cancel,
+            (Effect::TerminateBackend, _) => Signal::Terminate,
+        };
+        datums[column] = Datum::Null;
+        if let Some(&Datum::Int(process_id)) = arguments.first() {
+            let user = &self.settings.bind_context.user;
+            let authority = if catalog.is_superuser(user) {
+                SignalAuthority::Superuser
+            } else {
+                SignalAuthority::Role(user.clone())
+            };
+            let delivery = self.frontend.sessions.send_signal(process_id as i32, signal, authority);
+            datums[column] = Datum::Bool(self.connection.wait_for(delivery).await??);
+        }
+        Ok(Row::pack(datums))
+    }
+}
+
+/// Returns the arguments of one execution.
+pub fn build_statement_context<'a>(
+    frontend: &Frontend,
+    snapshot: &'a StatementSnapshot,
+    parameters: &'a [Datum<'a>],
+    values: &'a SessionContext<'a>,
+    system_rows: &'a [(String, Vec<Row>)],
+    wait_report: &'a WaitReport,
+) -> StatementContext<'a> {
+    StatementContext {
+        catalog: &snapshot.catalog,
+        timestamp: snapshot.timestamp,
+        parameters,
+        values,
+        system_rows,
+        memory_limit_bytes: frontend.config.max_result_bytes,
+        wait_report,
+    }
+}
+
+/// Adds to an `interruption` what the interrupted read was waiting for.
+pub fn add_wait_cause(interruption: SqlError, report: &WaitReport) -> SqlError {
+    match report.take_description() {
+        Some(cause) if interruption.state == SqlState::QUERY_CANCELED => {
+            SqlError::new(interruption.state, format!("{} while waiting for {cause}", interruption.message))
+        }
+        _ => interruption,
+    }
+}
+
+/// Returns one row of one text column for each of `lines`.
+pub fn build_text_rows<'a>(lines: impl IntoIterator<Item = &'a str>) -> Vec<Row> {
+    lines.into_iter().map(|line| Row::pack([Datum::Text(line)])).collect()
+}

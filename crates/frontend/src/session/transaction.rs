@@ -1,0 +1,287 @@
+//! The state of a transaction, from its first statement to its commit.
+//!
+//! A transaction changes either rows or the catalog, because only then is its commit one atomic
+//! step. Both kinds of change stay in the session until that commit. Any error other than 40003
+//! means that nothing was changed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidemark_query::Transaction;
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp, planted};
+use tidemark_rpc::ReadSnapshot;
+use tidemark_sql::plan::SessionCommand;
+use tidemark_sql::{Catalog, CatalogOp};
+
+use super::Session;
+use super::prepare::Prepared;
+use crate::protocol::Severity;
+use crate::settings::SettingsSnapshot;
+use crate::statement::Action;
+
+/// The kind of a session's current transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Block {
+    /// It ends at the next `Sync`, or with its simple query.
+    #[default]
+    Implicit,
+    /// `BEGIN` started it.
+    Explicit,
+    /// An explicit transaction after an error.
+    Failed,
+}
+
+/// The uncommitted DDL of an explicit transaction.
+#[derive(Clone)]
+pub struct PendingDdl {
+    /// The catalog with the operations applied.
+    pub catalog: Arc<Catalog>,
+    /// They start with a check of the catalog version, because later operations name the
+    /// identifiers that earlier ones assigned.
+    operations: Vec<CatalogOp>,
+}
+
+struct Savepoint {
+    name: String,
+    settings: SettingsSnapshot,
+    pending_ddl: Option<PendingDdl>,
+    portal_names: Vec<String>,
+    has_written: bool,
+}
+
+/// A transaction. The default value has run no statement.
+#[derive(Default)]
+pub struct TransactionState {
+    pub block: Block,
+    /// The value of `now()`.
+    pub start_us: Option<i64>,
+    /// The access mode, once a statement has stated or depended on it.
+    pub is_read_only: Option<bool>,
+    /// The time of all reads.
+    pub snapshot: Option<ReadSnapshot>,
+    /// The collections read so far, in a stale mode.
+    pub inputs: BTreeSet<CollectionId>,
+    /// The reads and writes of rows so far.
+    pub work: Option<Box<Transaction>>,
+    /// Whether a statement that writes rows has run.
+    pub has_written: bool,
+    pub pending_ddl: Option<PendingDdl>,
+    savepoints: Vec<Savepoint>,
+}
+
+impl TransactionState {
+    /// Returns whether no statement has read or written anything.
+    pub fn is_fresh(&self) -> bool {
+        self.snapshot.is_none() && self.work.is_none()
+    }
+}
+
+impl Session {
+    /// Returns whether the transaction refuses writes.
+    pub(super) fn is_read_only(&self) -> bool {
+        self.transaction.is_read_only.unwrap_or(self.settings.is_default_read_only)
+    }
+
+    /// Returns the record of the transaction's reads and writes, and fixes the access mode.
+    pub(super) fn ensure_work(&mut self) -> &mut Transaction {
+        let is_read_only = self.is_read_only();
+        self.transaction.is_read_only = Some(is_read_only);
+        self.transaction.work.get_or_insert_with(|| Box::new(Transaction::new(is_read_only)))
+    }
+
+    /// Refuses a statement in a failed transaction, unless it is a `command` that ends the failure.
+    pub(super) fn check_transaction_usable(&self, command: Option<&SessionCommand>) -> SqlResult<()> {
+        use SessionCommand::{Commit, Rollback, RollbackToSavepoint};
+        if self.transaction.block != Block::Failed
+            || matches!(command, Some(Commit | Rollback | RollbackToSavepoint(_)))
+        {
+            return Ok(());
+        }
+        let message = "current transaction is aborted, commands ignored until end of transaction block";
+        Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message))
+    }
+
+    /// Refuses the statement `tag` in a read-only transaction.
+    pub(super) fn check_writable(&self, tag: &str) -> SqlResult<()> {
+        match self.is_read_only() {
+            true => Err(SqlError::new(
+                SqlState::READ_ONLY_SQL_TRANSACTION,
+                format!("cannot execute {tag} in a read-only transaction"),
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses access to rows after uncommitted DDL.
+    pub(super) fn check_no_pending_ddl(&self) -> SqlResult<()> {
+        self.transaction.pending_ddl.as_ref().map_or(Ok(()), |_| Err(build_mixed_transaction_error()))
+    }
+
+    /// Records an error. Unless a savepoint can revive the transaction, its holds are released at once.
+    pub(super) fn fail_transaction(&mut self) {
+        let block = if self.transaction.block == Block::Implicit { Block::Implicit } else { Block::Failed };
+        if self.transaction.savepoints.is_empty() {
+            self.reset_transaction(false);
+        }
+        self.transaction.block = block;
+    }
+
+    /// Ends the transaction in the session.
+    pub(super) fn reset_transaction(&mut self, is_committed: bool) {
+        let transaction = std::mem::take(&mut self.transaction);
+        if transaction.snapshot.is_some() {
+            self.connection.get_handle().activity.lock().held_timestamp = None;
+        }
+        self.timeline.record_inputs(transaction.inputs);
+        self.settings.finish_transaction(is_committed);
+        self.portals.clear();
+    }
+
+    /// Commits the transaction. It ends even if that fails.
+    pub(super) async fn commit_transaction(&mut self) -> SqlResult<()> {
+        let has_changes = self.transaction.has_written || self.transaction.pending_ddl.is_some();
+        let result = if has_changes { Box::pin(self.commit_changes()).await } else { Ok(()) };
+        self.reset_transaction(result.is_ok());
+        result
+    }
+
+    /// Commits the changes so far and releases the snapshot. Settings and portals stay.
+    pub(super) async fn commit_changes(&mut self) -> SqlResult<()> {
+        let (work, pending_ddl) = (self.transaction.work.take(), self.transaction.pending_ddl.take());
+        // The hold lasts until the logs have validated the reads.
+        let snapshot = self.transaction.snapshot.take();
+        self.transaction.has_written = false;
+        self.connection.get_handle().activity.lock().held_timestamp = None;
+        if let Some(ddl) = pending_ddl {
+            return self.commit_ddl(ddl.operations).await;
+        }
+        let Some(request) =
+            work.zip(snapshot.as_ref()).and_then(|(work, snapshot)| work.into_commit_request(&snapshot.catalog))
+        else {
+            return Ok(());
+        };
+        self.connection.check_interruptions()?;
+        let start = Instant::now();
+        let outcome = self.connection.wait_for(self.frontend.writes.commit(request)).await;
+        let timestamp: Timestamp = outcome.map_err(report_unknown_outcome)??;
+        self.timeline.record_commit(timestamp);
+        if !planted::is_active("ack-before-publication") {
+            self.wait_until_published(timestamp).await.map_err(report_unknown_outcome)?;
+        }
+        self.frontend.commit_seconds.record(start.elapsed());
+        Ok(())
+    }
+
+    async fn commit_ddl(&mut self, operations: Vec<CatalogOp>) -> SqlResult<()> {
+        self.connection.check_interruptions()?;
+        let outcome = self.connection.wait_for(self.frontend.node.control.execute_ddl(operations)).await;
+        self.timeline.record_commit(outcome.map_err(report_unknown_outcome)??);
+        Ok(())
+    }
+
+    /// Runs DDL. Outside a transaction block it commits the earlier statements and then itself.
+    pub(super) async fn execute_ddl(&mut self, prepared: &Prepared) -> SqlResult<()> {
+        let is_implicit = self.transaction.block == Block::Implicit;
+        if let Action::Ddl(plan) = &prepared.compiled.action {
+            self.check_writable(plan.tag)?;
+        }
+        if is_implicit {
+            self.commit_changes().await?;
+        } else if self.transaction.has_written {
+            return Err(build_mixed_transaction_error());
+        }
+        let catalog = self.resolve_catalog().await?;
+        let compiled = self.resolve_plan(prepared, &catalog)?;
+        let Action::Ddl(plan) = &compiled.action else {
+            return Err(SqlError::internal("DDL was compiled to another statement"));
+        };
+        match plan.operations.as_slice() {
+            [] => {}
+            operations if is_implicit => self.commit_ddl(operations.to_vec()).await?,
+            operations => self.buffer_ddl(&catalog, operations)?,
+        }
+        for notice in &plan.notices {
+            self.send_notice(Severity::Notice, SqlState(*b"00000"), notice);
+        }
+        self.connection.output.write_completion(plan.tag);
+        Ok(())
+    }
+
+    fn buffer_ddl(&mut self, catalog: &Catalog, operations: &[CatalogOp]) -> SqlResult<()> {
+        let mut next_catalog = catalog.clone();
+        next_catalog.apply_all(operations, self.frontend.node.control.get_published().timestamp)?;
+        let mut pending_operations = match self.transaction.pending_ddl.take() {
+            Some(ddl) => ddl.operations,
+            None => vec![CatalogOp::RequireVersion(catalog.get_version())],
+        };
+        pending_operations.extend_from_slice(operations);
+        self.transaction.pending_ddl =
+            Some(PendingDdl { catalog: Arc::new(next_catalog), operations: pending_operations });
+        Ok(())
+    }
+
+    pub(super) fn create_savepoint(&mut self, name: &str) -> SqlResult<()> {
+        self.check_transaction_block("SAVEPOINT")?;
+        self.ensure_work().create_savepoint(name)?;
+        self.transaction.savepoints.push(Savepoint {
+            name: name.to_owned(),
+            settings: self.settings.take_snapshot(),
+            pending_ddl: self.transaction.pending_ddl.clone(),
+            portal_names: self.portals.list_names(),
+            has_written: self.transaction.has_written,
+        });
+        Ok(())
+    }
+
+    pub(super) fn release_savepoint(&mut self, name: &str) -> SqlResult<()> {
+        let index = self.find_savepoint(name, "RELEASE SAVEPOINT")?;
+        self.ensure_work().release_savepoint(name)?;
+        self.transaction.savepoints.truncate(index);
+        Ok(())
+    }
+
+    pub(super) fn rollback_to_savepoint(&mut self, name: &str) -> SqlResult<()> {
+        let index = self.find_savepoint(name, "ROLLBACK TO SAVEPOINT")?;
+        self.ensure_work().rollback_to_savepoint(name)?;
+        self.transaction.savepoints.truncate(index + 1);
+        let savepoint = &self.transaction.savepoints[index];
+        self.settings.restore_snapshot(savepoint.settings.clone());
+        self.portals.retain_named(&savepoint.portal_names);
+        self.transaction.pending_ddl = savepoint.pending_ddl.clone();
+        self.transaction.has_written = savepoint.has_written;
+        self.transaction.block = Block::Explicit;
+        Ok(())
+    }
+
+    fn find_savepoint(&self, name: &str, tag: &str) -> SqlResult<usize> {
+        self.check_transaction_block(tag)?;
+        let index = self.transaction.savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        index.ok_or_else(|| {
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
+        })
+    }
+
+    /// Refuses the statement `tag` outside a transaction block.
+    pub(super) fn check_transaction_block(&self, tag: &str) -> SqlResult<()> {
+        match self.transaction.block {
+            Block::Implicit => Err(SqlError::new(
+                SqlState::NO_ACTIVE_SQL_TRANSACTION,
+                format!("{tag} can only be used in transaction blocks"),
+            )),
+            Block::Explicit | Block::Failed => Ok(()),
+        }
+    }
+}
+
+fn build_mixed_transaction_error() -> SqlError {
+    let message = "a transaction block cannot both change the catalog and access rows";
+    SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)
+        .with_hint("Commit between the two, or use autocommit for DDL.")
+}
+
+/// Converts an `interruption` that came after a commit was sent.
+fn report_unknown_outcome(interruption: SqlError) -> SqlError {
+    let message = format!("the outcome of the commit is unknown: {}", interruption.message);
+    SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+}

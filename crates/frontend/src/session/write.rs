@@ -1,0 +1,182 @@
+//! Statements that write rows.
+//!
+//! A write that is its own transaction commits before anything of its response is written, so a
+//! conflict can be retried without the client noticing.
+
+use std::time::Duration;
+
+use tidemark_query::{MutationResult, WaitReport};
+use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
+use tidemark_sql::plan::CopyFromPlan;
+use tokio::time::Instant;
+
+use super::Session;
+use super::context::borrow_context;
+use super::execute::Position;
+use super::portal::{CommandTag, RowSource};
+use super::prepare::Prepared;
+use super::query::{add_wait_cause, build_statement_context};
+use super::transaction::Block;
+use crate::copy::{CopyInput, decode_rows, get_wire_format, resolve_encoding};
+use crate::protocol::{Request, build_violation};
+use crate::statement::Action;
+use crate::{build_limit_error, run_computation};
+
+/// An autocommit statement that still conflicts after this time fails with 40001.
+const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
+/// The longest random pause between attempts. It spreads the sessions that contend for one row.
+const MAX_BACKOFF_MS: u64 = 32;
+
+impl Session {
+    /// Runs `INSERT`, `UPDATE` or `DELETE`. Returns the rows of `RETURNING`, if it has that clause.
+    pub(super) async fn execute_mutation(
+        &mut self,
+        prepared: &Prepared,
+        parameters: &Row,
+        tag: &'static str,
+        position: Position,
+    ) -> SqlResult<Option<RowSource>> {
+        self.check_writable(tag.trim_end_matches(" 0"))?;
+        let result = self.execute_write(prepared, parameters, &[], position).await?;
+        let columns = prepared.compiled.columns.clone();
+        if columns.is_none() {
+            self.connection.output.write_counted_completion(tag, result.row_count);
+            return Ok(None);
+        }
+        Ok(Some(RowSource::new(columns, result.returning, CommandTag::Counted(tag))))
+    }
+
+    /// Runs `COPY FROM STDIN`. It takes its snapshot only after all input has arrived.
+    pub(super) async fn execute_copy_from(
+        &mut self,
+        prepared: &Prepared,
+        plan: &CopyFromPlan,
+        position: Position,
+    ) -> SqlResult<()> {
+        self.check_writable("COPY FROM")?;
+        resolve_encoding(&plan.options)?;
+        let field_count = plan.columns.len() + usize::from(plan.is_changes);
+        self.connection.output.write_copy_in_response(get_wire_format(&plan.options), field_count);
+        self.connection.flush().await?;
+        let data = self.receive_copy_data().await?;
+        let result = self.execute_write(prepared, &Row::EMPTY, &data, position).await?;
+        self.connection.output.write_counted_completion("COPY", result.row_count);
+        Ok(())
+    }
+
+    async fn receive_copy_data(&mut self) -> SqlResult<Vec<u8>> {
+        let max_copy_bytes = self.frontend.config.max_copy_bytes;
+        let mut data = Vec::new();
+        loop {
+            let frame = match self.connection.take_buffered_frame()? {
+                Some(frame) => frame,
+                None => {
+                    self.timeline.discard_oracle_answer();
+                    self.connection.check_interruptions()?;
+                    self.connection.read_frame().await?
+                }
+            };
+            match frame.decode()? {
+                Request::CopyData(chunk) if data.len() + chunk.len() > max_copy_bytes => {
+                    let error = build_limit_error("the input of COPY", "max_copy_bytes", max_copy_bytes);
+                    return Err(error.with_hint("Split the input over several transactions."));
+                }
+                Request::CopyData(chunk) => data.extend_from_slice(chunk),
+                Request::CopyDone => return Ok(data),
+                Request::CopyFail(reason) => {
+                    return Err(SqlError::new(SqlState::QUERY_CANCELED, format!("COPY from stdin failed: {reason}")));
+                }
+                // Clients send these before they know that the statement is a COPY.
+                Request::Sync | Request::Flush => {}
+                _ => {
+                    return Err(build_violation(format!(
+                        "unexpected message type {} during COPY from stdin",
+                        frame.tag
+                    )));
+                }
+            }
+        }
+    }
+
+    async fn execute_write(
+        &mut self,
+        prepared: &Prepared,
+        parameters: &Row,
+        copy_data: &[u8],
+        position: Position,
+    ) -> SqlResult<MutationResult> {
+        self.check_no_pending_ddl()?;
+        let is_autocommit = self.transaction.block == Block::Implicit
+            && self.transaction.is_fresh()
+            && match position {
+                Position::InsideQuery => false,
+                Position::EndOfQuery => true,
+                Position::Extended => self.connection.is_sync_next().await?,
+            };
+        if !is_autocommit {
+            return self.buffer_write(prepared, parameters, copy_data).await;
+        }
+        let retry_deadline = Instant::now() + MAX_RETRY_TIME;
+        let mut backoff_ms = 1;
+        loop {
+            let result = self.buffer_write(prepared, parameters, copy_data).await?;
+            let read_timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
+            match self.commit_changes().await {
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && Instant::now() < retry_deadline => {}
+                outcome => return outcome.map(|()| result),
+            }
+            metrics::counter!("tidemark_sql_commit_retries_total").increment(1);
+            self.connection
+                .wait_for(tokio::time::sleep(Duration::from_millis(rand::random_range(0..backoff_ms))))
+                .await?;
+            self.wait_until_published(read_timestamp + 1).await?;
+            backoff_ms = (backoff_ms * 2).min(MAX_BACKOFF_MS);
+        }
+    }
+
+    /// Runs a write in the transaction.
+    async fn buffer_write(
+        &mut self,
+        prepared: &Prepared,
+        parameters: &Row,
+        copy_data: &[u8],
+    ) -> SqlResult<MutationResult> {
+        let snapshot = self.ensure_snapshot().await?;
+        let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
+        let system_rows = match &compiled.action {
+            Action::Mutate { mutation, .. } => self.load_system_rows(mutation.get_query(), &snapshot.catalog).await?,
+            _ => Vec::new(),
+        };
+        self.ensure_work();
+        self.transaction.has_written = true;
+        let (values, parameters, report) =
+            (borrow_context!(self, snapshot.timestamp), parameters.unpack(), WaitReport::default());
+        let context = build_statement_context(&self.frontend, &snapshot, &parameters, &values, &system_rows, &report);
+        let (work, source) = (self.transaction.work.as_deref_mut(), &self.frontend.source);
+        let outcome = match (&compiled.action, work) {
+            (Action::Mutate { mutation, .. }, Some(work)) => {
+                self.connection.wait_for(work.execute_mutation(mutation, &context, source)).await
+            }
+            (Action::CopyFrom(plan), Some(work)) => {
+                let time_zone = self.settings.bind_context.time_zone;
+                let rows = run_computation(copy_data.len(), || decode_copy_data(plan, copy_data, time_zone))?;
+                let outcome = self.connection.wait_for(work.copy_rows(plan, &rows, &context, source)).await;
+                outcome.map(|result| result.map(|row_count| MutationResult { row_count, returning: Vec::new() }))
+            }
+            _ => return Err(SqlError::internal("a write was compiled to another statement")),
+        };
+        outcome.map_err(|error| add_wait_cause(error, &report))?
+    }
+}
+
+fn decode_copy_data(plan: &CopyFromPlan, copy_data: &[u8], time_zone: TimeZone) -> SqlResult<RowBatch> {
+    let (columns, key_columns) = (plan.table.get_columns(), plan.table.get_key_columns());
+    let input = CopyInput {
+        table_name: &plan.table.name.item,
+        columns: plan.columns.iter().map(|&index| &columns[index]).collect(),
+        key_flags: plan.is_changes.then(|| plan.columns.iter().map(|index| key_columns.contains(index)).collect()),
+        options: &plan.options,
+        time_zone,
+    };
+    decode_rows(&input, copy_data)
+}

@@ -1,0 +1,317 @@
+//! Parsed and compiled statements, which all sessions share.
+//!
+//! A [`Compiled`] statement is valid for exactly one catalog and one bind context, and every
+//! execution checks both. A cached plan therefore never outlives a schema change or a `REVOKE`.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tidemark_expr::ScalarExpr;
+use tidemark_query::{PreparedMutation, PreparedQuery};
+use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult};
+use tidemark_sql::plan::{
+    CopyFromPlan, CopyOptions, DdlPlan, Effect, ExplainPlan, SelectPlan, SessionCommand, SubscribePlan,
+};
+use tidemark_sql::{BindContext, BoundStatement, Catalog, CatalogOp, ItemKind, Plan, Statement};
+
+use crate::run_computation;
+use crate::security::hash_passwords;
+
+/// The total size of the cached SQL strings. Their plans take about a hundred times as much memory.
+const CACHE_TEXT_BYTES: u64 = 4 << 20;
+/// A string counts as at least this large, for the fixed size of its plan.
+const MIN_WEIGHT_BYTES: usize = 200;
+/// A longer string is not cached.
+const MAX_CACHED_TEXT_BYTES: usize = 16 << 10;
+/// The plans kept per statement, for different users, search paths and parameter types.
+const MAX_VARIANT_COUNT: usize = 8;
+/// `pg_stat_activity` shows this much of a statement.
+const MAX_ACTIVITY_TEXT_BYTES: usize = 1024;
+/// Parsing or compiling one byte of SQL costs about as much as processing this many bytes of rows.
+const SQL_COST_FACTOR: usize = 16;
+
+/// The statements of one SQL string.
+pub type Script = Arc<[Arc<Parsed>]>;
+
+#[derive(Clone)]
+struct TextWeighter;
+
+impl quick_cache::Weighter<String, Script> for TextWeighter {
+    fn weight(&self, text: &String, _script: &Script) -> u64 {
+        text.len().max(MIN_WEIGHT_BYTES) as u64
+    }
+}
+
+/// Recently used SQL strings. A stream of strings that never repeat does not evict those that do.
+pub struct StatementCache(quick_cache::sync::Cache<String, Script, TextWeighter>);
+
+impl Default for StatementCache {
+    fn default() -> Self {
+        Self(quick_cache::sync::Cache::with_weighter(4096, CACHE_TEXT_BYTES, TextWeighter))
+    }
+}
+
+impl StatementCache {
+    /// Returns the statements of `text`.
+    pub fn parse_script(&self, text: &str) -> SqlResult<Script> {
+        if let Some(script) = self.0.get(text) {
+            return Ok(script);
+        }
+        let statements = run_computation(text.len() * SQL_COST_FACTOR, || tidemark_sql::parse(text))?;
+        let script: Script = statements.into_iter().map(|statement| Parsed::new(Arc::new(statement))).collect();
+        if text.len() <= MAX_CACHED_TEXT_BYTES {
+            self.0.insert(text.to_owned(), script.clone());
+        }
+        Ok(script)
+    }
+}
+
+/// One statement with its recent plans.
+pub struct Parsed {
+    statement: Arc<Statement>,
+    variants: Mutex<Vec<Variant>>,
+}
+
+struct Variant {
+    parameter_hints: Vec<Option<ScalarType>>,
+    compiled: Arc<Compiled>,
+}
+
+impl Parsed {
+    /// Wraps a statement that has no plan yet.
+    pub fn new(statement: Arc<Statement>) -> Arc<Self> {
+        Arc::new(Self { statement, variants: Mutex::default() })
+    }
+
+    /// Returns the command if the statement concerns only the session.
+    pub fn as_session_command(&self) -> Option<&SessionCommand> {
+        self.statement.as_session_command()
+    }
+
+    /// Returns the plan for `catalog` and `context`, which is compiled on first use.
+    pub fn compile(
+        &self,
+        catalog: &Arc<Catalog>,
+        context: &Arc<BindContext>,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> SqlResult<Arc<Compiled>> {
+        let is_match = |variant: &&Variant| {
+            variant.parameter_hints == parameter_hints && variant.compiled.is_valid(catalog, context)
+        };
+        if let Some(variant) = self.variants.lock().iter().find(is_match) {
+            return Ok(variant.compiled.clone());
+        }
+        let text = self.statement.get_text();
+        let compiled = run_computation(text.len() * SQL_COST_FACTOR, || {
+            let bound = tidemark_sql::bind(catalog, context, &self.statement, parameter_hints)?;
+            Compiler { catalog, context, text }.compile_statement(bound)
+        })?;
+        // DDL is rarely repeated, and its plan can depend on the time or on a random salt.
+        if !matches!(compiled.action, Action::Ddl(_)) {
+            let mut variants = self.variants.lock();
+            variants.retain(|variant| variant.compiled.catalog.strong_count() > 0);
+            variants.truncate(MAX_VARIANT_COUNT - 1);
+            variants.insert(0, Variant { parameter_hints: parameter_hints.to_vec(), compiled: compiled.clone() });
+        }
+        Ok(compiled)
+    }
+}
+
+/// A statement that is ready to execute.
+pub struct Compiled {
+    /// What to execute.
+    pub action: Action,
+    /// The types of `$1`, `$2` and so on.
+    pub parameter_types: Vec<ScalarType>,
+    /// The result columns. They are `None` for `FETCH` and `EXECUTE`, which return those of their target.
+    pub columns: Option<Arc<[Column]>>,
+    /// The catalog items that the statement names.
+    pub dependencies: BTreeSet<CollectionId>,
+    /// The text for `pg_stat_activity`.
+    pub activity_text: Arc<str>,
+    /// Compared by address, because uncommitted DDL creates catalogs whose version numbers collide.
+    catalog: Weak<Catalog>,
+    context: Arc<BindContext>,
+}
+
+impl Compiled {
+    /// Returns the statement of an empty SQL string.
+    pub fn new_empty() -> Self {
+        Self {
+            action: Action::Empty,
+            parameter_types: Vec::new(),
+            columns: None,
+            dependencies: BTreeSet::new(),
+            activity_text: Arc::default(),
+            catalog: Weak::new(),
+            context: Arc::default(),
+        }
+    }
+
+    /// Returns whether the plan was made for `catalog` and `context`.
+    pub fn is_valid(&self, catalog: &Arc<Catalog>, context: &Arc<BindContext>) -> bool {
+        std::ptr::eq(self.catalog.as_ptr(), Arc::as_ptr(catalog)) && self.context == *context
+    }
+
+    /// Returns the query of a statement that is known to be one.
+    pub fn as_select(&self) -> SqlResult<&Select> {
+        match &self.action {
+            Action::Select(select) => Ok(select),
+            _ => Err(SqlError::internal("a query was compiled to another statement")),
+        }
+    }
+
+    /// Returns the query inside `COPY TO` or `DECLARE`, or else the statement itself.
+    pub fn get_row_source(&self) -> &Self {
+        match &self.action {
+            Action::CopyTo { source, .. } | Action::Declare { source, .. } => source,
+            _ => self,
+        }
+    }
+
+    /// Returns whether the result is the same for every catalog and timestamp, as for `SELECT 1`.
+    pub fn is_constant(&self) -> bool {
+        match &self.action {
+            Action::Empty | Action::Session(_) | Action::Execute { .. } => true,
+            Action::Select(select) => {
+                let query = &select.query;
+                self.dependencies.is_empty() && !query.needs_timestamp() && query.get_system_relations().is_empty()
+            }
+            _ => false,
+        }
+    }
+}
+
+/// What a [`Compiled`] statement does.
+pub enum Action {
+    /// An empty SQL string.
+    Empty,
+    Select(Select),
+    /// `INSERT`, `UPDATE` or `DELETE`, with the command tag that precedes the row count.
+    Mutate {
+        mutation: PreparedMutation,
+        tag: &'static str,
+    },
+    CopyFrom(CopyFromPlan),
+    CopyTo {
+        source: Arc<Compiled>,
+        options: CopyOptions,
+    },
+    /// A subscription whose relation is optimized.
+    Subscribe(SubscribePlan),
+    /// `EXPLAIN`, with its text.
+    Explain(String),
+    ExplainTimestamp(Select),
+    /// DDL whose passwords are hashed.
+    Ddl(DdlPlan),
+    Session(SessionCommand),
+    Declare {
+        name: String,
+        source: Arc<Compiled>,
+    },
+    Prepare {
+        name: String,
+        statement: Arc<Parsed>,
+        parameter_types: Vec<ScalarType>,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<ScalarExpr>,
+    },
+}
+
+/// A compiled query.
+pub struct Select {
+    pub query: PreparedQuery,
+    pub as_of: Option<ScalarExpr>,
+    /// The result columns that hold the arguments of a function with a side effect.
+    pub effects: Vec<(usize, Effect)>,
+}
+
+impl Select {
+    /// Returns whether the query may run concurrently with its neighbours in a pipeline.
+    pub fn is_deferrable(&self) -> bool {
+        self.as_of.is_none() && self.effects.is_empty() && self.query.get_system_relations().is_empty()
+    }
+}
+
+struct Compiler<'a> {
+    catalog: &'a Arc<Catalog>,
+    context: &'a Arc<BindContext>,
+    text: &'a str,
+}
+
+impl Compiler<'_> {
+    fn compile_statement(&self, mut bound: BoundStatement) -> SqlResult<Arc<Compiled>> {
+        let mut activity_text = &self.text[..self.text.floor_char_boundary(MAX_ACTIVITY_TEXT_BYTES)];
+        if let Plan::Ddl(ddl) = &mut bound.plan
+            && hash_passwords(&mut ddl.operations)
+        {
+            activity_text = ddl.tag;
+        }
+        Ok(Arc::new(Compiled {
+            action: self.compile_plan(bound.plan)?,
+            parameter_types: bound.parameter_types,
+            columns: bound.columns.map(Arc::from),
+            dependencies: bound.dependencies,
+            activity_text: activity_text.into(),
+            catalog: Arc::downgrade(self.catalog),
+            context: self.context.clone(),
+        }))
+    }
+
+    fn compile_plan(&self, plan: Plan) -> SqlResult<Action> {
+        let catalog = self.catalog.as_ref();
+        let compile_source = |source| self.compile_statement(Arc::unwrap_or_clone(source));
+        Ok(match plan {
+            Plan::Select(plan) => Action::Select(self.compile_select(plan)?),
+            Plan::Insert(plan) => {
+                Action::Mutate { mutation: PreparedMutation::new_insert(plan, catalog)?, tag: "INSERT 0" }
+            }
+            Plan::Update(plan) => {
+                Action::Mutate { mutation: PreparedMutation::new_update(plan, catalog)?, tag: "UPDATE" }
+            }
+            Plan::Delete(plan) => {
+                Action::Mutate { mutation: PreparedMutation::new_delete(plan, catalog)?, tag: "DELETE" }
+            }
+            Plan::CopyFrom(plan) => Action::CopyFrom(plan),
+            Plan::CopyTo(plan) => Action::CopyTo { source: compile_source(plan.statement)?, options: plan.options },
+            Plan::Subscribe(plan) => {
+                Action::Subscribe(SubscribePlan { relation: tidemark_query::optimize(plan.relation, catalog), ..plan })
+            }
+            Plan::Explain(ExplainPlan::Query(plan)) => {
+                Action::Explain(self.compile_select(plan)?.query.explain(catalog).join("\n"))
+            }
+            Plan::Explain(ExplainPlan::Dataflow(relation)) => Action::Explain(
+                tidemark_query::explain_plan(&tidemark_query::optimize(relation, catalog), catalog).join("\n"),
+            ),
+            Plan::Explain(ExplainPlan::Timestamp(plan)) => Action::ExplainTimestamp(self.compile_select(plan)?),
+            Plan::Ddl(plan) => {
+                plan.operations.iter().try_for_each(|operation| check_maintainable(operation, catalog))?;
+                Action::Ddl(plan)
+            }
+            Plan::Session(command) => Action::Session(command),
+            Plan::Declare { name, statement } => Action::Declare { name, source: compile_source(statement)? },
+            Plan::Prepare { name, statement, parameter_types } => {
+                Action::Prepare { name, statement: Parsed::new(statement), parameter_types }
+            }
+            Plan::Execute { name, arguments } => Action::Execute { name, arguments },
+        })
+    }
+
+    fn compile_select(&self, plan: SelectPlan) -> SqlResult<Select> {
+        let query = PreparedQuery::new(plan.relation, plan.finishing, self.catalog)?;
+        Ok(Select { query, as_of: plan.as_of, effects: plan.effects })
+    }
+}
+
+/// Refuses a materialized view that no dataflow can maintain.
+fn check_maintainable(operation: &CatalogOp, catalog: &Catalog) -> SqlResult<()> {
+    if let CatalogOp::CreateItem { kind, .. } = operation
+        && let ItemKind::MaterializedView(view) = kind.as_ref()
+    {
+        tidemark_dataflow::Dataflow::new(&tidemark_query::optimize(view.plan.clone(), catalog))?;
+    }
+    Ok(())
+}

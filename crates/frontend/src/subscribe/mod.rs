@@ -1,0 +1,189 @@
+//! `SUBSCRIBE`: update streams, through a dataflow, to rows in timestamp order.
+//!
+//! A subscription receives input only when its client asks for rows, so one that is not read costs
+//! no more memory than its stream's credit. All state is updated between waits, so an interrupted
+//! call loses nothing.
+
+mod envelope;
+mod sequencer;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidemark_dataflow::{Dataflow, Limits};
+use tidemark_dataplane::{StreamAdvance, StreamSource, StreamStart, UpdateStream};
+use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
+use tidemark_repr::{Datum, PartitionId, Row, RowBatch, SqlError, SqlResult, Timestamp, planted};
+use tidemark_rpc::ControlClient;
+use tidemark_sql::Catalog;
+use tidemark_sql::plan::SubscribePlan;
+use tidemark_timeline::{SnapshotHold, SubscriptionHold};
+
+use self::envelope::Envelope;
+use self::sequencer::Sequencer;
+use crate::run_computation;
+use crate::server::Frontend;
+
+/// The values that a subscription starts from.
+pub struct SubscriptionRequest<'a> {
+    /// The plan, whose relation is optimized.
+    pub plan: &'a SubscribePlan,
+    pub catalog: Arc<Catalog>,
+    /// A published time at which every input is readable.
+    pub as_of: SnapshotHold,
+    pub up_to: Option<Timestamp>,
+    pub parameters: &'a [Datum<'a>],
+    pub context: &'a dyn Context,
+}
+
+/// A running subscription.
+pub struct Subscription {
+    control: ControlClient,
+    catalog: Arc<Catalog>,
+    stream: UpdateStream,
+    /// The dataflow source of each stream source.
+    source_indexes: Vec<usize>,
+    dataflow: Dataflow,
+    /// The `AS OF` time, until the dataflow has completed it.
+    snapshot_hold: Option<SnapshotHold>,
+    with_snapshot: bool,
+    sequencer: Sequencer,
+    /// The error that every further call returns.
+    failure: Option<SqlError>,
+    _holds: Vec<SubscriptionHold>,
+}
+
+impl Subscription {
+    /// Builds the dataflow and opens its streams.
+    pub fn start(frontend: &Frontend, request: SubscriptionRequest<'_>) -> SqlResult<Self> {
+        let SubscriptionRequest { plan, catalog, as_of: snapshot_hold, up_to, parameters, context } = request;
+        let as_of = snapshot_hold.get_timestamp();
+        let relation = bind_relation(&plan.relation, parameters, context);
+        let limits = Limits { memory_limit_bytes: frontend.config.max_result_bytes, ..Limits::default() };
+        let dataflow = Dataflow::new(&relation)?.with_limits(limits);
+        let (mut sources, mut source_indexes, mut holds) = (Vec::new(), Vec::new(), Vec::new());
+        for (source_index, source) in dataflow.get_sources().iter().enumerate() {
+            let collection = source.collection;
+            let item = catalog
+                .get_item(collection)
+                .ok_or_else(|| SqlError::internal(format!("collection {collection} is not in the catalog")))?;
+            // The rows of a table can have more or fewer columns than its definition.
+            let mfp = (!source.mfp.is_identity()
+                || item.as_table().is_some()
+                || source.mfp.input_arity != item.get_columns().len())
+            .then(|| Arc::new(source.mfp.clone()));
+            for index in 0..item.get_partition_count() {
+                sources.push(StreamSource { partition: PartitionId { collection, index }, mfp: mfp.clone() });
+                source_indexes.push(source_index);
+            }
+            holds.push(frontend.reads.hold_subscription(collection));
+        }
+        let start = match plan.with_snapshot || !is_stateless(&relation) {
+            true => StreamStart::Snapshot { as_of },
+            false => StreamStart::After { time: as_of + Timestamp::from(planted::is_active("resume-off-by-one")) },
+        };
+        let envelope = Envelope::new(relation.get_arity(), plan.upsert_key_count, plan.with_progress);
+        metrics::gauge!("tidemark_sql_subscriptions").increment(1);
+        Ok(Self {
+            control: frontend.node.control.clone(),
+            catalog,
+            stream: frontend.streams.open(sources, start),
+            source_indexes,
+            dataflow,
+            snapshot_hold: Some(snapshot_hold),
+            with_snapshot: plan.with_snapshot,
+            sequencer: Sequencer::new(envelope, as_of, up_to),
+            failure: None,
+            _holds: holds,
+        })
+    }
+
+    /// Returns whether the subscription has reached its `UP TO` time.
+    pub fn is_finished(&self) -> bool {
+        self.failure.is_none() && self.sequencer.is_finished()
+    }
+
+    /// Returns a published time that is at least that of every row produced so far.
+    pub fn get_progress(&self) -> Timestamp {
+        self.sequencer.get_progress()
+    }
+
+    /// Waits until it has appended at least one row to `output`, or has finished. Cancel safe.
+    pub async fn produce_rows(&mut self, output: &mut VecDeque<Row>) -> SqlResult<()> {
+        let initial_count = output.len();
+        while output.len() == initial_count && !self.is_finished() {
+            match &self.failure {
+                Some(error) => return Err(error.clone()),
+                None => self.failure = self.advance(output).await.err(),
+            }
+        }
+        Ok(())
+    }
+
+    /// Receives one advance of the input, or delivers what is complete and published.
+    async fn advance(&mut self, output: &mut VecDeque<Row>) -> SqlResult<()> {
+        let due_time = self.sequencer.get_due_time();
+        if self.sequencer.get_upper() >= due_time {
+            let published = self.control.wait_until_published(due_time).await.timestamp;
+            let input_bytes = self.sequencer.get_buffered_bytes();
+            return run_computation(input_bytes, || self.sequencer.deliver_rows(published, output));
+        }
+        let advance = self.stream.recv().await.map_err(|error| error.to_sql_error(&self.catalog))?;
+        let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
+        run_computation(input_bytes, || self.process_advance(&advance))
+    }
+
+    fn process_advance(&mut self, advance: &StreamAdvance) -> SqlResult<()> {
+        let updates = advance.updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
+        let mut updates = updates.peekable();
+        if let Some(as_of) = self.snapshot_hold.as_ref().map(SnapshotHold::get_timestamp) {
+            while let Some((source_index, batch)) = updates.next_if(|(_, batch)| batch.timestamp <= as_of) {
+                self.dataflow.push(source_index, batch)?;
+            }
+            if advance.upper <= as_of {
+                return Ok(());
+            }
+            let mut snapshot = self.dataflow.step(as_of)?;
+            if !self.with_snapshot {
+                snapshot.rows = RowBatch::default();
+            }
+            self.sequencer.push_batch(snapshot);
+            self.snapshot_hold = None;
+        }
+        self.dataflow.advance_to(advance.upper, updates, |batch| self.sequencer.push_batch(batch))?;
+        self.sequencer.advance_upper(advance.upper);
+        Ok(())
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        metrics::gauge!("tidemark_sql_subscriptions").decrement(1);
+    }
+}
+
+/// Replaces parameters and session values with constants. `mz_now()` stays, because it advances.
+fn bind_relation(relation: &RelationExpr, parameters: &[Datum<'_>], context: &dyn Context) -> RelationExpr {
+    let mut relation = relation.clone();
+    relation.visit_mut(&mut |operator| {
+        for scalar in operator.list_scalars_mut() {
+            scalar.visit_mut(&mut |operand| match operand {
+                ScalarExpr::Context(ContextValue::MzNow | ContextValue::Now | ContextValue::StatementTimestamp) => {}
+                ScalarExpr::Context(_) | ScalarExpr::Parameter(_) => operand.bind(parameters, context),
+                _ => {}
+            });
+            scalar.fold();
+        }
+    });
+    relation
+}
+
+/// Returns whether the changes of `relation` depend only on the simultaneous changes of its inputs.
+fn is_stateless(relation: &RelationExpr) -> bool {
+    use RelationExpr::{Filter, FlatMap, Get, Map, Project, Union};
+    let reads_timestamp =
+        |scalar: &ScalarExpr| scalar.contains(|operand| *operand == ScalarExpr::Context(ContextValue::MzNow));
+    matches!(relation, Get { .. } | Map { .. } | Filter { .. } | Project { .. } | FlatMap { .. } | Union { .. })
+        && !relation.list_scalars().into_iter().any(reads_timestamp)
+        && relation.list_inputs().into_iter().all(is_stateless)
+}

@@ -1,0 +1,152 @@
+//! Decides which rows and progress markers a subscriber may receive. A pure state machine.
+//!
+//! A marker is `min(upper, published, UP TO)`, and exactly the changes below it precede it. So no
+//! row and no marker is ahead of the oracle, and a client that resumes at a marker misses nothing.
+
+use std::collections::VecDeque;
+
+use tidemark_repr::{Row, SqlResult, Timestamp, UpdateBatch};
+
+use super::envelope::Envelope;
+
+/// Markers that follow no change are at least this far apart, so idle subscribers cost few system calls.
+const IDLE_PROGRESS_INTERVAL_MS: Timestamp = 20;
+
+/// The changes of a subscription that are complete and not yet delivered.
+pub struct Sequencer {
+    envelope: Envelope,
+    /// Consolidated changes, ascending by timestamp.
+    batches: VecDeque<UpdateBatch>,
+    /// The first time whose changes may be missing from `batches`.
+    upper: Timestamp,
+    /// The latest marker, at first the `AS OF` time.
+    progress: Timestamp,
+    up_to: Timestamp,
+    is_started: bool,
+}
+
+impl Sequencer {
+    /// Starts at the published time `as_of`. `up_to` is at least `as_of`.
+    pub fn new(envelope: Envelope, as_of: Timestamp, up_to: Option<Timestamp>) -> Self {
+        let up_to = up_to.unwrap_or(Timestamp::MAX);
+        Self { envelope, batches: VecDeque::new(), upper: as_of, progress: as_of, up_to, is_started: false }
+    }
+
+    /// Adds the changes of the next timestamp.
+    pub fn push_batch(&mut self, batch: UpdateBatch) {
+        if !batch.is_empty() {
+            self.batches.push_back(batch);
+        }
+    }
+
+    /// Records that all changes below `upper` have been pushed.
+    pub fn advance_upper(&mut self, upper: Timestamp) {
+        self.upper = upper;
+    }
+
+    /// Returns the first incomplete time.
+    pub fn get_upper(&self) -> Timestamp {
+        self.upper
+    }
+
+    /// Returns the latest marker.
+    pub fn get_progress(&self) -> Timestamp {
+        self.progress
+    }
+
+    /// Returns the size of the undelivered changes.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.batches.iter().map(UpdateBatch::get_byte_size).sum()
+    }
+
+    /// Returns whether the marker at the `UP TO` time has been delivered.
+    pub fn is_finished(&self) -> bool {
+        self.is_started && self.progress >= self.up_to
+    }
+
+    /// Returns the least marker that is worth delivering.
+    pub fn get_due_time(&self) -> Timestamp {
+        let due_time = match self.batches.front() {
+            // Waiting for the first advance reports a compacted input before any row.
+            _ if !self.is_started => self.progress + 1,
+            Some(batch) => batch.timestamp + 1,
+            None if self.envelope.has_progress() => self.progress + IDLE_PROGRESS_INTERVAL_MS,
+            None => Timestamp::MAX,
+        };
+        due_time.min(self.up_to)
+    }
+
+    /// Appends the rows that are complete and below `published`. It stops with an error at a
+    /// timestamp at which the query fails.
+    pub fn deliver_rows(&mut self, published: Timestamp, output: &mut VecDeque<Row>) -> SqlResult<()> {
+        if !std::mem::replace(&mut self.is_started, true) {
+            self.envelope.push_progress(self.progress, output);
+        }
+        let marker = self.upper.min(published).min(self.up_to);
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.timestamp < marker) {
+            // A retracted error fails too: the query had no result when the subscription started.
+            if let Some((error, _)) = batch.errors.first() {
+                return Err(error.clone());
+            }
+            self.envelope.push_changes(batch.timestamp, &batch.rows, output);
+            let next_timestamp = self.batches.front().map_or(marker, |next| next.timestamp);
+            self.push_marker(next_timestamp.min(marker), output);
+        }
+        self.push_marker(marker, output);
+        Ok(())
+    }
+
+    fn push_marker(&mut self, marker: Timestamp, output: &mut VecDeque<Row>) {
+        if marker > self.progress {
+            self.progress = marker;
+            self.envelope.push_progress(marker, output);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tidemark_repr::Datum;
+
+    use super::*;
+
+    const AS_OF: Timestamp = 10;
+
+    proptest! {
+        /// Each step advances either the input, with or without a change, or the oracle.
+        #[test]
+        fn delivers_each_change_once_and_never_ahead_of_the_oracle(
+            steps in prop::collection::vec((0..3u8, 1..30u64), 0..40),
+            up_to in prop::option::of(AS_OF..200),
+        ) {
+            let mut sequencer = Sequencer::new(Envelope::new(0, None, true), AS_OF, up_to);
+            let (mut published, mut changed_times, mut output) = (AS_OF, Vec::new(), VecDeque::new());
+            for (kind, distance) in steps.into_iter().chain([(0, 1000), (2, 5000)]) {
+                let upper = sequencer.get_upper();
+                if kind == 1 {
+                    sequencer.push_batch(UpdateBatch::new(upper, [(Row::EMPTY, 1)].into_iter().collect()));
+                    changed_times.push(upper);
+                }
+                match kind {
+                    2 => published += distance,
+                    _ => sequencer.advance_upper(upper + distance),
+                }
+                if !sequencer.is_finished() && sequencer.get_due_time() <= published.min(sequencer.get_upper()) {
+                    sequencer.deliver_rows(published, &mut output).unwrap();
+                }
+                prop_assert!(output.iter().all(|row| row.get_datum(0) <= Datum::Int(published as i64)));
+            }
+            let rows: Vec<_> = output.iter().map(|row| (row.get_datum(0).as_int().unwrap() as u64, row.get_datum(1).is_true())).collect();
+            prop_assert_eq!(rows[0], (AS_OF, true));
+            for pair in rows.windows(2) {
+                let [(earlier_time, follows_marker), (time, is_marker)] = *pair else { unreachable!() };
+                let is_ordered = if is_marker { earlier_time < time } else { follows_marker && earlier_time <= time };
+                prop_assert!(is_ordered, "{pair:?}");
+            }
+            changed_times.retain(|&time| up_to.is_none_or(|up_to| time < up_to));
+            prop_assert_eq!(rows.iter().filter(|row| !row.1).map(|row| row.0).collect::<Vec<_>>(), changed_times);
+            prop_assert_eq!(sequencer.is_finished(), up_to.is_some());
+        }
+    }
+}

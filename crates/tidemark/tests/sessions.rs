@@ -1,0 +1,262 @@
+//! Transactions, pipelines, settings, cursors, timeouts and limits, through a real cluster.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{TestCluster, query_error, query_rows, wait_until_rows};
+use futures::{SinkExt, TryStreamExt};
+use tokio_postgres::{Client, NoTls};
+
+const SCHEMA: &str = "CREATE TABLE docks (id int PRIMARY KEY, site text NOT NULL, pallets int);
+    CREATE MATERIALIZED VIEW site_load AS SELECT site, sum(pallets) AS pallets FROM docks GROUP BY site";
+
+async fn start_with_schema(flags: &[&str]) -> (TestCluster, Client) {
+    let topology = ["--coordinators=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
+    let cluster = TestCluster::start(&[&topology, flags].concat());
+    let client = cluster.connect(0).await;
+    query_rows(&client, SCHEMA).await;
+    (cluster, client)
+}
+
+async fn query_integer(client: &Client, sql: &str) -> i64 {
+    query_rows(client, sql).await[0].parse().unwrap()
+}
+
+async fn copy_text(client: &Client, sql: &str, text: &str) -> Result<u64, tokio_postgres::Error> {
+    let mut sink = std::pin::pin!(client.copy_in(sql).await?);
+    sink.send(bytes::Bytes::copy_from_slice(text.as_bytes())).await?;
+    sink.finish().await
+}
+
+#[tokio::test]
+async fn write_is_visible_through_a_view_on_another_frontend() {
+    let (cluster, writer) = start_with_schema(&[]).await;
+    let reader = cluster.connect(1).await;
+    let lookup = reader.prepare("SELECT pallets, mz_now() FROM site_load WHERE site = $1").await.unwrap();
+    for id in 1..=20 {
+        assert_eq!(writer.execute("INSERT INTO docks VALUES ($1, 'north', 1)", &[&id]).await.unwrap(), 1);
+        let row = reader.query_one(&lookup, &[&"north"]).await.unwrap();
+        assert_eq!(row.get::<_, i64>(0), i64::from(id));
+        assert!(row.get::<_, i64>(1) >= query_integer(&writer, "SHOW last_commit_timestamp").await);
+    }
+}
+
+#[tokio::test]
+async fn transaction_reads_one_snapshot_and_conflicts_on_a_lost_update() {
+    let (cluster, first) = start_with_schema(&[]).await;
+    let second = cluster.connect(1).await;
+    query_rows(&first, "INSERT INTO docks VALUES (1, 'north', 1)").await;
+    let timestamp = query_integer(&first, "BEGIN; SELECT mz_now()").await;
+    query_rows(&second, "UPDATE docks SET pallets = 5").await;
+    assert_eq!(query_rows(&first, "SELECT pallets, mz_now() FROM site_load").await, [format!("1|{timestamp}")]);
+    let hold_sql = "SELECT timestamp, state FROM tidemark.holds JOIN pg_stat_activity USING (pid)
+        WHERE pid <> pg_backend_pid()";
+    assert_eq!(query_rows(&second, hold_sql).await, [format!("{timestamp}|idle in transaction")]);
+    assert_eq!(query_rows(&first, "UPDATE docks SET pallets = pallets + 1 RETURNING pallets").await, ["2"]);
+    assert_eq!(query_error(&first, "COMMIT").await.0, "40001");
+    assert_eq!(query_rows(&first, "SELECT pallets FROM docks").await, ["5"]);
+    assert!(query_rows(&second, hold_sql).await.is_empty());
+}
+
+#[tokio::test]
+async fn autocommit_increments_retry_until_all_succeed() {
+    let (cluster, client) = start_with_schema(&[]).await;
+    query_rows(&client, "INSERT INTO docks VALUES (1, 'north', 0)").await;
+    let writers = (0..4).map(async |index| {
+        let writer = cluster.connect(index % 2).await;
+        for _ in 0..5 {
+            assert_eq!(writer.execute("UPDATE docks SET pallets = pallets + 1", &[]).await.unwrap(), 1);
+        }
+    });
+    futures::future::join_all(writers).await;
+    assert_eq!(query_rows(&client, "SELECT pallets FROM site_load").await, ["20"]);
+}
+
+#[tokio::test]
+async fn failed_transaction_recovers_at_a_savepoint() {
+    let (_cluster, client) = start_with_schema(&[]).await;
+    query_rows(&client, "BEGIN; INSERT INTO docks VALUES (1, 'north', 1); SAVEPOINT s; SET application_name = x").await;
+    assert_eq!(query_error(&client, "INSERT INTO docks VALUES (2, 'south', 1), (1, 'north', 1)").await.0, "23505");
+    assert_eq!(query_error(&client, "SELECT 1").await.0, "25P02");
+    assert_eq!(query_rows(&client, "ROLLBACK TO s; SHOW application_name; COMMIT").await, [""]);
+    assert_eq!(query_error(&client, "INSERT INTO docks VALUES (3, 'east', 1); SELECT 1 / 0").await.0, "22012");
+    assert_eq!(query_rows(&client, "SELECT id FROM docks").await, ["1"]);
+    assert_eq!(query_error(&client, "BEGIN READ ONLY; DELETE FROM docks").await.0, "25006");
+}
+
+#[tokio::test]
+async fn concurrent_reads_answer_as_serial_execution_does() {
+    let (_cluster, client) = start_with_schema(&[]).await;
+    query_rows(&client, "INSERT INTO docks SELECT id, 'north', id FROM generate_series(0, 199) AS id").await;
+    let lookups: Vec<String> = (0..200).map(|id| format!("SELECT pallets FROM docks WHERE id = {id}")).collect();
+    let expected: Vec<String> = (0..200).map(|id| id.to_string()).collect();
+    assert_eq!(query_rows(&client, &lookups.join(";")).await, expected);
+
+    let sql = "SELECT 7; SELECT 1 / pallets FROM docks WHERE id = 0; SELECT 8; SELECT * FROM missing";
+    let mut messages = std::pin::pin!(client.simple_query_raw(sql).await.unwrap());
+    let mut values = Vec::new();
+    let error = loop {
+        match messages.try_next().await {
+            Ok(Some(tokio_postgres::SimpleQueryMessage::Row(row))) => values.push(row.get(0).unwrap().to_owned()),
+            Ok(message) => assert!(message.is_some(), "the query succeeded"),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!((values, error.code().unwrap().code()), (vec!["7".to_owned()], "22012"));
+}
+
+#[tokio::test]
+async fn prepared_statement_follows_schema_changes() {
+    let (cluster, client) = start_with_schema(&[]).await;
+    let other = cluster.connect(1).await;
+    query_rows(&other, "CREATE VIEW answer AS SELECT 1 AS value").await;
+    let statement = client.prepare("SELECT * FROM answer").await.unwrap();
+    query_rows(&other, "DROP VIEW answer; CREATE VIEW answer AS SELECT 2 AS value").await;
+    assert_eq!(client.query_one(&statement, &[]).await.unwrap().get::<_, i32>(0), 2);
+    query_rows(&other, "DROP VIEW answer; CREATE VIEW answer AS SELECT 'text' AS value").await;
+    assert_eq!(client.query(&statement, &[]).await.unwrap_err().code().unwrap().code(), "0A000");
+    let sql = "PREPARE add (int) AS SELECT $1 + 1; EXECUTE add (41); DEALLOCATE add";
+    assert_eq!(query_rows(&client, sql).await, ["42"]);
+}
+
+#[tokio::test]
+async fn ddl_in_a_transaction_block_is_atomic() {
+    let (cluster, client) = start_with_schema(&[]).await;
+    let other = cluster.connect(1).await;
+    let ddl = "BEGIN; CREATE TABLE lanes (id int PRIMARY KEY, site text); CREATE INDEX ON lanes (site)";
+    query_rows(&client, ddl).await;
+    assert_eq!(query_error(&other, "SELECT * FROM lanes").await.0, "42P01");
+    assert_eq!(query_error(&client, "INSERT INTO lanes VALUES (1, 'north')").await.0, "25001");
+    query_rows(&client, &format!("ROLLBACK; {ddl}")).await;
+    query_rows(&other, "CREATE TABLE yards (id int PRIMARY KEY, site text)").await;
+    assert_eq!(query_error(&client, "COMMIT").await.0, "40001");
+    query_rows(&client, &format!("{ddl}; COMMIT")).await;
+    assert_eq!(query_rows(&other, "SELECT count(*) FROM lanes").await, ["0"]);
+}
+
+#[tokio::test]
+async fn as_of_reads_retained_history_only() {
+    let (_cluster, client) = start_with_schema(&[]).await;
+    query_rows(&client, "ALTER MATERIALIZED VIEW site_load SET (RETAIN HISTORY FOR '1h')").await;
+    query_rows(&client, "INSERT INTO docks VALUES (1, 'north', 1)").await;
+    let timestamp = query_integer(&client, "SHOW last_commit_timestamp").await;
+    query_rows(&client, "UPDATE docks SET pallets = 2").await;
+    let rows = client.query("SELECT pallets FROM site_load AS OF $1", &[&timestamp]).await.unwrap();
+    assert_eq!(rows[0].get::<_, i64>(0), 1);
+    let (state, message) = query_error(&client, "SELECT * FROM site_load AS OF 1").await;
+    assert!(state == "72000" && message.contains("site_load"), "{message}");
+    let explanation = query_rows(&client, "EXPLAIN TIMESTAMP FOR SELECT * FROM site_load").await;
+    assert!(explanation.contains(&"binding bound: read timestamp".to_owned()), "{explanation:?}");
+}
+
+#[tokio::test]
+async fn stale_modes_read_a_paused_view_without_going_below_the_floor() {
+    let (cluster, writer) = start_with_schema(&[]).await;
+    let reader = cluster.connect(1).await;
+    query_rows(&writer, "INSERT INTO docks VALUES (1, 'north', 1)").await;
+    let first_timestamp = query_integer(&reader, "SELECT mz_now() FROM site_load").await;
+    query_rows(
+        &writer,
+        "CREATE CLUSTER unstaffed; CREATE MATERIALIZED VIEW stalled IN CLUSTER unstaffed AS SELECT count(*) FROM docks",
+    )
+    .await;
+    query_rows(&reader, "SET transaction_isolation = 'serializable'").await;
+    assert!(query_integer(&reader, "SELECT mz_now() FROM site_load").await >= first_timestamp);
+
+    query_rows(&reader, "SET statement_timeout = '300ms'").await;
+    let (state, message) = query_error(&reader, "SELECT * FROM stalled").await;
+    assert!(state == "57014" && message.contains("stalled"), "{message}");
+    query_rows(&reader, "SET transaction_isolation = 'bounded staleness 100ms'").await;
+    let (state, message) = query_error(&reader, "SELECT * FROM stalled").await;
+    assert!(state == "40001" && message.contains("stalled"), "{message}");
+}
+
+#[tokio::test]
+async fn min_timestamp_delays_reads_until_it_is_published() {
+    let (_cluster, client) = start_with_schema(&[]).await;
+    let min_timestamp = query_integer(&client, "SELECT mz_now()").await + 300;
+    assert!(
+        query_integer(&client, &format!("SET min_timestamp = {min_timestamp}; SELECT mz_now()")).await >= min_timestamp
+    );
+    query_rows(&client, &format!("SET min_timestamp = {}; SET statement_timeout = 50", i64::MAX)).await;
+    assert_eq!(query_error(&client, "SELECT mz_now()").await.0, "57014");
+    assert!(query_integer(&client, "RESET ALL; SELECT mz_now()").await >= min_timestamp);
+}
+
+#[tokio::test]
+async fn signals_reach_a_session_on_another_frontend() {
+    let (cluster, client) = start_with_schema(&[]).await;
+    let operator = cluster.connect(1).await;
+    let process_id = query_integer(&client, "SELECT pg_backend_pid()").await;
+    let state_sql = format!("SELECT state FROM pg_stat_activity WHERE pid = {process_id}");
+    let blocked_sql = format!("SELECT * FROM docks AS OF {}", i64::MAX);
+
+    let (error, ()) = tokio::join!(query_error(&client, &blocked_sql), async {
+        wait_until_rows(&operator, &state_sql, &["active"]).await;
+        let address = cluster.get_node("frontend-1").sql_address.unwrap();
+        let stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        client.cancel_token().cancel_query_raw(stream, NoTls).await.unwrap();
+    });
+    assert_eq!(error.0, "57014");
+
+    let (error, ()) = tokio::join!(query_error(&client, &blocked_sql), async {
+        wait_until_rows(&operator, &state_sql, &["active"]).await;
+        assert_eq!(query_rows(&operator, &format!("SELECT pg_terminate_backend({process_id})")).await, ["t"]);
+    });
+    assert_eq!(error.0, "57P01");
+    wait_until_rows(&operator, &state_sql, &[]).await;
+}
+
+#[tokio::test]
+async fn idle_and_vanished_clients_release_their_holds() {
+    let (cluster, operator) = start_with_schema(&[]).await;
+    let idle = cluster.connect(1).await;
+    query_rows(&idle, "SET idle_in_transaction_session_timeout = '100ms'; BEGIN; SELECT * FROM docks").await;
+    let (vanished, connection) = tokio_postgres::connect(&cluster.get_url(1), NoTls).await.unwrap();
+    let connection = tokio::spawn(connection);
+    let blocked_sql = format!("BEGIN; SELECT * FROM docks; SELECT * FROM docks AS OF {}", i64::MAX);
+    assert!(tokio::time::timeout(Duration::from_millis(200), vanished.simple_query(&blocked_sql)).await.is_err());
+    connection.abort();
+    wait_until_rows(&operator, "SELECT count(*) FROM pg_stat_activity", &["1"]).await;
+    wait_until_rows(
+        &operator,
+        "SELECT * FROM tidemark.holds WHERE kind = 'snapshot' AND age_ms > 0 AND pid IS NULL",
+        &[],
+    )
+    .await;
+    assert!(idle.simple_query("SELECT 1").await.is_err());
+}
+
+#[tokio::test]
+async fn copy_loads_all_rows_or_none() {
+    let (_cluster, client) = start_with_schema(&[]).await;
+    let error =
+        copy_text(&client, "COPY docks FROM STDIN (FORMAT csv)", "1,north,1\n2,south,many\n").await.unwrap_err();
+    assert!(error.as_db_error().unwrap().message().contains("line 2, column \"pallets\""), "{error:?}");
+    assert_eq!(copy_text(&client, "COPY docks FROM STDIN (FORMAT csv)", "1,north,1\n2,south,\n").await.unwrap(), 2);
+    let changes = "U\t3\teast\t3\nD\t1\nU\t2\tsouth\t2\nD\t3\t\\N\t\\N\n";
+    assert_eq!(copy_text(&client, "COPY docks FROM STDIN WITH (CHANGES)", changes).await.unwrap(), 4);
+    let chunks = client.copy_out("COPY site_load TO STDOUT (FORMAT csv, HEADER)").await.unwrap();
+    assert_eq!(chunks.try_collect::<Vec<_>>().await.unwrap().concat(), b"site,pallets\nsouth,2\n");
+}
+
+#[tokio::test]
+async fn limits_are_refused_with_their_sqlstate() {
+    let limits = ["max-connections=1", "max-statement-bytes=1000", "max-copy-bytes=2000", "max-result-bytes=100000"];
+    let flags = limits.map(|limit| format!("--set=frontend.{limit}"));
+    let (cluster, client) = start_with_schema(&flags.each_ref().map(String::as_str)).await;
+    let (state, message) = query_error(&client, &format!("SELECT '{}'", "x".repeat(1000))).await;
+    assert!(state == "54000" && message.contains("max_statement_bytes (1000)"), "{message}");
+    assert_eq!(query_error(&client, &format!("SELECT {}1{}", "(".repeat(450), ")".repeat(450))).await.0, "54001");
+    assert_eq!(query_error(&client, "SELECT * FROM generate_series(1, 1000000)").await.0, "53200");
+
+    let mut sink = std::pin::pin!(client.copy_in("COPY docks FROM STDIN").await.unwrap());
+    for id in 0..300 {
+        sink.send(bytes::Bytes::from(format!("{id}\tnorth\t1\n"))).await.unwrap();
+    }
+    assert_eq!(sink.finish().await.unwrap_err().code().unwrap().code(), "54000");
+    assert_eq!(query_rows(&client, "CREATE ROLE analyst LOGIN; SELECT count(*) FROM docks").await, ["0"]);
+    let refusal = tokio_postgres::connect(&cluster.get_url(0).replace("postgres@", "analyst@"), NoTls).await;
+    assert_eq!(refusal.err().unwrap().code().unwrap().code(), "53300");
+}

@@ -1,0 +1,89 @@
+"""Records one alert each time a shipment becomes late, and neither misses nor repeats one across restarts.
+
+The job subscribes to the view late_shipments. At each progress row it stores the alerts since the
+previous one together with that progress time, in one transaction. After a restart it resumes at
+the stored time. The view's RETAIN HISTORY is the longest downtime that it can bridge.
+
+    python examples/alerting_job.py postgres://postgres@127.0.0.1:6875/postgres
+"""
+
+import argparse
+import sys
+import time
+
+import psycopg
+
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS shipments (id bigint PRIMARY KEY, due_at timestamptz NOT NULL, is_delivered boolean NOT NULL);
+CREATE MATERIALIZED VIEW IF NOT EXISTS late_shipments WITH (RETAIN HISTORY FOR '24h') AS
+    SELECT id FROM shipments WHERE NOT is_delivered AND mz_now() >= due_at;
+CREATE TABLE IF NOT EXISTS alerts (shipment_id bigint NOT NULL, raised_at bigint NOT NULL);
+CREATE TABLE IF NOT EXISTS alert_checkpoints (job text PRIMARY KEY, progress bigint);
+INSERT INTO alert_checkpoints VALUES ('late_shipments', NULL) ON CONFLICT DO NOTHING
+"""
+# Without alerts, the checkpoint still advances this often, so that it stays inside the retained history.
+IDLE_CHECKPOINT_INTERVAL_MS = 5000
+MAX_ATTEMPT_COUNT = 100
+RETRY_DELAY_SECONDS = 0.2
+
+
+class CheckpointMoved(Exception):
+    """Another instance of the job has advanced the checkpoint."""
+
+
+def store_alerts(connection, alerts, checkpoint, progress):
+    """Stores the alerts and moves the checkpoint to progress, atomically."""
+    with connection.transaction():
+        update = "UPDATE alert_checkpoints SET progress = %s WHERE job = 'late_shipments' AND progress IS NOT DISTINCT FROM %s"
+        if connection.execute(update, [progress, checkpoint]).rowcount == 0:
+            raise CheckpointMoved(f"the checkpoint is no longer {checkpoint}")
+        with connection.cursor().copy("COPY alerts FROM STDIN") as copy:
+            for alert in alerts:
+                copy.write_row(alert)
+
+
+def follow_changes(subscriber, writer):
+    """Stores alerts from the checkpoint onwards, and yields each batch once it is stored."""
+    (checkpoint,) = writer.execute("SELECT progress FROM alert_checkpoints WHERE job = 'late_shipments'").fetchone()
+    declare = "DECLARE changes CURSOR FOR SUBSCRIBE late_shipments"
+    if checkpoint is None:
+        subscriber.execute(f"{declare} WITH (PROGRESS)")
+    else:
+        subscriber.execute(f"{declare} WITH (SNAPSHOT = false, PROGRESS) AS OF %s", [checkpoint - 1])
+    # The first progress row precedes the snapshot, so it is no resume point.
+    subscriber.execute("FETCH 1 changes")
+    alerts = []
+    while True:
+        for timestamp, is_progress, diff, shipment_id in subscriber.execute("FETCH 1000 changes"):
+            if not is_progress:
+                if diff > 0:
+                    alerts.append((shipment_id, timestamp))
+            elif alerts or checkpoint is None or timestamp >= checkpoint + IDLE_CHECKPOINT_INTERVAL_MS:
+                store_alerts(writer, alerts, checkpoint, timestamp)
+                yield alerts
+                alerts, checkpoint = [], timestamp
+
+
+def run_job(url):
+    """Runs until it is killed, or until MAX_ATTEMPT_COUNT consecutive attempts fail."""
+    failure_count = 0
+    while True:
+        try:
+            with psycopg.connect(url, autocommit=True) as writer, psycopg.connect(url) as subscriber:
+                writer.execute(SCHEMA)
+                for alerts in follow_changes(subscriber, writer):
+                    failure_count = 0
+                    print(f"stored {len(alerts)} alerts", flush=True)
+        # Error 72000, a checkpoint older than the history, is not among these: it needs an operator.
+        except (psycopg.OperationalError, CheckpointMoved) as error:
+            failure_count += 1
+            if failure_count == MAX_ATTEMPT_COUNT:
+                raise
+            print(f"retrying after: {error}", file=sys.stderr)
+            time.sleep(RETRY_DELAY_SECONDS)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("url", help="a PostgreSQL connection URL, which may list several frontends")
+    run_job(parser.parse_args().url)
