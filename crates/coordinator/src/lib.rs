@@ -15,6 +15,8 @@ mod placement;
 mod register;
 mod state;
 mod term;
+#[cfg(test)]
+mod tests;
 
 use std::path::PathBuf;
 use std::sync::Arc;

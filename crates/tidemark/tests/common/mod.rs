@@ -43,7 +43,13 @@ impl TestCluster {
 
     /// Starts one node of each role, for tests of SQL.
     pub fn start_small() -> Self {
-        Self::start(&["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"])
+        Self::start(&[
+            "--coordinators=1",
+            "--frontends=1",
+            "--ingest-workers=1",
+            "--clusters=1",
+            "--workers-per-cluster=1",
+        ])
     }
 
     pub fn start_in(directory: tempfile::TempDir, flags: &[&str]) -> Self {

@@ -1,0 +1,225 @@
+//! The leader against the replicated state, with simulated workers and time.
+
+use std::collections::BTreeSet;
+
+use clap::Parser;
+use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
+use tidemark_rpc::control::{NodeReport, Registration, Report};
+use tidemark_rpc::*;
+use tidemark_timeline::FrontierReport;
+
+use crate::leader::Leader;
+use crate::metadata_draft::ChangeRequest;
+use crate::state::{Command, State, decode_named};
+
+#[derive(Parser)]
+struct Options {
+    #[command(flatten)]
+    config: crate::Config,
+}
+
+struct Harness {
+    state: State,
+    leader: Leader,
+    now_ms: u64,
+    silent: BTreeSet<NodeId>,
+    next_request_id: u128,
+}
+
+fn create_leader(state: &State, now_ms: u64) -> Leader {
+    Leader::new(&Options::parse_from(["test"]).config, state, now_ms)
+}
+
+impl Harness {
+    fn new() -> Self {
+        let state = State::default();
+        Self { leader: create_leader(&state, 0), state, now_ms: 0, silent: BTreeSet::new(), next_request_id: 0 }
+    }
+
+    /// Lets every live node report as caught up, and commits one cut through its encoding.
+    fn commit_cut(&mut self) -> std::sync::Arc<Cut> {
+        self.now_ms += 10;
+        let metadata = self.state.metadata.clone();
+        let frontiers =
+            FrontierReport { metadata_version: metadata.version, upper: Timestamp::MAX, exceptions: Vec::new() };
+        for node in metadata.nodes.keys().filter(|node| !self.silent.contains(node)).copied().collect::<Vec<_>>() {
+            self.send_report(node, Report::Frontiers(frontiers.clone()));
+        }
+        let command = self.leader.build_command(&self.state, 1_000_000 + self.now_ms, self.now_ms);
+        let decoded: Command = decode_named(&rmp_serde::to_vec_named(&command).unwrap()).unwrap();
+        assert!(self.state.apply_command(&decoded).unwrap());
+        self.leader.record_commit(command, &self.state, self.now_ms);
+        decoded.cut
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        (0..duration_ms / 10).for_each(|_| drop(self.commit_cut()));
+    }
+
+    fn send_report(&mut self, node: NodeId, report: Report) {
+        self.next_request_id += 1;
+        let sequence = (self.state.metadata.nodes[&node].incarnation, self.next_request_id as u64);
+        self.leader.record_report(NodeReport { node, sequence, report }, self.now_ms);
+    }
+
+    fn submit_request(&mut self, request: ChangeRequest) {
+        self.next_request_id += 1;
+        self.leader.submit_request(self.next_request_id, request, self.now_ms);
+        self.commit_cut();
+    }
+
+    fn register_node(&mut self, name: &str, role: Role) -> NodeId {
+        let cluster = (role == Role::Compute).then(|| ("main".to_owned(), 1));
+        let registration =
+            Registration { name: name.into(), role, address: format!("{name}:1"), coordinator_index: None, cluster };
+        self.submit_request(ChangeRequest::Register(registration));
+        self.state.metadata.find_node(name).unwrap().id
+    }
+
+    fn bind_ddl(&self, sql: &str) -> ChangeRequest {
+        let statement = tidemark_sql::parse(sql).unwrap().remove(0);
+        let bound = tidemark_sql::bind(&self.state.metadata.catalog, &Default::default(), &statement, &[]).unwrap();
+        let tidemark_sql::Plan::Ddl(plan) = bound.plan else { panic!("{sql} is no DDL") };
+        ChangeRequest::ExecuteDdl(plan.operations)
+    }
+
+    fn execute_ddl(&mut self, sql: &str) {
+        self.submit_request(self.bind_ddl(sql));
+    }
+
+    fn count_replicas<const N: usize>(&self, nodes: [NodeId; N]) -> [usize; N] {
+        nodes.map(|node| self.state.metadata.count_replicas(node))
+    }
+
+    fn report_head(&mut self, node: NodeId, index: u64, tables: &[(u32, u64)]) {
+        let tables = tables.iter().map(|(table, index)| (CollectionId(*table), *index)).collect();
+        self.send_report(node, Report::LogHead(LogHead { log: LogId(0), position: build_position(index), tables }));
+    }
+}
+
+fn build_position(index: u64) -> LogPosition {
+    LogPosition { index, ..LogPosition::default() }
+}
+
+fn start_with_log() -> (Harness, [NodeId; 3]) {
+    let mut harness = Harness::new();
+    let workers = ["a", "b", "c"].map(|name| harness.register_node(name, Role::Ingest));
+    (harness, workers)
+}
+
+#[test]
+fn views_leave_a_dead_worker_and_return_to_it() {
+    let mut harness = Harness::new();
+    let workers = ["a", "b"].map(|name| harness.register_node(name, Role::Compute));
+    (0..12).for_each(|index| harness.execute_ddl(&format!("CREATE MATERIALIZED VIEW v{index} AS SELECT 1 AS a")));
+    assert_eq!(harness.count_replicas(workers), [6, 6]);
+    harness.silent.insert(workers[0]);
+    harness.run_for(1900);
+    assert_eq!(harness.count_replicas(workers), [6, 6]);
+    harness.run_for(300);
+    assert_eq!(harness.count_replicas(workers), [0, 12]);
+    harness.silent.clear();
+    harness.run_for(5000);
+    assert_eq!(harness.count_replicas(workers), [6, 6]);
+}
+
+#[test]
+fn a_pause_of_the_leader_marks_no_node_as_down() {
+    let (mut harness, workers) = start_with_log();
+    harness.silent.extend(workers);
+    harness.now_ms += 60_000;
+    harness.run_for(500);
+    assert!(harness.state.metadata.nodes.values().all(|node| node.status == NodeStatus::Up));
+}
+
+#[test]
+fn a_lost_log_replica_retires_once_the_new_voters_are_reported() {
+    let (mut harness, [a, b, c]) = start_with_log();
+    let spare = harness.register_node("d", Role::Ingest);
+    harness.silent.insert(b);
+    harness.run_for(7000);
+    let log = harness.state.metadata.logs[&LogId(0)].clone();
+    assert_eq!((log.replicas, log.retiring), (vec![a, c, spare], vec![b]));
+    let status = LogStatus { log: LogId(0), checkpoint: 0, leader_voters: Some(vec![spare, c, a]) };
+    harness.send_report(a, Report::LogStatus(status));
+    harness.run_for(600);
+    assert_eq!(harness.count_replicas([b]), [0]);
+}
+
+#[test]
+fn a_cut_lists_changed_tables_and_ignores_an_older_head() {
+    let (mut harness, [a, b, _]) = start_with_log();
+    harness.report_head(a, 5, &[(1, 5)]);
+    harness.commit_cut();
+    harness.report_head(a, 9, &[(1, 5), (2, 8)]);
+    harness.report_head(b, 7, &[]);
+    let advance = harness.commit_cut().logs[0].clone();
+    assert_eq!((advance.position.index, advance.tables), (9, vec![CollectionId(2)]));
+    harness.leader = create_leader(&harness.state, harness.now_ms);
+    harness.report_head(b, 7, &[]);
+    assert_eq!(harness.commit_cut().logs, []);
+}
+
+#[test]
+fn a_decision_waits_for_its_prepares_commits_once_and_expires_at_its_deadline() {
+    let (mut harness, [a, ..]) = start_with_log();
+    let deadline = harness.state.last_cut + 100;
+    let [covered, uncovered] = [4, 50].map(|index| CommitDecision {
+        id: TransactionId { deadline, nonce: index.into() },
+        prepares: vec![(LogId(0), build_position(index))],
+        tables: Vec::new(),
+    });
+    harness.leader.submit_decision(covered.clone(), harness.now_ms);
+    harness.leader.submit_decision(uncovered.clone(), harness.now_ms);
+    assert_eq!(harness.commit_cut().logs, []);
+    harness.report_head(a, 4, &[]);
+    let cut = harness.commit_cut();
+    assert_eq!(cut.logs[0].commits, [covered.id]);
+
+    harness.leader = create_leader(&harness.state, harness.now_ms);
+    harness.leader.submit_decision(covered.clone(), harness.now_ms);
+    harness.leader.submit_decision(uncovered.clone(), harness.now_ms);
+    assert_eq!(harness.commit_cut().logs, []);
+    assert_eq!(harness.state.find_outcome(uncovered.id), None);
+    harness.run_for(100);
+    harness.report_head(a, 50, &[]);
+    assert_eq!(harness.commit_cut().logs[0].commits, []);
+    assert_eq!(harness.state.find_outcome(covered.id), Some(CommitOutcome::Committed(cut.timestamp)));
+    assert_eq!(harness.state.find_outcome(uncovered.id), Some(CommitOutcome::Expired));
+    harness.run_for(61_000);
+    assert_eq!(harness.state.find_outcome(covered.id), Some(CommitOutcome::Unknown));
+}
+
+#[test]
+fn cuts_are_discarded_only_behind_every_live_checkpoint() {
+    let (mut harness, workers) = start_with_log();
+    harness.report_head(workers[0], 5, &[]);
+    let through = harness.commit_cut().timestamp;
+    for node in workers {
+        assert!(
+            matches!(harness.state.get_cut_history(LogId(0), 0), CutHistory::Cuts { advances, .. } if advances.len() == 1)
+        );
+        harness.send_report(
+            node,
+            Report::LogStatus(LogStatus { log: LogId(0), checkpoint: through, leader_voters: None }),
+        );
+        harness.run_for(200);
+    }
+    assert_eq!(harness.state.get_cut_history(LogId(0), 0), CutHistory::Compacted { through });
+}
+
+#[test]
+fn a_retried_request_applies_once_and_the_state_survives_a_snapshot() {
+    let (mut harness, [a, ..]) = start_with_log();
+    let request = harness
+        .bind_ddl("CREATE TABLE t (a int PRIMARY KEY, b numeric DEFAULT 1.5) PARTITION BY HASH (a) PARTITIONS 2");
+    for request_id in [u128::MAX, u128::MAX, u128::MAX - 1] {
+        harness.leader.submit_request(request_id, request.clone(), harness.now_ms);
+        harness.report_head(a, harness.now_ms, &[]);
+        harness.commit_cut();
+    }
+    assert!(harness.state.find_result(u128::MAX).unwrap().1.is_ok());
+    assert!(harness.state.find_result(u128::MAX - 1).unwrap().1.is_err());
+    assert_eq!(harness.state.metadata.logs.len(), 3);
+    assert_eq!(State::decode(&harness.state.encode().unwrap()).unwrap(), harness.state);
+}
