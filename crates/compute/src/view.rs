@@ -145,7 +145,7 @@ impl View {
 
     fn register_partition(&self, as_of: Timestamp) -> HostedPartition {
         let key_columns = self.item.get_key_columns().to_vec();
-        let partition = self.worker.host.create_partition(self.get_partition_id(), key_columns, as_of);
+        let partition = self.worker.host.create_restoring_partition(self.get_partition_id(), key_columns, as_of);
         partition.set_restoring_history(self.get_required_since() < as_of);
         partition
     }

@@ -122,7 +122,24 @@ impl PartitionHost {
     /// Serves `store` as `id`, replacing an earlier registration. From now on its upper must advance
     /// only through [`HostedPartition::advance_upper`].
     pub fn register_partition(&self, id: PartitionId, store: Arc<Partition>) -> HostedPartition {
-        let replica = Arc::new(Replica::new(id, store));
+        self.register_replica(Replica::new(id, store))
+    }
+
+    /// Like [`PartitionHost::create_partition`], with [`HostedPartition::set_restoring_history`] set
+    /// before any request can see the partition.
+    pub fn create_restoring_partition(
+        &self,
+        id: PartitionId,
+        key_columns: Vec<usize>,
+        as_of: Timestamp,
+    ) -> HostedPartition {
+        let replica = Replica::new(id, Arc::new(Partition::new(key_columns, as_of)));
+        replica.is_restoring_history.store(true, Ordering::SeqCst);
+        self.register_replica(replica)
+    }
+
+    fn register_replica(&self, replica: Replica) -> HostedPartition {
+        let (id, replica) = (replica.id, Arc::new(replica));
         replica.update_indexes(&self.state.cluster.get_metadata().catalog);
         let previous = self.state.replicas.rcu(|replicas| {
             let mut replicas = HashMap::clone(replicas);

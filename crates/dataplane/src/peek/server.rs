@@ -96,6 +96,9 @@ fn serve_request(
         if let Progress::Finished(outcome) = progress {
             outcomes.push((index, outcome));
         } else if let Ok(slot) = host.parking_slots.clone().try_acquire_owned() {
+            if matches!(progress, Progress::Scanning(_)) {
+                outcomes.push((index, Outcome::Running));
+            }
             deferred.push((index, progress, slot));
         } else {
             let message = format!(

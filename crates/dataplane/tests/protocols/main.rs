@@ -1,0 +1,6 @@
+//! Hosts and clients over real sockets, with the coordinator's feed replaced by channels.
+
+mod fixture;
+mod peeks;
+mod retention;
+mod streams;

@@ -1,0 +1,97 @@
+//! Compaction, snapshot holds and the history budget.
+
+use tidemark_dataplane::{
+    HostConfig, IntrospectionClient, PeekClient, StreamClient, StreamError, StreamSource, StreamStart,
+};
+use tidemark_repr::SqlState;
+use tidemark_sql::catalog::CatalogOp;
+
+use crate::fixture::*;
+use crate::peeks::read_rows;
+
+#[tokio::test]
+async fn compaction_keeps_held_times_and_refuses_the_others() {
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("orders", &[1]);
+    let hosted = load_partition(&worker, partition, 10);
+    (101..=120).for_each(|timestamp| rewrite_rows(&hosted, timestamp, 10));
+    deployment.allow_compaction(110, 120, vec![105]);
+    wait_until(|| hosted.get_store().get_since() == 110).await;
+
+    let client = PeekClient::new(deployment.client_view.clone());
+    for timestamp in [105, 110, 115, 120] {
+        assert_eq!(
+            read_rows(&client, timestamp, build_lookup(partition, 3)).await,
+            Ok(vec![(vec![3, timestamp as i64], 1)])
+        );
+    }
+    let error = read_rows(&client, 106, build_lookup(partition, 3)).await.unwrap_err();
+    assert_eq!(error.state, SqlState::SNAPSHOT_TOO_OLD);
+    assert_eq!(error.message, "timestamp 106 is no longer readable in \"orders\", whose since is 110");
+
+    let streams = StreamClient::new(deployment.client_view.clone());
+    let open_stream = |time| streams.open(vec![StreamSource { partition, mfp: None }], StreamStart::After { time });
+    assert_eq!(run_with_timeout(open_stream(110).recv()).await.unwrap().updates[0].batch.timestamp, 111);
+    let expected = StreamError::Compacted { collection: partition.collection, timestamp: 109, since: 110 };
+    assert_eq!(run_with_timeout(open_stream(109).recv()).await, Err(expected));
+
+    deployment.allow_compaction(120, 120, vec![]);
+    wait_until(|| hosted.get_store().get_stats().get_history_bytes() == 0).await;
+    let introspection = IntrospectionClient::new(deployment.client_view.clone());
+    let status = run_with_timeout(async {
+        loop {
+            if let Some(status) = introspection.fetch_statuses().await.pop() {
+                break status;
+            }
+        }
+    });
+    let status = status.await;
+    assert_eq!((status.since, status.upper, status.row_count, status.history_bytes), (120, 121, 10, 0));
+}
+
+#[tokio::test]
+async fn requests_wait_for_history_that_is_being_restored() {
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, 1);
+    hosted.set_restoring_history(true);
+    let mut call = PeekClient::new(deployment.client_view.clone()).peek_all(95, vec![build_lookup(partition, 0)]);
+    let streams = StreamClient::new(deployment.client_view.clone());
+    let mut stream = streams.open(vec![StreamSource { partition, mfp: None }], StreamStart::After { time: 95 });
+    assert_pending(call.wait()).await;
+    assert_pending(stream.recv()).await;
+
+    let change = build_batch(98, &[(0, 7, -1), (0, 100, 1)]);
+    hosted.get_store().restore_history(90, vec![change.clone().into()]);
+    hosted.set_restoring_history(false);
+    assert_eq!(unpack_rows(&run_with_timeout(call.wait()).await.unwrap()[0]), [(vec![0, 7], 1)]);
+    assert_eq!(run_with_timeout(stream.recv()).await.unwrap().updates[0].batch, change);
+}
+
+#[tokio::test]
+async fn the_budget_revokes_the_oldest_holds_but_not_retained_history() {
+    const BUDGET_BYTES: usize = 400_000;
+    const END: u64 = 100_000;
+    let deployment = Deployment::start().await;
+    let config = HostConfig { history_budget_bytes: BUDGET_BYTES, ..HostConfig::default() };
+    let worker = deployment.start_worker_with_config(1, config).await;
+    let (held, retained) = (deployment.create_view("held", &[1]), deployment.create_view("retained", &[1]));
+    deployment.apply_operation(CatalogOp::SetRetainHistory { id: retained.collection, retain_history_ms: END });
+    let hosted = [load_partition(&worker, held, 400), load_partition(&worker, retained, 10)];
+    for timestamp in (1000..=END).step_by(1000) {
+        rewrite_rows(&hosted[0], timestamp, 400);
+        rewrite_rows(&hosted[1], timestamp, 10);
+    }
+    deployment.allow_compaction(AS_OF, END, vec![2000, END - 5000]);
+    deployment.publish_timestamp(END);
+    wait_until(|| worker.host.list_statuses().iter().map(|status| status.history_bytes).sum::<usize>() <= BUDGET_BYTES)
+        .await;
+
+    let client = PeekClient::new(deployment.client_view.clone());
+    assert_eq!(read_rows(&client, 2000, build_lookup(held, 0)).await.unwrap_err().state, SqlState::SNAPSHOT_TOO_OLD);
+    assert_eq!(read_rows(&client, END - 5000, build_lookup(held, 0)).await, Ok(vec![(vec![0, 95_000], 1)]));
+    assert_eq!(read_rows(&client, 2000, build_lookup(retained, 0)).await, Ok(vec![(vec![0, 2000], 1)]));
+    assert!(!worker.host.is_history_over_budget());
+}

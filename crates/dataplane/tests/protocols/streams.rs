@@ -1,0 +1,193 @@
+//! Exactly-once delivery, flow control and failover of update streams.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_dataplane::{StreamClient, StreamError, StreamSource, StreamStart, UpdateStream};
+use tidemark_expr::{Comparison, Mfp, ScalarExpr};
+use tidemark_repr::{Datum, Diff, NodeId, PartitionId, Timestamp};
+use tidemark_timeline::FrontierException;
+
+use crate::fixture::*;
+
+/// Follows a partition of which [`rewrite_rows`] changes the same keys at every timestamp.
+struct Follower {
+    stream: UpdateStream,
+    /// The first key that passes the filter, and the number of rows of the partition.
+    keys: std::ops::Range<i64>,
+    changed_row_count: i64,
+    contents: BTreeMap<Vec<i64>, Diff>,
+    upper: Timestamp,
+}
+
+impl Follower {
+    fn open(
+        client: &StreamClient,
+        partition: PartitionId,
+        keys: std::ops::Range<i64>,
+        changed_row_count: i64,
+        as_of: Timestamp,
+    ) -> Self {
+        let first_key = ScalarExpr::new_literal(Datum::Int(keys.start - 1));
+        let filter = ScalarExpr::new_comparison(Comparison::Gt, ScalarExpr::Column(0), first_key);
+        let mfp = (keys.start > 0).then(|| Arc::new(Mfp::new(2).filter([filter])));
+        let stream = client.open(vec![StreamSource { partition, mfp }], StreamStart::Snapshot { as_of });
+        Self { stream, keys, changed_row_count, contents: BTreeMap::new(), upper: as_of }
+    }
+
+    /// Checks the contents at every timestamp through `timestamp`.
+    async fn follow_through(&mut self, timestamp: Timestamp) {
+        while self.upper <= timestamp {
+            let advance = run_with_timeout(self.stream.recv()).await.unwrap();
+            let mut updates = advance.updates.into_iter().peekable();
+            for time in self.upper..advance.upper {
+                while let Some(update) = updates.next_if(|update| update.batch.timestamp == time) {
+                    add_rows(&mut self.contents, &update.batch.rows);
+                }
+                let get_value = |key| if key < self.changed_row_count { time as i64 } else { AS_OF as i64 };
+                let expected = self.keys.clone().map(|key| (vec![key, get_value(key)], 1));
+                assert!(self.contents.clone().into_iter().eq(expected), "wrong contents at {time}");
+            }
+            assert_eq!(updates.next(), None);
+            self.upper = advance.upper;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stream_advances_only_when_all_sources_have() {
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partitions = ["a", "b"].map(|name| deployment.create_view(name, &[1]));
+    let hosted = partitions.map(|partition| load_partition(&worker, partition, 1));
+    let client = StreamClient::new(deployment.client_view.clone());
+    let sources = partitions.map(|partition| StreamSource { partition, mfp: None });
+    let mut stream = client.open(sources.into(), StreamStart::After { time: 101 });
+    (101..=104).for_each(|timestamp| rewrite_rows(&hosted[0], timestamp, 1));
+    assert_pending(stream.recv()).await;
+
+    rewrite_rows(&hosted[1], 103, 1);
+    let mut updates = Vec::new();
+    loop {
+        let advance = run_with_timeout(stream.recv()).await.unwrap();
+        updates.extend(advance.updates.iter().map(|update| (update.batch.timestamp, update.source)));
+        if advance.upper == 104 {
+            break;
+        }
+    }
+    assert_eq!(updates, [(102, 0), (103, 0), (103, 1)]);
+
+    deployment.drop_view(partitions[1]);
+    drop(hosted);
+    assert_eq!(
+        run_with_timeout(stream.recv()).await,
+        Err(StreamError::Dropped { collection: partitions[1].collection })
+    );
+}
+
+#[tokio::test]
+async fn a_consumer_that_stops_reading_delays_no_other_and_catches_up() {
+    const ROW_COUNT: i64 = 3000;
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, ROW_COUNT);
+    let client = StreamClient::new(deployment.client_view.clone());
+    let [mut fast, mut slow, mut filtered] =
+        [0, 0, 1].map(|first_key| Follower::open(&client, partition, first_key..ROW_COUNT, ROW_COUNT, AS_OF));
+    for timestamp in 101..=200 {
+        rewrite_rows(&hosted, timestamp, ROW_COUNT);
+        fast.follow_through(timestamp).await;
+    }
+    slow.follow_through(AS_OF).await;
+    assert!(slow.upper < 150, "the worker sent through {} without credit", slow.upper);
+    slow.follow_through(200).await;
+    filtered.follow_through(200).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_cut_off_restarts_on_another_replica() {
+    const ROW_COUNT: i64 = 300_000;
+    let deployment = Deployment::start().await;
+    let workers = [deployment.start_worker(1).await, deployment.start_worker(2).await];
+    let partition = deployment.create_view("a", &[1]);
+    let _hosted = workers.each_ref().map(|worker| load_partition(worker, partition, ROW_COUNT));
+    let client = StreamClient::new(deployment.client_view.clone());
+    let mut large = Follower::open(&client, partition, 0..ROW_COUNT, 0, AS_OF);
+    // Blocking the client's only thread lets the worker send no more than the initial credit.
+    tokio::time::sleep(std::time::Duration::from_millis(3)).await;
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    let [first, _second] = workers;
+    drop(first);
+    deployment.place_view(partition, &[2]);
+    large.follow_through(AS_OF).await;
+}
+
+#[tokio::test]
+async fn a_stream_leaves_a_replica_that_advances_but_lags() {
+    let deployment = Deployment::start().await;
+    let workers = [deployment.start_worker(1).await, deployment.start_worker(2).await];
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = workers.each_ref().map(|worker| load_partition(worker, partition, 1));
+    let client = StreamClient::new(deployment.client_view.clone());
+    let mut stream = client.open(vec![StreamSource { partition, mfp: None }], StreamStart::After { time: AS_OF });
+    deployment.place_view(partition, &[1, 2]);
+    hosted[1].advance_upper(1_000_001);
+    let exception = FrontierException { partition, upper: 101, is_hydrated: true };
+    deployment
+        .summary
+        .send_modify(|summary| Arc::make_mut(summary).exceptions.extend([((partition, NodeId(1)), exception)]));
+    deployment.publish_timestamp(1_000_000);
+    let mut upper = AS_OF + 1;
+    while upper < 1_000_000 {
+        assert!(upper < 100_000, "the stream stayed on the lagging replica");
+        hosted[0].advance_upper(upper + 1);
+        upper = run_with_timeout(stream.recv()).await.unwrap().upper;
+    }
+}
+
+/// One of two replicas at a time is paused, stalled, restarted or rebuilt, while streams come and go.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn streams_are_exact_under_random_faults() {
+    const ROW_COUNT: i64 = 50;
+    let run_seed = async |seed: u64| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let deployment = Deployment::start().await;
+        let mut workers = [deployment.start_worker(1).await, deployment.start_worker(2).await];
+        let partition = deployment.create_view("a", &[1, 2]);
+        let mut hosted = workers.each_ref().map(|worker| load_partition(worker, partition, ROW_COUNT));
+        let client = StreamClient::new(deployment.client_view.clone());
+        let (mut followers, mut timestamp) = (Vec::new(), AS_OF);
+        for _ in 0..12 {
+            let (first_key, as_of) = (random.random_range(0..3) * 10, random.random_range(AS_OF..timestamp + 3));
+            followers.push(Follower::open(&client, partition, first_key..ROW_COUNT, 25, as_of));
+            followers.retain(|_| random.random_bool(0.9));
+            let (faulty, fault) = (random.random_range(0..2), random.random_range(0..4));
+            let pause = if fault == 0 { Some(workers[faulty].pause().await) } else { None };
+            if fault == 1 {
+                workers[faulty] = deployment.start_worker(faulty as u32 + 1).await;
+            }
+            if fault == 1 || fault == 2 {
+                hosted[faulty] = load_partition(&workers[faulty], partition, ROW_COUNT);
+            }
+            for _ in 0..random.random_range(1..8) {
+                timestamp += 1;
+                rewrite_rows(&hosted[1 - faulty], timestamp, 25);
+                deployment.publish_timestamp(timestamp);
+                for follower in followers.iter_mut().filter(|_| random.random_bool(0.7)) {
+                    follower.follow_through(timestamp).await;
+                }
+            }
+            drop(pause);
+            (hosted[faulty].get_store().get_upper()..=timestamp)
+                .for_each(|time| rewrite_rows(&hosted[faulty], time, 25));
+            deployment.allow_compaction(AS_OF, timestamp, vec![]);
+        }
+        for follower in &mut followers {
+            follower.follow_through(timestamp).await;
+        }
+    };
+    futures::future::join_all((0..8).map(run_seed)).await;
+}
