@@ -37,7 +37,13 @@ pub fn resolve_function(name: &str, arguments: &[ScalarType], zone: TimeZone) ->
         ("least", [_, ..]) => unify(Function::Least),
         ("nullif", _) => {
             let equality = resolve_operator("=", arguments, zone)?;
-            let result_type = equality.argument_types[0];
+            let result_type = match equality.argument_types[0] {
+                ScalarType::Varchar(_) => ScalarType::Text,
+                widened if arguments[0].get_category() == 'D' && widened != arguments[0] => {
+                    return Err(SqlError::unsupported(format!("NULLIF of {} and {widened}", arguments[0])));
+                }
+                other => other,
+            };
             Ok(Resolution { function: Function::NullIf, result_type, ..equality })
         }
         _ => resolve_builtin(name, arguments, zone, false)

@@ -10,7 +10,8 @@ use tidemark_repr::{Arena, Column, Datum, Numeric, ScalarType, SqlResult, TimeZo
 use crate::builtin::array::split_by_delimiter;
 use crate::builtin::datetime::shift_datum;
 use crate::builtin::json::{extract_text, require_kind};
-use crate::builtin::pattern::{list_matches, split_by_regex, store_groups};
+use crate::builtin::pattern::split_by_regex;
+use crate::builtin::regex::Regex;
 use crate::builtin::{Call, report_invalid_parameter};
 use crate::overload::{Signature, select_overload};
 use crate::resolve::report_function_mismatch;
@@ -160,8 +161,9 @@ impl TableFunction {
                     emit(&[call.store_text(&key)?, convert_json(value)][..self.get_arity()])
                 })
             }
-            Self::RegexpMatches => list_matches(call.get_text(0)?, call.get_text(1)?, call.get_text_or(2, ""))?
-                .try_for_each(|captures| emit(&[store_groups(&captures, arena)])),
+            Self::RegexpMatches => Regex::compile(call.get_text(1)?, call.get_text_or(2, ""))?
+                .list_selected_matches(call.get_text(0)?)
+                .try_for_each(|found| emit(&[arena.store_array(found.list_captures())])),
             Self::RegexpSplitToTable => split_by_regex(&call)?.into_iter().try_for_each(|part| emit(&[part])),
             Self::StringToTable => split_by_delimiter(&call).into_iter().flatten().try_for_each(|part| emit(&[part])),
         }

@@ -137,10 +137,7 @@ impl RowBatchBuilder {
 
     /// Creates an empty builder with room for `byte_size` bytes.
     pub fn with_capacity(byte_size: usize) -> Self {
-        Self {
-            entry_count: 0,
-            bytes: Vec::with_capacity(byte_size),
-        }
+        Self { entry_count: 0, bytes: Vec::with_capacity(byte_size) }
     }
 
     /// Returns the number of entries.
@@ -203,10 +200,7 @@ impl RowBatchBuilder {
         if self.bytes.capacity() > MAX_RETAINED_BYTES {
             return std::mem::take(self).into_batch();
         }
-        let batch = RowBatch {
-            entry_count: self.entry_count,
-            bytes: Bytes::copy_from_slice(&self.bytes),
-        };
+        let batch = RowBatch { entry_count: self.entry_count, bytes: Bytes::copy_from_slice(&self.bytes) };
         self.clear();
         batch
     }
@@ -219,10 +213,7 @@ impl RowBatchBuilder {
     }
 
     fn into_batch(self) -> RowBatch {
-        RowBatch {
-            entry_count: self.entry_count,
-            bytes: self.bytes.into_boxed_slice().into(),
-        }
+        RowBatch { entry_count: self.entry_count, bytes: self.bytes.into_boxed_slice().into() }
     }
 }
 
@@ -242,11 +233,7 @@ pub struct UpdateBatch {
 impl UpdateBatch {
     /// Creates a batch without errors.
     pub fn new(timestamp: Timestamp, rows: RowBatch) -> Self {
-        Self {
-            timestamp,
-            rows,
-            errors: Vec::new(),
-        }
+        Self { timestamp, rows, errors: Vec::new() }
     }
 
     /// Returns whether the batch changes neither rows nor errors.
@@ -258,9 +245,8 @@ impl UpdateBatch {
     /// Returns the approximate memory size of the batch in bytes.
     pub fn get_byte_size(&self) -> usize {
         let errors = self.errors.iter();
-        let error_bytes: usize = errors
-            .map(|(error, _)| size_of::<crate::SqlErrorFields>() + error.message.len())
-            .sum();
+        let error_bytes: usize =
+            errors.map(|(error, _)| size_of::<crate::SqlErrorFields>() + error.message.len()).sum();
         size_of::<Self>() + self.rows.get_byte_size() + error_bytes
     }
 }

@@ -3,15 +3,11 @@
 use num_bigint::BigInt;
 
 use crate::datetime::{
-    DAY_US, check_date, check_timestamp, is_infinite_date, is_infinite_timestamp,
-    report_out_of_range,
+    DAY_US, check_date, check_timestamp, is_infinite_date, is_infinite_timestamp, report_out_of_range,
 };
 use crate::numeric::{MAX_LITERAL_DIGITS, compute_power_of_ten};
 use crate::text::{apply_modifier, decode_utf8, parse_text, write_text};
-use crate::{
-    Arena, Datum, Interval, Numeric, RowPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState,
-    TimeZone,
-};
+use crate::{Arena, Datum, Interval, Numeric, RowPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
 
 const EPOCH_DAYS: i32 = 10_957;
 const EPOCH_US: i64 = EPOCH_DAYS as i64 * DAY_US;
@@ -34,10 +30,7 @@ impl<'a> Reader<'a> {
 
     #[inline]
     fn read<const N: usize>(&mut self) -> SqlResult<[u8; N]> {
-        let (head, rest) = self
-            .bytes
-            .split_first_chunk()
-            .ok_or_else(|| self.report_malformed())?;
+        let (head, rest) = self.bytes.split_first_chunk().ok_or_else(|| self.report_malformed())?;
         self.bytes = rest;
         Ok(*head)
     }
@@ -71,52 +64,27 @@ impl<'a> Reader<'a> {
             _ => return Err(self.report_malformed()),
         };
         let scale = u32::from(self.read_u16()?);
-        let groups = self
-            .bytes
-            .split_off(..2 * usize::from(group_count))
-            .ok_or_else(|| self.report_malformed())?;
-        let groups = groups
-            .as_chunks()
-            .0
-            .iter()
-            .map(|group| u32::from(u16::from_be_bytes(*group)));
+        let groups = self.bytes.split_off(..2 * usize::from(group_count)).ok_or_else(|| self.report_malformed())?;
+        let groups = groups.as_chunks().0.iter().map(|group| u32::from(u16::from_be_bytes(*group)));
         let shift = (i32::from(weight) + 1 - i32::from(group_count)) * 4 + scale as i32;
-        let size = (usize::from(group_count) * 4)
-            .max(shift.unsigned_abs() as usize)
-            .max(scale as usize);
+        let size = (usize::from(group_count) * 4).max(shift.unsigned_abs() as usize).max(scale as usize);
         if size > MAX_LITERAL_DIGITS || groups.clone().any(|group| group >= NUMERIC_BASE) {
             return Err(self.report_malformed());
         }
         if group_count <= 4 && shift.abs() <= 18 && scale <= 38 {
-            let digits = groups.fold(0, |sum, group| {
-                sum * i64::from(NUMERIC_BASE) + i64::from(group)
-            }) * sign;
+            let digits = groups.fold(0, |sum, group| sum * i64::from(NUMERIC_BASE) + i64::from(group)) * sign;
             let power = 10i64.pow(shift.unsigned_abs());
-            let coefficient = if shift < 0 {
-                (digits / power).into()
-            } else {
-                i128::from(digits) * i128::from(power)
-            };
-            return Numeric::from_parts(coefficient, scale as u8)
-                .ok_or_else(|| self.report_malformed());
+            let coefficient = if shift < 0 { (digits / power).into() } else { i128::from(digits) * i128::from(power) };
+            return Numeric::from_parts(coefficient, scale as u8).ok_or_else(|| self.report_malformed());
         }
         let digits = groups.fold(BigInt::ZERO, |sum, group| sum * NUMERIC_BASE + group) * sign;
         let power = compute_power_of_ten(shift.unsigned_abs());
-        Numeric::from_big(
-            &if shift < 0 {
-                digits / power
-            } else {
-                digits * power
-            },
-            scale,
-        )
+        Numeric::from_big(&if shift < 0 { digits / power } else { digits * power }, scale)
     }
 
     fn read_array(&mut self, element_type: ScalarType, arena: &'a Arena) -> SqlResult<Datum<'a>> {
-        let (dimension_count, _has_nulls, oid) =
-            (self.read_i32()?, self.read_i32()?, self.read_i32()? as u32);
-        let is_textual = element_type.is_string()
-            && ScalarType::from_oid(oid).is_some_and(ScalarType::is_string);
+        let (dimension_count, _has_nulls, oid) = (self.read_i32()?, self.read_i32()?, self.read_i32()? as u32);
+        let is_textual = element_type.is_string() && ScalarType::from_oid(oid).is_some_and(ScalarType::is_string);
         if oid != element_type.get_oid() && !is_textual {
             let message = format!("binary array has element type {oid} instead of {element_type}");
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
@@ -132,11 +100,7 @@ impl<'a> Reader<'a> {
                 -1 => Datum::Null,
                 length => {
                     let bytes = self.bytes.split_off(..length as u32 as usize);
-                    parse_binary(
-                        bytes.ok_or_else(|| self.report_malformed())?,
-                        element_type,
-                        arena,
-                    )?
+                    parse_binary(bytes.ok_or_else(|| self.report_malformed())?, element_type, arena)?
                 }
             });
         }
@@ -175,30 +139,17 @@ impl<'a> Reader<'a> {
             Type::Jsonb if self.read()? != [JSONB_VERSION] => return Err(self.report_malformed()),
             _ => match scalar_type.get_element_type() {
                 Some(element_type) => self.read_array(element_type, arena)?,
-                None => parse_text(
-                    decode_utf8(std::mem::take(&mut self.bytes))?,
-                    scalar_type,
-                    TimeZone::UTC,
-                    arena,
-                )?,
+                None => parse_text(decode_utf8(std::mem::take(&mut self.bytes))?, scalar_type, TimeZone::UTC, arena)?,
             },
         })
     }
 }
 
 /// Parses `bytes` as `scalar_type` and applies the type's modifier as an assignment does.
-pub fn parse_binary<'a>(
-    bytes: &'a [u8],
-    scalar_type: ScalarType,
-    arena: &'a Arena,
-) -> SqlResult<Datum<'a>> {
+pub fn parse_binary<'a>(bytes: &'a [u8], scalar_type: ScalarType, arena: &'a Arena) -> SqlResult<Datum<'a>> {
     let mut reader = Reader { bytes, scalar_type };
     let datum = reader.read_datum(arena)?;
-    if reader.bytes.is_empty() {
-        Ok(datum)
-    } else {
-        Err(reader.report_malformed())
-    }
+    if reader.bytes.is_empty() { Ok(datum) } else { Err(reader.report_malformed()) }
 }
 
 /// Appends the binary format of `datum`, without a length prefix. NULL appends nothing.
@@ -212,9 +163,7 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
             ScalarType::Int8 | ScalarType::MzTimestamp => output.extend(value.to_be_bytes()),
             _ => output.extend((value as i32).to_be_bytes()),
         },
-        Datum::Float(value) if scalar_type == ScalarType::Float4 => {
-            output.extend((value as f32).to_be_bytes())
-        }
+        Datum::Float(value) if scalar_type == ScalarType::Float4 => output.extend((value as f32).to_be_bytes()),
         Datum::Float(value) => output.extend(value.to_be_bytes()),
         Datum::Numeric(value) => write_numeric(value, output),
         Datum::Text(_) | Datum::Jsonb(_) => {
@@ -222,20 +171,12 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
             write_text(datum, scalar_type, TimeZone::UTC, output);
         }
         Datum::Date(value) => {
-            let shift = if is_infinite_date(value) {
-                0
-            } else {
-                EPOCH_DAYS
-            };
+            let shift = if is_infinite_date(value) { 0 } else { EPOCH_DAYS };
             output.extend(value.saturating_sub(shift).to_be_bytes());
         }
         Datum::Time(value) => output.extend(value.to_be_bytes()),
         Datum::Timestamp(value) | Datum::TimestampTz(value) => {
-            let shift = if is_infinite_timestamp(value) {
-                0
-            } else {
-                EPOCH_US
-            };
+            let shift = if is_infinite_timestamp(value) { 0 } else { EPOCH_US };
             output.extend(value.saturating_sub(shift).to_be_bytes());
         }
         Datum::Interval(value) => {
@@ -246,12 +187,7 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
         Datum::Uuid(bytes) => output.extend(bytes),
         Datum::Bytes(bytes) => output.extend_from_slice(bytes),
         Datum::Array(elements) => match scalar_type.get_element_type() {
-            Some(element_type) => write_array(
-                elements,
-                element_type,
-                scalar_type != ScalarType::Int2Vector,
-                output,
-            ),
+            Some(element_type) => write_array(elements, element_type, scalar_type != ScalarType::Int2Vector, output),
             None => write_record(elements, output),
         },
     }
@@ -268,16 +204,9 @@ fn write_numeric(value: Numeric, output: &mut Vec<u8>) {
         let position = index + padding;
         groups[position / 4] += u16::from(digit - b'0') * [1, 10, 100, 1000][position % 4];
     }
-    let end = groups
-        .iter()
-        .rposition(|group| *group != 0)
-        .map_or(0, |index| index + 1);
+    let end = groups.iter().rposition(|group| *group != 0).map_or(0, |index| index + 1);
     let start = groups.iter().position(|group| *group != 0).unwrap_or(0);
-    let weight = if end == 0 {
-        0
-    } else {
-        end as i16 - 1 - scale.div_ceil(4) as i16
-    };
+    let weight = if end == 0 { 0 } else { end as i16 - 1 - scale.div_ceil(4) as i16 };
     let sign = match coefficient {
         _ if value.is_nan() => NUMERIC_NAN,
         ..0 => NUMERIC_NEGATIVE,
@@ -299,12 +228,7 @@ fn write_with_length(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec
     }
 }
 
-fn write_array(
-    elements: &RowRef,
-    element_type: ScalarType,
-    is_one_based: bool,
-    output: &mut Vec<u8>,
-) {
+fn write_array(elements: &RowRef, element_type: ScalarType, is_one_based: bool, output: &mut Vec<u8>) {
     let has_nulls = elements.iter().any(|element| element.is_null());
     let header = [
         u32::from(!elements.is_empty()),
@@ -314,14 +238,8 @@ fn write_array(
         u32::from(is_one_based),
     ];
     let header_length = if elements.is_empty() { 3 } else { 5 };
-    output.extend(
-        header[..header_length]
-            .iter()
-            .flat_map(|word| word.to_be_bytes()),
-    );
-    elements
-        .iter()
-        .for_each(|element| write_with_length(element, element_type, output));
+    output.extend(header[..header_length].iter().flat_map(|word| word.to_be_bytes()));
+    elements.iter().for_each(|element| write_with_length(element, element_type, output));
 }
 
 /// Appends a record. Its type names no fields, so each has the widest type of its datum.

@@ -99,8 +99,7 @@ impl<'a> Datum<'a> {
 /// Orders floats as PostgreSQL does: the zeros are equal and NaN is the greatest value.
 #[inline]
 pub(crate) fn compare_floats(left: f64, right: f64) -> Ordering {
-    left.partial_cmp(&right)
-        .unwrap_or_else(|| left.is_nan().cmp(&right.is_nan()))
+    left.partial_cmp(&right).unwrap_or_else(|| left.is_nan().cmp(&right.is_nan()))
 }
 
 impl Ord for Datum<'_> {
@@ -121,9 +120,9 @@ fn compare_other_datums(left: &Datum<'_>, right: &Datum<'_>) -> Ordering {
         (Float(left), Float(right)) => compare_floats(*left, *right),
         (Numeric(left), Numeric(right)) => left.cmp(right),
         (Date(left), Date(right)) => left.cmp(right),
-        (Time(left), Time(right))
-        | (Timestamp(left), Timestamp(right))
-        | (TimestampTz(left), TimestampTz(right)) => left.cmp(right),
+        (Time(left), Time(right)) | (Timestamp(left), Timestamp(right)) | (TimestampTz(left), TimestampTz(right)) => {
+            left.cmp(right)
+        }
         (Interval(left), Interval(right)) => left.cmp(right),
         (Uuid(left), Uuid(right)) => left.cmp(right),
         (Jsonb(left), Jsonb(right)) => jsonb::compare_documents(left, right),

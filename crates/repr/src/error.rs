@@ -135,20 +135,12 @@ impl SqlError {
     /// Creates an error without detail or hint.
     #[cold]
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self(Box::new(SqlErrorFields {
-            state,
-            message: message.into(),
-            detail: None,
-            hint: None,
-        }))
+        Self(Box::new(SqlErrorFields { state, message: message.into(), detail: None, hint: None }))
     }
 
     /// Creates the 0A000 error for an unsupported `construct`.
     pub fn unsupported(construct: impl fmt::Display) -> Self {
-        Self::new(
-            SqlState::FEATURE_NOT_SUPPORTED,
-            format!("{construct} is not supported"),
-        )
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{construct} is not supported"))
     }
 
     /// Creates the XX000 error for a violated invariant.

@@ -45,9 +45,7 @@ pub struct PartitionId {
 }
 
 /// The identity of a Raft log entry. Two replicas that hold the same position hold the same prefix.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {
     /// The term of the leader that appended the entry.
     pub term: u64,

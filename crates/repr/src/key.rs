@@ -121,11 +121,7 @@ impl KeyPacker {
     /// Appends a column with the direction and NULL position of an `ORDER BY` item.
     pub fn push_ordered(&mut self, datum: Datum<'_>, is_descending: bool, is_nulls_first: bool) {
         if datum.is_null() {
-            let tag = if is_nulls_first {
-                NULL_FIRST
-            } else {
-                NULL_LAST
-            };
+            let tag = if is_nulls_first { NULL_FIRST } else { NULL_LAST };
             return self.0.push(tag);
         }
         let start = self.0.len();
@@ -213,11 +209,7 @@ fn invert_bytes(bytes: &mut [u8]) {
 pub(crate) fn write_integer(value: i64, output: &mut Vec<u8>) {
     let length = (71 - value.unsigned_abs().leading_zeros()) / 8;
     let tag = i64::from(INT_ZERO) + value.signum() * i64::from(length);
-    let bits = if value < 0 {
-        !value.unsigned_abs()
-    } else {
-        value as u64
-    };
+    let bits = if value < 0 { !value.unsigned_abs() } else { value as u64 };
     output.push(tag as u8);
     let bytes = bits.wrapping_shl(64 - 8 * length).to_be_bytes();
     write_prefix(bytes, length as usize, output);
@@ -268,11 +260,7 @@ fn write_tagged_key(datum: Datum<'_>, output: &mut Vec<u8>) {
         Datum::Bool(value) => output.push(u8::from(value)),
         Datum::Float(value) => {
             // Adding zero turns negative zero into positive zero.
-            let value = if value.is_nan() {
-                f64::NAN
-            } else {
-                value + 0.0
-            };
+            let value = if value.is_nan() { f64::NAN } else { value + 0.0 };
             let bits = value.to_bits() as i64;
             output.extend_from_slice(&(bits ^ (bits >> 63 | i64::MIN)).to_be_bytes());
         }
@@ -285,10 +273,9 @@ fn write_tagged_key(datum: Datum<'_>, output: &mut Vec<u8>) {
         }
         Datum::Text(value) => write_string(value.as_bytes(), output),
         Datum::Date(value) => write_integer(value.into(), output),
-        Datum::Int(value)
-        | Datum::Time(value)
-        | Datum::Timestamp(value)
-        | Datum::TimestampTz(value) => write_integer(value, output),
+        Datum::Int(value) | Datum::Time(value) | Datum::Timestamp(value) | Datum::TimestampTz(value) => {
+            write_integer(value, output)
+        }
         Datum::Interval(value) => {
             output.extend_from_slice(&(value.to_total_microseconds() ^ i128::MIN).to_be_bytes());
         }
@@ -316,15 +303,10 @@ fn mix_bits(mut bits: u64) -> u64 {
 /// generator's increment) modulo `partition_count`, so that feeds can compute it. Stored data
 /// depends on this function.
 #[inline]
-pub fn compute_partition<'a>(
-    datums: impl IntoIterator<Item = Datum<'a>>,
-    partition_count: u32,
-) -> u32 {
+pub fn compute_partition<'a>(datums: impl IntoIterator<Item = Datum<'a>>, partition_count: u32) -> u32 {
     let hash = datums.into_iter().fold(0, |hash, datum| match datum {
         Datum::Int(value) => mix_bits(hash ^ value as u64),
-        other => Key::pack([other])
-            .iter()
-            .fold(hash, |hash, byte| mix_bits(hash ^ u64::from(*byte))),
+        other => Key::pack([other]).iter().fold(hash, |hash, byte| mix_bits(hash ^ u64::from(*byte))),
     });
     (hash % u64::from(partition_count.max(1))) as u32
 }

@@ -27,8 +27,8 @@ pub use numeric::{Numeric, Rounding, compute_power_of_ten, report_division_by_ze
 pub use row::{Datums, Row, RowPacker, RowRef};
 pub use scalar_type::{Column, ElementType, ScalarType, TYPE_DESCRIPTORS, TypeDescriptor};
 pub use text::{
-    apply_modifier, check_integer, decode_hex, decode_utf8, encode_hex, parse_text,
-    report_integer_overflow, to_text, write_text,
+    apply_modifier, check_integer, decode_hex, decode_utf8, encode_hex, parse_text, report_integer_overflow, to_text,
+    write_text,
 };
 
 /// Milliseconds on the single timeline of a deployment.

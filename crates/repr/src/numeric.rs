@@ -38,13 +38,8 @@ pub struct Numeric {
 }
 
 fn report_overflow() -> SqlError {
-    SqlError::new(
-        SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
-        "value overflows numeric format",
-    )
-    .with_detail(format!(
-        "A numeric value has at most {MAX_DIGITS} integer digits."
-    ))
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
+        .with_detail(format!("A numeric value has at most {MAX_DIGITS} integer digits."))
 }
 
 /// Creates the error for a zero divisor.
@@ -87,23 +82,15 @@ pub enum Rounding {
 
 impl Numeric {
     /// Zero with scale 0.
-    pub const ZERO: Self = Self {
-        coefficient: 0,
-        scale: 0,
-    };
+    pub const ZERO: Self = Self { coefficient: 0, scale: 0 };
     /// Not a number.
-    pub const NAN: Self = Self {
-        coefficient: 0,
-        scale: NAN_SCALE,
-    };
+    pub const NAN: Self = Self { coefficient: 0, scale: NAN_SCALE };
 
     /// Creates `coefficient / 10^scale` if both are in range. This inverts `to_parts`.
     #[inline]
     pub fn from_parts(coefficient: i128, scale: u8) -> Option<Self> {
         let is_valid = match scale {
-            0..=MAX_SCALE => {
-                coefficient.unsigned_abs() < POWERS_OF_TEN[MAX_DIGITS as usize] as u128
-            }
+            0..=MAX_SCALE => coefficient.unsigned_abs() < POWERS_OF_TEN[MAX_DIGITS as usize] as u128,
             _ => scale == NAN_SCALE && coefficient == 0,
         };
         is_valid.then_some(Self { coefficient, scale })
@@ -122,12 +109,8 @@ impl Numeric {
         }
         let mut scale = scale.min(MAX_SCALE.into());
         loop {
-            let coefficient =
-                divide_rounded(numerator * compute_power_of_ten(scale), denominator.clone());
-            if let Some(value) = coefficient
-                .to_i128()
-                .and_then(|small| Self::from_parts(small, scale as u8))
-            {
+            let coefficient = divide_rounded(numerator * compute_power_of_ten(scale), denominator.clone());
+            if let Some(value) = coefficient.to_i128().and_then(|small| Self::from_parts(small, scale as u8)) {
                 return Ok(value);
             }
             // 3/10 underestimates the digits per bit, so no digit that fits is dropped.
@@ -144,10 +127,7 @@ impl Numeric {
 
     /// Returns the numerator and the denominator of a value that is not NaN.
     pub fn to_ratio(self) -> (BigInt, BigInt) {
-        (
-            BigInt::from(self.coefficient),
-            compute_power_of_ten(self.get_scale()),
-        )
+        (BigInt::from(self.coefficient), compute_power_of_ten(self.get_scale()))
     }
 
     /// Returns whether this is NaN.
@@ -178,21 +158,12 @@ impl Numeric {
             };
         };
         let sign = if literal.is_negative { -1 } else { 1 };
-        let digits = || {
-            literal
-                .integer
-                .bytes()
-                .chain(literal.fraction.bytes())
-                .map(|digit| digit - b'0')
-        };
+        let digits = || literal.integer.bytes().chain(literal.fraction.bytes()).map(|digit| digit - b'0');
         let digit_count = literal.integer.len() + literal.fraction.len();
         let scale = literal.fraction.len() as i64 - i64::from(literal.exponent);
         if digit_count <= 18 && (0..=i64::from(MAX_SCALE)).contains(&scale) {
             let coefficient = digits().fold(0, |sum, digit| sum * 10 + i64::from(digit));
-            return Ok(Self {
-                coefficient: (sign * coefficient).into(),
-                scale: scale as u8,
-            });
+            return Ok(Self { coefficient: (sign * coefficient).into(), scale: scale as u8 });
         }
         if digit_count > MAX_LITERAL_DIGITS || scale.unsigned_abs() > MAX_LITERAL_DIGITS as u64 {
             return Err(report_overflow());
@@ -229,30 +200,20 @@ impl Numeric {
     /// Returns the value with the opposite sign.
     #[must_use]
     pub fn negate(self) -> Self {
-        Self {
-            coefficient: -self.coefficient,
-            ..self
-        }
+        Self { coefficient: -self.coefficient, ..self }
     }
 
     /// Returns the absolute value.
     #[must_use]
     pub fn abs(self) -> Self {
-        if self.get_sign() < 0 {
-            self.negate()
-        } else {
-            self
-        }
+        if self.get_sign() < 0 { self.negate() } else { self }
     }
 
     /// Removes trailing fractional zeros.
     #[must_use]
     pub fn trim_scale(mut self) -> Self {
         while self.get_scale() > 0 && self.coefficient % 10 == 0 {
-            self = Self {
-                coefficient: self.coefficient / 10,
-                scale: self.scale - 1,
-            };
+            self = Self { coefficient: self.coefficient / 10, scale: self.scale - 1 };
         }
         self
     }
@@ -264,16 +225,13 @@ impl Numeric {
         match self.scale.cmp(&other.scale) {
             Ordering::Equal => Some((left, right)),
             Ordering::Less => Some((shift_left(left, (other.scale - self.scale).into())?, right)),
-            Ordering::Greater => {
-                Some((left, shift_left(right, (self.scale - other.scale).into())?))
-            }
+            Ordering::Greater => Some((left, shift_left(right, (self.scale - other.scale).into())?)),
         }
     }
 
     fn align_big(self, other: Self) -> (BigInt, BigInt) {
         let scale = self.get_scale().max(other.get_scale());
-        let widen =
-            |value: Self| compute_power_of_ten(scale - value.get_scale()) * value.coefficient;
+        let widen = |value: Self| compute_power_of_ten(scale - value.get_scale()) * value.coefficient;
         (widen(self), widen(other))
     }
 
@@ -284,9 +242,7 @@ impl Numeric {
             return Ok(Self::NAN);
         }
         let scale = self.scale.max(other.scale);
-        let sum = self
-            .align(other)
-            .and_then(|(left, right)| Self::from_parts(left.checked_add(right)?, scale));
+        let sum = self.align(other).and_then(|(left, right)| Self::from_parts(left.checked_add(right)?, scale));
         sum.map(Ok).unwrap_or_else(|| {
             let (left, right) = self.align_big(other);
             Self::from_big(&(left + right), scale.into())
@@ -307,9 +263,7 @@ impl Numeric {
         }
         let (left, right) = (self.coefficient, other.coefficient);
         let scale = self.get_scale() + other.get_scale();
-        let product = left
-            .checked_mul(right)
-            .filter(|_| scale <= MAX_SCALE.into());
+        let product = left.checked_mul(right).filter(|_| scale <= MAX_SCALE.into());
         match product.and_then(|product| Self::from_parts(product, scale as u8)) {
             Some(product) => Ok(product),
             None => Self::from_big(&(BigInt::from(left) * right), scale),
@@ -326,14 +280,7 @@ impl Numeric {
         let weight = (logarithm as i32 - i32::from(self.scale)).div_euclid(4);
         let shift = weight * 4 + i32::from(self.scale);
         let power = POWERS_OF_TEN[shift.unsigned_abs() as usize];
-        (
-            weight,
-            if shift < 0 {
-                magnitude * power
-            } else {
-                magnitude / power
-            },
-        )
+        (weight, if shift < 0 { magnitude * power } else { magnitude / power })
     }
 
     /// Returns the scale that gives 16 significant digits to a result with `integer_digits` digits
@@ -348,8 +295,7 @@ impl Numeric {
         let ((weight, digit), (divisor_weight, divisor_digit)) =
             (self.get_leading_group(), divisor.get_leading_group());
         let quotient_weight = weight - divisor_weight - i32::from(digit <= divisor_digit);
-        self.select_inexact_scale(quotient_weight * 4)
-            .max(divisor.get_scale())
+        self.select_inexact_scale(quotient_weight * 4).max(divisor.get_scale())
     }
 
     /// Divides, with at least 16 significant digits and at least the scale of either operand.
@@ -358,13 +304,9 @@ impl Numeric {
             return Ok(Self::NAN);
         }
         let scale = self.select_division_scale(divisor).min(MAX_SCALE.into());
-        let dividend = shift_left(
-            self.coefficient,
-            scale + divisor.get_scale() - self.get_scale(),
-        );
-        let quotient = (dividend.filter(|_| divisor.get_sign() != 0)).and_then(|dividend| {
-            Self::from_parts(divide_rounded(dividend, divisor.coefficient), scale as u8)
-        });
+        let dividend = shift_left(self.coefficient, scale + divisor.get_scale() - self.get_scale());
+        let quotient = (dividend.filter(|_| divisor.get_sign() != 0))
+            .and_then(|dividend| Self::from_parts(divide_rounded(dividend, divisor.coefficient), scale as u8));
         quotient.map(Ok).unwrap_or_else(|| {
             let (dividend, divisor) = self.align_big(divisor);
             Self::from_ratio(&dividend, &divisor, scale)
@@ -385,17 +327,13 @@ impl Numeric {
 
     /// Returns the quotient truncated to an integer.
     pub fn checked_integer_div(self, divisor: Self) -> SqlResult<Self> {
-        self.divide_truncated(divisor)?
-            .map_or(Ok(Self::NAN), |(quotient, _)| Self::from_big(&quotient, 0))
+        self.divide_truncated(divisor)?.map_or(Ok(Self::NAN), |(quotient, _)| Self::from_big(&quotient, 0))
     }
 
     /// Returns the remainder, which has the sign of the dividend.
     pub fn checked_rem(self, divisor: Self) -> SqlResult<Self> {
         let scale = self.get_scale().max(divisor.get_scale());
-        self.divide_truncated(divisor)?
-            .map_or(Ok(Self::NAN), |(_, remainder)| {
-                Self::from_big(&remainder, scale)
-            })
+        self.divide_truncated(divisor)?.map_or(Ok(Self::NAN), |(_, remainder)| Self::from_big(&remainder, scale))
     }
 
     /// Rounds half away from zero to `scale` fractional digits. `scale` can be negative.
@@ -422,10 +360,7 @@ impl Numeric {
             (Rounding::Nearest, Some(divisor)) => divide_rounded(coefficient, divisor),
             (Rounding::Truncate, Some(divisor)) => coefficient / divisor,
             (Rounding::Nearest | Rounding::Truncate, None) => {
-                return Ok(Self {
-                    coefficient: 0,
-                    scale: scale.max(0) as u8,
-                });
+                return Ok(Self { coefficient: 0, scale: scale.max(0) as u8 });
             }
             (Rounding::Floor, _) => coefficient.div_euclid(divisor.unwrap_or(i128::MAX)),
             (Rounding::Ceiling, _) => -(-coefficient).div_euclid(divisor.unwrap_or(i128::MAX)),
@@ -438,17 +373,10 @@ impl Numeric {
 
     /// Rounds to the scale of `numeric(precision, scale)` and checks the precision.
     pub fn apply_modifier(self, precision: u16, scale: u8) -> SqlResult<Self> {
-        let rounded = if self.scale == scale {
-            self
-        } else {
-            self.round(scale.into())?
-        };
+        let rounded = if self.scale == scale { self } else { self.round(scale.into())? };
         let integer_digits = i32::from(precision) - i32::from(scale);
         let allowed_digits = (integer_digits + rounded.get_scale() as i32).max(0) as usize;
-        if POWERS_OF_TEN
-            .get(allowed_digits)
-            .is_none_or(|limit| rounded.abs().to_parts().0 < *limit)
-        {
+        if POWERS_OF_TEN.get(allowed_digits).is_none_or(|limit| rounded.abs().to_parts().0 < *limit) {
             return Ok(rounded);
         }
         Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow").with_detail(format!(
@@ -472,12 +400,7 @@ impl Numeric {
 }
 
 /// Appends `digits / 10^scale` in positional notation. `digits` has no leading zeros.
-pub(crate) fn write_decimal_text(
-    is_negative: bool,
-    digits: &[u8],
-    scale: usize,
-    output: &mut Vec<u8>,
-) {
+pub(crate) fn write_decimal_text(is_negative: bool, digits: &[u8], scale: usize, output: &mut Vec<u8>) {
     if is_negative {
         output.push(b'-');
     }
@@ -503,8 +426,7 @@ pub(crate) struct DecimalLiteral<'a> {
 
 impl<'a> DecimalLiteral<'a> {
     pub fn split(text: &'a str) -> Option<Self> {
-        let split_digits =
-            |text: &'a str| text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+        let split_digits = |text: &'a str| text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
         let (integer, rest) = split_digits(text.strip_prefix(['-', '+']).unwrap_or(text));
         let (fraction, rest) = rest.strip_prefix('.').map_or(("", rest), split_digits);
         let exponent = match rest {
@@ -512,22 +434,14 @@ impl<'a> DecimalLiteral<'a> {
             _ => rest.strip_prefix(['e', 'E'])?.parse().ok()?,
         };
         let is_negative = text.starts_with('-');
-        (integer.len() + fraction.len() > 0).then_some(Self {
-            is_negative,
-            integer,
-            fraction,
-            exponent,
-        })
+        (integer.len() + fraction.len() > 0).then_some(Self { is_negative, integer, fraction, exponent })
     }
 }
 
 impl From<i64> for Numeric {
     #[inline]
     fn from(value: i64) -> Self {
-        Self {
-            coefficient: value.into(),
-            scale: 0,
-        }
+        Self { coefficient: value.into(), scale: 0 }
     }
 }
 

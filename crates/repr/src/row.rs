@@ -82,9 +82,8 @@ impl RowRef {
         let mut input = &self.0;
         while !input.is_empty() {
             let offset = self.0.len() - input.len();
-            read_datum(&mut input).ok_or_else(|| {
-                SqlError::internal(format!("malformed datum at row offset {offset}"))
-            })?;
+            read_datum(&mut input)
+                .ok_or_else(|| SqlError::internal(format!("malformed datum at row offset {offset}")))?;
         }
         Ok(())
     }

@@ -236,9 +236,7 @@ impl ScalarType {
             Self::Numeric(Some((precision, scale))) => {
                 (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
             }
-            Self::Varchar(Some(length)) | Self::Char(Some(length)) => {
-                (length as i32).saturating_add(MODIFIER_OFFSET)
-            }
+            Self::Varchar(Some(length)) | Self::Char(Some(length)) => (length as i32).saturating_add(MODIFIER_OFFSET),
             _ => -1,
         }
     }
@@ -282,10 +280,7 @@ impl ScalarType {
 
     /// Returns whether this is `smallint`, `integer` or `bigint`.
     pub fn is_integer(self) -> bool {
-        matches!(
-            self,
-            Self::Int2 | Self::Int4 | Self::Int8 | Self::MzTimestamp
-        )
+        matches!(self, Self::Int2 | Self::Int4 | Self::Int8 | Self::MzTimestamp)
     }
 
     /// Returns whether this is `oid` or one of its `reg*` aliases.
@@ -296,10 +291,7 @@ impl ScalarType {
 
     /// Returns whether this is `text`, `character varying`, `character` or `name`.
     pub fn is_string(self) -> bool {
-        matches!(
-            self,
-            Self::Text | Self::Varchar(_) | Self::Char(_) | Self::Name
-        )
+        matches!(self, Self::Text | Self::Varchar(_) | Self::Char(_) | Self::Name)
     }
 }
 
@@ -332,10 +324,6 @@ pub struct Column {
 impl Column {
     /// Creates a nullable column.
     pub fn new(name: impl Into<String>, scalar_type: ScalarType) -> Self {
-        Self {
-            name: name.into(),
-            scalar_type,
-            nullable: true,
-        }
+        Self { name: name.into(), scalar_type, nullable: true }
     }
 }

@@ -327,8 +327,12 @@ impl Moments {
         if !numerator.is_positive() {
             return Ok(Numeric::ZERO.into());
         }
-        let variance = Numeric::from_big(&numerator, scale)?.checked_div(Numeric::from_big(&denominator, 0)?)?;
-        Ok(if is_root { compute_square_root(variance, variance.get_scale())? } else { variance }.into())
+        let divisor = Numeric::from_big(&denominator, 0)?;
+        let division_scale =
+            Numeric::from_big(&numerator, scale).map_or(0, |value| value.select_division_scale(divisor));
+        let result_scale = scale.max(division_scale);
+        let variance = Numeric::from_ratio(&numerator, &(denominator * compute_power_of_ten(scale)), result_scale)?;
+        Ok(if is_root { compute_square_root(variance, result_scale)? } else { variance }.into())
     }
 
     pub fn get_heap_size(&self) -> usize {

@@ -225,7 +225,9 @@ fn get_zone(call: &Call<'_, '_>, index: usize) -> SqlResult<TimeZone> {
     match call.get_datum(index) {
         Datum::Interval(offset) => TimeZone::from_offset(offset.microseconds / SECOND_US)
             .filter(|_| (offset.months, offset.days) == (0, 0))
-            .ok_or_else(|| report_invalid_parameter("an interval time zone must be shorter than 16 hours")),
+            .ok_or_else(|| {
+                report_invalid_parameter("an interval time zone must have no days or months and less than 16 hours")
+            }),
         _ => TimeZone::parse_specification(call.get_text(index)?),
     }
 }

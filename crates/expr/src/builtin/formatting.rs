@@ -90,7 +90,7 @@ impl Fields {
     /// Returns the value and the width of a numeric `pattern`.
     fn get_number(&self, pattern: &str) -> Option<(i64, usize)> {
         let (date, time_us) = (self.date, self.time_us);
-        let year = if date.year <= 0 && self.days.is_some() { 1 - date.year } else { date.year };
+        let convert_era = |year: i64| if year <= 0 && self.days.is_some() { 1 - year } else { year };
         let keep_digits = |year: i64| if pattern.len() == 4 { year } else { year % 10i64.pow(pattern.len() as u32) };
         Some(match pattern {
             "HH24" => (time_us / HOUR_US, 2),
@@ -98,8 +98,8 @@ impl Fields {
             "MI" => (time_us / MINUTE_US % 60, 2),
             "SS" => (time_us / SECOND_US % 60, 2),
             "SSSS" | "SSSSS" => (time_us / SECOND_US, 1),
-            "YYYY" | "YYY" | "YY" | "Y" => (keep_digits(year), pattern.len()),
-            "IYYY" | "IYY" | "IY" | "I" => (keep_digits(get_iso_week(self.days?).0), pattern.len()),
+            "YYYY" | "YYY" | "YY" | "Y" => (keep_digits(convert_era(date.year)), pattern.len()),
+            "IYYY" | "IYY" | "IY" | "I" => (keep_digits(convert_era(get_iso_week(self.days?).0)), pattern.len()),
             "MM" => (date.month, 2),
             "DD" => (date.day, 2),
             "DDD" => (get_day_of_year(self.days?), 3),
@@ -121,6 +121,7 @@ impl Fields {
         let weekday = self.days.map(|days| WEEKDAY_NAMES[get_weekday(days) as usize]);
         let offset_s = self.instant.map_or(0, |(zone, timestamp)| zone.get_offset_s(timestamp));
         let text = match pattern {
+            _ if self.days.is_none() && (pattern.starts_with("TZ") || pattern == "OF") => return None,
             "MONTH" => return Some((month?.to_string(), 9)),
             "DAY" => return Some((weekday?.to_owned(), 9)),
             "MON" => month?[..3].to_owned(),
@@ -128,10 +129,13 @@ impl Fields {
             "AM" | "PM" => if self.time_us / HOUR_US % 24 < 12 { "AM" } else { "PM" }.to_owned(),
             "AD" | "BC" => if self.date.year > 0 { "AD" } else { "BC" }.to_owned(),
             "TZ" => self.instant.map(|(zone, timestamp)| zone.get_abbreviation(timestamp)).unwrap_or_default(),
-            "OF" => TimeZone::format_offset(offset_s),
+            "OF" => TimeZone::format_offset(offset_s / 60 * 60),
             "TZH" => TimeZone::format_offset(offset_s)[..3].to_owned(),
             "TZM" => format!("{:02}", offset_s.abs() / 60 % 60),
-            _ => format!("{:06}", (self.time_us % SECOND_US).abs())[..count_fraction_digits(pattern)?].to_owned(),
+            _ => {
+                let width = count_fraction_digits(pattern)?;
+                format!("{:0width$}", self.time_us % SECOND_US / 10i64.pow(6 - width as u32))
+            }
         };
         Some((text, 0))
     }
@@ -286,7 +290,12 @@ fn format_number<'a>(call: &Call<'a, '_>, value: Numeric) -> SqlResult<Datum<'a>
     }
     let text = rounded.abs().to_string();
     let (integer, fraction) = text.split_once('.').unwrap_or((&text, ""));
-    let sign = if rounded.get_sign() < 0 { "-" } else { "" };
+    let sign = if rounded.get_sign() < 0 || matches!(call.get_datum(0), Datum::Float(float) if float.is_sign_negative())
+    {
+        "-"
+    } else {
+        ""
+    };
     let number = if integer.len() > integer_template.replace(',', "").len() {
         digits.replace(['9', '0'], "#")
     } else {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use tidemark_repr::jsonb::{self, Kind, build_array, build_object, get_kind, list_elements, list_members};
-use tidemark_repr::{Arena, Datum, ScalarType, SqlResult, TimeZone, to_text};
+use tidemark_repr::{Arena, Datum, ScalarType, SqlError, SqlResult, SqlState, TimeZone, to_text};
 
 use super::{Call, Definition, check_value_size, define, define_nullable, report_invalid_parameter};
 
@@ -68,7 +68,7 @@ pub(super) const TABLES: &[&[Definition]] = &[
         define("-(jsonb, text[]) -> jsonb", |call| delete_keys(call, &call.get_array(1)?.unpack())),
         define("-(jsonb, int4) -> jsonb", |call| {
             let document = require_kind(call.get_jsonb(0)?, Kind::Array, "delete an index from")?;
-            store_document(call, &edit_path(document, &[&call.get_int(1)?.to_string()], None, false)?)
+            store_document(call, &edit_path(document, &[Datum::Text(&call.get_int(1)?.to_string())], None, false)?)
         }),
         define("#-(jsonb, text[]) -> jsonb", edit_document),
         define("jsonb_set(jsonb, text[], jsonb) -> jsonb", edit_document),
@@ -169,7 +169,10 @@ pub(crate) fn convert_to_json_key(datum: Datum<'_>, scalar_type: ScalarType, zon
     if matches!(datum, Datum::Null | Datum::Jsonb(_) | Datum::Array(_)) {
         return Err(report_invalid_parameter("a JSON object key must be a scalar that is not null"));
     }
-    Ok(jsonb::decode_text(&convert_to_json(datum, scalar_type, zone)).into_owned())
+    Ok(match datum {
+        Datum::Float(_) => to_text(datum, scalar_type, zone),
+        _ => jsonb::decode_text(&convert_to_json(datum, scalar_type, zone)).into_owned(),
+    })
 }
 
 fn convert_argument(call: &Call<'_, '_>, index: usize) -> String {
@@ -259,29 +262,34 @@ fn delete_keys<'a>(call: &Call<'a, '_>, keys: &[Datum<'_>]) -> SqlResult<Datum<'
 /// Implements `jsonb_set`, or `#-` if there is no replacement.
 fn edit_document<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let document = call.get_jsonb(0)?;
-    let path: Option<Vec<&str>> = call.get_array(1)?.iter().map(|step| step.as_text()).collect();
-    let path = path.ok_or_else(|| {
-        tidemark_repr::SqlError::new(tidemark_repr::SqlState::NULL_VALUE_NOT_ALLOWED, "a path element is null")
-    })?;
     if !is_container(document) {
         return Err(report_invalid_parameter("cannot change a path in a JSON scalar"));
     }
     let replacement = if call.arguments.len() > 2 { Some(call.get_jsonb(2)?) } else { None };
-    store_document(call, &edit_path(document, &path, replacement, call.get_datum(3).as_bool().unwrap_or(true))?)
+    let creates = replacement.is_some() && call.get_datum(3).as_bool().unwrap_or(true);
+    if !creates && matches!(document, "[]" | "{}") {
+        return Ok(call.get_datum(0));
+    }
+    store_document(call, &edit_path(document, &call.get_array(1)?.unpack(), replacement, creates)?)
 }
 
-fn edit_path(document: &str, path: &[&str], replacement: Option<&str>, creates: bool) -> SqlResult<String> {
-    let Some((step, rest)) = path.split_first().filter(|_| is_container(document)) else {
+fn edit_path(document: &str, path: &[Datum<'_>], replacement: Option<&str>, creates: bool) -> SqlResult<String> {
+    let Some((step, rest)) = path.split_first() else {
         return Ok(document.to_owned());
     };
+    let step =
+        step.as_text().ok_or_else(|| SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "a path element is null"))?;
+    if !is_container(document) {
+        return Ok(document.to_owned());
+    }
     let edit_child = |child: Option<&str>| match child {
         Some(child) if !rest.is_empty() => edit_path(child, rest, replacement, creates).map(Some),
         _ => Ok(replacement.filter(|_| rest.is_empty() && (creates || child.is_some())).map(str::to_owned)),
     };
     if get_kind(document) == Kind::Object {
         let child = edit_child(jsonb::find_member(document, step))?;
-        let others = list_members(document).filter(|member| member.0 != *step);
-        return Ok(build_object(others.chain(child.as_deref().map(|child| (Cow::Borrowed(*step), child)))));
+        let others = list_members(document).filter(|member| member.0 != step);
+        return Ok(build_object(others.chain(child.as_deref().map(|child| (Cow::Borrowed(step), child)))));
     }
     let mut elements: Vec<&str> = list_elements(document).collect();
     let index = tidemark_repr::parse_text(step, ScalarType::Int4, TimeZone::UTC, &Arena::new())?.as_int().unwrap_or(0);

@@ -11,6 +11,7 @@ mod formatting;
 pub(crate) mod json;
 mod math;
 pub(crate) mod pattern;
+pub(crate) mod regex;
 mod string;
 mod system;
 pub(crate) mod transcendental;

@@ -4,7 +4,9 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use md5::{Digest, Md5};
 use sha2::Sha256;
-use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState, decode_hex, decode_utf8, encode_hex, to_text};
+use tidemark_repr::{
+    Datum, ScalarType, SqlError, SqlResult, SqlState, check_integer, decode_hex, decode_utf8, encode_hex, to_text,
+};
 
 use super::{Call, Definition, check_value_size, define, define_nullable, report_invalid_parameter};
 use crate::cast::cast_to_text;
@@ -230,6 +232,7 @@ fn overlay_text<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
         return Err(report_negative_length());
     }
     let end = kept + call.get_int_or(3, replacement.chars().count() as i64);
+    check_integer(Some(end + 1), ScalarType::Int4)?;
     call.store_text(&[split_at_character(text, kept).0, replacement, split_at_character(text, end).1].concat())
 }
 

@@ -1,8 +1,7 @@
 //! One call with constant arguments, which both Tidemark and PostgreSQL can evaluate.
 
 use tidemark_expr::{
-    Accumulator, CastContext, ScalarExpr, resolve_aggregate, resolve_function, resolve_operator,
-    resolve_table_function,
+    Accumulator, CastContext, ScalarExpr, resolve_aggregate, resolve_function, resolve_operator, resolve_table_function,
 };
 use tidemark_repr::{Arena, Datum, Numeric, Row, ScalarType, SqlResult, TimeZone, to_text};
 
@@ -69,9 +68,13 @@ impl Case {
             (Kind::Operator, [left, right]) => format!("SELECT {left} {name} {right}"),
             (Kind::Operator, _) => format!("SELECT {name} {list}"),
             (Kind::Cast, _) => format!("SELECT {list}::{name}"),
-            (Kind::Aggregate, _) => format!("SELECT {name}(x ORDER BY x) FROM (VALUES ({})) AS t (x)", arguments.join("), (")),
+            (Kind::Aggregate, _) => {
+                format!("SELECT {name}(x ORDER BY x) FROM (VALUES ({})) AS t (x)", arguments.join("), ("))
+            }
             (Kind::Table, _) => format!("SELECT ARRAY(SELECT x FROM {name}({list}) AS t (x))"),
-            (Kind::Function, _) if ["nullif", "greatest", "least"].contains(&name.as_str()) => format!("SELECT {name}({list})"),
+            (Kind::Function, _) if ["nullif", "greatest", "least"].contains(&name.as_str()) => {
+                format!("SELECT {name}({list})")
+            }
             (Kind::Function, _) => format!("SELECT \"{name}\"({list})"),
         }
     }
@@ -108,7 +111,10 @@ impl Case {
             Kind::Function | Kind::Operator => {
                 let resolve = if self.kind == Kind::Function { resolve_function } else { resolve_operator };
                 let resolution = resolve(&self.name, &types, zone)?;
-                let call = ScalarExpr::new_call(resolution.function, convert(&resolution.argument_types, CastContext::Implicit)?);
+                let call = ScalarExpr::new_call(
+                    resolution.function,
+                    convert(&resolution.argument_types, CastContext::Implicit)?,
+                );
                 Ok((resolution.result_type, evaluate_to_row(&call)?))
             }
             Kind::Cast => {
@@ -145,13 +151,20 @@ impl Case {
             (Ok(left), Ok(right)) => (left - right).abs() <= tolerance * right.abs(),
             _ => false,
         };
+        let is_cube_root = matches!(self.name.as_str(), "cbrt" | "||/");
         match (actual_type, expected_type) {
             _ if actual == expected || actual == "error 0A000" => true,
+            // Of several invalid date/time arguments, another one is reported first.
+            ("error", "error") => actual_value == "22023" && matches!(expected_value, "22008" | "0A000"),
             // A numeric has 38 digits.
-            ("numeric", "numeric") => Numeric::parse(expected_value).is_ok_and(|value| value.to_string() == actual_value),
+            ("numeric", "numeric") => {
+                Numeric::parse(expected_value).is_ok_and(|value| value.to_string() == actual_value)
+            }
             ("error", "numeric") => actual_value == "22003" && Numeric::parse(expected_value).is_err(),
-            // Float aggregates round once instead of after each row.
-            ("double precision", "double precision") => self.kind == Kind::Aggregate && is_near(1e-12),
+            // Float aggregates round once instead of after each row. Cube roots differ between C libraries.
+            ("double precision", "double precision") => {
+                self.kind == Kind::Aggregate && is_near(1e-12) || is_cube_root && is_near(1e-15)
+            }
             ("real", "real") => self.kind == Kind::Aggregate && is_near(1e-6),
             _ => false,
         }

@@ -35,7 +35,7 @@ const SAMPLES: &[(&str, &str)] = &[
     ("unit", "microseconds;milliseconds;second;minute;HOUR;day;week;month;quarter;year;decade;century;millennium;epoch;dow;isodow;doy;isoyear;julian;timezone;timezone_hour;timezone_minute;bogus"),
     ("zone", "UTC;Europe/Berlin;asia/kolkata;PST;+03;UTC-05:30;Mars/Olympus"),
     ("like", "%;a%;%b%;_;a_c;%C;%\\_x_;%,%,%c;;%l%l%d%"),
-    ("regex", "b;^a;(a)(x)?;[[:alpha:]]+;\\s*;,;l+o;[^a-b];\\yw;(;\\w+$;b*"),
+    ("regex", "b;^a;(a)(x)?;[[:alpha:]]+;\\s*;,;l+o;[^a-b];\\yw;(;\\w+$;b*;a|ab;(H|He)(l*);a.*?,"),
     ("flags", ";g;i;gi;z"),
     ("replacement", "X;<\\&\\1>;"),
     ("encoding", "hex;base64;escape;bogus"),
@@ -49,11 +49,12 @@ const SAMPLES: &[(&str, &str)] = &[
 const INPUTS: &[(&str, &str)] = &[
     ("bool", "TRUE; y ;of;o;2;"),
     ("int4", " +12 ;1.0;;-;2147483648;1 2"),
-    ("float8", "1e-400;1e400;-inf;.5;5.;1e;1e-7;123456789012345678"),
+    ("float8", "1e-400;1e400;-inf;.5;5.;1e;1e-7;123456789012345678;1e23;5e-324;9007199254740993"),
+    ("float4", "33554448;16777216;1e10;3.4028235e38;1e-45;8.6e9;1048576.25"),
     ("numeric", "1e3;1.5e-3;.5;5.;+1;-0.00;.;1e;00012.3400;1e37;0.12345678901234567890123456789012345678"),
     ("date", "20240309;240309;2024/3/9;3/9/2024;3/9/24;13/9/2024;March 9, 2024;9-Mar-2024;2024-Mar-09;2023-02-29;2024-01;0000-01-01;epoch;2024-03-09 10:00;2024-03-09 -05;12345-01-01;x"),
     ("time", "4:05;04:05 PM;12:00 AM;25:00;10:61;23:59:60;04:05:06.7891234;04:05+02;2024-01-01 04:05"),
-    ("timestamptz", "2024-03-09T10:00:00Z;2024-03-09 10:00-0830;2024-03-09 10:00:00.5 +5;2024-07-01 10:00 Europe/Berlin;2024-07-01 10:00 PDT;20240309T101112;Sat Mar 9 10:00:00 2024 UTC;2024-03-09 24:00;2024-03-09 10:00+16;2024-03-09 10:00 Mars/X;2024-03-09 10"),
+    ("timestamptz", "2024-03-09T10:00:00Z;2024-03-09 10:00-0830;2024-03-09 10:00:00.5 +5;2024-07-01 10:00 Europe/Berlin;2024-07-01 10:00 PDT;20240309T101112;Sat Mar 9 10:00:00 2024 UTC;2024-03-09 24:00;2024-03-09 10:00 Mars/X;2024-03-09 10"),
     ("interval", "60s;1h30m;1.5 years;1.5 months;1.5 weeks;-1.25 days;@ 2 hours ago;1-2;3 4:05:06;5;P1Y2M3DT4H5M6.5S;PT-6H;P2W;1 day, 2 hours;100:00;1:2.5;1 fortnight;;99999999999 days;- 1 day;1 d 1 d"),
     ("uuid", "{A0EEBC999C0B4EF8BB6D6BB9BD380A11};a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11;a0eebc99"),
     ("bytea", "a\\001\\\\;\\x0A 0b"),
@@ -101,7 +102,8 @@ fn select_kind(name: &str) -> Kind {
 
 /// Adds the combinations of sample values, or a spread subset of them, and one call with a NULL.
 fn add_combinations(cases: &mut Vec<Case>, kind: Kind, name: &str, parameters: &[&str]) {
-    let samples: Vec<_> = (0..parameters.len()).map(|index| list_samples(select_role(name, parameters, index))).collect();
+    let samples: Vec<_> =
+        (0..parameters.len()).map(|index| list_samples(select_role(name, parameters, index))).collect();
     let total: usize = samples.iter().map(Vec::len).product();
     for number in 0..total.min(MAX_CASES_PER_SIGNATURE) {
         let mut remainder = number * 1_000_003 % total;
@@ -120,14 +122,16 @@ fn add_combinations(cases: &mut Vec<Case>, kind: Kind, name: &str, parameters: &
 }
 
 fn add_signature_cases(cases: &mut Vec<Case>) {
-    let skipped = ["random", "gen_random_uuid", "clock_timestamp", "array_slice", "int2vector_get", "pg_get_serial_sequence"];
+    let skipped =
+        ["random", "gen_random_uuid", "clock_timestamp", "array_slice", "int2vector_get", "pg_get_serial_sequence"];
     for signature in list_signatures() {
         let (name, rest) = signature.split_once('(').unwrap();
         if skipped.contains(&name) || name.contains("description") || signature.replace("jsonb", "").contains("json") {
             continue;
         }
         let declared = rest.split_once(')').unwrap().0.replace("any...", "any, any").replace("text...", "text, text");
-        let declared = declared.replace("anyarray", "int4[]").replace("anyelement", "int4").replace("anynonarray", "any");
+        let declared =
+            declared.replace("anyarray", "int4[]").replace("anyelement", "int4").replace("anynonarray", "any");
         let substitutes = if declared.contains("any") { "text bool float4 numeric timestamptz" } else { "" };
         for substitute in substitutes.split(' ') {
             let declared = declared.replace("any", substitute);
@@ -156,9 +160,17 @@ fn add_type_pair_cases(cases: &mut Vec<Case>) {
 
 fn add_aggregate_cases(cases: &mut Vec<Case>) {
     let statistics = "sum avg min max variance stddev var_pop stddev_pop count array_agg jsonb_agg";
-    let groups = [("int2 int4 int8 float4 float8 numeric", statistics), ("interval", "sum avg max"), ("bool", "bool_and bool_or"), ("int4", "bit_and bit_or"), ("text date", "min max")];
+    let groups = [
+        ("int2 int4 int8 float4 float8 numeric", statistics),
+        ("interval", "sum avg max"),
+        ("bool", "bool_and bool_or"),
+        ("int4", "bit_and bit_or"),
+        ("text date", "min max"),
+    ];
     for (types, names) in groups {
-        for (type_name, name) in types.split(' ').flat_map(|type_name| names.split(' ').map(move |name| (type_name, name))) {
+        for (type_name, name) in
+            types.split(' ').flat_map(|type_name| names.split(' ').map(move |name| (type_name, name)))
+        {
             let values = list_samples(type_name).into_iter().filter(|value| !["1e300", "3e38", "-0"].contains(value));
             let rows: Vec<_> = std::iter::once("NULL").chain(values).map(|value| (type_name, value)).collect();
             cases.extend((1..=rows.len()).map(|length| create_case(Kind::Aggregate, name, &rows[..length])));
@@ -203,12 +215,35 @@ fn add_table_and_template_cases(cases: &mut Vec<Case>) {
     }
 }
 
+/// Functions and the argument values for which PostgreSQL 15 overflows silently, skips its
+/// validation, or names something that Tidemark does not have. `*` is any value.
+#[rustfmt::skip]
+const EXCLUSIONS: &[(&str, &[&str])] = &[
+    ("age date_trunc timezone extract", &["infinity", "-infinity"]),
+    ("make_interval to_char width_bucket", &["1e15", "1e300", "Infinity", "NaN"]),
+    ("timezone", &["36 hours"]),
+    ("right", &["-2147483648"]),
+    ("to_date to_timestamp", &["abc"]),
+    ("format_type pg_encoding_to_char to_regtype", &["*"]),
+];
+
+fn is_excluded(case: &Case) -> bool {
+    let mut values =
+        EXCLUSIONS.iter().filter(|entry| entry.0.split(' ').any(|name| name == case.name)).flat_map(|entry| entry.1);
+    values.any(|value| *value == "*" || case.arguments.iter().any(|argument| argument.1 == *value))
+}
+
 pub fn list_cases() -> Vec<Case> {
     let mut cases = Vec::new();
     add_signature_cases(&mut cases);
     add_type_pair_cases(&mut cases);
     add_aggregate_cases(&mut cases);
     add_table_and_template_cases(&mut cases);
+    cases.retain(|case| !is_excluded(case));
+    for (oid, modifier) in [("23", "-1"), ("1043", "14"), ("1700", "655366"), ("1009", "NULL"), ("0", "-1")] {
+        cases.push(create_case(Kind::Function, "format_type", &[("oid", oid), ("int4", modifier)]));
+    }
+    cases.extend(["int", "hstore"].map(|name| create_case(Kind::Function, "to_regtype", &[("text", name)])));
     for (target, texts) in INPUTS {
         cases.extend(texts.split(';').map(|text| create_case(Kind::Cast, target, &[("unknown", text)])));
     }

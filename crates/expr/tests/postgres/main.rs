@@ -90,6 +90,15 @@ fn generated_cases_match_postgres() {
     }
     let differences = list_differences(cases.iter().zip(answers.iter().map(String::as_str)));
     let identical_count = cases.iter().zip(&answers).filter(|(case, answer)| case.evaluate() == **answer).count();
-    println!("{} cases, {identical_count} identical, {} unexplained", cases.len(), differences.len());
+    let refused_count = cases
+        .iter()
+        .zip(&answers)
+        .filter(|(case, answer)| case.evaluate() == "error 0A000" && *answer != "error 0A000")
+        .count();
+    println!(
+        "{} cases, {identical_count} identical, {refused_count} unsupported, {} unexplained",
+        cases.len(),
+        differences.len()
+    );
     assert!(differences.is_empty(), "\n{}", differences.join("\n"));
 }

@@ -11,11 +11,7 @@ fn write_padded(value: u64, width: usize, output: &mut Vec<u8>) {
 }
 
 fn write_field(separator: u8, value: u64, output: &mut Vec<u8>) {
-    output.extend_from_slice(&[
-        separator,
-        b'0' + (value / 10) as u8,
-        b'0' + (value % 10) as u8,
-    ]);
+    output.extend_from_slice(&[separator, b'0' + (value / 10) as u8, b'0' + (value % 10) as u8]);
 }
 
 /// Appends `YYYY-MM-DD` and returns the suffix that names the era.
@@ -52,11 +48,7 @@ pub(crate) fn write_time(microseconds: i64, output: &mut Vec<u8>) {
 
 pub(super) fn write_offset(offset_s: i32, output: &mut Vec<u8>) {
     let seconds = u64::from(offset_s.unsigned_abs());
-    write_field(
-        if offset_s < 0 { b'-' } else { b'+' },
-        seconds / 3600 % 100,
-        output,
-    );
+    write_field(if offset_s < 0 { b'-' } else { b'+' }, seconds / 3600 % 100, output);
     if seconds % 3600 != 0 {
         write_field(b':', seconds / 60 % 60, output);
     }
@@ -91,11 +83,7 @@ pub(crate) fn write_interval(interval: Interval, output: &mut Vec<u8>) {
         }
         previous = Some(value);
     };
-    let fields = [
-        (interval.months / 12, " year"),
-        (interval.months % 12, " mon"),
-        (interval.days, " day"),
-    ];
+    let fields = [(interval.months / 12, " year"), (interval.months % 12, " mon"), (interval.days, " day")];
     for (value, unit) in fields.into_iter().filter(|field| field.0 != 0) {
         write_sign(value.into(), output);
         write_padded(value.unsigned_abs().into(), 1, output);

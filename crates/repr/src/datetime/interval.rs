@@ -58,22 +58,14 @@ impl Interval {
     /// Creates an interval, or reports that a field is out of range.
     pub fn from_fields(months: i128, days: i128, microseconds: i128) -> SqlResult<Self> {
         match (months.try_into(), days.try_into(), microseconds.try_into()) {
-            (Ok(months), Ok(days), Ok(microseconds)) => Ok(Self {
-                months,
-                days,
-                microseconds,
-            }),
+            (Ok(months), Ok(days), Ok(microseconds)) => Ok(Self { months, days, microseconds }),
             _ => Err(report_out_of_range("interval")),
         }
     }
 
     /// Returns the months, days and microseconds.
     pub fn to_fields(self) -> [i128; 3] {
-        [
-            self.months.into(),
-            self.days.into(),
-            self.microseconds.into(),
-        ]
+        [self.months.into(), self.days.into(), self.microseconds.into()]
     }
 
     /// Returns the length, with 30 days per month and 24 hours per day.
@@ -106,11 +98,7 @@ impl Interval {
         if microseconds.is_nan() {
             return Err(report_out_of_range("interval"));
         }
-        Self::from_fields(
-            months as i128,
-            days as i128,
-            microseconds.round_ties_even() as i128,
-        )
+        Self::from_fields(months as i128, days as i128, microseconds.round_ties_even() as i128)
     }
 
     /// Parses PostgreSQL's syntax, such as `60s` or `1 day 02:00`, or ISO 8601's, such as `P1DT2H`.
@@ -141,12 +129,12 @@ struct FieldSums {
     months: i128,
     days: i128,
     microseconds: i128,
+    /// No unit can occur twice.
+    units: Vec<Unit>,
 }
 
 fn take_number<'a>(input: &mut &'a str) -> &'a str {
-    take_while(input, |byte| {
-        matches!(byte, b'+' | b'-' | b'.' | b':' | b'0'..=b'9')
-    })
+    take_while(input, |byte| matches!(byte, b'+' | b'-' | b'.' | b':' | b'0'..=b'9'))
 }
 
 impl FieldSums {
@@ -157,40 +145,29 @@ impl FieldSums {
         }
         while !input.is_empty() {
             if input.eq_ignore_ascii_case("ago") {
-                *self = Self {
-                    months: -self.months,
-                    days: -self.days,
-                    microseconds: -self.microseconds,
-                };
+                (self.months, self.days, self.microseconds) = (-self.months, -self.days, -self.microseconds);
                 break;
             }
-            let number = take_number(&mut input);
+            let sign = take_while(&mut input, |byte| matches!(byte, b'+' | b'-'));
+            input = input.trim_ascii_start();
+            let number = &[sign, take_number(&mut input)].concat();
             input = input.trim_ascii_start();
             let magnitude = number.strip_prefix(['+', '-']).unwrap_or(number);
             let sign = if number.starts_with('-') { -1 } else { 1 };
             if number.contains(':') {
                 self.microseconds += sign * i128::from(parse_clock(magnitude)?);
             } else if let Some((years, months)) = magnitude.split_once('-') {
-                let parse = |digits: &str| {
-                    digits
-                        .parse::<u32>()
-                        .map(i128::from)
-                        .map_err(|_| Failure::Syntax)
-                };
+                let parse = |digits: &str| digits.parse::<u32>().map(i128::from).map_err(|_| Failure::Syntax);
                 self.months += sign * (parse(years)? * 12 + parse(months)?);
             } else {
                 let unit = match take_while(&mut input, |byte| byte.is_ascii_alphabetic()) {
                     "" if input.is_empty() => Some(default_unit),
-                    "" => take_number(&mut { input })
-                        .contains(':')
-                        .then_some(Unit::Days(1)),
+                    "" => take_number(&mut { input }).contains(':').then_some(Unit::Days(1)),
                     name => Unit::from_name(name),
                 };
                 self.add(number, unit.ok_or(Failure::Syntax)?)?;
             }
-            take_while(&mut input, |byte| {
-                byte == b',' || byte.is_ascii_whitespace()
-            });
+            take_while(&mut input, |byte| byte == b',' || byte.is_ascii_whitespace());
         }
         Ok(())
     }
@@ -203,14 +180,9 @@ impl FieldSums {
         for (mut input, is_time) in [(date, false), (time, true)] {
             while !input.is_empty() {
                 let number = take_number(&mut input);
-                let unit = match (
-                    take_while(&mut input, |byte| byte.is_ascii_uppercase()),
-                    is_time,
-                ) {
+                let unit = match (take_while(&mut input, |byte| byte.is_ascii_uppercase()), is_time) {
                     ("M", false) => Some(Unit::Months(1)),
-                    (name @ ("Y" | "W" | "D"), false) | (name @ ("H" | "M" | "S"), true) => {
-                        Unit::from_name(name)
-                    }
+                    (name @ ("Y" | "W" | "D"), false) | (name @ ("H" | "M" | "S"), true) => Unit::from_name(name),
                     _ => None,
                 };
                 self.add(number, unit.ok_or(Failure::Syntax)?)?;
@@ -221,22 +193,18 @@ impl FieldSums {
 
     /// Adds `number` units. A fraction carries into the smaller fields.
     fn add(&mut self, number: &str, unit: Unit) -> Result<(), Failure> {
+        if self.units.contains(&unit) {
+            return Err(Failure::Syntax);
+        }
+        self.units.push(unit);
         let literal = crate::numeric::DecimalLiteral::split(number).ok_or(Failure::Syntax)?;
         let sign = if literal.is_negative { -1 } else { 1 };
-        let whole: u64 = format!("0{}", literal.integer)
-            .parse()
-            .map_err(|_| Failure::FieldRange)?;
-        let fraction: f64 = format!("0.{}", literal.fraction)
-            .parse()
-            .map_err(|_| Failure::Syntax)?;
-        let (whole, fraction) = (
-            i128::from(whole) * i128::from(sign),
-            fraction * f64::from(sign),
-        );
+        let whole: u64 = format!("0{}", literal.integer).parse().map_err(|_| Failure::FieldRange)?;
+        let fraction: f64 = format!("0.{}", literal.fraction).parse().map_err(|_| Failure::Syntax)?;
+        let (whole, fraction) = (i128::from(whole) * i128::from(sign), fraction * f64::from(sign));
         match unit {
             Unit::Microseconds(length) => {
-                self.microseconds += whole * i128::from(length)
-                    + (fraction * length as f64).round_ties_even() as i128;
+                self.microseconds += whole * i128::from(length) + (fraction * length as f64).round_ties_even() as i128;
             }
             Unit::Days(length) => {
                 self.days += whole * i128::from(length);
@@ -247,8 +215,7 @@ impl FieldSums {
                 self.add_fractional_days(fraction * 30.0);
             }
             Unit::Months(length) => {
-                self.months += whole * i128::from(length)
-                    + (fraction * length as f64).round_ties_even() as i128;
+                self.months += whole * i128::from(length) + (fraction * length as f64).round_ties_even() as i128;
             }
         }
         Ok(())
@@ -262,8 +229,7 @@ impl FieldSums {
 
 impl Ord for Interval {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.to_total_microseconds()
-            .cmp(&other.to_total_microseconds())
+        self.to_total_microseconds().cmp(&other.to_total_microseconds())
     }
 }
 

@@ -40,15 +40,7 @@ pub const MONTH_NAMES: [&str; 12] = [
     "December",
 ];
 /// The English weekday names, from Sunday.
-pub const WEEKDAY_NAMES: [&str; 7] = [
-    "Sunday",
-    "Monday",
-    "Tuesday",
-    "Wednesday",
-    "Thursday",
-    "Friday",
-    "Saturday",
-];
+pub const WEEKDAY_NAMES: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
 
 /// 4714-11-24 BC, Julian day 0.
 pub const MIN_DATE: i64 = -2_440_588;
@@ -79,8 +71,7 @@ impl CivilDate {
         // Years start in March here, so that a leap day is the last day of its year.
         let era = (days + EPOCH_SHIFT_DAYS).div_euclid(ERA_DAYS);
         let day_of_era = (days + EPOCH_SHIFT_DAYS).rem_euclid(ERA_DAYS);
-        let year_of_era =
-            (day_of_era - day_of_era / 1460 + day_of_era / 36_524 - day_of_era / 146_096) / 365;
+        let year_of_era = (day_of_era - day_of_era / 1460 + day_of_era / 36_524 - day_of_era / 146_096) / 365;
         let day_of_year = day_of_era - (365 * year_of_era + year_of_era / 4 - year_of_era / 100);
         let month_index = (5 * day_of_year + 2) / 153;
         Self {
@@ -102,9 +93,7 @@ impl CivilDate {
     /// Returns the number of days in this date's month.
     pub fn get_month_length(self) -> i64 {
         match self.month {
-            2 => {
-                28 + i64::from(self.year % 4 == 0 && (self.year % 100 != 0 || self.year % 400 == 0))
-            }
+            2 => 28 + i64::from(self.year % 4 == 0 && (self.year % 100 != 0 || self.year % 400 == 0)),
             4 | 6 | 9 | 11 => 30,
             _ => 31,
         }
@@ -121,15 +110,8 @@ impl CivilDate {
     #[must_use]
     pub fn add_months(self, month_count: i64) -> Self {
         let months = self.year * 12 + self.month - 1 + month_count;
-        let date = Self {
-            year: months.div_euclid(12),
-            month: months.rem_euclid(12) + 1,
-            day: 1,
-        };
-        Self {
-            day: self.day.min(date.get_month_length()),
-            ..date
-        }
+        let date = Self { year: months.div_euclid(12), month: months.rem_euclid(12) + 1, day: 1 };
+        Self { day: self.day.min(date.get_month_length()), ..date }
     }
 }
 
@@ -150,10 +132,7 @@ pub fn is_infinite_date(date: i32) -> bool {
 
 /// Creates the 22008 error for a value of the type `type_name`.
 pub fn report_out_of_range(type_name: &str) -> SqlError {
-    SqlError::new(
-        SqlState::DATETIME_FIELD_OVERFLOW,
-        format!("{type_name} out of range"),
-    )
+    SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, format!("{type_name} out of range"))
 }
 
 /// Checks that `days` is a finite date.
@@ -210,10 +189,7 @@ pub fn add_interval(mut timestamp: i64, interval: Interval, zone: TimeZone) -> S
         timestamp = zone.to_utc(join_timestamp(date.to_days(), time_us)?);
     }
     if interval.days != 0 {
-        timestamp = zone.to_utc(join_timestamp(
-            interval.days.into(),
-            zone.to_local(timestamp),
-        )?);
+        timestamp = zone.to_utc(join_timestamp(interval.days.into(), zone.to_local(timestamp))?);
     }
     check_timestamp(i128::from(timestamp) + i128::from(interval.microseconds))
 }

@@ -7,8 +7,8 @@
 use smallvec::SmallVec;
 
 use super::{
-    CivilDate, DAY_US, HOUR_US, MINUTE_US, MONTH_NAMES, SECOND_US, TimeZone, WEEKDAY_NAMES,
-    check_date, check_timestamp, join_timestamp,
+    CivilDate, DAY_US, HOUR_US, MINUTE_US, MONTH_NAMES, SECOND_US, TimeZone, WEEKDAY_NAMES, check_date,
+    check_timestamp, join_timestamp,
 };
 use crate::{SqlError, SqlResult, SqlState};
 
@@ -37,10 +37,7 @@ impl Failure {
 
 /// Consumes the longest prefix of `input` whose bytes are ASCII and satisfy `predicate`.
 pub(super) fn take_while<'a>(input: &mut &'a str, predicate: impl Fn(u8) -> bool) -> &'a str {
-    let length = input
-        .bytes()
-        .take_while(|byte| byte.is_ascii() && predicate(*byte))
-        .count();
+    let length = input.bytes().take_while(|byte| byte.is_ascii() && predicate(*byte)).count();
     let (prefix, rest) = input.split_at(length);
     *input = rest;
     prefix
@@ -49,9 +46,7 @@ pub(super) fn take_while<'a>(input: &mut &'a str, predicate: impl Fn(u8) -> bool
 fn parse_field(digits: &str) -> Result<i64, Failure> {
     match digits.parse::<u32>() {
         Ok(value) => Ok(value.into()),
-        Err(_) if !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit()) => {
-            Err(Failure::FieldRange)
-        }
+        Err(_) if !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit()) => Err(Failure::FieldRange),
         Err(_) => Err(Failure::Syntax),
     }
 }
@@ -76,16 +71,13 @@ pub(super) fn parse_clock(text: &str) -> Result<i64, Failure> {
         _ => (fraction.parse::<f64>().map_err(|_| Failure::Syntax)? * 1e6).round_ties_even() as i64,
     };
     (hours.checked_mul(HOUR_US))
-        .and_then(|hours_us| {
-            hours_us.checked_add(minutes * MINUTE_US + seconds * SECOND_US + fraction_us)
-        })
+        .and_then(|hours_us| hours_us.checked_add(minutes * MINUTE_US + seconds * SECOND_US + fraction_us))
         .filter(|_| minutes < 60 && seconds <= 60)
         .ok_or(Failure::FieldRange)
 }
 
 fn find_name(names: &[&str], word: &str) -> Option<usize> {
-    let is_match =
-        |name: &&str| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word);
+    let is_match = |name: &&str| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word);
     names.iter().position(is_match)
 }
 
@@ -106,15 +98,10 @@ impl<'a> Fields<'a> {
             match first {
                 b'0'..=b'9' => fields.scan_number(&mut input)?,
                 b'+' | b'-' if is_after_date => {
-                    let offset = take_while(&mut input, |byte| {
-                        matches!(byte, b'+' | b'-' | b':' | b'0'..=b'9')
-                    });
-                    fields
-                        .set_zone(TimeZone::parse_iso_offset(offset).ok_or(Failure::FieldRange)?)?;
+                    let offset = take_while(&mut input, |byte| matches!(byte, b'+' | b'-' | b':' | b'0'..=b'9'));
+                    fields.set_zone(TimeZone::parse_iso_offset(offset).ok_or(Failure::FieldRange)?)?;
                 }
-                b'-' | b'/' | b'.'
-                    if !fields.date_numbers.is_empty() || fields.named_month.is_some() =>
-                {
+                b'-' | b'/' | b'.' if !fields.date_numbers.is_empty() || fields.named_month.is_some() => {
                     input = &input[1..];
                 }
                 b',' | b' ' | b'\t' | b'\r' | b'\n' => input = &input[1..],
@@ -130,9 +117,7 @@ impl<'a> Fields<'a> {
     }
 
     fn set_zone(&mut self, zone: TimeZone) -> Result<(), Failure> {
-        self.zone
-            .replace(zone)
-            .map_or(Ok(()), |_| Err(Failure::Syntax))
+        self.zone.replace(zone).map_or(Ok(()), |_| Err(Failure::Syntax))
     }
 
     fn scan_number(&mut self, input: &mut &'a str) -> Result<(), Failure> {
@@ -144,17 +129,13 @@ impl<'a> Fields<'a> {
             if time_us > DAY_US {
                 return Err(Failure::FieldRange);
             }
-            return self
-                .time_us
-                .replace(time_us)
-                .map_or(Ok(()), |_| Err(Failure::Syntax));
+            return self.time_us.replace(time_us).map_or(Ok(()), |_| Err(Failure::Syntax));
         }
         *input = rest;
         let is_first = self.date_numbers.is_empty() && self.named_month.is_none();
         if is_first && matches!(digits.len(), 6 | 8) && !rest.starts_with('-') {
             let (year, month_and_day) = digits.split_at(digits.len() - 4);
-            self.date_numbers
-                .extend([&month_and_day[..2], &month_and_day[2..], year]);
+            self.date_numbers.extend([&month_and_day[..2], &month_and_day[2..], year]);
         } else {
             self.date_numbers.push(digits);
         }
@@ -170,32 +151,20 @@ impl<'a> Fields<'a> {
         } else if is_word("bc") {
             self.is_bc = true;
         } else if is_word("am") || is_word("pm") {
-            let time_us = self
-                .time_us
-                .filter(|time_us| *time_us < 13 * HOUR_US)
-                .ok_or(Failure::FieldRange)?;
+            let time_us = self.time_us.filter(|time_us| *time_us < 13 * HOUR_US).ok_or(Failure::FieldRange)?;
             self.time_us = Some(time_us % (12 * HOUR_US) + i64::from(is_word("pm")) * 12 * HOUR_US);
         } else if let Some(index) =
             find_name(&MONTH_NAMES, word).filter(|_| self.named_month.is_none() && !self.has_date())
         {
             self.named_month = Some(index as i64 + 1);
-        } else if ["now", "today", "tomorrow", "yesterday"]
-            .into_iter()
-            .any(is_word)
-        {
+        } else if ["now", "today", "tomorrow", "yesterday"].into_iter().any(is_word) {
             let error = SqlError::unsupported(format!("the date/time input \"{word}\""));
-            return Err(Failure::Other(
-                error.with_hint("Use now() or current_date."),
-            ));
+            return Err(Failure::Other(error.with_hint("Use now() or current_date.")));
         } else {
             let name = take_while(&mut whole, |byte| !byte.is_ascii_whitespace());
             *input = whole;
             let report = |error| {
-                if name.contains('/') {
-                    Failure::Other(error)
-                } else {
-                    Failure::Syntax
-                }
+                if name.contains('/') { Failure::Other(error) } else { Failure::Syntax }
             };
             self.set_zone(TimeZone::parse_specification(name).map_err(report)?)?;
         }
@@ -216,29 +185,15 @@ impl<'a> Fields<'a> {
             value if self.is_bc => 1 - value,
             value => value,
         };
-        let date = CivilDate {
-            year,
-            month,
-            day: parse_field(day)?,
-        };
-        if date.is_valid() {
-            Ok(date.to_days())
-        } else {
-            Err(Failure::FieldRange)
-        }
+        let date = CivilDate { year, month, day: parse_field(day)? };
+        if date.is_valid() { Ok(date.to_days()) } else { Err(Failure::FieldRange) }
     }
 }
 
 /// Returns the timestamp that `text` names if it is `epoch` or an infinity.
 fn parse_keyword(text: &str) -> Option<i64> {
-    let keywords = [
-        ("epoch", 0),
-        ("infinity", i64::MAX),
-        ("-infinity", i64::MIN),
-    ];
-    let (_, timestamp) = keywords
-        .into_iter()
-        .find(|entry| entry.0.eq_ignore_ascii_case(text.trim_ascii()))?;
+    let keywords = [("epoch", 0), ("infinity", i64::MAX), ("-infinity", i64::MIN)];
+    let (_, timestamp) = keywords.into_iter().find(|entry| entry.0.eq_ignore_ascii_case(text.trim_ascii()))?;
     Some(timestamp)
 }
 
@@ -264,10 +219,7 @@ pub(crate) fn parse_timestamp(text: &str, default_zone: Option<TimeZone>) -> Sql
     let type_name = default_zone.map_or("timestamp", |_| "timestamp with time zone");
     let report = |failure: Failure| failure.into_error(type_name, text);
     let fields = Fields::scan(text).map_err(report)?;
-    let local = join_timestamp(
-        fields.get_days().map_err(report)?,
-        fields.time_us.unwrap_or(0),
-    )?;
+    let local = join_timestamp(fields.get_days().map_err(report)?, fields.time_us.unwrap_or(0))?;
     match default_zone {
         Some(zone) => check_timestamp(fields.zone.unwrap_or(zone).to_utc(local).into()),
         None => Ok(local),

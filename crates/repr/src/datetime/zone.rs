@@ -37,12 +37,8 @@ const MAX_OFFSET_S: i32 = 16 * 3600 - 1;
 /// The start of 2096. The compiled transitions end in 2099.
 const LAST_LISTED_S: i64 = 3_976_214_400;
 
-static ZONES_BY_NAME: LazyLock<HashMap<String, Tz>> = LazyLock::new(|| {
-    TZ_VARIANTS
-        .iter()
-        .map(|zone| (zone.name().to_ascii_lowercase(), *zone))
-        .collect()
-});
+static ZONES_BY_NAME: LazyLock<HashMap<String, Tz>> =
+    LazyLock::new(|| TZ_VARIANTS.iter().map(|zone| (zone.name().to_ascii_lowercase(), *zone)).collect());
 
 /// Parses `+H`, `+HH:MM[:SS]` or `+HHMM` into signed seconds.
 fn parse_offset(text: &str) -> Option<i32> {
@@ -56,11 +52,7 @@ fn parse_offset(text: &str) -> Option<i32> {
     }
     let seconds = fields[0] * 3600 + fields[1] * 60 + fields[2];
     let is_valid = fields[1] < 60 && fields[2] < 60 && seconds <= MAX_OFFSET_S;
-    is_valid.then_some(if text.starts_with('-') {
-        -seconds
-    } else {
-        seconds
-    })
+    is_valid.then_some(if text.starts_with('-') { -seconds } else { seconds })
 }
 
 impl TimeZone {
@@ -69,8 +61,7 @@ impl TimeZone {
 
     /// Creates the zone that is `offset_s` seconds east of UTC, if that is less than 16 hours.
     pub fn from_offset(offset_s: i64) -> Option<Self> {
-        (offset_s.unsigned_abs() <= MAX_OFFSET_S as u64)
-            .then_some(Self(Rule::Fixed(offset_s as i32)))
+        (offset_s.unsigned_abs() <= MAX_OFFSET_S as u64).then_some(Self(Rule::Fixed(offset_s as i32)))
     }
 
     /// Parses the value of the `TimeZone` setting: an IANA name, hours east of UTC, or a POSIX
@@ -126,9 +117,7 @@ impl TimeZone {
         match self.0 {
             Rule::Fixed(0) => Some("UTC".to_owned()),
             Rule::Fixed(_) => None,
-            Rule::Named(zone) => find_offset(zone, timestamp)
-                .abbreviation()
-                .map(str::to_owned),
+            Rule::Named(zone) => find_offset(zone, timestamp).abbreviation().map(str::to_owned),
         }
         .unwrap_or_else(|| Self::format_offset(self.get_offset_s(timestamp)))
     }
@@ -169,31 +158,15 @@ fn find_offset(zone: Tz, timestamp: i64) -> TzOffset {
     if seconds > LAST_LISTED_S {
         // Use a listed year whose March starts on the same weekday.
         let date = super::CivilDate::from_days(seconds / 86_400);
-        let march = |year| {
-            super::CivilDate {
-                year,
-                month: 3,
-                day: 1,
-            }
-            .to_days()
-        };
-        let shift_days = (2080..2096)
-            .map(|year| march(date.year) - march(year))
-            .find(|days| days % 7 == 0);
+        let march = |year| super::CivilDate { year, month: 3, day: 1 }.to_days();
+        let shift_days = (2080..2096).map(|year| march(date.year) - march(year)).find(|days| days % 7 == 0);
         seconds -= shift_days.unwrap_or(0) * 86_400;
     }
-    zone.offset_from_utc_datetime(
-        &DateTime::from_timestamp(seconds, 0)
-            .unwrap_or_default()
-            .naive_utc(),
-    )
+    zone.offset_from_utc_datetime(&DateTime::from_timestamp(seconds, 0).unwrap_or_default().naive_utc())
 }
 
 fn report_unknown_zone(name: &str) -> SqlError {
-    SqlError::new(
-        SqlState::INVALID_PARAMETER_VALUE,
-        format!("time zone \"{name}\" not recognized"),
-    )
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("time zone \"{name}\" not recognized"))
 }
 
 impl Default for TimeZone {
@@ -208,12 +181,7 @@ impl fmt::Display for TimeZone {
         match self.0 {
             Rule::Fixed(0) => formatter.write_str("UTC"),
             Rule::Fixed(seconds) => {
-                write!(
-                    formatter,
-                    "<{}>{}",
-                    Self::format_offset(seconds),
-                    Self::format_offset(-seconds)
-                )
+                write!(formatter, "<{}>{}", Self::format_offset(seconds), Self::format_offset(-seconds))
             }
             Rule::Named(zone) => formatter.write_str(zone.name()),
         }

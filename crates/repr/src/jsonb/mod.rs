@@ -69,10 +69,7 @@ fn measure_value(text: &str) -> (usize, usize) {
 
 /// Iterates over the elements, or the alternating keys and values, of a container of type `kind`.
 fn list_children(document: &str, kind: Kind) -> impl Iterator<Item = &str> {
-    let mut rest = document
-        .get(1..)
-        .filter(|_| get_kind(document) == kind)
-        .unwrap_or("");
+    let mut rest = document.get(1..).filter(|_| get_kind(document) == kind).unwrap_or("");
     std::iter::from_fn(move || {
         let (child, tail) = rest.split_at(measure_value(rest).0);
         rest = tail.get(2..).unwrap_or("");
@@ -93,9 +90,7 @@ pub fn list_members(document: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)
 
 /// Returns the value of `key` in an object.
 pub fn find_member<'a>(document: &'a str, key: &str) -> Option<&'a str> {
-    list_members(document)
-        .find(|member| member.0 == key)
-        .map(|member| member.1)
+    list_members(document).find(|member| member.0 == key).map(|member| member.1)
 }
 
 /// Returns the contents of a string, or the text of any other value.
@@ -137,9 +132,7 @@ pub fn build_array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> Strin
 }
 
 /// Builds an object of decoded keys and normalized values. The last duplicate of a key is kept.
-pub fn build_object<K: AsRef<str>, V: AsRef<str>>(
-    members: impl IntoIterator<Item = (K, V)>,
-) -> String {
+pub fn build_object<K: AsRef<str>, V: AsRef<str>>(members: impl IntoIterator<Item = (K, V)>) -> String {
     let mut members: Vec<(K, V)> = members.into_iter().collect();
     members.reverse();
     members.sort_by(|(left, _), (right, _)| {
@@ -152,19 +145,12 @@ pub fn build_object<K: AsRef<str>, V: AsRef<str>>(
 }
 
 fn report_excessive_depth() -> SqlError {
-    SqlError::new(
-        SqlState::STATEMENT_TOO_COMPLEX,
-        format!("JSON nesting exceeds the limit of {MAX_DEPTH} levels"),
-    )
+    SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, format!("JSON nesting exceeds the limit of {MAX_DEPTH} levels"))
 }
 
 /// Checks the nesting depth of a `document` that was built from others.
 pub fn check_depth(document: &str) -> SqlResult<()> {
-    if measure_value(document).1 > MAX_DEPTH {
-        Err(report_excessive_depth())
-    } else {
-        Ok(())
-    }
+    if measure_value(document).1 > MAX_DEPTH { Err(report_excessive_depth()) } else { Ok(()) }
 }
 
 /// Compares two documents in the order of their keys.
@@ -178,8 +164,14 @@ pub fn compare_documents(left: &str, right: &str) -> Ordering {
     left_key.cmp(&right_key)
 }
 
-/// Appends the order-preserving encoding. A container sorts by its length first.
+/// Appends the order-preserving encoding. As in PostgreSQL, the document `[]` precedes all others.
 pub(crate) fn write_key(document: &str, output: &mut Vec<u8>) {
+    output.push(u8::from(document != "[]"));
+    write_value_key(document, output);
+}
+
+/// A container sorts by its length first.
+fn write_value_key(document: &str, output: &mut Vec<u8>) {
     let kind = get_kind(document);
     output.push(kind as u8);
     match kind {
@@ -189,16 +181,11 @@ pub(crate) fn write_key(document: &str, output: &mut Vec<u8>) {
             let (integer, fraction) = document.split_once('.').unwrap_or((document, ""));
             let digits = [integer, fraction].concat();
             let digits = digits.trim_start_matches(['-', '0']);
-            write_decimal(
-                document.starts_with('-'),
-                digits,
-                fraction.len() as i64,
-                output,
-            );
+            write_decimal(document.starts_with('-'), digits, fraction.len() as i64, output);
         }
         Kind::Array | Kind::Object => {
             write_integer(list_children(document, kind).count() as i64, output);
-            list_children(document, kind).for_each(|child| write_key(child, output));
+            list_children(document, kind).for_each(|child| write_value_key(child, output));
         }
     }
 }

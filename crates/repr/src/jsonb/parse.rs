@@ -11,11 +11,7 @@ pub fn normalize(text: &str) -> SqlResult<String> {
     let mut input = text;
     let document = scan_value(&mut input, 0)?;
     skip_whitespace(&mut input);
-    if input.is_empty() {
-        Ok(document)
-    } else {
-        Err(report_syntax_error(input))
-    }
+    if input.is_empty() { Ok(document) } else { Err(report_syntax_error(input)) }
 }
 
 fn report_syntax_error(rest: &str) -> SqlError {
@@ -23,11 +19,7 @@ fn report_syntax_error(rest: &str) -> SqlError {
         "" => "The input string ended unexpectedly.".to_owned(),
         _ => format!("Unexpected input at \"{rest:.20}\"."),
     };
-    SqlError::new(
-        SqlState::INVALID_TEXT_REPRESENTATION,
-        "invalid input syntax for type json",
-    )
-    .with_detail(detail)
+    SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json").with_detail(detail)
 }
 
 fn skip_whitespace(input: &mut &str) {
@@ -36,18 +28,11 @@ fn skip_whitespace(input: &mut &str) {
 
 fn consume_token(input: &mut &str, token: &str) -> bool {
     skip_whitespace(input);
-    input
-        .strip_prefix(token)
-        .map(|rest| *input = rest)
-        .is_some()
+    input.strip_prefix(token).map(|rest| *input = rest).is_some()
 }
 
 fn expect_token(input: &mut &str, token: &str) -> SqlResult<()> {
-    if consume_token(input, token) {
-        Ok(())
-    } else {
-        Err(report_syntax_error(input))
-    }
+    if consume_token(input, token) { Ok(()) } else { Err(report_syntax_error(input)) }
 }
 
 /// Scans comma-separated items up to and including `terminator`.
@@ -72,8 +57,7 @@ fn scan_items<'a, T>(
 
 fn scan_value(input: &mut &str, depth: usize) -> SqlResult<String> {
     if consume_token(input, "[") {
-        return scan_items(input, "]", depth, |input| scan_value(input, depth + 1))
-            .map(build_array);
+        return scan_items(input, "]", depth, |input| scan_value(input, depth + 1)).map(build_array);
     }
     if consume_token(input, "{") {
         let members = scan_items(input, "}", depth, |input| {
@@ -87,32 +71,19 @@ fn scan_value(input: &mut &str, depth: usize) -> SqlResult<String> {
     let value = if input.starts_with('"') {
         scan_string(input).map(|text| encode_string(&text))
     } else {
-        let keyword = ["true", "false", "null"]
-            .into_iter()
-            .find(|keyword| consume_token(input, keyword));
+        let keyword = ["true", "false", "null"].into_iter().find(|keyword| consume_token(input, keyword));
         keyword.map(str::to_owned).or_else(|| scan_number(input))
     };
     value.ok_or_else(|| report_syntax_error(input))
 }
 
 fn scan_number(input: &mut &str) -> Option<String> {
-    let length = input
-        .bytes()
-        .take_while(|byte| b"+-.0123456789eE".contains(byte))
-        .count();
+    let length = input.bytes().take_while(|byte| b"+-.0123456789eE".contains(byte)).count();
     let (text, rest) = input.split_at(length);
-    let DecimalLiteral {
-        is_negative,
-        integer,
-        fraction,
-        exponent,
-    } = DecimalLiteral::split(text)?;
+    let DecimalLiteral { is_negative, integer, fraction, exponent } = DecimalLiteral::split(text)?;
     let has_integer = integer == "0" || integer.starts_with(|digit| digit != '0');
     let has_stray_point = text.contains('.') && fraction.is_empty();
-    if !has_integer
-        || has_stray_point
-        || text.starts_with('+')
-        || exponent.unsigned_abs() as usize > MAX_LITERAL_DIGITS
+    if !has_integer || has_stray_point || text.starts_with('+') || exponent.unsigned_abs() as usize > MAX_LITERAL_DIGITS
     {
         return None;
     }
@@ -120,12 +91,7 @@ fn scan_number(input: &mut &str) -> Option<String> {
     let digits = [integer, fraction, &"0".repeat((-scale).max(0) as usize)].concat();
     let digits = digits.trim_start_matches('0');
     let mut output = Vec::new();
-    write_decimal_text(
-        is_negative && !digits.is_empty(),
-        digits.as_bytes(),
-        scale.max(0) as usize,
-        &mut output,
-    );
+    write_decimal_text(is_negative && !digits.is_empty(), digits.as_bytes(), scale.max(0) as usize, &mut output);
     *input = rest;
     String::from_utf8(output).ok()
 }
@@ -135,17 +101,10 @@ pub(super) fn scan_string<'a>(input: &mut &'a str) -> Option<Cow<'a, str>> {
     let mut rest = input.strip_prefix('"')?;
     let mut decoded = String::new();
     loop {
-        let (plain, tail) = rest.split_at(
-            rest.bytes()
-                .position(|byte| matches!(byte, b'"' | b'\\' | 0..b' '))?,
-        );
+        let (plain, tail) = rest.split_at(rest.bytes().position(|byte| matches!(byte, b'"' | b'\\' | 0..b' '))?);
         if let Some(tail) = tail.strip_prefix('"') {
             *input = tail;
-            return Some(if decoded.is_empty() {
-                Cow::Borrowed(plain)
-            } else {
-                Cow::Owned(decoded + plain)
-            });
+            return Some(if decoded.is_empty() { Cow::Borrowed(plain) } else { Cow::Owned(decoded + plain) });
         }
         rest = tail.strip_prefix('\\')?;
         decoded.push_str(plain);
@@ -155,28 +114,18 @@ pub(super) fn scan_string<'a>(input: &mut &'a str) -> Option<Cow<'a, str>> {
 
 fn scan_escape(input: &mut &str) -> Option<char> {
     if let Some(first) = scan_code_unit(input, "u") {
-        let second = if (0xd800..0xdc00).contains(&first) {
-            scan_code_unit(input, "\\u")
-        } else {
-            None
-        };
-        let character = char::decode_utf16(std::iter::once(first).chain(second))
-            .next()?
-            .ok()?;
+        let second = if (0xd800..0xdc00).contains(&first) { scan_code_unit(input, "\\u") } else { None };
+        let character = char::decode_utf16(std::iter::once(first).chain(second)).next()?.ok()?;
         return (character != '\0').then_some(character);
     }
     let (escape, rest) = input.split_at_checked(1)?;
     *input = rest;
-    "\"\\/\u{8}\u{c}\n\r\t"
-        .chars()
-        .nth("\"\\/bfnrt".find(escape)?)
+    "\"\\/\u{8}\u{c}\n\r\t".chars().nth("\"\\/bfnrt".find(escape)?)
 }
 
 fn scan_code_unit(input: &mut &str, prefix: &str) -> Option<u16> {
     let (digits, rest) = input.strip_prefix(prefix)?.split_at_checked(4)?;
-    let unit = u16::from_str_radix(digits, 16)
-        .ok()
-        .filter(|_| !digits.starts_with('+'))?;
+    let unit = u16::from_str_radix(digits, 16).ok().filter(|_| !digits.starts_with('+'))?;
     *input = rest;
     Some(unit)
 }

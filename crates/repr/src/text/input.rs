@@ -36,18 +36,12 @@ pub fn parse_text<'a>(
     Ok(match scalar_type {
         Text | Unknown => Datum::Text(text),
         Void => Datum::Text(""),
-        Varchar(_) | Char(_) | Name | InternalChar => {
-            apply_modifier(Datum::Text(text), scalar_type, false)?
-        }
+        Varchar(_) | Char(_) | Name | InternalChar => apply_modifier(Datum::Text(text), scalar_type, false)?,
         Bool => Datum::Bool(parse_bool(text).ok_or_else(report_syntax)?),
         Int2 | Int4 | Int8 | MzTimestamp | Oid => parse_integer(text, scalar_type)?,
         RegClass | RegType | RegProc | RegNamespace => parse_object_name(text, scalar_type)?,
         Float4 | Float8 => Datum::Float(parse_float(text, scalar_type)?),
-        Numeric(_) => apply_modifier(
-            Datum::Numeric(crate::Numeric::parse(text)?),
-            scalar_type,
-            false,
-        )?,
+        Numeric(_) => apply_modifier(Datum::Numeric(crate::Numeric::parse(text)?), scalar_type, false)?,
         Date => Datum::Date(parse_date(text)?),
         Time => Datum::Time(parse_time(text)?),
         Timestamp => Datum::Timestamp(parse_timestamp(text, None)?),
@@ -57,17 +51,10 @@ pub fn parse_text<'a>(
         Json | Jsonb => Datum::Jsonb(arena.store_text(&jsonb::normalize(text)?)),
         Bytea => Datum::Bytes(arena.store_bytes(&parse_bytea(text).ok_or_else(report_syntax)?)),
         Int2Vector => {
-            let elements = text
-                .split_ascii_whitespace()
-                .map(|element| parse_integer(element, Int2));
+            let elements = text.split_ascii_whitespace().map(|element| parse_integer(element, Int2));
             arena.store_array(elements.collect::<SqlResult<Vec<_>>>()?)
         }
-        Array(_) => parse_array(
-            text,
-            scalar_type.get_element_type().unwrap_or(Text),
-            zone,
-            arena,
-        )?,
+        Array(_) => parse_array(text, scalar_type.get_element_type().unwrap_or(Text), zone, arena)?,
         Record => return Err(SqlError::unsupported("input of an anonymous record")),
     })
 }
@@ -75,11 +62,7 @@ pub fn parse_text<'a>(
 /// Rounds a number or limits a string as `scalar_type` requires. A string that is too long is an
 /// error, unless `truncates` is set or the excess is spaces.
 #[inline]
-pub fn apply_modifier(
-    datum: Datum<'_>,
-    scalar_type: ScalarType,
-    truncates: bool,
-) -> SqlResult<Datum<'_>> {
+pub fn apply_modifier(datum: Datum<'_>, scalar_type: ScalarType, truncates: bool) -> SqlResult<Datum<'_>> {
     let limit_text = |text, length: Option<u32>| {
         let text: &str = text;
         match length
@@ -87,9 +70,7 @@ pub fn apply_modifier(
             .and_then(|length| text.char_indices().nth(length as usize))
         {
             None => Ok(text),
-            Some((end, _)) if truncates || text[end..].bytes().all(|byte| byte == b' ') => {
-                Ok(&text[..end])
-            }
+            Some((end, _)) if truncates || text[end..].bytes().all(|byte| byte == b' ') => Ok(&text[..end]),
             Some(_) => Err(SqlError::new(
                 SqlState::STRING_DATA_RIGHT_TRUNCATION,
                 format!("value too long for type {scalar_type}"),
@@ -101,15 +82,9 @@ pub fn apply_modifier(
             Datum::Numeric(value.apply_modifier(precision, scale)?)
         }
         (Datum::Text(text), ScalarType::Varchar(length)) => Datum::Text(limit_text(text, length)?),
-        (Datum::Text(text), ScalarType::Char(length)) => {
-            Datum::Text(limit_text(text, length)?.trim_end_matches(' '))
-        }
-        (Datum::Text(text), ScalarType::Name) => {
-            Datum::Text(&text[..text.floor_char_boundary(MAX_NAME_BYTES)])
-        }
-        (Datum::Text(text), ScalarType::InternalChar) => {
-            Datum::Text(&text[..text.ceil_char_boundary(1)])
-        }
+        (Datum::Text(text), ScalarType::Char(length)) => Datum::Text(limit_text(text, length)?.trim_end_matches(' ')),
+        (Datum::Text(text), ScalarType::Name) => Datum::Text(&text[..text.floor_char_boundary(MAX_NAME_BYTES)]),
+        (Datum::Text(text), ScalarType::InternalChar) => Datum::Text(&text[..text.ceil_char_boundary(1)]),
         _ => datum,
     })
 }
@@ -117,10 +92,7 @@ pub fn apply_modifier(
 /// Creates the 22003 error of the integer type `scalar_type`.
 #[cold]
 pub fn report_integer_overflow(scalar_type: ScalarType) -> SqlError {
-    SqlError::new(
-        SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
-        format!("{scalar_type} out of range"),
-    )
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, format!("{scalar_type} out of range"))
 }
 
 /// Checks that a result, which is `None` if it overflowed 64 bits, fits the integer or OID type
@@ -132,10 +104,7 @@ pub fn check_integer(value: Option<i64>, scalar_type: ScalarType) -> SqlResult<D
         ScalarType::Int4 => i32::try_from(*value).is_ok(),
         _ => !scalar_type.is_oid() || u32::try_from(*value).is_ok(),
     };
-    value
-        .filter(is_in_range)
-        .map(Datum::Int)
-        .ok_or_else(|| report_integer_overflow(scalar_type))
+    value.filter(is_in_range).map(Datum::Int).ok_or_else(|| report_integer_overflow(scalar_type))
 }
 
 fn report_out_of_range(text: &str, scalar_type: ScalarType) -> SqlError {
@@ -145,16 +114,10 @@ fn report_out_of_range(text: &str, scalar_type: ScalarType) -> SqlError {
 
 fn parse_integer(text: &str, scalar_type: ScalarType) -> SqlResult<Datum<'static>> {
     match text.trim_ascii().parse::<i64>() {
-        Err(error)
-            if matches!(
-                error.kind(),
-                IntErrorKind::Empty | IntErrorKind::InvalidDigit
-            ) =>
-        {
+        Err(error) if matches!(error.kind(), IntErrorKind::Empty | IntErrorKind::InvalidDigit) => {
             Err(report_invalid_syntax(scalar_type, text))
         }
-        value => check_integer(value.ok(), scalar_type)
-            .map_err(|_| report_out_of_range(text, scalar_type)),
+        value => check_integer(value.ok(), scalar_type).map_err(|_| report_out_of_range(text, scalar_type)),
     }
 }
 
@@ -166,25 +129,17 @@ fn parse_object_name(text: &str, scalar_type: ScalarType) -> SqlResult<Datum<'st
         return parse_integer(text, ScalarType::Oid);
     }
     if scalar_type != ScalarType::RegType {
-        return Err(SqlError::unsupported(format!(
-            "resolving the {scalar_type} name \"{text}\" at run time"
-        )));
+        return Err(SqlError::unsupported(format!("resolving the {scalar_type} name \"{text}\" at run time")));
     }
     let lowercase = text.trim_ascii().to_ascii_lowercase();
     let name = lowercase.strip_prefix("pg_catalog.").unwrap_or(&lowercase);
-    let name = match name
-        .split_once('(')
-        .and_then(|(head, rest)| Some((head, rest.split_once(')')?.1)))
-    {
+    let name = match name.split_once('(').and_then(|(head, rest)| Some((head, rest.split_once(')')?.1))) {
         Some((head, tail)) => [head.trim_end(), tail].concat(),
         None => name.to_owned(),
     };
     match ScalarType::from_name(&name) {
         Some(named) => Ok(named.get_oid().into()),
-        None => Err(SqlError::new(
-            SqlState::UNDEFINED_OBJECT,
-            format!("type \"{text}\" does not exist"),
-        )),
+        None => Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{text}\" does not exist"))),
     }
 }
 
@@ -200,14 +155,9 @@ fn parse_bool(text: &str) -> Option<bool> {
         ("1", true),
         ("0", false),
     ];
-    let mut matches = words.iter().filter(|(word, _)| {
-        word.get(..text.len())
-            .is_some_and(|prefix| prefix.eq_ignore_ascii_case(text))
-    });
-    matches
-        .next()
-        .filter(|_| matches.next().is_none())
-        .map(|(_, value)| *value)
+    let mut matches =
+        words.iter().filter(|(word, _)| word.get(..text.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(text)));
+    matches.next().filter(|_| matches.next().is_none()).map(|(_, value)| *value)
 }
 
 fn parse_float(text: &str, scalar_type: ScalarType) -> SqlResult<f64> {
@@ -217,9 +167,7 @@ fn parse_float(text: &str, scalar_type: ScalarType) -> SqlResult<f64> {
         _ => trimmed.parse(),
     };
     let value = value.map_err(|_| report_invalid_syntax(scalar_type, text))?;
-    let mut mantissa = trimmed
-        .bytes()
-        .take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
+    let mut mantissa = trimmed.bytes().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
     if (value == 0.0 || value.is_infinite()) && mantissa.any(|byte| matches!(byte, b'1'..=b'9')) {
         return Err(report_out_of_range(text, scalar_type));
     }
@@ -241,10 +189,7 @@ pub fn decode_hex(text: &str) -> Option<Vec<u8>> {
 }
 
 fn parse_uuid(text: &str) -> Option<[u8; 16]> {
-    let mut rest = text
-        .strip_prefix('{')
-        .map_or(Some(text), |inner| inner.strip_suffix('}'))?
-        .as_bytes();
+    let mut rest = text.strip_prefix('{').map_or(Some(text), |inner| inner.strip_suffix('}'))?.as_bytes();
     let mut uuid = [0; 16];
     for (index, byte) in uuid.iter_mut().enumerate() {
         if index > 0 && index % 2 == 0 {
@@ -264,13 +209,9 @@ fn parse_bytea(text: &str) -> Option<Vec<u8>> {
         let (byte, length) = match *rest {
             [] => return Some(bytes),
             [b'\\', b'\\', ..] => (b'\\', 2),
-            [
-                b'\\',
-                high @ b'0'..=b'3',
-                middle @ b'0'..=b'7',
-                low @ b'0'..=b'7',
-                ..,
-            ] => ((high & 7) << 6 | (middle & 7) << 3 | low & 7, 4),
+            [b'\\', high @ b'0'..=b'3', middle @ b'0'..=b'7', low @ b'0'..=b'7', ..] => {
+                ((high & 7) << 6 | (middle & 7) << 3 | low & 7, 4)
+            }
             [b'\\', ..] => return None,
             [byte, ..] => (byte, 1),
         };
@@ -279,22 +220,10 @@ fn parse_bytea(text: &str) -> Option<Vec<u8>> {
     }
 }
 
-fn parse_array<'a>(
-    text: &str,
-    element_type: ScalarType,
-    zone: TimeZone,
-    arena: &'a Arena,
-) -> SqlResult<Datum<'a>> {
-    let report_malformed = || {
-        SqlError::new(
-            SqlState::INVALID_TEXT_REPRESENTATION,
-            format!("malformed array literal: \"{text}\""),
-        )
-    };
-    let contents = text
-        .trim_ascii()
-        .strip_prefix('{')
-        .and_then(|rest| rest.strip_suffix('}'));
+fn parse_array<'a>(text: &str, element_type: ScalarType, zone: TimeZone, arena: &'a Arena) -> SqlResult<Datum<'a>> {
+    let report_malformed =
+        || SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, format!("malformed array literal: \"{text}\""));
+    let contents = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
     let mut rest = contents.ok_or_else(report_malformed)?.trim_ascii_start();
     if rest.starts_with('{') {
         return Err(SqlError::unsupported("a multidimensional array"));
@@ -302,10 +231,7 @@ fn parse_array<'a>(
     let mut elements = RowPacker::new();
     while !rest.is_empty() {
         if !elements.as_row().is_empty() {
-            rest = rest
-                .strip_prefix(',')
-                .ok_or_else(report_malformed)?
-                .trim_ascii_start();
+            rest = rest.strip_prefix(',').ok_or_else(report_malformed)?.trim_ascii_start();
         }
         match scan_array_element(&mut rest).ok_or_else(report_malformed)? {
             Some(element) => elements.push(parse_text(&element, element_type, zone, arena)?),

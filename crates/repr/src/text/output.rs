@@ -4,7 +4,7 @@ use std::io::Write;
 
 use crate::datetime::{write_date, write_interval, write_time, write_timestamp};
 use crate::numeric::write_decimal_text;
-use crate::{Datum, RowRef, ScalarType, TimeZone};
+use crate::{Datum, Numeric, RowRef, ScalarType, TimeZone};
 
 /// Appends the text format of `datum`. NULL appends nothing.
 #[inline]
@@ -21,10 +21,7 @@ pub fn write_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone, out
         Datum::Text(text) | Datum::Jsonb(text) => {
             output.extend_from_slice(text.as_bytes());
             if let ScalarType::Char(Some(length)) = scalar_type {
-                output.resize(
-                    output.len() + (length as usize).saturating_sub(text.chars().count()),
-                    b' ',
-                );
+                output.resize(output.len() + (length as usize).saturating_sub(text.chars().count()), b' ');
             }
         }
         Datum::Date(value) => write_date(value, output),
@@ -50,8 +47,7 @@ pub fn to_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone) -> Str
 }
 
 fn write_object_name(oid: i64, scalar_type: ScalarType, output: &mut Vec<u8>) {
-    let named_type =
-        ScalarType::from_oid(oid as u32).filter(|_| scalar_type == ScalarType::RegType);
+    let named_type = ScalarType::from_oid(oid as u32).filter(|_| scalar_type == ScalarType::RegType);
     let name = match named_type {
         Some(named_type) => named_type.to_string(),
         None if oid == 0 => "-".to_owned(),
@@ -62,11 +58,7 @@ fn write_object_name(oid: i64, scalar_type: ScalarType, output: &mut Vec<u8>) {
 
 fn write_hex(bytes: &[u8], output: &mut Vec<u8>) {
     let get_digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
-    output.extend(
-        bytes
-            .iter()
-            .flat_map(|byte| [get_digit(byte >> 4), get_digit(byte & 15)]),
-    );
+    output.extend(bytes.iter().flat_map(|byte| [get_digit(byte >> 4), get_digit(byte & 15)]));
 }
 
 /// Returns two lowercase hexadecimal digits per byte.
@@ -83,18 +75,34 @@ fn write_uuid(bytes: &[u8; 16], output: &mut Vec<u8>) {
     }
 }
 
+/// Returns the shortest scientific notation that is strictly nearer to `magnitude` than to any
+/// other float. Unlike Rust's, PostgreSQL's output avoids midpoints and rounds ties to even.
+fn format_shortest(magnitude: f64, is_single: bool) -> String {
+    let shortest = if is_single { format!("{:e}", magnitude as f32) } else { format!("{magnitude:e}") };
+    let digit_count = shortest.bytes().take_while(|byte| *byte != b'e').filter(u8::is_ascii_digit).count();
+    let exact_digits = if is_single { f32::DIGITS } else { f64::DIGITS };
+    if !magnitude.is_finite() || digit_count <= exact_digits as usize && magnitude < 10f64.powi(exact_digits as i32) {
+        return shortest;
+    }
+    let parse = |text: &str| if is_single { text.parse::<f32>().map(f64::from) } else { text.parse() };
+    let gap = if is_single { f64::from((magnitude as f32).next_up()) } else { magnitude.next_up() } - magnitude;
+    let is_midpoint = |text: &str| {
+        let integer = Numeric::parse(text).ok().map(Numeric::to_parts).filter(|(_, scale)| *scale == 0);
+        gap >= 2.0 && integer.is_some_and(|(integer, _)| integer.abs_diff(magnitude as i128) == gap as u128 / 2)
+    };
+    (digit_count - 1..17)
+        .flat_map(|precision| [format!("{magnitude:.precision$e}"), shortest.clone()])
+        .find(|text| parse(text) == Ok(magnitude) && !is_midpoint(text))
+        .unwrap_or(shortest)
+}
+
 /// Appends the shortest digits that identify `value`, in the notation of C's `%g`.
 fn write_float(value: f64, is_single: bool, output: &mut Vec<u8>) {
     if value.is_nan() {
         return output.extend_from_slice(b"NaN");
     }
     output.extend(value.is_sign_negative().then_some(b'-'));
-    let magnitude = value.abs();
-    let text = if is_single {
-        format!("{:e}", magnitude as f32)
-    } else {
-        format!("{magnitude:e}")
-    };
+    let text = format_shortest(value.abs(), is_single);
     let Some((mantissa, exponent)) = text.split_once('e') else {
         return output.extend_from_slice(b"Infinity");
     };
@@ -106,30 +114,18 @@ fn write_float(value: f64, is_single: bool, output: &mut Vec<u8>) {
     }
     let mut digits: Vec<u8> = mantissa.bytes().filter(u8::is_ascii_digit).collect();
     digits.resize(digits.len().max((exponent + 1).max(0) as usize), b'0');
-    write_decimal_text(
-        false,
-        &digits,
-        (digits.len() as i32 - 1 - exponent) as usize,
-        output,
-    );
+    write_decimal_text(false, &digits, (digits.len() as i32 - 1 - exponent) as usize, output);
 }
 
 /// Appends an array, an `int2vector` or a record.
-fn write_sequence(
-    elements: &RowRef,
-    scalar_type: ScalarType,
-    zone: TimeZone,
-    output: &mut Vec<u8>,
-) {
+fn write_sequence(elements: &RowRef, scalar_type: ScalarType, zone: TimeZone, output: &mut Vec<u8>) {
     let is_record = scalar_type == ScalarType::Record;
     let (open, separator, close) = match scalar_type {
         ScalarType::Record => ("(", b',', ")"),
         ScalarType::Int2Vector => ("", b' ', ""),
         _ => ("{", b',', "}"),
     };
-    let element_type = scalar_type
-        .get_element_type()
-        .unwrap_or(ScalarType::Unknown);
+    let element_type = scalar_type.get_element_type().unwrap_or(ScalarType::Unknown);
     let is_special = |byte: &u8| {
         byte.is_ascii_whitespace()
             || b"\",\\\x0b".contains(byte)
@@ -144,17 +140,10 @@ fn write_sequence(
         write_text(element, element_type, zone, &mut text);
         if element.is_null() {
             output.extend_from_slice(if is_record { b"" } else { b"NULL" });
-        } else if text.is_empty()
-            || text.iter().any(is_special)
-            || !is_record && text.eq_ignore_ascii_case(b"null")
-        {
+        } else if text.is_empty() || text.iter().any(is_special) || !is_record && text.eq_ignore_ascii_case(b"null") {
             output.push(b'"');
             for &byte in &text {
-                output.extend(matches!(byte, b'"' | b'\\').then_some(if is_record {
-                    byte
-                } else {
-                    b'\\'
-                }));
+                output.extend(matches!(byte, b'"' | b'\\').then_some(if is_record { byte } else { b'\\' }));
                 output.push(byte);
             }
             output.push(b'"');
