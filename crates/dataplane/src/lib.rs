@@ -19,6 +19,6 @@ mod stream;
 pub use cluster::ClusterView;
 pub use host::{HostConfig, HostedPartition, PartitionHost};
 pub use introspection::{IntrospectionClient, PartitionStatus};
-pub use peek::{Peek, PeekCall, PeekClient, PeekPlan, Reduction, evaluate_peek};
+pub use peek::{Peek, PeekCall, PeekClient, PeekPlan, Reducer, Reduction, evaluate_peek};
 pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamSource, StreamStart, UpdateStream};
 pub use tidemark_store::{Columns, KeyRange, ScanOrder, Selection};

@@ -27,7 +27,10 @@ pub(super) struct PlanEvaluator {
     max_bytes: usize,
 }
 
-enum Reducer {
+/// Applies a [`Reduction`] to rows as they arrive.
+pub struct Reducer(ReducerState);
+
+enum ReducerState {
     Rows { rows: RowBatchBuilder, remaining_count: Option<usize> },
     TopK(TopK),
     Aggregate(Box<Aggregation>),
@@ -36,27 +39,16 @@ enum Reducer {
 impl PlanEvaluator {
     pub fn new(plan: Option<PeekPlan>, max_bytes: usize) -> Self {
         let (mfp, reduction) = plan.map(|plan| (MfpEvaluator::new(plan.mfp), plan.reduction)).unzip();
-        let reducer = match reduction.unwrap_or_default() {
-            Reduction::None => Reducer::Rows { rows: RowBatchBuilder::new(), remaining_count: None },
-            Reduction::Limit(limit) => Reducer::Rows { rows: RowBatchBuilder::new(), remaining_count: Some(limit) },
-            Reduction::TopK { order, limit } => Reducer::TopK(TopK { order, limit, ..TopK::default() }),
-            Reduction::Aggregate { group_key, aggregates } => {
-                Reducer::Aggregate(Box::new(Aggregation { group_key, aggregates, ..Aggregation::default() }))
-            }
-        };
-        Self { mfp, reducer, max_bytes }
+        Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), max_bytes }
     }
 
     /// Returns how many more rows the result can take, if that is limited.
     pub fn get_remaining_count(&self) -> Option<usize> {
-        match self.reducer {
-            Reducer::Rows { remaining_count, .. } => remaining_count,
-            _ => None,
-        }
+        self.reducer.get_remaining_count()
     }
 
     pub fn push_rows(&mut self, input: &RowBatch) -> SqlResult<()> {
-        if let (None, Reducer::Rows { rows, remaining_count: None }) = (&self.mfp, &mut self.reducer) {
+        if let (None, ReducerState::Rows { rows, remaining_count: None }) = (&self.mfp, &mut self.reducer.0) {
             rows.push_batch(input);
             return check_size(rows.get_byte_size(), self.max_bytes);
         }
@@ -74,28 +66,55 @@ impl PlanEvaluator {
     }
 
     pub fn finish(&mut self) -> SqlResult<RowBatch> {
-        let rows = match &mut self.reducer {
-            Reducer::Rows { rows, .. } => rows.finish(),
-            Reducer::TopK(top) => top.finish(),
-            Reducer::Aggregate(aggregation) => aggregation.finish()?,
-        };
+        let rows = self.reducer.finish()?;
         check_size(rows.get_byte_size(), self.max_bytes).map(|()| rows)
     }
 }
 
 impl Reducer {
-    /// Returns the size of the state in bytes.
-    fn push_row(&mut self, row: &RowRef, count: Diff) -> SqlResult<usize> {
+    /// Creates a reducer that has seen no row. The expressions of `reduction` must be bound.
+    pub fn new(reduction: Reduction) -> Self {
+        Self(match reduction {
+            Reduction::None => ReducerState::Rows { rows: RowBatchBuilder::new(), remaining_count: None },
+            Reduction::Limit(limit) => {
+                ReducerState::Rows { rows: RowBatchBuilder::new(), remaining_count: Some(limit) }
+            }
+            Reduction::TopK { order, limit } => ReducerState::TopK(TopK { order, limit, ..TopK::default() }),
+            Reduction::Aggregate { group_key, aggregates } => {
+                ReducerState::Aggregate(Box::new(Aggregation { group_key, aggregates, ..Aggregation::default() }))
+            }
+        })
+    }
+
+    /// Returns how many more rows the result can take, if that is limited.
+    pub fn get_remaining_count(&self) -> Option<usize> {
+        match self.0 {
+            ReducerState::Rows { remaining_count, .. } => remaining_count,
+            _ => None,
+        }
+    }
+
+    /// Returns the result for the rows so far.
+    pub fn finish(&mut self) -> SqlResult<RowBatch> {
+        match &mut self.0 {
+            ReducerState::Rows { rows, .. } => Ok(rows.finish()),
+            ReducerState::TopK(top) => Ok(top.finish()),
+            ReducerState::Aggregate(aggregation) => aggregation.finish(),
+        }
+    }
+
+    /// Adds `count` copies of `row`, and returns the size of the state in bytes.
+    pub fn push_row(&mut self, row: &RowRef, count: Diff) -> SqlResult<usize> {
         if count < 0 {
             return Err(SqlError::internal(format!("the row {row:?} has the negative multiplicity {count}")));
         }
-        match self {
-            Self::Rows { rows, remaining_count } => {
+        match &mut self.0 {
+            ReducerState::Rows { rows, remaining_count } => {
                 rows.push(row, remaining_count.as_mut().map_or(count, |remaining| take_count(remaining, count)));
                 Ok(rows.get_byte_size())
             }
-            Self::TopK(top) => Ok(top.push_row(row, count)),
-            Self::Aggregate(aggregation) => aggregation.push_row(row, count),
+            ReducerState::TopK(top) => Ok(top.push_row(row, count)),
+            ReducerState::Aggregate(aggregation) => aggregation.push_row(row, count),
         }
     }
 }

@@ -13,6 +13,7 @@ use tidemark_repr::{PartitionId, RowBatch, SqlError, SqlResult, Timestamp};
 use tidemark_store::Selection;
 
 pub use client::{PeekCall, PeekClient};
+pub use evaluate::Reducer;
 pub use server::evaluate_peek;
 pub(crate) use server::serve_connection;
 

@@ -1,16 +1,16 @@
 //! Evaluation of a materialized view's definition for a few keys, from its inputs.
 //!
 //! A view at a time equals its definition applied to its inputs at that time, so the result is what the
-//! view will hold once it has caught up. Evaluation starts from the plan that the dataflow runs, so both
-//! break ties in the same way.
+//! view will hold once it has caught up. It selects all columns of the view, so each top-k and window keeps
+//! the same columns as in the dataflow and breaks ties in the same way.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_dataplane::{PeekPlan, Reduction};
-use tidemark_expr::{ContextValue, Finishing, MfpEvaluator, RelationExpr, ScalarExpr};
+use tidemark_dataplane::{PeekPlan, Reducer, Reduction};
+use tidemark_expr::{ContextValue, Finishing, MfpEvaluator, ScalarExpr};
 use tidemark_repr::{CollectionId, Datum, Row, RowBatch, RowBatchBuilder, SqlError, SqlResult, Timestamp};
 use tidemark_sql::Catalog;
 use tidemark_store::Columns;
@@ -55,7 +55,7 @@ fn insert_bounded<K: std::hash::Hash + Eq, V>(cache: &mut HashMap<K, V>, key: K,
 
 /// Plans the rows of `view` whose `columns` equal the parameters, if every input is read by an index.
 fn plan_lookup(catalog: &Catalog, view: CollectionId, columns: &[usize]) -> Option<Arc<Program>> {
-    let plan = optimize(catalog.get_item(view)?.as_materialized_view()?.plan.clone(), catalog);
+    let plan = catalog.get_item(view)?.as_materialized_view()?.plan.clone();
     let finishing = Finishing::new_identity(plan.get_arity());
     let compare = |(index, column): (usize, &usize)| {
         ScalarExpr::new_equality(ScalarExpr::Column(*column), ScalarExpr::Parameter(index))
@@ -188,11 +188,15 @@ impl Recomputer {
 /// Does what the view's worker would do with the selected `rows`, except that a limit is ignored.
 fn apply_plan(plan: &PeekPlan, rows: &RowBatch) -> SqlResult<RowBatch> {
     let mut evaluator = MfpEvaluator::new(plan.mfp.clone());
-    let mut output = RowBatchBuilder::new();
+    // The rows are not in the order of a range, so they cannot be cut off.
+    let mut reducer = Reducer::new(match &plan.reduction {
+        Reduction::Limit(_) => Reduction::None,
+        other => other.clone(),
+    });
     for (row, diff) in rows {
-        output.extend(evaluator.evaluate(row)?.map(|row| (row, diff)));
+        if let Some(row) = evaluator.evaluate(row)? {
+            reducer.push_row(row, diff)?;
+        }
     }
-    let Reduction::Aggregate { group_key, aggregates } = plan.reduction.clone() else { return Ok(output.finish()) };
-    let input = Box::new(RelationExpr::new_empty(plan.mfp.get_output_arity()));
-    tidemark_dataflow::evaluate_operator(&RelationExpr::Reduce { input, group_key, aggregates }, &[&output.finish()])
+    reducer.finish()
 }

@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_dataflow::evaluate_operator_with_limits;
-use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
+use tidemark_dataplane::Reduction;
+use tidemark_expr::{AggregateExpr, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
 
 use super::budget::{Budget, MemoryAccount, run_inline, run_on_pool};
 use super::fetch::concatenate_batches;
 use super::finishing::{RowWindow, finish_rows};
+use super::pipeline::Pipeline;
 use super::program::{Operation, Program, Recursion, Slot, Step};
 use crate::scalar::is_unbound;
 use crate::transaction::Transaction;
@@ -124,16 +126,14 @@ impl Execution {
     fn run_round(&mut self, budget: &mut Budget) -> SqlResult<()> {
         let Program { rounds, finishing, output, .. } = &*self.program;
         let parameters = unpack_parameters(&self.parameters);
-        let window = RowWindow::evaluate(&finishing.limit, &finishing.offset, &parameters)?;
-        let output_limit = (*output, if finishing.order.is_empty() { window.get_end() } else { usize::MAX });
-        let mut runner =
-            StepRunner { parameters: &parameters, slots: &mut self.slots, budget, memory: self.memory, output_limit };
+        let mut runner = StepRunner { parameters: &parameters, slots: &mut self.slots, budget, memory: self.memory };
         for step in &rounds[self.round_index].steps[self.step_index..] {
             runner.run_step(step)?;
             self.step_index += 1;
             self.memory = runner.memory;
         }
         if self.round_index + 1 == rounds.len() {
+            let window = RowWindow::evaluate(&finishing.limit, &finishing.offset, &parameters)?;
             self.result = finish_rows(finishing, window, &self.slots[*output], budget, self.memory)?;
         }
         Ok(())
@@ -145,17 +145,21 @@ struct StepRunner<'a> {
     slots: &'a mut [RowBatch],
     budget: &'a mut Budget,
     memory: MemoryAccount,
-    /// The program's output slot and the number of rows that suffice in it.
-    output_limit: (Slot, usize),
 }
 
 impl StepRunner<'_> {
     fn run_step(&mut self, step: &Step) -> SqlResult<()> {
-        let row_limit = if step.output == self.output_limit.0 { self.output_limit.1 } else { usize::MAX };
         let rows = match &step.operation {
             Operation::Values(rows) => self.evaluate_values(rows)?,
-            Operation::Pipeline(pipeline) => {
-                pipeline.run(self.slots, self.parameters, row_limit, self.budget, self.memory)?
+            Operation::Pipeline(pipeline) => self.run_pipeline(pipeline, Reduction::None)?,
+            Operation::Limit(pipeline, limit) => {
+                self.run_pipeline(pipeline, limit.build_reduction(self.parameters, false)?)?
+            }
+            Operation::Aggregate { pipeline, group_key, aggregates } => {
+                let (mut group_key, mut aggregates) = (group_key.clone(), aggregates.clone());
+                let scalars = aggregates.iter_mut().flat_map(AggregateExpr::list_scalars_mut).chain(&mut group_key);
+                scalars.for_each(|scalar| bind_parameters(scalar, self.parameters));
+                self.run_pipeline(pipeline, Reduction::Aggregate { group_key, aggregates })?
             }
             Operation::Operator { node, input } => self.evaluate_operator(node, *input)?,
             Operation::Negate(input) => {
@@ -170,11 +174,15 @@ impl StepRunner<'_> {
                 }
                 if *has_negation { rows.finish_consolidated() } else { rows.finish() }
             }
-            Operation::Recursive(recursion) => self.evaluate_recursion(recursion, row_limit)?,
+            Operation::Recursive(recursion) => self.evaluate_recursion(recursion)?,
         };
         self.memory.charge_bytes(rows.get_byte_size())?;
         self.slots[step.output] = rows;
         Ok(())
+    }
+
+    fn run_pipeline(&mut self, pipeline: &Pipeline, reduction: Reduction) -> SqlResult<RowBatch> {
+        pipeline.run(self.slots, self.parameters, reduction, self.budget, self.memory)
     }
 
     fn evaluate_values(&mut self, values: &[Vec<ScalarExpr>]) -> SqlResult<RowBatch> {
@@ -209,7 +217,12 @@ impl StepRunner<'_> {
         evaluate_operator_with_limits(&node, &[input], self.budget.build_limits(self.memory))
     }
 
-    fn evaluate_recursion(&mut self, recursion: &Recursion, row_limit: usize) -> SqlResult<RowBatch> {
+    fn evaluate_recursion(&mut self, recursion: &Recursion) -> SqlResult<RowBatch> {
+        let row_limit =
+            match recursion.limit.as_ref().map(|limit| limit.build_reduction(self.parameters, false)).transpose()? {
+                Some(Reduction::Limit(row_limit)) => row_limit,
+                _ => usize::MAX,
+            };
         let memory_before = self.memory;
         let mut result = RowBatchBuilder::new();
         let mut seen_keys = HashSet::new();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_dataplane::{Peek, PeekPlan, Reduction};
-use tidemark_expr::{ColumnOrder, Mfp, ScalarExpr};
+use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_repr::{
     Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, RowBatchBuilder, SqlResult, compute_partition,
 };
@@ -15,7 +15,7 @@ use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use super::access::{Access, KeyLookup, KeyPart, RangeLookup};
 use super::execution::bind_parameters;
-use super::finishing::RowWindow;
+use super::finishing::RowLimit;
 use super::program::Slot;
 use crate::KeyedPeek;
 
@@ -44,14 +44,6 @@ pub(crate) struct Fetch {
     /// A filter on stored rows that every row passes that affects the result.
     pub(super) read_filter: Mfp,
     pub(super) output: Slot,
-}
-
-/// Only the first rows in `order` are needed.
-#[derive(Clone, Debug)]
-pub(super) struct RowLimit {
-    pub(super) order: Vec<ColumnOrder>,
-    pub(super) limit: Option<ScalarExpr>,
-    pub(super) offset: Option<ScalarExpr>,
 }
 
 impl Fetch {
@@ -238,14 +230,9 @@ impl Fetch {
         };
         let mut plan = plan.clone();
         list_plan_scalars(&mut plan).into_iter().for_each(|expression| bind_parameters(expression, parameters));
-        if let Some(RowLimit { order, limit, offset }) = &self.limit {
-            let limit = RowWindow::evaluate(limit, offset, parameters)?.get_end();
-            let is_ordered = matches!(&self.access, Access::Range(lookup) if lookup.order != ScanOrder::Any);
-            plan.reduction = match limit {
-                usize::MAX => Reduction::None,
-                _ if is_ordered || order.is_empty() => Reduction::Limit(limit),
-                _ => Reduction::TopK { order: order.clone(), limit },
-            };
+        if let Some(limit) = &self.limit {
+            let is_sorted = matches!(&self.access, Access::Range(lookup) if lookup.order != ScanOrder::Any);
+            plan.reduction = limit.build_reduction(parameters, is_sorted)?;
         }
         Ok(Some(Arc::new(plan)))
     }

@@ -1,6 +1,7 @@
 //! The final sort, offset, limit and projection of a query.
 
-use tidemark_expr::{Finishing, ScalarExpr};
+use tidemark_dataplane::Reduction;
+use tidemark_expr::{ColumnOrder, Finishing, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, Row, RowBatch, RowPacker, RowRef, SqlError, SqlResult, SqlState};
 
 use super::budget::{Budget, MemoryAccount};
@@ -8,7 +9,26 @@ use super::budget::{Budget, MemoryAccount};
 const INVALID_ROW_COUNT_IN_LIMIT: SqlState = SqlState(*b"2201W");
 const INVALID_ROW_COUNT_IN_OFFSET: SqlState = SqlState(*b"2201X");
 
-/// The `LIMIT` and `OFFSET` expressions of a query or of a `TopK`.
+/// Only the first rows in `order` are needed.
+#[derive(Clone, Debug)]
+pub(super) struct RowLimit {
+    pub(super) order: Vec<ColumnOrder>,
+    pub(super) limit: Option<ScalarExpr>,
+    pub(super) offset: Option<ScalarExpr>,
+}
+
+impl RowLimit {
+    /// Returns the reduction that keeps the needed rows. `is_sorted` says that they arrive in order.
+    pub(super) fn build_reduction(&self, parameters: &[Datum<'_>], is_sorted: bool) -> SqlResult<Reduction> {
+        Ok(match RowWindow::evaluate(&self.limit, &self.offset, parameters)?.get_end() {
+            usize::MAX => Reduction::None,
+            limit if is_sorted || self.order.is_empty() => Reduction::Limit(limit),
+            limit => Reduction::TopK { order: self.order.clone(), limit },
+        })
+    }
+}
+
+/// The values of the `LIMIT` and `OFFSET` of a query or of a `TopK`.
 #[derive(Clone, Copy)]
 pub(super) struct RowWindow {
     offset: usize,
@@ -34,7 +54,7 @@ impl RowWindow {
     }
 
     /// Returns the number of leading rows that determine the result, or `usize::MAX` for all.
-    pub(super) fn get_end(&self) -> usize {
+    fn get_end(&self) -> usize {
         self.offset.saturating_add(self.limit)
     }
 }

@@ -6,12 +6,13 @@
 
 use std::collections::HashMap;
 
-use tidemark_expr::{ContextValue, Finishing, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
+use tidemark_expr::{AggregateExpr, ContextValue, Finishing, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{SqlError, SqlResult};
 use tidemark_sql::Catalog;
 
 use super::access::JoinedColumn;
-use super::fetch::{Fetch, RowLimit};
+use super::fetch::Fetch;
+use super::finishing::RowLimit;
 use super::program::{Operation, Program, Recursion, Round, Slot, Step};
 use super::stream::Stream;
 use crate::optimizer::{Analyzer, COLLECTION_ROW_COUNT};
@@ -171,7 +172,23 @@ impl Lowering<'_> {
 
     fn lower_to_slot(&mut self, plan: &RelationExpr, hints: &Hints<'_>) -> SqlResult<Slot> {
         let stream = self.lower_plan(plan, hints)?;
-        Ok(self.materialize_stream(stream))
+        let limit = hints.limit.clone().filter(|_| self.mode != LoweringMode::Deterministic);
+        Ok(match limit.filter(|_| stream.as_slot().is_none()) {
+            Some(limit) => self.add_step(&stream.list_slots(), Operation::Limit(stream.into_pipeline(), limit)),
+            None => self.materialize_stream(stream),
+        })
+    }
+
+    pub(super) fn add_aggregation(
+        &mut self,
+        input: Stream,
+        group_key: Vec<ScalarExpr>,
+        aggregates: Vec<AggregateExpr>,
+    ) -> Slot {
+        self.add_step(
+            &input.list_slots(),
+            Operation::Aggregate { pipeline: input.into_pipeline(), group_key, aggregates },
+        )
     }
 
     fn lower_plan(&mut self, plan: &RelationExpr, hints: &Hints<'_>) -> SqlResult<Stream> {
@@ -281,14 +298,15 @@ impl Lowering<'_> {
             }
             RelationExpr::Union { inputs } => return self.lower_union(inputs),
             RelationExpr::Recursive { id, initial, step, is_distinct } => {
-                return self.lower_recursion(*id, initial, step, *is_distinct);
+                return self.lower_recursion(*id, initial, step, *is_distinct, hints);
             }
             RelationExpr::Reduce { input, group_key, aggregates } => {
                 let input_hints = hints.map_columns(false, |column| group_key.get(column)?.as_column());
                 if let Some(slot) = self.lower_aggregate_fetch(input, group_key, aggregates, &input_hints)? {
                     return Ok(slot);
                 }
-                (input, input_hints)
+                let stream = self.lower_plan(input, &input_hints)?;
+                return Ok(self.add_aggregation(stream, group_key.clone(), aggregates.clone()));
             }
             RelationExpr::TopK { input, group_key, order, limit, offset } => {
                 let mut input_hints = select_key(group_key);
@@ -300,6 +318,10 @@ impl Lowering<'_> {
                 (input, input_hints)
             }
             RelationExpr::Window { input, partition_key, .. } => (input, select_key(partition_key)),
+            RelationExpr::Distinct { input } if input.get_arity() == 0 => {
+                let limit = RowLimit { order: Vec::new(), limit: Some(ScalarExpr::new_literal(1_i64)), offset: None };
+                (input, Hints { restriction: None, limit: Some(limit) })
+            }
             RelationExpr::Distinct { input } => (input, hints.map_columns(false, Some)),
             RelationExpr::Threshold { input } => (input, Hints::default()),
             _ => return Err(SqlError::internal("the plan was not optimized before lowering")),
@@ -307,12 +329,7 @@ impl Lowering<'_> {
         let slot = self.lower_to_slot(input, &input_hints)?;
         let mut node = plan.clone();
         node.list_inputs_mut().into_iter().for_each(|child| *child = RelationExpr::new_empty(input.get_arity()));
-        Ok(self.add_operator(node, slot))
-    }
-
-    /// Adds the root operator of `node`, applied to `input`.
-    pub(super) fn add_operator(&mut self, node: RelationExpr, input: Slot) -> Slot {
-        self.add_step(&[input], Operation::Operator { node: Box::new(node), input })
+        Ok(self.add_step(&[slot], Operation::Operator { node: Box::new(node), input: slot }))
     }
 
     fn lower_union(&mut self, plans: &[RelationExpr]) -> SqlResult<Slot> {
@@ -331,7 +348,9 @@ impl Lowering<'_> {
         initial: &RelationExpr,
         step: &RelationExpr,
         is_distinct: bool,
+        hints: &Hints<'_>,
     ) -> SqlResult<Slot> {
+        let limit = hints.limit.clone();
         let initial = self.lower_to_slot(initial, &Hints::default())?;
         let working = self.allocate_slot(&[initial], 0);
         self.bindings.insert(id, working);
@@ -341,6 +360,6 @@ impl Lowering<'_> {
         self.is_in_recursion = was_in_recursion;
         let body = self.steps.split_off(first_step);
         let inputs: Vec<Slot> = (working..self.slot_rounds.len()).chain([next]).collect();
-        Ok(self.add_step(&inputs, Operation::Recursive(Recursion { initial, working, body, next, is_distinct })))
+        Ok(self.add_step(&inputs, Operation::Recursive(Recursion { initial, working, body, next, is_distinct, limit })))
     }
 }

@@ -3,6 +3,7 @@
 //! All stages share one array of registers. Each source row is decoded once and flows through the
 //! stages depth first, so a join of 30 inputs builds no intermediate row.
 
+use tidemark_dataplane::{Reducer, Reduction};
 use tidemark_expr::{JoinKey, JoinKind, ScalarExpr, TableFunction};
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
@@ -12,7 +13,7 @@ use super::budget::{Budget, MemoryAccount};
 use super::join_table::JoinTable;
 use super::program::Slot;
 
-/// Up to this many candidate pairs, a nested loop is cheaper than building a hash table.
+/// Up to this many right rows, a nested loop is cheaper than building a hash table.
 const MAX_NESTED_LOOP_ROW_COUNT: usize = 4;
 
 /// A source, the stages that its rows pass, and the registers that are output.
@@ -77,42 +78,64 @@ struct Scope<'a> {
 /// The output of a running pipeline.
 struct Sink<'a> {
     rows: RowBatchBuilder,
+    /// Takes the rows instead of `rows`, so that they are never all in memory.
+    reducer: Option<Reducer>,
     packer: RowPacker,
     budget: &'a mut Budget,
     memory: MemoryAccount,
 }
 
+impl Sink<'_> {
+    fn is_full(&self) -> bool {
+        self.reducer.as_ref().is_some_and(|reducer| reducer.get_remaining_count() == Some(0))
+    }
+
+    /// Outputs the row in the packer and returns the size of the output so far.
+    #[inline]
+    fn push_row(&mut self, diff: Diff) -> SqlResult<usize> {
+        let Some(reducer) = &mut self.reducer else {
+            self.rows.push(self.packer.as_row(), diff);
+            return Ok(self.rows.get_byte_size());
+        };
+        let byte_size = reducer.push_row(self.packer.as_row(), diff)?;
+        // Only an error ends a table function early. `Pipeline::run` discards this one.
+        if self.is_full() { Err(SqlError::internal("the limit is reached")) } else { Ok(byte_size) }
+    }
+}
+
 impl Pipeline {
-    /// Runs the pipeline. It may stop once it has output `row_limit` rows.
+    /// Runs the pipeline and applies `reduction` to its rows.
     pub(super) fn run(
         &self,
         slots: &[RowBatch],
         parameters: &[Datum<'_>],
-        row_limit: usize,
+        reduction: Reduction,
         budget: &mut Budget,
         memory: MemoryAccount,
     ) -> SqlResult<RowBatch> {
-        let source = &slots[self.source.slot];
-        if source.is_empty() {
-            return Ok(RowBatch::default());
+        let reducer = (!matches!(reduction, Reduction::None)).then(|| Reducer::new(reduction));
+        let mut sink = Sink { rows: RowBatchBuilder::new(), reducer, packer: RowPacker::new(), budget, memory };
+        if !slots[self.source.slot].is_empty() && !sink.is_full() {
+            self.push_rows(slots, parameters, &mut sink)
+                .or_else(|error| if sink.is_full() { Ok(()) } else { Err(error) })?;
         }
-        let mut sink = Sink { rows: RowBatchBuilder::with_capacity(256), packer: RowPacker::new(), budget, memory };
-        let tables = self.build_tables(slots, parameters, &mut sink)?;
+        sink.reducer.map_or_else(|| Ok(sink.rows.finish()), |mut reducer| reducer.finish())
+    }
+
+    fn push_rows(&self, slots: &[RowBatch], parameters: &[Datum<'_>], sink: &mut Sink<'_>) -> SqlResult<()> {
+        let tables = self.build_tables(slots, parameters, sink)?;
         let (mut arena, mut buffer) = (Arena::new(), DatumBuffer::default());
-        for (row, diff) in source {
-            if sink.rows.len() >= row_limit {
-                break;
-            }
+        for (row, diff) in &slots[self.source.slot] {
             sink.budget.charge_rows(1)?;
             let mut registers = buffer.take();
             registers.resize(self.register_count, Datum::Null);
             self.source.decode_row(row, &mut registers);
             let scope = Scope { pipeline: self, slots, parameters, tables: &tables, arena: &arena };
-            scope.run_stages(0, &mut registers, diff, &mut sink)?;
+            scope.run_stages(0, &mut registers, diff, sink)?;
             buffer.restore(registers);
             arena.reset();
         }
-        Ok(sink.rows.finish())
+        Ok(())
     }
 
     fn build_tables<'a>(
@@ -214,9 +237,9 @@ impl<'a> Scope<'a> {
                 }
             }
         }
-        let row = sink.packer.pack(self.pipeline.output.iter().map(|register| registers[*register]));
-        sink.rows.push(row, diff);
-        sink.memory.check_room(sink.rows.get_byte_size() + self.arena.get_allocated_bytes())
+        sink.packer.pack(self.pipeline.output.iter().map(|register| registers[*register]));
+        let byte_size = sink.push_row(diff)?;
+        sink.memory.check_room(byte_size + self.arena.get_allocated_bytes())
     }
 
     fn join_candidates(

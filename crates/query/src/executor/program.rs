@@ -1,8 +1,9 @@
 //! The executable form of a query.
 
-use tidemark_expr::{ContextValue, Finishing, RelationExpr, ScalarExpr};
+use tidemark_expr::{AggregateExpr, ContextValue, Finishing, RelationExpr, ScalarExpr};
 
 use super::fetch::Fetch;
+use super::finishing::RowLimit;
 use super::pipeline::Pipeline;
 
 /// The index of an intermediate result.
@@ -42,6 +43,14 @@ pub(super) struct Step {
 pub(super) enum Operation {
     Values(Vec<Vec<ScalarExpr>>),
     Pipeline(Pipeline),
+    /// A pipeline of which only the first rows are kept.
+    Limit(Pipeline, RowLimit),
+    /// A pipeline whose rows are aggregated.
+    Aggregate {
+        pipeline: Pipeline,
+        group_key: Vec<ScalarExpr>,
+        aggregates: Vec<AggregateExpr>,
+    },
     /// The root operator of `node`, which the dataflow crate evaluates over `input`.
     Operator {
         node: Box<RelationExpr>,
@@ -66,6 +75,8 @@ pub(super) struct Recursion {
     /// The slot in which `body` leaves the rows of the next iteration.
     pub(super) next: Slot,
     pub(super) is_distinct: bool,
+    /// An unordered limit on the result, which can end an otherwise endless recursion.
+    pub(super) limit: Option<RowLimit>,
 }
 
 impl Program {

@@ -179,9 +179,7 @@ impl Lowering<'_> {
     ) -> Slot {
         let arity = key_arity + aggregates.len();
         let group_key = (0..key_arity).map(ScalarExpr::Column).collect();
-        let node =
-            RelationExpr::Reduce { input: Box::new(RelationExpr::new_empty(arity)), group_key, aggregates: combiners };
-        let mut stream = Stream::new(self.add_operator(node, input), arity);
+        let mut stream = Stream::new(self.add_aggregation(Stream::new(input, arity), group_key, combiners), arity);
         let mut columns: Vec<usize> = (0..arity).collect();
         for (aggregate, column) in aggregates.iter().zip(&mut columns[key_arity..]) {
             // The sum of no counts is NULL.

@@ -1,8 +1,8 @@
 //! Renaming and inlining of `Let` bindings.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use tidemark_expr::{LocalId, RelationExpr, ScalarExpr};
+use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr};
 
 /// Gives every binding a unique identifier. Inlined views reuse identifiers.
 pub(super) fn rename_bindings(plan: &mut RelationExpr) {
@@ -32,12 +32,34 @@ fn rename_in_scope(plan: &mut RelationExpr, scope: &mut Vec<(LocalId, LocalId)>,
     }
 }
 
-/// Removes the bindings that are unused, used once, or no more expensive than a reference.
-pub(super) fn inline_bindings(plan: &mut RelationExpr) {
+/// Returns the bindings that hold the left input of a decorrelated join.
+///
+/// The binder computes the right input once for each distinct value of some left columns, and joins it back
+/// on those values with keys in which NULLs are equal. It creates such keys for nothing else. Removing left
+/// rows therefore changes no result for the remaining ones, although the binding is read twice.
+pub(super) fn find_correlated_inputs(plan: &RelationExpr) -> HashSet<LocalId> {
+    let mut ids = HashSet::new();
+    plan.visit(&mut |operator| {
+        if let RelationExpr::Let { id, body, .. } = operator
+            && let RelationExpr::Let { value: domain, body: join, .. } = &**body
+            && let RelationExpr::BinaryJoin { kind, left, keys, .. } = &**join
+            && matches!(**domain, RelationExpr::Distinct { .. })
+            && matches!(**left, RelationExpr::LocalGet { id: left_id, .. } if left_id == *id)
+            && *kind != JoinKind::Full
+            && keys.first().is_some_and(|key| key.nulls_equal)
+        {
+            ids.insert(*id);
+        }
+    });
+    ids
+}
+
+/// Removes the bindings that are unused, used once, or, unless `kept`, no more expensive than a reference.
+pub(super) fn inline_bindings(plan: &mut RelationExpr, kept: &HashSet<LocalId>) {
     let mut reference_counts = HashMap::new();
     count_references(plan, &mut reference_counts);
     if !reference_counts.is_empty() {
-        inline_in_scope(plan, &reference_counts, &mut HashMap::new());
+        inline_in_scope(plan, &reference_counts, kept, &mut HashMap::new());
     }
 }
 
@@ -62,19 +84,21 @@ fn count_references(plan: &RelationExpr, counts: &mut HashMap<LocalId, usize>) {
 fn inline_in_scope(
     plan: &mut RelationExpr,
     counts: &HashMap<LocalId, usize>,
+    kept: &HashSet<LocalId>,
     values: &mut HashMap<LocalId, RelationExpr>,
 ) {
     match plan {
         RelationExpr::Let { id, value, body } => {
             let count = counts.get(id).copied().unwrap_or(0);
             if count > 0 {
-                inline_in_scope(value, counts, values);
+                inline_in_scope(value, counts, kept, values);
             }
-            let is_inlined = count == 0 || is_trivial(value) || (count == 1 && !has_volatile(value));
+            let is_cheap = is_trivial(value) && !kept.contains(id);
+            let is_inlined = count == 0 || is_cheap || (count == 1 && !has_volatile(value));
             if is_inlined {
                 values.insert(*id, value.take());
             }
-            inline_in_scope(body, counts, values);
+            inline_in_scope(body, counts, kept, values);
             if is_inlined {
                 *plan = body.take();
             }
@@ -87,7 +111,7 @@ fn inline_in_scope(
         }
         _ => {
             for input in plan.list_inputs_mut() {
-                inline_in_scope(input, counts, values);
+                inline_in_scope(input, counts, kept, values);
             }
         }
     }

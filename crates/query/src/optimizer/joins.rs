@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tidemark_expr::{Function, JoinKey, JoinKind, RelationExpr, ScalarExpr};
+use tidemark_expr::{Comparison, Function, JoinKey, JoinKind, RelationExpr, ScalarExpr};
 
 use super::join_order::JoinGraph;
 use super::predicates::Pushdown;
@@ -109,7 +109,8 @@ impl Pushdown<'_> {
         let mut graph = JoinGraph::new(ranges.clone());
         let mut local_predicates = vec![Vec::new(); inputs.len()];
         let mut deferred = Vec::new();
-        for predicate in normalize_conjuncts(predicates) {
+        for mut predicate in normalize_conjuncts(predicates) {
+            self.strengthen_equality(&mut predicate, &inputs, &ranges);
             match ranges.iter().position(|range| reads_only(&predicate, range)) {
                 _ if predicate.is_volatile() => deferred.push(predicate),
                 Some(index) => local_predicates[index].push(predicate),
@@ -130,6 +131,19 @@ impl Pushdown<'_> {
             self.collect_facts(input, range, &mut graph);
         }
         graph.build_tree(inputs, &self.analyzer).filter(deferred).project(positions)
+    }
+
+    /// Turns `a IS NOT DISTINCT FROM b` into `a = b` if one side is never NULL, so that it joins a class.
+    fn strengthen_equality(&self, predicate: &mut ScalarExpr, inputs: &[RelationExpr], ranges: &[Range<usize>]) {
+        let is_non_null = |column: usize| {
+            let index = ranges.partition_point(|range| range.end <= column);
+            self.analyzer.is_non_null(&inputs[index], column - ranges[index].start)
+        };
+        if let ScalarExpr::Call { function: function @ Function::IsNotDistinct, arguments } = predicate
+            && arguments.iter().filter_map(ScalarExpr::as_column).any(is_non_null)
+        {
+            *function = Function::Compare(Comparison::Eq);
+        }
     }
 
     fn collect_facts(&self, input: &RelationExpr, range: &Range<usize>, graph: &mut JoinGraph) {

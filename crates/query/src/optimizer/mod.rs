@@ -22,14 +22,17 @@ pub(crate) use joins::swap_key;
 pub(crate) use properties::{Analyzer, COLLECTION_ROW_COUNT};
 
 /// Returns a plan with the same result as `plan` that is cheaper to execute and to maintain.
+///
+/// `plan` must come from the binder, with at most further operators above it. It must not be optimized already.
 pub fn optimize(mut plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
     bindings::rename_bindings(&mut plan);
-    bindings::inline_bindings(&mut plan);
+    let correlated_inputs = bindings::find_correlated_inputs(&plan);
+    bindings::inline_bindings(&mut plan, &correlated_inputs);
     plan.visit_mut(&mut simplify::fold_scalars);
-    let plan = predicates::Pushdown::new(catalog).push_predicates(plan, Vec::new());
+    let plan = predicates::Pushdown::new(catalog, &correlated_inputs).push_predicates(plan, Vec::new());
     let mut plan = projections::prune_columns(plan);
     plan.visit_mut(&mut simplify::simplify_operator);
-    bindings::inline_bindings(&mut plan);
+    bindings::inline_bindings(&mut plan, &correlated_inputs);
     plan.visit_mut(&mut simplify::simplify_operator);
     plan
 }

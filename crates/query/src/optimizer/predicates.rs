@@ -3,7 +3,9 @@
 //! A row that any predicate of a `Filter` rejects raises no error, so merging `1 / x > 0` with the
 //! guard `x <> 0` of a subquery is safe. Volatile predicates never move.
 
-use tidemark_expr::{Comparison, JoinKind, RelationExpr, ScalarExpr, WindowExpr};
+use std::collections::HashSet;
+
+use tidemark_expr::{Comparison, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr};
 use tidemark_sql::Catalog;
 
 use super::properties::Analyzer;
@@ -15,11 +17,13 @@ const MAX_INLINED_NODE_COUNT: usize = 256;
 /// The state of the pass that pushes predicates down and orders joins.
 pub(super) struct Pushdown<'a> {
     pub(super) analyzer: Analyzer<'a>,
+    /// The bindings that may take the predicates on their columns, which are the first of their body.
+    correlated_inputs: &'a HashSet<LocalId>,
 }
 
 impl<'a> Pushdown<'a> {
-    pub(super) fn new(catalog: &'a Catalog) -> Self {
-        Self { analyzer: Analyzer::new(catalog) }
+    pub(super) fn new(catalog: &'a Catalog, correlated_inputs: &'a HashSet<LocalId>) -> Self {
+        Self { analyzer: Analyzer::new(catalog), correlated_inputs }
     }
 
     /// Returns a plan for the rows of `plan` that pass `predicates`.
@@ -43,7 +47,9 @@ impl<'a> Pushdown<'a> {
     fn push_into_operator(&mut self, mut plan: RelationExpr, mut predicates: Vec<ScalarExpr>) -> RelationExpr {
         match &mut plan {
             RelationExpr::Let { id, value, body } => {
-                **value = self.push_predicates(value.take(), Vec::new());
+                let (takes_predicates, columns) = (self.correlated_inputs.contains(id), 0..value.get_arity());
+                let pushed = predicates.extract_if(.., |predicate| takes_predicates && reads_only(predicate, &columns));
+                **value = self.push_predicates(value.take(), pushed.collect());
                 self.analyzer.add_binding(*id, value);
                 **body = self.push_predicates(body.take(), predicates);
                 return plan;
