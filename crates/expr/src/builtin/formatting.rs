@@ -178,7 +178,7 @@ fn format_timestamp<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 
 fn format_field(fields: &Fields, pattern: &str, spelling: &str, is_padded: bool) -> SqlResult<String> {
     if let Some((value, width)) = fields.get_number(pattern) {
-        let width = if is_padded { width + usize::from(value < 0) } else { 0 };
+        let width = if is_padded { width + usize::from(value < 0 && pattern != "DD") } else { 0 };
         return Ok(format!("{value:0width$}"));
     }
     let (text, width) = fields.get_text(pattern).ok_or_else(|| report_unsupported_pattern(pattern))?;
@@ -284,7 +284,11 @@ fn format_number<'a>(call: &Call<'a, '_>, value: Numeric) -> SqlResult<Datum<'a>
         && fraction_template.bytes().all(|byte| b"90".contains(&byte))
         && integer_template.starts_with(['9', '0'])
         && !digits.ends_with('.');
-    let rounded = value.round(fraction_template.len() as i64)?;
+    let rounded = match call.get_datum(0) {
+        // A float is rounded from its exact binary value, with ties to even.
+        Datum::Float(float) => Numeric::parse(&format!("{float:.*}", fraction_template.len().min(u16::MAX.into())))?,
+        _ => value.round(fraction_template.len() as i64)?,
+    };
     if !is_supported || value.is_nan() || rounded.get_scale() as usize != fraction_template.len() {
         return Err(report_unsupported_pattern(call.get_text(1)?));
     }
