@@ -27,6 +27,7 @@ const VIEWS_PER_SEED: usize = 12;
 const STEPS_PER_SEED: usize = 10;
 const CHANGES_PER_STEP: usize = 5;
 const QUERIES_PER_STEP: usize = 20;
+const MAX_DRAW_COUNT: usize = 4;
 
 /// The parameters of the suite.
 #[derive(Clone, Debug, clap::Args)]
@@ -90,6 +91,16 @@ struct Round {
     views: Vec<(Relation, String)>,
     /// Whether a change had different outcomes, so that the tables may differ.
     has_diverged: bool,
+    drawn_query_count: u64,
+}
+
+/// A query that PostgreSQL has answered.
+struct Candidate {
+    query: Query,
+    /// The query itself, or its `PREPARE` and `EXECUTE` if it has parameters.
+    statement: String,
+    expected: Answer,
+    has_rows: bool,
 }
 
 async fn run_round(endpoints: &Endpoints, seed: u64) -> anyhow::Result<Report> {
@@ -100,7 +111,14 @@ async fn run_round(endpoints: &Endpoints, seed: u64) -> anyhow::Result<Report> {
         parameters: None,
     };
     let pair = Pair::connect(endpoints, format!("random_{seed}")).await?;
-    let mut round = Round { pair, generator, report: Report::default(), views: Vec::new(), has_diverged: false };
+    let mut round = Round {
+        pair,
+        generator,
+        report: Report::default(),
+        views: Vec::new(),
+        has_diverged: false,
+        drawn_query_count: 0,
+    };
     round.create_tables().await?;
     for index in 0..VIEWS_PER_SEED {
         round.create_view(index).await?;
@@ -166,12 +184,10 @@ impl Round {
 
     /// Creates a materialized view in Tidemark and a plain view of the same query in PostgreSQL.
     async fn create_view(&mut self, index: usize) -> anyhow::Result<()> {
-        let Query { sql, types, row_count, .. } = self.generator.generate_statement(false);
-        let name = format!("v{index}");
-        if fetch_answer(&self.pair.postgres, &sql).await?.is_err() {
-            self.report.skipped_count += 1;
+        let Some(Candidate { query: Query { sql, types, row_count, .. }, .. }) = self.draw_query(false).await? else {
             return Ok(());
-        }
+        };
+        let name = format!("v{index}");
         let expected = fetch_answer(&self.pair.postgres, &format!("CREATE VIEW {name} AS {sql}")).await?;
         let definition = format!("CREATE MATERIALIZED VIEW {name} AS {sql}");
         let actual = fetch_answer(&self.pair.tidemark, &definition).await?;
@@ -259,32 +275,41 @@ impl Round {
         Ok(())
     }
 
+    /// Generates a query and runs it on PostgreSQL. An empty result tests little, so it is drawn again a few times.
+    async fn draw_query(&mut self, has_parameters: bool) -> anyhow::Result<Option<Candidate>> {
+        for draw_count in 1..=MAX_DRAW_COUNT {
+            self.drawn_query_count += 1;
+            let query = self.generator.generate_statement(has_parameters);
+            let parameters = self.generator.parameters.take().unwrap_or_default();
+            let (name, types) = (format!("query_{}", self.drawn_query_count), vec!["int"; parameters.len()].join(", "));
+            let statement = match parameters.len() {
+                0 => query.sql.clone(),
+                _ => format!("PREPARE {name} ({types}) AS {}; EXECUTE {name} ({})", query.sql, parameters.join(", ")),
+            };
+            let expected = fetch_canonical(&self.pair.postgres, &statement, query.is_ordered).await?;
+            let Ok(rows) = &expected else { break };
+            let has_rows = rows.iter().any(|row| !row.ends_with(" rows)"));
+            if has_rows || draw_count == MAX_DRAW_COUNT {
+                return Ok(Some(Candidate { query, statement, expected, has_rows }));
+            }
+        }
+        self.report.skipped_count += 1;
+        Ok(None)
+    }
+
     async fn compare_query(&mut self) -> anyhow::Result<()> {
         let has_parameters = self.generator.draw_chance(40);
-        let Query { sql, is_ordered, .. } = self.generator.generate_statement(has_parameters);
-        let parameters = self.generator.parameters.take().unwrap_or_default();
-        let name = format!("query_{}", self.report.query_count + self.report.skipped_count);
-        let statement = match parameters.len() {
-            0 => sql.clone(),
-            count => {
-                let types = vec!["int"; count].join(", ");
-                format!("PREPARE {name} ({types}) AS {sql}; EXECUTE {name} ({})", parameters.join(", "))
-            }
-        };
-        let expected = fetch_canonical(&self.pair.postgres, &statement, is_ordered).await?;
-        let Ok(rows) = &expected else {
-            self.report.skipped_count += 1;
+        let Some(Candidate { query, statement, expected, has_rows }) = self.draw_query(has_parameters).await? else {
             return Ok(());
         };
         self.report.query_count += 1;
-        self.report.nonempty_count += u64::from(rows.iter().any(|row| !row.ends_with(" rows)")));
-        let actual = fetch_canonical(&self.pair.tidemark, &statement, is_ordered).await?;
-        if self.report.compare_answers(&statement, &expected, &actual) && parameters.is_empty() {
-            let (expected, actual) = tokio::try_join!(
-                fetch_column_types(&self.pair.postgres, &sql),
-                fetch_column_types(&self.pair.tidemark, &sql)
-            )?;
-            self.report.compare_answers(&format!("the column types of {sql}"), &expected, &actual);
+        self.report.nonempty_count += u64::from(has_rows);
+        let Pair { postgres, tidemark, .. } = &self.pair;
+        let actual = fetch_canonical(tidemark, &statement, query.is_ordered).await?;
+        if self.report.compare_answers(&statement, &expected, &actual) && statement == query.sql {
+            let (expected, actual) =
+                tokio::try_join!(fetch_column_types(postgres, &statement), fetch_column_types(tidemark, &statement))?;
+            self.report.compare_answers(&format!("the column types of {statement}"), &expected, &actual);
         }
         Ok(())
     }

@@ -267,7 +267,9 @@ impl Generator {
             0..=2 => format!("row_number() OVER ({partition}ORDER BY {total_order})"),
             3 => format!("{}() OVER ({partition}ORDER BY {peer_order})", self.choose_item(&["rank", "dense_rank"])),
             4 => {
-                let function = self.choose_item(&["lag(c0)", "lead(c0)", "lag(c0, 2, 0)", "first_value(c0)"]);
+                let value = self.choose_column(&columns, Type::Integer).unwrap_or_else(|| "1".to_owned());
+                let function =
+                    self.choose_item(&["lag(?)", "lead(?)", "lag(?, 2, 0)", "first_value(?)"]).replace('?', &value);
                 format!("{function} OVER ({partition}ORDER BY {total_order})")
             }
             kind => {
