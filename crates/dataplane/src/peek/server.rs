@@ -139,16 +139,24 @@ impl Peek {
     }
 }
 
-fn start_peek(replica: &Replica, mut timestamp: Timestamp, peek: Peek) -> Progress {
+/// Returns the time that `replica` must complete before it can answer `peek` at `timestamp`.
+fn find_required_time(replica: &Replica, timestamp: Timestamp, peek: &Peek) -> Timestamp {
+    peek.get_earliest_time(timestamp).max(replica.store.get_as_of().min(timestamp))
+}
+
+fn start_peek(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Progress {
+    let mut read_timestamp = timestamp;
     if !planted::is_active("skipped-upper-check") {
         let upper = replica.store.get_upper();
-        if peek.get_earliest_time(timestamp) >= upper {
+        if find_required_time(replica, timestamp, &peek) >= upper {
             return Progress::Parked(peek);
         }
-        timestamp = timestamp.min(upper - 1);
+        read_timestamp = timestamp.min(upper - 1);
     }
-    read_without_waiting(replica, timestamp, peek)
-        .unwrap_or_else(|refusal| Progress::Finished(Outcome::Refused(refusal)))
+    read_without_waiting(replica, read_timestamp, peek).unwrap_or_else(|refusal| {
+        // The replica may have advanced and compacted past an earlier time; a retry reads a later one.
+        Progress::Finished(Outcome::Refused(if read_timestamp < timestamp { Refusal::Unavailable } else { refusal }))
+    })
 }
 
 fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Result<Progress, Refusal> {
@@ -180,7 +188,7 @@ async fn finish_peek(
             Progress::Finished(outcome) => return Ok(outcome),
             Progress::Parked(peek) => {
                 let replica = host.wait_for_replica(peek.partition).await?;
-                replica.wait_until_complete(peek.get_earliest_time(timestamp)).await?;
+                replica.wait_until_complete(find_required_time(&replica, timestamp, &peek)).await?;
                 start_peek(&replica, timestamp, peek)
             }
             Progress::Scanning(job) => {

@@ -99,6 +99,19 @@ async fn a_peek_waits_through_restart_and_replacement_until_the_view_is_dropped(
 }
 
 #[tokio::test]
+async fn a_peek_of_an_unchanged_view_waits_for_hydration() {
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = worker.host.create_partition(partition, vec![0], AS_OF);
+    let peek = Peek { unchanged_since: Some(AS_OF - 50), ..build_lookup(partition, 0) };
+    let mut call = PeekClient::new(deployment.client_view.clone()).peek_all(200, vec![peek]);
+    assert_pending(call.wait()).await;
+    rewrite_rows(&hosted, AS_OF, 1);
+    assert_eq!(unpack_rows(&run_with_timeout(call.wait()).await.unwrap()[0]), [(vec![0, 100], 1)]);
+}
+
+#[tokio::test]
 async fn parked_peeks_are_bounded_and_a_cancel_frees_them() {
     let deployment = Deployment::start().await;
     let worker =
