@@ -14,7 +14,7 @@ mod setup;
 mod verify;
 mod wire;
 
-pub use driver::{RunOptions, run_workload};
+pub use driver::{RunOptions, Scenario, run_workload};
 pub use profile::{Profile, ProfileName, WorkloadOptions};
 pub use record::RunRecord;
 pub use report::Report;

@@ -43,6 +43,8 @@ define_parameters! {
     seed: u64 = [1, 1, 1],
     /// The number of materialized views.
     views: usize = [30, 450, 450],
+    /// The largest number of clusters that get views.
+    view_clusters: usize = [2, 6, 6],
     /// The number of live rows in the feed tables.
     rows: u64 = [100_000, 4_000_000, 20_000_000],
     /// The number of partitions of each feed table.

@@ -31,6 +31,11 @@ pub(crate) enum Measure {
     WriteToProgress,
     NoiseFloor,
     SchedulerDelay,
+    LaggingKeyed,
+    LaggingScan,
+    LaggingStale,
+    Staleness,
+    Disturbance,
 }
 
 /// A histogram of microseconds.
@@ -143,6 +148,10 @@ pub struct RunRecord {
     pub(crate) samples: Vec<ReadSample>,
     pub(crate) streams: Vec<StreamHistory>,
     pub(crate) usage: BTreeMap<String, RoleUsage>,
+    /// The resident memory of each local node every ten seconds.
+    pub(crate) memory_mib: BTreeMap<String, Vec<u64>>,
+    /// What a scenario observed.
+    pub(crate) notes: MessageCounts,
 }
 
 impl RunRecord {
@@ -160,6 +169,8 @@ impl RunRecord {
             samples: Vec::new(),
             streams: Vec::new(),
             usage: BTreeMap::new(),
+            memory_mib: BTreeMap::new(),
+            notes: MessageCounts::default(),
         }
     }
 
@@ -190,6 +201,8 @@ impl RunRecord {
         self.resume_count += other.resume_count;
         other.errors.0.into_iter().for_each(|(message, count)| self.errors.add_message(message, count));
         other.violations.0.into_iter().for_each(|(message, count)| self.violations.add_message(message, count));
+        other.notes.0.into_iter().for_each(|(message, count)| self.notes.add_message(message, count));
+        self.memory_mib.extend(other.memory_mib);
         self.writers.extend(other.writers);
         self.samples.extend(other.samples);
         self.streams.extend(other.streams);

@@ -11,7 +11,7 @@ use crate::verify::{Verification, verify_run};
 use crate::{Profile, RunRecord};
 
 /// Each measure with its label and its p99 target in milliseconds.
-const ROWS: [(Measure, &str, Option<f64>); 10] = [
+const ROWS: [(Measure, &str, Option<f64>); 15] = [
     (Measure::Dashboard, "Dashboard refresh", Some(10.0)),
     (Measure::Joined, "  one joined SELECT", None),
     (Measure::Pipelined, "  pipelined SELECTs", None),
@@ -20,6 +20,11 @@ const ROWS: [(Measure, &str, Option<f64>); 10] = [
     (Measure::Analyst, "Analyst's aggregate", None),
     (Measure::WriteAcknowledged, "Write to acknowledgment", Some(50.0)),
     (Measure::WriteToProgress, "Write to progress row", Some(100.0)),
+    (Measure::LaggingKeyed, "Lagging view, by key", Some(50.0)),
+    (Measure::LaggingScan, "Lagging view, whole", None),
+    (Measure::LaggingStale, "Lagging view, stale mode", Some(10.0)),
+    (Measure::Staleness, "  its staleness", None),
+    (Measure::Disturbance, "Scenario's operation", None),
     (Measure::NoiseFloor, "SELECT 1 (noise floor)", None),
     (Measure::SchedulerDelay, "Driver's own delay", None),
 ];
@@ -59,6 +64,8 @@ pub struct Report {
     errors: MessageCounts,
     verification: Verification,
     usage: BTreeMap<String, RoleUsage>,
+    memory_mib: BTreeMap<String, Vec<u64>>,
+    notes: MessageCounts,
 }
 
 impl Report {
@@ -82,6 +89,8 @@ impl Report {
             errors: record.errors.clone(),
             verification: verify_run(record)?,
             usage: record.usage.clone(),
+            memory_mib: record.memory_mib.clone(),
+            notes: record.notes.clone(),
         })
     }
 
@@ -124,7 +133,7 @@ impl fmt::Display for Report {
             writeln!(output, "{role} x{process_count}: {:.2} cores, {resident_mib} MiB", cpu_seconds / seconds as f64)?;
         }
         let Verification { timestamp_count, statement_count, stream_state_count, violations, .. } = &self.verification;
-        for (kind, messages) in [("Error", &self.errors), ("WRONG", violations)] {
+        for (kind, messages) in [("Note", &self.notes), ("Error", &self.errors), ("WRONG", violations)] {
             messages.0.iter().try_for_each(|(message, count)| writeln!(output, "{kind} ({count}x): {message}"))?;
         }
         write!(

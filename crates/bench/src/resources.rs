@@ -13,10 +13,39 @@ const TICKS_PER_SECOND: f64 = 100.0;
 /// A process on this machine whose resources are reported.
 #[derive(Clone, Debug, Deserialize)]
 pub struct MonitoredProcess {
+    /// The node's name.
+    pub name: String,
+    /// The SQL address of a frontend.
+    pub sql_address: Option<String>,
     /// The name under which its usage is added up.
     pub role: String,
     /// The process identifier.
     pub pid: u32,
+}
+
+impl MonitoredProcess {
+    /// Stops the process with SIGSTOP until the guard is dropped.
+    pub(crate) fn pause(&self) -> PauseGuard {
+        send_signal(self.pid, libc::SIGSTOP);
+        PauseGuard(self.pid)
+    }
+
+    pub(crate) fn read_resident_mib(&self) -> Option<u64> {
+        read_process_usage(self.pid).map(|usage| usage.resident_mib)
+    }
+}
+
+pub(crate) struct PauseGuard(u32);
+
+impl Drop for PauseGuard {
+    fn drop(&mut self) {
+        send_signal(self.0, libc::SIGCONT);
+    }
+}
+
+fn send_signal(pid: u32, signal: i32) {
+    // SAFETY: `kill` has no memory preconditions.
+    unsafe { libc::kill(pid as i32, signal) };
 }
 
 /// The resources of all processes of one role.

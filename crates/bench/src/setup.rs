@@ -31,14 +31,15 @@ pub async fn install_workload(target: &Target, profile: &Profile) -> anyhow::Res
     let loaders = (0..LOAD_CONNECTIONS).map(|index| load_feeds(target.clone(), generator.clone(), index));
     loaders.collect::<JoinSet<_>>().join_all().await.into_iter().collect::<anyhow::Result<()>>()?;
 
-    let clusters = connection.query_rows("SHOW CLUSTERS").await?;
+    let mut clusters = list_clusters(&mut connection).await?;
+    clusters.truncate(profile.view_clusters);
     anyhow::ensure!(!clusters.is_empty(), "the deployment has no compute cluster");
     let views = list_views(profile);
     for (index, view) in views.iter().enumerate() {
-        let cluster = clusters[get_cluster_index(index, clusters.len())][0].replace('"', "\"\"");
+        let cluster = &clusters[get_cluster_index(index, clusters.len())];
         let definition = format_definition(view, &views);
         connection
-            .query_rows(&format!("CREATE MATERIALIZED VIEW {} IN CLUSTER \"{cluster}\" AS {definition}", view.name))
+            .query_rows(&format!("CREATE MATERIALIZED VIEW {} IN CLUSTER {cluster} AS {definition}", view.name))
             .await?;
     }
     connection.query_rows("SET statement_timeout = '10min'").await?;
@@ -46,6 +47,12 @@ pub async fn install_workload(target: &Target, profile: &Profile) -> anyhow::Res
         connection.query_rows(&format!("SELECT * FROM {} LIMIT 1", view.name)).await?;
     }
     Ok(())
+}
+
+/// Returns the quoted names of all clusters.
+pub(crate) async fn list_clusters(connection: &mut Connection) -> anyhow::Result<Vec<String>> {
+    let rows = connection.query_rows("SHOW CLUSTERS").await?;
+    Ok(rows.iter().map(|row| postgres_protocol::escape::escape_identifier(&row[0])).collect())
 }
 
 pub(crate) fn format_copy(table: &str) -> String {

@@ -24,12 +24,17 @@ pub struct Target {
 impl Target {
     /// Connects to the frontend `index`, or to the next one that accepts.
     pub(crate) async fn connect(&self, index: usize) -> anyhow::Result<Connection> {
+        self.connect_with_options(index, "").await
+    }
+
+    /// Connects with settings in the form `-c name=value`.
+    pub(crate) async fn connect_with_options(&self, index: usize, options: &str) -> anyhow::Result<Connection> {
         let mut result = Err(anyhow::anyhow!("no frontend address is given"));
         for offset in 0..self.addresses.len() {
             let address = &self.addresses[(index + offset) % self.addresses.len()];
             let attempt = tokio::time::timeout(
                 crate::driver::REQUEST_TIMEOUT,
-                Connection::open(address, self.password.as_deref()),
+                Connection::open(address, self.password.as_deref(), options),
             );
             result = attempt
                 .await
@@ -47,7 +52,7 @@ impl Target {
 #[derive(Debug)]
 pub(crate) struct ServerError {
     pub(crate) state: String,
-    message: String,
+    pub(crate) message: String,
 }
 
 impl fmt::Display for ServerError {
@@ -83,11 +88,14 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    async fn open(address: &str, password: Option<&str>) -> anyhow::Result<Self> {
+    async fn open(address: &str, password: Option<&str>, options: &str) -> anyhow::Result<Self> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let mut connection = Self { stream, input: BytesMut::new(), output: BytesMut::new() };
-        frontend::startup_message([("user", "postgres"), ("database", "postgres")], &mut connection.output)?;
+        frontend::startup_message(
+            [("user", "postgres"), ("database", "postgres"), ("options", options)],
+            &mut connection.output,
+        )?;
         let mut scram = ScramSha256::new(password.unwrap_or_default().as_bytes(), ChannelBinding::unsupported());
         loop {
             connection.flush().await?;

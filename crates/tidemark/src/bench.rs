@@ -5,7 +5,9 @@ use std::time::Instant;
 
 use anyhow::Context;
 use clap::Parser;
-use tidemark_bench::{MonitoredProcess, Profile, ProfileName, Report, RunOptions, RunRecord, Target, WorkloadOptions};
+use tidemark_bench::{
+    MonitoredProcess, Profile, ProfileName, Report, RunOptions, RunRecord, Scenario, Target, WorkloadOptions,
+};
 
 use crate::files;
 use crate::up::{LocalCluster, Topology, UpOptions};
@@ -22,6 +24,9 @@ pub struct DemoOptions {
     /// Pass a flag of `tidemark node` to all nodes of a role, as in `coordinator.tick=5ms`.
     #[arg(long = "set", value_name = "ROLE.FLAG[=VALUE]")]
     node_flags: Vec<String>,
+    /// A disturbance to add to the load.
+    #[arg(long, value_enum)]
+    scenario: Option<Scenario>,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten, next_help_heading = "Workload")]
@@ -113,19 +118,21 @@ pub async fn run_demo(options: DemoOptions) -> anyhow::Result<()> {
     let node_flags = options.node_flags.iter().map(|flag| format!("--set={flag}"));
     let mut up = UpOptions::try_parse_from(["up".into(), "--port=0".into()].into_iter().chain(node_flags))?;
     (up.data_dir, up.topology) = (directory.path().into(), options.topology);
-    if options.workload.profile != ProfileName::Demo {
-        up.topology.clusters.get_or_insert(6);
-        up.topology.ingest_workers.get_or_insert(4);
-    }
+    // The nodes that a scenario pauses come on top of the profile's, and get none of its load.
+    let is_worker_paused = matches!(options.scenario, Some(Scenario::LagPause | Scenario::LagFiveSeconds));
+    let paused_frontend_count = usize::from(options.scenario == Some(Scenario::Leaks));
+    up.topology.clusters.get_or_insert(profile.view_clusters + usize::from(is_worker_paused));
+    up.topology.ingest_workers.get_or_insert(if options.workload.profile == ProfileName::Demo { 3 } else { 4 });
+    *up.topology.frontends.get_or_insert(2) += paused_frontend_count;
     let fsync_ms = tidemark_bench::measure_fsync_ms(directory.path())?;
     let core_count = std::thread::available_parallelism()?;
     eprintln!("Starting a local cluster in {} ({core_count} cores, fsync {fsync_ms:.2} ms)", up.data_dir.display());
     let cluster = LocalCluster::start(&up).await?;
-    let target = Target { addresses: cluster.sql_addresses.clone(), password: None };
+    let target = Target { addresses: cluster.sql_addresses[paused_frontend_count..].to_vec(), password: None };
     let benchmark = async {
         install_workload(&target, &profile).await?;
         let processes = read_processes(up.data_dir.join("cluster.json"))?;
-        let run = RunOptions { process_index: 0, process_count: 1, start_at: None };
+        let run = RunOptions { process_index: 0, process_count: 1, start_at: None, scenario: options.scenario };
         print_report(&tidemark_bench::run_workload(&target, &profile, &run, &processes).await?, &options.output)
     };
     let result = tokio::select! {

@@ -1,6 +1,7 @@
 //! The open-loop driver. Latency counts from the scheduled start, and a failure counts as infinite.
 
 mod readers;
+mod scenarios;
 mod subscribers;
 mod writers;
 
@@ -14,6 +15,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
+pub use self::scenarios::Scenario;
 use crate::freight::changes::Generator;
 use crate::freight::reads::{Dashboard, list_dashboards};
 use crate::freight::views::{View, list_views};
@@ -39,6 +41,9 @@ pub struct RunOptions {
     /// The Unix time in seconds at which all processes start the load [default: once connected].
     #[arg(long)]
     pub start_at: Option<u64>,
+    /// A disturbance to add to the load.
+    #[arg(long, value_enum)]
+    pub scenario: Option<Scenario>,
 }
 
 impl RunOptions {
@@ -60,6 +65,8 @@ struct Workload {
 /// The state that the tasks of a run share.
 struct Run {
     workload: Workload,
+    scenario: Option<Scenario>,
+    processes: Vec<MonitoredProcess>,
     started_at: Instant,
     measured: std::ops::Range<Instant>,
     record: Mutex<RunRecord>,
@@ -85,12 +92,21 @@ impl Run {
         self.record.lock().violations.add_message(message, 1);
     }
 
+    fn record_note(&self, message: String) {
+        self.record.lock().notes.add_message(message, 1);
+    }
+
     fn observe_timestamp(&self, timestamp: u64) {
         self.observed_timestamp.fetch_max(timestamp, Ordering::SeqCst);
     }
 
     fn get_observed_timestamp(&self) -> u64 {
         self.observed_timestamp.load(Ordering::SeqCst)
+    }
+
+    /// Draws a row of `dimension` as the current writes do.
+    fn choose_key(&self, dimension: usize, random: u64) -> u16 {
+        self.workload.generator.choose_read_key(dimension, self.current_batch.load(Ordering::Relaxed), random)
     }
 
     fn is_over(&self) -> bool {
@@ -133,6 +149,8 @@ pub async fn run_workload(
     let measured_from = started_at + Duration::from_secs(profile.warmup_seconds);
     let run = Arc::new(Run {
         workload,
+        scenario: options.scenario,
+        processes: processes.to_vec(),
         started_at,
         measured: measured_from..measured_from + Duration::from_secs(profile.seconds),
         record: Mutex::new(RunRecord::new(profile)),
@@ -149,12 +167,16 @@ pub async fn run_workload(
     let subscribers: JoinSet<_> =
         own_subscribers.map(|(rank, index)| subscribers::run_subscriber(run.clone(), index, rank)).collect();
 
+    let scenario = tokio::spawn(scenarios::run_scenario(run.clone()));
+    tokio::spawn(sample_memory(run.clone()));
     let progress = tokio::spawn(print_progress(run.clone()));
     tokio::time::sleep_until(run.measured.start.into()).await;
-    let driver = MonitoredProcess { role: "driver".into(), pid: std::process::id() };
+    let driver =
+        MonitoredProcess { name: "driver".into(), role: "driver".into(), sql_address: None, pid: std::process::id() };
     let usage =
         measure_usage(&[processes, &[driver]].concat(), tokio::time::sleep_until(run.measured.end.into())).await;
     progress.await?;
+    scenario.await?.context("the scenario failed")?;
     readers.join_all().await;
     let writes: Vec<_> = writers.join_all().await.concat();
     for arrivals in subscribers.join_all().await.iter().flatten() {
@@ -164,6 +186,16 @@ pub async fn run_workload(
     record.usage = usage;
     writers::save_offsets(&run.workload, &record).await?;
     Ok(record)
+}
+
+async fn sample_memory(run: Arc<Run>) {
+    while !run.is_over() {
+        for process in &run.processes {
+            let resident_mib = process.read_resident_mib();
+            run.record.lock().memory_mib.entry(process.name.clone()).or_default().extend(resident_mib);
+        }
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    }
 }
 
 async fn print_progress(run: Arc<Run>) {

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
@@ -31,13 +30,13 @@ struct Request {
 
 /// The timestamp and the digest of one statement's rows.
 #[derive(Clone, Copy, Default)]
-struct Answer {
-    timestamp: Option<u64>,
+pub(super) struct Answer {
+    pub(super) timestamp: Option<u64>,
     digest: Digest,
 }
 
 impl Answer {
-    fn add_row(&mut self, row: &TextRow) -> anyhow::Result<()> {
+    pub(super) fn add_row(&mut self, row: &TextRow) -> anyhow::Result<()> {
         let mut values = row.list_values();
         self.timestamp = Some(parse_number(values.next())?);
         self.digest = self.digest.extend(values);
@@ -79,22 +78,32 @@ impl Session {
     }
 
     async fn serve_requests(mut self, run: Arc<Run>, requests: async_channel::Receiver<Request>) {
-        while let Ok(request) = requests.recv().await {
-            if request.scheduled_at.elapsed() > REQUEST_TIMEOUT {
-                run.record_latency(request.measure, request.scheduled_at, None);
-                continue;
-            }
-            if let Err(error) = limit_duration(self.execute_request(&run, request)).await {
-                run.record_latency(request.measure, request.scheduled_at, None);
-                run.record_error(&error);
-                self = loop {
-                    match Self::open(&run.workload, self.index, self.frontend + 1).await {
-                        Ok(session) => break Self { random: self.random, ..session },
-                        Err(_) if run.is_over() => return,
-                        Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
+        loop {
+            let storm_at = run.find_next_storm();
+            tokio::select! {
+                biased;
+                () = tokio::time::sleep_until(storm_at.unwrap_or(run.started_at).into()), if storm_at.is_some() => {}
+                request = requests.recv() => {
+                    let Ok(request) = request else { return };
+                    if request.scheduled_at.elapsed() > REQUEST_TIMEOUT {
+                        run.record_latency(request.measure, request.scheduled_at, None);
+                        continue;
                     }
-                };
+                    let Err(error) = limit_duration(self.execute_request(&run, request)).await else { continue };
+                    run.record_latency(request.measure, request.scheduled_at, None);
+                    run.record_error(&error);
+                }
             }
+            let Self { index, frontend, random, connection, .. } = self;
+            drop(connection);
+            self = loop {
+                match Self::open(&run.workload, index, frontend + 1).await {
+                    Ok(session) => break Self { random, ..session },
+                    Err(_) if run.is_over() => return,
+                    Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
+                }
+            };
+            storm_at.inspect(|storm_at| run.record_latency(Measure::Disturbance, *storm_at, Some(Instant::now())));
         }
     }
 
@@ -105,8 +114,7 @@ impl Session {
     ) -> anyhow::Result<()> {
         let dashboard_index = self.dashboards[self.random.random_range(0..self.dashboards.len())];
         let dashboard = &run.workload.dashboards[dashboard_index];
-        let batch = run.current_batch.load(Ordering::Relaxed);
-        let key = run.workload.generator.choose_read_key(dashboard.key, batch, self.random.random());
+        let key = run.choose_key(dashboard.key, self.random.random());
         let statements: Vec<Statement> = match (measure, self.random.random_range(0..20)) {
             (Measure::NoiseFloor, _) => Vec::new(),
             (Measure::Joined, _) => vec![Statement::Joined(dashboard_index)],
@@ -145,7 +153,7 @@ impl Session {
 }
 
 /// Checks the timestamps of one transaction, and keeps its results if they are to be recomputed.
-fn check_answers(run: &Run, statements: &[Statement], answers: &[Answer], key: u16, floor: u64) {
+pub(super) fn check_answers(run: &Run, statements: &[Statement], answers: &[Answer], key: u16, floor: u64) {
     let mut timestamps = answers.iter().filter_map(|answer| answer.timestamp);
     let Some(timestamp) = timestamps.next() else {
         if let [statement @ (Statement::Joined(_) | Statement::Aggregate(_))] = statements {

@@ -24,7 +24,7 @@ const DRAIN_TIME: Duration = Duration::from_secs(2);
 /// Each progress timestamp with the time at which it arrived.
 pub(super) type Arrivals = Vec<(u64, Instant)>;
 
-struct Subscriber {
+pub(super) struct Subscriber {
     run: Arc<Run>,
     is_sampled: bool,
     history: StreamHistory,
@@ -38,11 +38,16 @@ struct Subscriber {
 }
 
 impl Subscriber {
+    pub(super) fn new(run: Arc<Run>, view: usize, is_sampled: bool) -> Self {
+        let history = StreamHistory { view, ..StreamHistory::default() };
+        Self { run, is_sampled, history, arrivals: Vec::new(), sum: 0, pending: Vec::new(), as_of: None }
+    }
+
     fn has_snapshot(&self) -> bool {
         self.as_of.is_some_and(|as_of| self.history.upper > as_of)
     }
 
-    fn restart_from_snapshot(&mut self) {
+    pub(super) fn restart_from_snapshot(&mut self) {
         let view = self.history.view;
         let history = std::mem::replace(&mut self.history, StreamHistory { view, ..StreamHistory::default() });
         if !history.sums.is_empty() {
@@ -51,7 +56,7 @@ impl Subscriber {
         (self.sum, self.as_of) = (0, None);
     }
 
-    async fn follow_stream(&mut self, frontend: usize) -> anyhow::Result<()> {
+    pub(super) async fn follow_stream(&mut self, frontend: usize) -> anyhow::Result<()> {
         self.pending.clear();
         let mut connection = self.run.workload.target.connect(frontend).await?;
         let options = if self.has_snapshot() {
@@ -128,21 +133,13 @@ pub(super) async fn run_subscriber(run: Arc<Run>, index: usize, rank: usize) -> 
     let subscribed_count = SUBSCRIBED_VIEWS.min(view_count);
     let view = index * 7 % subscribed_count * view_count / subscribed_count;
     let mut random = SmallRng::seed_from_u64(hash_values(&[profile.seed, index as u64, 4]));
-    let mut subscriber = Subscriber {
-        run: run.clone(),
-        is_sampled: rank < SAMPLED_SUBSCRIBERS,
-        history: StreamHistory { view, ..StreamHistory::default() },
-        arrivals: Vec::new(),
-        sum: 0,
-        pending: Vec::new(),
-        as_of: None,
-    };
+    let mut subscriber = Subscriber::new(run.clone(), view, rank < SAMPLED_SUBSCRIBERS);
     let end = run.measured.end + DRAIN_TIME;
     tokio::time::sleep_until(run.started_at.into()).await;
     for frontend in (rank..).take_while(|_| Instant::now() < end) {
         let lifetime = Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() * MEAN_CONNECTION_SECONDS);
-        let stream =
-            tokio::time::timeout_at(end.min(Instant::now() + lifetime).into(), subscriber.follow_stream(frontend));
+        let disconnect_at = run.find_next_storm().unwrap_or(end).min(Instant::now() + lifetime);
+        let stream = tokio::time::timeout_at(disconnect_at.into(), subscriber.follow_stream(frontend));
         if let Ok(Err(error)) = stream.await {
             run.record_error(&error);
             if error.downcast_ref::<ServerError>().is_some_and(|error| error.state == "72000") {

@@ -1,0 +1,81 @@
+//! Disturbances that run beside the main load.
+
+mod lag;
+mod leaks;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::Run;
+use crate::record::Measure;
+
+/// The time between two reconnect storms.
+const STORM_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A disturbance that runs beside the main load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// An expensive view on a shared worker falls behind without bound.
+    LagQuery,
+    /// A view's worker is paused for 5 s out of every 6.
+    LagFiveSeconds,
+    /// A view's worker is paused for the whole measurement.
+    LagPause,
+    /// Idle transactions, subscribers that stop reading, a paused frontend and a stalled view.
+    Leaks,
+    /// All sessions and subscribers reconnect at once, every 10 s.
+    Reconnect,
+    /// A view that joins two whole feeds is built and dropped in a loop.
+    Hydrate,
+    /// An analyst aggregates a whole feed table in a loop.
+    Scan,
+}
+
+impl Run {
+    /// Returns when all clients next drop their connections.
+    pub(super) fn find_next_storm(&self) -> Option<Instant> {
+        self.scenario.filter(|scenario| *scenario == Scenario::Reconnect)?;
+        let storms = (0..).map(|index| self.measured.start + STORM_INTERVAL / 2 + STORM_INTERVAL * index);
+        storms.take_while(|time| *time < self.measured.end).find(|time| *time > Instant::now())
+    }
+
+    /// Runs `task` until the measurement ends, and returns its error if it fails earlier.
+    async fn run_until_end(&self, task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+        tokio::time::timeout_at(self.measured.end.into(), task).await.unwrap_or(Ok(()))
+    }
+}
+
+pub(super) async fn run_scenario(run: Arc<Run>) -> anyhow::Result<()> {
+    tokio::time::sleep_until(run.started_at.into()).await;
+    match run.scenario {
+        None | Some(Scenario::Reconnect) => Ok(()),
+        Some(scenario @ (Scenario::LagQuery | Scenario::LagFiveSeconds | Scenario::LagPause)) => {
+            lag::run_lag(run, scenario).await
+        }
+        Some(Scenario::Leaks) => leaks::run_leaks(run).await,
+        Some(Scenario::Hydrate) => {
+            let create = "CREATE MATERIALIZED VIEW large_view AS SELECT s.id, count(*), max(e.weight_kg) \
+                          FROM scan_events e JOIN shipments s ON s.id = e.shipment_id GROUP BY s.id";
+            repeat_statements(
+                &run,
+                &[create, "SELECT * FROM large_view WHERE id = 0", "DROP MATERIALIZED VIEW large_view"],
+            )
+            .await
+        }
+        Some(Scenario::Scan) => {
+            repeat_statements(&run, &["SELECT status, count(*), sum(weight_kg) FROM scan_events GROUP BY status"]).await
+        }
+    }
+}
+
+async fn repeat_statements(run: &Run, statements: &[&str]) -> anyhow::Result<()> {
+    let mut connection = run.workload.target.connect(0).await?;
+    while !run.is_over() {
+        let started_at = Instant::now();
+        for sql in statements {
+            connection.query_rows(sql).await?;
+        }
+        run.record_latency(Measure::Disturbance, started_at, Some(Instant::now()));
+    }
+    Ok(())
+}
