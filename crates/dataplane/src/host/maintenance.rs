@@ -93,20 +93,24 @@ impl Maintenance {
     fn compact_replicas(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
         let compaction = host.cluster.compaction.borrow().clone();
         let published = host.cluster.get_published_timestamp();
-        let (mut history_bytes, mut oldest_hold) = (0, Timestamp::MAX);
+        let (mut live_bytes, mut history_bytes, mut oldest_hold) = (0, 0, Timestamp::MAX);
         for replica in replicas {
             replica.remove_cancelled_waiters();
             let contract_ms = self.contracts_ms.get(&replica.id.collection);
             let contract_since = contract_ms.map_or(Timestamp::MAX, |duration| published.saturating_sub(*duration));
             let retention = self.build_retention(replica, &compaction, contract_since);
             replica.store.compact(&retention);
-            history_bytes += replica.store.get_stats().get_history_bytes();
+            let stats = replica.store.get_stats();
+            live_bytes += stats.live_bytes;
+            history_bytes += stats.get_history_bytes();
             let oldest_version = retention.snapshots.first().copied().unwrap_or(retention.index_since);
             let oldest_change = Some(replica.store.get_since()).filter(|since| *since < contract_since);
             oldest_hold = oldest_hold
                 .min(oldest_version.max(replica.store.get_as_of()))
                 .min(oldest_change.unwrap_or(Timestamp::MAX));
         }
+        metrics::gauge!("tidemark_live_bytes").set(live_bytes as f64);
+        metrics::gauge!("tidemark_history_budget_bytes").set(host.config.history_budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set(history_bytes as f64);
         self.enforce_budget(host, history_bytes, oldest_hold, published);
     }

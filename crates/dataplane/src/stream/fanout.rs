@@ -6,13 +6,15 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
+use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
-use tidemark_expr::{Mfp, MfpEvaluator};
+use tidemark_expr::Mfp;
 use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_rpc::Sender;
 use tidemark_store::Partition;
 use tokio::sync::{Notify, oneshot};
 
+use super::transformer::BatchTransformer;
 use super::{StreamGroup, StreamResponse, measure_credit_bytes};
 
 /// The state of a stream that its connection, its task and the fan-out share.
@@ -61,33 +63,41 @@ impl Drop for LiveStream {
     }
 }
 
-/// One distinct transformation, and its output for the current advance.
-struct Output {
-    evaluator: Option<MfpEvaluator>,
-    batches: SmallVec<[UpdateBatch; 1]>,
-}
+/// The batches of one advance for the streams with the same [`Mfp`].
+type Output = SmallVec<[UpdateBatch; 1]>;
+
+/// The index of the output of streams without an [`Mfp`]. Those of the transformer follow it.
+const UNCHANGED_OUTPUT: usize = 0;
 
 #[derive(Default)]
 pub(crate) struct Fanout {
-    outputs: Vec<Output>,
     /// Each stream with the index of its output, ordered by connection and then by that index.
     streams: Vec<(LiveStream, usize)>,
+    /// The distinct transformations in the order of `transformer`.
+    filters: Vec<Arc<Mfp>>,
+    transformer: BatchTransformer,
+    outputs: Vec<Output>,
 }
 
 impl Fanout {
     pub fn add_streams(&mut self, streams: Vec<LiveStream>) {
-        if streams.is_empty() {
-            return;
+        if !streams.is_empty() {
+            self.streams.extend(streams.into_iter().map(|live| (live, UNCHANGED_OUTPUT)));
+            self.assign_outputs();
         }
-        for live in streams {
-            let mfp = live.stream.mfp.as_deref();
-            let position =
-                self.outputs.iter().position(|output| output.evaluator.as_ref().map(MfpEvaluator::get_mfp) == mfp);
-            let output_index = position.unwrap_or_else(|| {
-                self.outputs.push(Output { evaluator: mfp.cloned().map(MfpEvaluator::new), batches: SmallVec::new() });
-                self.outputs.len() - 1
-            });
-            self.streams.push((live, output_index));
+    }
+
+    /// Gives streams with equal transformations the same output, and recompiles if their set changed.
+    fn assign_outputs(&mut self) {
+        let used: HashSet<Arc<Mfp>> = self.streams.iter().filter_map(|(live, _)| live.stream.mfp.clone()).collect();
+        if used.len() != self.filters.len() || !self.filters.iter().all(|mfp| used.contains(mfp)) {
+            self.filters = used.into_iter().collect();
+            self.transformer = BatchTransformer::new(self.filters.iter().map(|mfp| Mfp::clone(mfp)).collect());
+        }
+        let output_indexes: HashMap<_, _> = self.filters.iter().zip(UNCHANGED_OUTPUT + 1..).collect();
+        self.outputs.resize(self.filters.len() + 1, Output::new());
+        for (live, output_index) in &mut self.streams {
+            *output_index = live.stream.mfp.as_ref().map_or(UNCHANGED_OUTPUT, |mfp| output_indexes[&mfp]);
         }
         self.streams.sort_by_key(|(live, output_index)| (Arc::as_ptr(&live.stream.sender), *output_index));
     }
@@ -100,8 +110,10 @@ impl Fanout {
         let Ok(changes) = store.get_changes(lower - 1, usize::MAX) else {
             return *self = Self::default();
         };
-        for batch in &changes.batches {
-            self.evaluate_outputs(batch);
+        for input in &changes.batches {
+            self.outputs[UNCHANGED_OUTPUT].push(UpdateBatch::clone(input));
+            self.transformer
+                .transform_batch(input, |position, batch| self.outputs[UNCHANGED_OUTPUT + 1 + position].push(batch));
         }
         let is_same_connection = |left: &(LiveStream, _), right: &(LiveStream, _)| {
             Arc::ptr_eq(&left.0.stream.sender, &right.0.stream.sender)
@@ -109,43 +121,20 @@ impl Fanout {
         for streams in self.streams.chunk_by_mut(is_same_connection) {
             send_advance(streams, &self.outputs, changes.upper);
         }
-        self.outputs.iter_mut().for_each(|output| output.batches.clear());
-        self.remove_finished_streams();
-    }
-
-    fn evaluate_outputs(&mut self, input: &UpdateBatch) {
-        for output in &mut self.outputs {
-            output.batches.extend(transform_batch(output.evaluator.as_mut(), input));
-        }
-    }
-
-    fn remove_finished_streams(&mut self) {
+        self.outputs.iter_mut().for_each(Output::clear);
         let stream_count = self.streams.len();
         self.streams.retain(|(live, _)| !live.is_out_of_credit && !live.is_closed());
-        if self.streams.len() == stream_count {
-            return;
+        if self.streams.len() < stream_count {
+            self.assign_outputs();
         }
-        let mut is_used = vec![false; self.outputs.len()];
-        self.streams.iter().for_each(|(_, output_index)| is_used[*output_index] = true);
-        for (_, output_index) in &mut self.streams {
-            *output_index = is_used[..*output_index].iter().filter(|is_used| **is_used).count();
-        }
-        let mut is_used = is_used.into_iter();
-        self.outputs.retain(|_| is_used.next() == Some(true));
     }
-}
-
-/// Applies `evaluator`, if there is one. Returns `None` if nothing is left.
-pub(super) fn transform_batch(evaluator: Option<&mut MfpEvaluator>, input: &UpdateBatch) -> Option<UpdateBatch> {
-    let output = evaluator.map_or_else(|| input.clone(), |evaluator| evaluator.evaluate_batch(input));
-    (!output.is_empty()).then_some(output)
 }
 
 /// Sends one message to the connection of `streams`.
 fn send_advance(streams: &mut [(LiveStream, usize)], outputs: &[Output], upper: Timestamp) {
     let mut groups = vec![StreamGroup { ids: SmallVec::new(), batches: SmallVec::new() }];
     for streams in streams.chunk_by_mut(|left, right| left.1 == right.1) {
-        let batches = &outputs[streams[0].1].batches;
+        let batches = &outputs[streams[0].1];
         let ids = streams.iter().map(|(live, _)| live.stream.id);
         if batches.is_empty() {
             groups[0].ids.extend(ids);

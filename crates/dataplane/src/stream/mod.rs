@@ -12,7 +12,9 @@ mod client;
 mod consumer;
 mod fanout;
 mod merger;
+mod predicate_index;
 mod server;
+mod transformer;
 
 use std::sync::Arc;
 

@@ -10,14 +10,14 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
-use tidemark_expr::MfpEvaluator;
 use tidemark_repr::{Diff, PartitionId, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
 use tidemark_rpc::Connection;
 use tidemark_store::{Scan, Selection};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use super::fanout::{LiveStream, OpenStream, transform_batch};
+use super::fanout::{LiveStream, OpenStream};
+use super::transformer::BatchTransformer;
 use super::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
 use crate::host::{HostState, Refusal, Replica, StreamHold};
 
@@ -124,8 +124,8 @@ impl StreamTask<'_> {
         self.stream.sender.wait_for_capacity(CHUNK_BYTES).await;
     }
 
-    fn create_evaluator(&self) -> Option<MfpEvaluator> {
-        self.stream.mfp.as_deref().cloned().map(MfpEvaluator::new)
+    fn create_transformer(&self) -> Option<BatchTransformer> {
+        self.stream.mfp.as_deref().map(|mfp| BatchTransformer::new(vec![mfp.clone()]))
     }
 
     fn send_advance(&self, batches: SmallVec<[UpdateBatch; 1]>, upper: Timestamp) {
@@ -138,8 +138,12 @@ impl StreamTask<'_> {
         self.replica.wait_until_complete(as_of).await?;
         let scan = self.replica.start_scan(as_of, Selection::All)?;
         let errors = scan.get_errors().to_vec();
-        let mut job =
-            Box::new(SnapshotJob { scan, evaluator: self.create_evaluator(), rows: RowBatchBuilder::new(), errors });
+        let mut job = Box::new(SnapshotJob {
+            scan,
+            transformer: self.create_transformer(),
+            rows: RowBatchBuilder::new(),
+            errors,
+        });
         while !job.scan.is_exhausted() {
             self.wait_for_credit().await;
             self.hold.renew(as_of);
@@ -157,9 +161,10 @@ impl StreamTask<'_> {
     async fn send_changes(&self, frontier: Timestamp) -> Result<Timestamp, Refusal> {
         let changes = self.replica.read_store(|store| store.get_changes(frontier - 1, CHUNK_BYTES))?;
         let input_bytes: usize = changes.batches.iter().map(|batch| batch.get_byte_size()).sum();
-        let evaluator = self.create_evaluator();
-        let is_inline = evaluator.is_none() || input_bytes < INLINE_BYTES;
-        let mut job = Box::new(CatchUpJob { inputs: changes.batches.into_iter(), evaluator, outputs: SmallVec::new() });
+        let transformer = self.create_transformer();
+        let is_inline = transformer.is_none() || input_bytes < INLINE_BYTES;
+        let mut job =
+            Box::new(CatchUpJob { inputs: changes.batches.into_iter(), transformer, outputs: SmallVec::new() });
         while job.inputs.len() > 0 {
             if is_inline {
                 job.run_step();
@@ -172,9 +177,17 @@ impl StreamTask<'_> {
     }
 }
 
+/// Applies the only `Mfp` of `transformer`, if there is one. Returns `None` if nothing is left.
+fn transform_batch(transformer: Option<&mut BatchTransformer>, input: &UpdateBatch) -> Option<UpdateBatch> {
+    let Some(transformer) = transformer else { return Some(input.clone()) };
+    let mut output = None;
+    transformer.transform_batch(input, |_, batch| output = Some(batch));
+    output
+}
+
 struct SnapshotJob {
     scan: Scan,
-    evaluator: Option<MfpEvaluator>,
+    transformer: Option<BatchTransformer>,
     rows: RowBatchBuilder,
     errors: Vec<(SqlError, Diff)>,
 }
@@ -182,7 +195,7 @@ struct SnapshotJob {
 impl SnapshotJob {
     fn run_step(&mut self) -> bool {
         let Some(rows) = self.scan.next() else { return false };
-        if let Some(output) = transform_batch(self.evaluator.as_mut(), &UpdateBatch::new(0, rows)) {
+        if let Some(output) = transform_batch(self.transformer.as_mut(), &UpdateBatch::new(0, rows)) {
             self.rows.push_batch(&output.rows);
             self.errors.extend(output.errors);
         }
@@ -192,14 +205,14 @@ impl SnapshotJob {
 
 struct CatchUpJob {
     inputs: std::vec::IntoIter<Arc<UpdateBatch>>,
-    evaluator: Option<MfpEvaluator>,
+    transformer: Option<BatchTransformer>,
     outputs: SmallVec<[UpdateBatch; 1]>,
 }
 
 impl CatchUpJob {
     fn run_step(&mut self) -> bool {
         let Some(input) = self.inputs.next() else { return false };
-        self.outputs.extend(transform_batch(self.evaluator.as_mut(), &input));
+        self.outputs.extend(transform_batch(self.transformer.as_mut(), &input));
         true
     }
 }

@@ -149,45 +149,45 @@ async fn a_stream_leaves_a_replica_that_advances_but_lags() {
 }
 
 /// One of two replicas at a time is paused, stalled, restarted or rebuilt, while streams come and go.
+async fn run_random_faults(seed: u64) {
+    const ROW_COUNT: i64 = 50;
+    let mut random = StdRng::seed_from_u64(seed);
+    let deployment = Deployment::start().await;
+    let mut workers = [deployment.start_worker(1).await, deployment.start_worker(2).await];
+    let partition = deployment.create_view("a", &[1, 2]);
+    let mut hosted = workers.each_ref().map(|worker| load_partition(worker, partition, ROW_COUNT));
+    let client = StreamClient::new(deployment.client_view.clone());
+    let (mut followers, mut timestamp) = (Vec::new(), AS_OF);
+    for _ in 0..12 {
+        let (first_key, as_of) = (random.random_range(0..3) * 10, random.random_range(AS_OF..timestamp + 3));
+        followers.push(Follower::open(&client, partition, first_key..ROW_COUNT, 25, as_of));
+        followers.retain(|_| random.random_bool(0.9));
+        let (faulty, fault) = (random.random_range(0..2), random.random_range(0..4));
+        let pause = if fault == 0 { Some(workers[faulty].pause().await) } else { None };
+        if fault == 1 {
+            workers[faulty] = deployment.start_worker(faulty as u32 + 1).await;
+        }
+        if fault == 1 || fault == 2 {
+            hosted[faulty] = load_partition(&workers[faulty], partition, ROW_COUNT);
+        }
+        for _ in 0..random.random_range(1..8) {
+            timestamp += 1;
+            rewrite_rows(&hosted[1 - faulty], timestamp, 25);
+            deployment.publish_timestamp(timestamp);
+            for follower in followers.iter_mut().filter(|_| random.random_bool(0.7)) {
+                follower.follow_through(timestamp).await;
+            }
+        }
+        drop(pause);
+        (hosted[faulty].get_store().get_upper()..=timestamp).for_each(|time| rewrite_rows(&hosted[faulty], time, 25));
+        deployment.allow_compaction(AS_OF, timestamp, vec![]);
+    }
+    for follower in &mut followers {
+        follower.follow_through(timestamp).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn streams_are_exact_under_random_faults() {
-    const ROW_COUNT: i64 = 50;
-    let run_seed = async |seed: u64| {
-        let mut random = StdRng::seed_from_u64(seed);
-        let deployment = Deployment::start().await;
-        let mut workers = [deployment.start_worker(1).await, deployment.start_worker(2).await];
-        let partition = deployment.create_view("a", &[1, 2]);
-        let mut hosted = workers.each_ref().map(|worker| load_partition(worker, partition, ROW_COUNT));
-        let client = StreamClient::new(deployment.client_view.clone());
-        let (mut followers, mut timestamp) = (Vec::new(), AS_OF);
-        for _ in 0..12 {
-            let (first_key, as_of) = (random.random_range(0..3) * 10, random.random_range(AS_OF..timestamp + 3));
-            followers.push(Follower::open(&client, partition, first_key..ROW_COUNT, 25, as_of));
-            followers.retain(|_| random.random_bool(0.9));
-            let (faulty, fault) = (random.random_range(0..2), random.random_range(0..4));
-            let pause = if fault == 0 { Some(workers[faulty].pause().await) } else { None };
-            if fault == 1 {
-                workers[faulty] = deployment.start_worker(faulty as u32 + 1).await;
-            }
-            if fault == 1 || fault == 2 {
-                hosted[faulty] = load_partition(&workers[faulty], partition, ROW_COUNT);
-            }
-            for _ in 0..random.random_range(1..8) {
-                timestamp += 1;
-                rewrite_rows(&hosted[1 - faulty], timestamp, 25);
-                deployment.publish_timestamp(timestamp);
-                for follower in followers.iter_mut().filter(|_| random.random_bool(0.7)) {
-                    follower.follow_through(timestamp).await;
-                }
-            }
-            drop(pause);
-            (hosted[faulty].get_store().get_upper()..=timestamp)
-                .for_each(|time| rewrite_rows(&hosted[faulty], time, 25));
-            deployment.allow_compaction(AS_OF, timestamp, vec![]);
-        }
-        for follower in &mut followers {
-            follower.follow_through(timestamp).await;
-        }
-    };
-    futures::future::join_all((0..8).map(run_seed)).await;
+    futures::future::join_all((0..8).map(run_random_faults)).await;
 }

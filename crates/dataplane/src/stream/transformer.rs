@@ -1,0 +1,217 @@
+//! Applies many [`Mfp`]s to the same rows in one pass.
+//!
+//! The columns of a row are located once for all of them, a [`PredicateIndex`] skips those that reject
+//! it, and a plain projection copies bytes. Adjacent equal outputs are summed, which cancels the two
+//! halves of an update that changes no projected column.
+
+use std::ops::Range;
+
+use tidemark_expr::{Mfp, MfpEvaluator};
+use tidemark_repr::{Datums, Diff, KeyPacker, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, UpdateBatch};
+
+use super::predicate_index::PredicateIndex;
+
+/// The byte offsets of the columns of a row, found on demand.
+struct ColumnOffsets<'a> {
+    row: &'a [u8],
+    rest: Datums<'a>,
+    /// Starts with 0, and has the end of each column before `rest`.
+    offsets: &'a mut Vec<usize>,
+}
+
+impl<'a> ColumnOffsets<'a> {
+    fn new(row: &'a RowRef, offsets: &'a mut Vec<usize>) -> Self {
+        offsets.clear();
+        offsets.push(0);
+        Self { row: row.as_bytes(), rest: row.iter(), offsets }
+    }
+
+    /// Returns those of `columns` that the row has.
+    #[inline]
+    fn get_columns(&mut self, columns: &Range<usize>) -> &'a RowRef {
+        while self.offsets.len() <= columns.end {
+            self.rest.skip_columns(1);
+            self.offsets.push(self.row.len() - self.rest.as_row().as_bytes().len());
+        }
+        RowRef::from_bytes(&self.row[self.offsets[columns.start]..self.offsets[columns.end]])
+    }
+}
+
+enum Program {
+    /// Runs of input columns.
+    Project(Vec<Range<usize>>),
+    Evaluate(Box<MfpEvaluator>),
+}
+
+impl Program {
+    fn compile(mfp: Mfp) -> Self {
+        let is_projection = mfp.predicates.is_empty()
+            && mfp.padding.is_empty()
+            && mfp.projection.iter().all(|column| *column < mfp.input_arity);
+        if !is_projection {
+            return Self::Evaluate(Box::new(MfpEvaluator::new(mfp)));
+        }
+        let runs = mfp.projection.chunk_by(|left, right| left + 1 == *right);
+        Self::Project(runs.map(|run| run[0]..run[0] + run.len()).collect())
+    }
+}
+
+struct Output {
+    program: Program,
+    rows: RowBatchBuilder,
+    /// The latest row, which is not in `rows` yet.
+    last_row: RowPacker,
+    last_diff: Diff,
+    errors: Vec<(SqlError, Diff)>,
+}
+
+impl Output {
+    #[inline]
+    fn push_row(&mut self, columns: &mut ColumnOffsets<'_>, diff: Diff, scratch: &mut RowPacker) {
+        scratch.clear();
+        match &mut self.program {
+            Program::Project(runs) => runs.iter().for_each(|run| scratch.push_row(columns.get_columns(run))),
+            Program::Evaluate(evaluator) => match evaluator.evaluate(RowRef::from_bytes(columns.row)) {
+                Ok(Some(row)) => scratch.push_row(row),
+                Ok(None) => return,
+                Err(error) => return self.errors.push((error, diff)),
+            },
+        }
+        if self.last_diff == 0 || self.last_row.as_row() != scratch.as_row() {
+            self.flush_last_row();
+            std::mem::swap(&mut self.last_row, scratch);
+        }
+        self.last_diff += diff;
+    }
+
+    #[inline]
+    fn flush_last_row(&mut self) {
+        if self.last_diff != 0 {
+            self.rows.push(self.last_row.as_row(), std::mem::take(&mut self.last_diff));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct BatchTransformer {
+    index: PredicateIndex,
+    outputs: Vec<Output>,
+    offsets: Vec<usize>,
+    key: KeyPacker,
+    scratch: RowPacker,
+}
+
+impl BatchTransformer {
+    pub fn new(mut filters: Vec<Mfp>) -> Self {
+        let index = PredicateIndex::build(&mut filters);
+        let create_output = |mfp| Output {
+            program: Program::compile(mfp),
+            rows: RowBatchBuilder::new(),
+            last_row: RowPacker::new(),
+            last_diff: 0,
+            errors: Vec::new(),
+        };
+        Self { index, outputs: filters.into_iter().map(create_output).collect(), ..Self::default() }
+    }
+
+    /// Calls `emit` with the position of each [`Mfp`] whose output for `input` is not empty.
+    pub fn transform_batch(&mut self, input: &UpdateBatch, mut emit: impl FnMut(usize, UpdateBatch)) {
+        if self.outputs.is_empty() {
+            return;
+        }
+        self.push_rows(&input.rows);
+        for (position, output) in self.outputs.iter_mut().enumerate() {
+            output.flush_last_row();
+            output.errors.extend_from_slice(&input.errors);
+            if !output.rows.is_empty() || !output.errors.is_empty() {
+                let mut errors = std::mem::take(&mut output.errors);
+                tidemark_repr::consolidate(&mut errors);
+                emit(position, UpdateBatch { timestamp: input.timestamp, rows: output.rows.finish(), errors });
+            }
+        }
+    }
+
+    fn push_rows(&mut self, rows: &RowBatch) {
+        let Self { index, outputs, offsets, key, scratch } = self;
+        for (row, diff) in rows {
+            let mut columns = ColumnOffsets::new(row, offsets);
+            for column_index in &index.columns {
+                let value = columns.get_columns(&(column_index.column..column_index.column + 1)).get_datum(0);
+                for &filter in column_index.find_filters(value, key) {
+                    outputs[filter as usize].push_row(&mut columns, diff, scratch);
+                }
+            }
+            for &filter in &index.unindexed {
+                outputs[filter as usize].push_row(&mut columns, diff, scratch);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use tidemark_expr::{Comparison, ScalarExpr};
+    use tidemark_repr::{Datum, Row};
+
+    use super::*;
+
+    const ARITY: usize = 4;
+
+    /// Column 1 is text, and the others are integers.
+    fn draw_datum(column: usize, random: &mut StdRng) -> Datum<'static> {
+        match random.random_range(0..6) {
+            5 => Datum::Null,
+            index if column == 1 => Datum::Text(["", "a", "ab", "b", "c"][index]),
+            index => Datum::Int([-300, -1, 0, 1, 70_000][index]),
+        }
+    }
+
+    fn draw_predicate(random: &mut StdRng) -> ScalarExpr {
+        use Comparison::*;
+        let column = random.random_range(0..ARITY);
+        let comparison = [Eq, NotEq, Lt, LtEq, Gt, GtEq][random.random_range(0..6)];
+        let (value, constant) = (ScalarExpr::Column(column), ScalarExpr::new_literal(draw_datum(column, random)));
+        match random.random_range(0..9) {
+            0 => ScalarExpr::new_if(
+                ScalarExpr::new_is_null(value),
+                ScalarExpr::Error(SqlError::internal("null")),
+                ScalarExpr::new_literal(true),
+            ),
+            1..5 => ScalarExpr::new_comparison(comparison, value, constant),
+            _ => ScalarExpr::new_comparison(comparison, constant, value),
+        }
+    }
+
+    #[test]
+    fn outputs_equal_those_of_separate_evaluators() {
+        for seed in 0..300 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let padding = if seed % 3 == 0 { Row::pack([Datum::Int(1)]) } else { Row::EMPTY };
+            let draw_mfp = |_| {
+                let predicates: Vec<_> = (0..random.random_range(0..4)).map(|_| draw_predicate(random)).collect();
+                let projection: Vec<_> =
+                    (0..random.random_range(0..4)).map(|_| random.random_range(0..ARITY)).collect();
+                Mfp::new(ARITY).with_padding(padding.clone()).filter(predicates).project(projection)
+            };
+            let filters: Vec<_> = (0..20).map(draw_mfp).collect();
+            let mut transformer = BatchTransformer::new(filters.clone());
+            for timestamp in 0..3 {
+                let draw_update = |_| {
+                    let arity = random.random_range(ARITY - padding.count_columns()..ARITY + 2);
+                    (Row::pack((0..arity).map(|column| draw_datum(column, random))), random.random_range(-2..3))
+                };
+                let mut input = UpdateBatch::new(timestamp, (0..40).map(draw_update).collect());
+                input.errors.extend((timestamp == 1).then(|| (SqlError::internal("input"), 1)));
+                let mut outputs = vec![UpdateBatch::new(timestamp, RowBatch::default()); filters.len()];
+                transformer.transform_batch(&input, |position, batch| outputs[position] = batch);
+                for (mfp, actual) in filters.iter().zip(outputs) {
+                    let expected = MfpEvaluator::new(mfp.clone()).evaluate_batch(&input);
+                    let normalize = |batch: UpdateBatch| UpdateBatch { rows: batch.rows.consolidate(), ..batch };
+                    assert_eq!(normalize(actual), normalize(expected), "seed {seed}: {mfp:?}");
+                }
+            }
+        }
+    }
+}
