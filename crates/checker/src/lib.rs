@@ -1,1 +1,10 @@
-//! History checker and fault harness.
+//! The history checker and the fault harness.
+//!
+//! This crate is a PostgreSQL client and shares no code with the server. [`workload`] records a
+//! [`history`] of concurrent sessions, and [`verify`] compares it with the [`model`].
+
+pub mod gaps;
+pub mod history;
+pub mod model;
+pub mod verify;
+pub mod workload;

@@ -1,0 +1,222 @@
+//! The schema of the workload, and a recomputation of each relation at any timestamp.
+
+use std::collections::BTreeMap;
+
+/// Milliseconds on the database's timeline.
+pub type Timestamp = i64;
+/// Every relation has four `bigint` columns. The first is `bucket`.
+pub type Row = [i64; 4];
+
+/// Buckets are numbered from 0.
+pub const BUCKET_COUNT: i64 = 12;
+/// The number of partitions, and so of logs, of [`Table::Partitioned`].
+pub const PARTITION_COUNT: u64 = 3;
+
+/// A table with the columns `(bucket, id, version, amount)`. `version` is the id of the last writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Table {
+    /// Partitioned by `bucket`.
+    Partitioned,
+    /// In the default log.
+    Unpartitioned,
+}
+
+impl Table {
+    /// Both tables.
+    pub const ALL: [Self; 2] = [Self::Partitioned, Self::Unpartitioned];
+
+    /// Returns the SQL name.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Partitioned => "partitioned",
+            Self::Unpartitioned => "unpartitioned",
+        }
+    }
+}
+
+/// The primary key of a table row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    /// The table of the row.
+    pub table: Table,
+    /// The first key column.
+    pub bucket: i64,
+    /// The second key column.
+    pub id: i64,
+}
+
+/// A table or a materialized view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Relation {
+    /// A table.
+    Table(Table),
+    /// An aggregate of the partitioned table, on the replicated cluster.
+    Totals,
+    /// A join of both tables, on the unreplicated cluster.
+    Pairs,
+    /// The three largest [`Self::Totals`]: a view on a view of another cluster.
+    Leaders,
+    /// An aggregate of a large constant table, on the unreplicated cluster. It makes hydration slow.
+    Backlog,
+}
+
+impl Relation {
+    /// All relations, each after its inputs.
+    pub const ALL: [Self; 6] = [
+        Self::Table(Table::Partitioned),
+        Self::Table(Table::Unpartitioned),
+        Self::Totals,
+        Self::Pairs,
+        Self::Leaders,
+        Self::Backlog,
+    ];
+
+    /// Returns the SQL name.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Table(table) => table.get_name(),
+            Self::Totals => "totals",
+            Self::Pairs => "pairs",
+            Self::Leaders => "leaders",
+            Self::Backlog => "backlog",
+        }
+    }
+
+    /// Returns the query that defines a view.
+    pub fn get_definition(self) -> Option<&'static str> {
+        Some(match self {
+            Self::Table(_) => return None,
+            Self::Totals => {
+                "SELECT bucket, count(*) AS row_count, sum(version)::bigint AS version, sum(amount)::bigint AS amount \
+                 FROM partitioned GROUP BY bucket"
+            }
+            Self::Pairs => {
+                "SELECT p.bucket, p.id, p.version + u.version AS version, p.amount - u.amount AS amount \
+                 FROM partitioned p JOIN unpartitioned u ON p.bucket = u.bucket AND p.id = u.id"
+            }
+            Self::Leaders => "SELECT * FROM totals ORDER BY amount DESC, bucket LIMIT 3",
+            Self::Backlog => {
+                "SELECT bucket, count(*) AS row_count, min(id) AS first_id, max(id) AS last_id \
+                 FROM backlog_rows GROUP BY bucket"
+            }
+        })
+    }
+}
+
+/// A read of a relation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Query {
+    /// The relation that is read.
+    pub relation: Relation,
+    /// Selects one bucket.
+    pub bucket: Option<i64>,
+    /// Selects one id of a table. It requires `bucket`.
+    pub id: Option<i64>,
+}
+
+impl Query {
+    /// Reads all rows of `relation`.
+    pub fn for_relation(relation: Relation) -> Self {
+        Self { relation, bucket: None, id: None }
+    }
+
+    /// Reads one table row.
+    pub fn for_key(key: Key) -> Self {
+        Self { relation: Relation::Table(key.table), bucket: Some(key.bucket), id: Some(key.id) }
+    }
+
+    /// Returns the `WHERE` clause, or an empty string.
+    pub fn format_filter(&self) -> String {
+        let bucket = self.bucket.map(|bucket| format!(" WHERE bucket = {bucket}"));
+        bucket.into_iter().chain(self.id.map(|id| format!(" AND id = {id}"))).collect()
+    }
+
+    /// Returns the `SELECT` statement.
+    pub fn format_sql(&self) -> String {
+        format!("SELECT * FROM {}{}", self.relation.get_name(), self.format_filter())
+    }
+
+    /// Returns whether every change of the row `key` changes the result.
+    pub fn depends_on(&self, key: Key) -> bool {
+        let is_input = self.relation == Relation::Table(key.table)
+            || (self.relation, key.table) == (Relation::Totals, Table::Partitioned);
+        is_input && self.bucket.is_none_or(|bucket| bucket == key.bucket) && self.id.is_none_or(|id| id == key.id)
+    }
+}
+
+/// Every version of every table row.
+#[derive(Debug, Default)]
+pub struct Model {
+    versions: BTreeMap<Key, Vec<(Timestamp, Option<Row>)>>,
+    change_timestamps: Vec<Timestamp>,
+    backlog_row_count: i64,
+}
+
+impl Model {
+    /// Creates empty tables, and a constant table with the ids `0..backlog_row_count`.
+    pub fn new(backlog_row_count: i64) -> Self {
+        Self { backlog_row_count, ..Self::default() }
+    }
+
+    /// Sets or deletes a row. Calls must be ordered by `timestamp`.
+    pub fn write_row(&mut self, timestamp: Timestamp, key: Key, row: Option<Row>) {
+        self.versions.entry(key).or_default().push((timestamp, row));
+        if self.change_timestamps.last() != Some(&timestamp) {
+            self.change_timestamps.push(timestamp);
+        }
+    }
+
+    /// Returns the timestamps in `lower..upper` that have writes.
+    pub fn list_change_timestamps(&self, lower: Timestamp, upper: Timestamp) -> &[Timestamp] {
+        let find_index = |bound| self.change_timestamps.partition_point(|timestamp| *timestamp < bound);
+        &self.change_timestamps[find_index(lower)..find_index(upper.max(lower))]
+    }
+
+    /// Returns the row `key` at `timestamp`.
+    pub fn get_row(&self, key: Key, timestamp: Timestamp) -> Option<Row> {
+        let versions = self.versions.get(&key)?;
+        versions[..versions.partition_point(|version| version.0 <= timestamp)].last()?.1
+    }
+
+    /// Returns the sorted result of `query` at `timestamp`.
+    pub fn evaluate_query(&self, query: &Query, timestamp: Timestamp) -> Vec<Row> {
+        let buckets = query.bucket.map_or(0..BUCKET_COUNT, |bucket| bucket..bucket + 1);
+        let mut rows: Vec<Row> = match query.relation {
+            Relation::Table(table) => buckets.flat_map(|bucket| self.scan_bucket(table, bucket, timestamp)).collect(),
+            Relation::Totals => buckets.filter_map(|bucket| self.compute_total(bucket, timestamp)).collect(),
+            Relation::Pairs => buckets.flat_map(|bucket| self.compute_pairs(bucket, timestamp)).collect(),
+            Relation::Leaders => {
+                let mut totals = self.evaluate_query(&Query::for_relation(Relation::Totals), timestamp);
+                totals.sort_by_key(|row| (-row[3], row[0]));
+                totals.into_iter().take(3).filter(|row| buckets.contains(&row[0])).collect()
+            }
+            Relation::Backlog => buckets.filter_map(|bucket| self.compute_backlog(bucket)).collect(),
+        };
+        rows.retain(|row| query.id.is_none_or(|id| id == row[1]));
+        rows.sort_unstable();
+        rows
+    }
+
+    fn scan_bucket(&self, table: Table, bucket: i64, timestamp: Timestamp) -> impl Iterator<Item = Row> {
+        let keys = Key { table, bucket, id: i64::MIN }..=Key { table, bucket, id: i64::MAX };
+        self.versions.range(keys).filter_map(move |(key, _)| self.get_row(*key, timestamp))
+    }
+
+    fn compute_total(&self, bucket: i64, timestamp: Timestamp) -> Option<Row> {
+        let rows = self.scan_bucket(Table::Partitioned, bucket, timestamp);
+        let total = rows.fold([bucket, 0, 0, 0], |sum, row| [bucket, sum[1] + 1, sum[2] + row[2], sum[3] + row[3]]);
+        (total[1] > 0).then_some(total)
+    }
+
+    fn compute_pairs(&self, bucket: i64, timestamp: Timestamp) -> impl Iterator<Item = Row> {
+        self.scan_bucket(Table::Partitioned, bucket, timestamp).filter_map(move |[_, id, version, amount]| {
+            let other = self.get_row(Key { table: Table::Unpartitioned, bucket, id }, timestamp)?;
+            Some([bucket, id, version + other[2], amount - other[3]])
+        })
+    }
+
+    fn compute_backlog(&self, bucket: i64) -> Option<Row> {
+        let row_count = (self.backlog_row_count - bucket + BUCKET_COUNT - 1) / BUCKET_COUNT;
+        (row_count > 0).then_some([bucket, row_count, bucket, bucket + (row_count - 1) * BUCKET_COUNT])
+    }
+}

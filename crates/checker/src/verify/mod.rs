@@ -1,0 +1,68 @@
+//! Checks a [`History`] against the promises.
+//!
+//! The receipts give every transaction's outcome and timestamp, and must agree with all that clients
+//! were told. Replaying the committed transactions gives the tables at every timestamp, against which
+//! every read and every subscription is compared. No check relies on the server's own ordering claims
+//! alone: a wrong timestamp contradicts either real time or some read.
+
+mod order;
+mod subscriptions;
+#[cfg(test)]
+mod tests;
+mod transactions;
+
+use crate::history::{History, Promise, Snapshot, Violation};
+use crate::model::{Model, Row};
+
+#[derive(Default)]
+struct Findings(Vec<Violation>);
+
+impl Findings {
+    fn report_violation(&mut self, promise: Promise, description: String) {
+        self.0.push(Violation { promise, description });
+    }
+}
+
+/// Returns every violation in `history`.
+pub fn verify_history(history: &History) -> Vec<Violation> {
+    let mut findings = Findings(history.violations.clone());
+    let commits = transactions::resolve_commits(history, &mut findings);
+    let model = transactions::replay_commits(history.backlog_row_count, &commits, &mut findings);
+    for snapshot in list_snapshots(history) {
+        check_snapshot(snapshot, &model, &mut findings);
+    }
+    order::check_timestamp_order(history, &commits, &mut findings);
+    order::check_increments(history, &mut findings);
+    for subscription in &history.subscriptions {
+        if let Err(cause) = subscriptions::check_subscription(subscription, &model) {
+            let (relation, resumed_at) = (subscription.relation, subscription.resumed_at);
+            let description = format!("subscription to {relation:?}, resumed at {resumed_at:?}: {cause}");
+            findings.report_violation(Promise::ExactlyOnce, description);
+        }
+    }
+    findings.0
+}
+
+fn list_snapshots(history: &History) -> impl Iterator<Item = &Snapshot> {
+    history.snapshots.iter().chain(history.transactions.iter().filter_map(|transaction| transaction.snapshot.as_ref()))
+}
+
+fn check_snapshot(snapshot: &Snapshot, model: &Model, findings: &mut Findings) {
+    let Snapshot { span, mode, timestamp, results } = snapshot;
+    for (query, rows) in results {
+        let expected = model.evaluate_query(query, *timestamp);
+        if *rows != expected {
+            let (sql, difference) = (query.format_sql(), describe_difference(rows, &expected));
+            let description = format!("{sql} at {timestamp} ({mode:?}, {span:?}): {difference}");
+            findings.report_violation(Promise::Recomputation, description);
+        }
+    }
+}
+
+fn describe_difference(actual: &[Row], expected: &[Row]) -> String {
+    let subtract = |left: &[Row], right: &[Row]| -> Vec<Row> {
+        left.iter().filter(|row| !right.contains(row)).take(3).copied().collect()
+    };
+    let (unexpected, missing) = (subtract(actual, expected), subtract(expected, actual));
+    format!("{} rows, expected {}; unexpected {unexpected:?}, missing {missing:?}", actual.len(), expected.len())
+}

@@ -1,0 +1,160 @@
+//! Connections to frontends, with client-side timeouts.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::SinkExt;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::task::AbortHandle;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{Client, SimpleQueryMessage};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How much longer than `statement_timeout` the client waits before it drops the connection.
+const RESPONSE_MARGIN: Duration = Duration::from_secs(3);
+
+/// A statement that did not succeed.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// The SQLSTATE, or [`Self::NO_RESPONSE`].
+    pub code: String,
+    /// The server's or the driver's message.
+    pub message: String,
+}
+
+impl Failure {
+    /// The code for a lost connection or a client-side timeout.
+    pub const NO_RESPONSE: &str = "no response";
+
+    /// Returns whether a commit that failed in this way may have taken effect.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.code == "40003" || self.code == Self::NO_RESPONSE
+    }
+
+    /// Reports a response that does not have the requested shape.
+    pub fn from_malformed(response: impl std::fmt::Debug) -> Self {
+        Self { code: "malformed".into(), message: format!("{response:?}") }
+    }
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}: {}", self.code, self.message)
+    }
+}
+
+impl std::error::Error for Failure {}
+
+async fn await_response<T>(
+    timeout: Duration,
+    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T, Failure> {
+    let (code, message) = match tokio::time::timeout(timeout, request).await {
+        Ok(Ok(response)) => return Ok(response),
+        Ok(Err(error)) => match error.as_db_error() {
+            Some(error) => (error.code().code().to_owned(), error.message().to_owned()),
+            None => (Failure::NO_RESPONSE.into(), format!("{:#}", anyhow::Error::from(error))),
+        },
+        Err(_) => (Failure::NO_RESPONSE.into(), format!("timeout after {timeout:?}")),
+    };
+    Err(Failure { code, message })
+}
+
+/// The frontends of a deployment.
+#[derive(Clone)]
+pub struct Frontends {
+    configs: Vec<tokio_postgres::Config>,
+    tls: MakeRustlsConnect,
+}
+
+impl Frontends {
+    /// Connects as `postgres` to `addresses`, with TLS if there is a `root_certificate` file.
+    pub fn new(addresses: &[String], password: Option<&str>, root_certificate: Option<&Path>) -> anyhow::Result<Self> {
+        anyhow::ensure!(!addresses.is_empty(), "no frontend address was given");
+        let mut roots = rustls::RootCertStore::empty();
+        if let Some(path) = root_certificate {
+            let certificates = CertificateDer::pem_file_iter(path).with_context(|| format!("cannot read {path:?}"))?;
+            roots.add_parsable_certificates(certificates.flatten());
+        }
+        #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+        let tls = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let tls = tls.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
+        let ssl_mode = if root_certificate.is_some() { SslMode::Require } else { SslMode::Disable };
+        let configs = addresses.iter().map(|address| {
+            let mut config: tokio_postgres::Config = format!("postgres://postgres@{address}/postgres").parse()?;
+            config.ssl_mode(ssl_mode).password(password.unwrap_or_default());
+            anyhow::Ok(config)
+        });
+        Ok(Self { configs: configs.collect::<Result<_, _>>()?, tls: MakeRustlsConnect::new(tls) })
+    }
+
+    /// Connects to the frontend `index`, modulo their count, with `schema` as the search path.
+    pub async fn connect(&self, index: usize, schema: &str, timeout: Duration) -> Result<Connection, Failure> {
+        let mut config = self.configs[index % self.configs.len()].clone();
+        config.options(format!("-c search_path={schema} -c statement_timeout={}", timeout.as_millis()));
+        let (client, driver) = await_response(CONNECT_TIMEOUT, config.connect(self.tls.clone())).await?;
+        Ok(Connection { client, driver: tokio::spawn(driver).abort_handle(), timeout: timeout + RESPONSE_MARGIN })
+    }
+}
+
+/// A connection. Dropping it closes the socket without a termination message.
+pub struct Connection {
+    client: Client,
+    driver: AbortHandle,
+    timeout: Duration,
+}
+
+impl Connection {
+    /// Runs `sql` and returns its rows as text. NULL is the empty string.
+    pub async fn query_text(&self, sql: &str) -> Result<Vec<Vec<String>>, Failure> {
+        let messages = await_response(self.timeout, self.client.simple_query(sql)).await?;
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(row),
+            _ => None,
+        });
+        Ok(rows.map(|row| (0..row.len()).map(|index| row.get(index).unwrap_or("").into()).collect()).collect())
+    }
+
+    /// Runs `sql` and returns its rows of `N` integers. NULL and false are 0, and true is 1.
+    pub async fn query_integers<const N: usize>(&self, sql: &str) -> Result<Vec<[i64; N]>, Failure> {
+        let parse_value = |text: &String| match text.as_str() {
+            "" | "f" => Some(0),
+            "t" => Some(1),
+            text => text.parse().ok(),
+        };
+        let parse_row = |row: &[String]| row.iter().map(parse_value).collect::<Option<Vec<_>>>()?.try_into().ok();
+        let rows = self.query_text(sql).await?;
+        rows.iter().map(|row| parse_row(row).ok_or_else(|| Failure::from_malformed((sql, row)))).collect()
+    }
+
+    /// Runs `sql`, which returns one integer.
+    pub async fn query_integer(&self, sql: &str) -> Result<i64, Failure> {
+        match self.query_integers(sql).await?[..] {
+            [[value]] => Ok(value),
+            ref rows => Err(Failure::from_malformed((sql, rows))),
+        }
+    }
+
+    /// Runs `sql` and discards its rows.
+    pub async fn execute_sql(&self, sql: &str) -> Result<(), Failure> {
+        await_response(self.timeout, self.client.batch_execute(sql)).await
+    }
+
+    /// Runs a `COPY FROM STDIN` statement with `input`.
+    pub async fn copy_text(&self, sql: &str, input: String) -> Result<(), Failure> {
+        let request = async {
+            let mut sink = std::pin::pin!(self.client.copy_in(sql).await?);
+            sink.send(bytes::Bytes::from(input)).await?;
+            sink.finish().await.map(drop)
+        };
+        await_response(self.timeout, request).await
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}

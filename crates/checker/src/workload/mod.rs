@@ -1,0 +1,215 @@
+//! Concurrent sessions that record a [`History`].
+
+mod connection;
+mod reader;
+mod schema;
+mod session;
+mod subscriber;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+pub use connection::{Connection, Failure, Frontends};
+use session::{Session, list_activities};
+
+use crate::gaps::{Gaps, Probe, find_longest_gap};
+use crate::history::{History, Outcome, Promise, ReadMode, Violation};
+use crate::model::Timestamp;
+use crate::verify::verify_history;
+
+/// How long after the last fault a session may take to succeed. It bounds only a failing run.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A run fails if a session succeeded less often than once in this interval on average.
+const MAX_MEAN_SUCCESS_INTERVAL: Duration = Duration::from_secs(20);
+const PRINTED_VIOLATIONS_PER_PROMISE: usize = 3;
+
+/// The state that all sessions share.
+struct Recorder {
+    frontends: Frontends,
+    schema: String,
+    clusters: [String; 2],
+    started_at: Instant,
+    is_stopping: AtomicBool,
+    next_id: AtomicI64,
+    history: Mutex<History>,
+    /// The times of each session's successes.
+    successes: Mutex<Vec<Vec<Duration>>>,
+}
+
+impl Recorder {
+    fn get_elapsed(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    fn report_violation(&self, promise: Promise, description: String) {
+        let description = format!("at {:.3?}: {description}", self.get_elapsed());
+        self.history.lock().violations.push(Violation { promise, description });
+    }
+}
+
+/// The running sessions. They work in a new schema, whose name starts with `checker_`.
+pub struct Workload {
+    recorder: Arc<Recorder>,
+    sessions: JoinSet<()>,
+    start_timestamp: Timestamp,
+}
+
+impl Workload {
+    /// Creates the schema and starts the sessions. The cluster must be free of faults until it returns.
+    pub async fn start(frontends: Frontends, seed: u64, backlog_row_count: i64) -> anyhow::Result<Self> {
+        let schema = format!("checker_{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
+        let connection = frontends.connect(0, &schema, RECOVERY_TIMEOUT).await.context("cannot connect")?;
+        let clusters = schema::choose_clusters(&connection).await?;
+        let start_timestamp = schema::create_schema(&connection, &schema, &clusters, backlog_row_count).await?;
+        let activities = list_activities();
+        let recorder = Arc::new(Recorder {
+            frontends,
+            schema,
+            clusters,
+            started_at: Instant::now(),
+            is_stopping: AtomicBool::new(false),
+            next_id: AtomicI64::new(1),
+            history: Mutex::new(History { backlog_row_count, ..History::default() }),
+            successes: Mutex::new(vec![Vec::new(); activities.len()]),
+        });
+        let sessions = activities.into_iter().enumerate();
+        let sessions = sessions.map(|(index, item)| Session::new(index, seed, recorder.clone()).run_activity(item.0));
+        let workload = Self { sessions: sessions.collect(), recorder, start_timestamp };
+        workload.wait_until_recovered().await?;
+        Ok(workload)
+    }
+
+    /// Returns the time on the history's clock.
+    pub fn get_elapsed(&self) -> Duration {
+        self.recorder.get_elapsed()
+    }
+
+    /// Adds a violation that was observed outside the sessions.
+    pub fn report_violation(&self, promise: Promise, description: String) {
+        self.recorder.report_violation(promise, description);
+    }
+
+    /// Opens a further connection in the schema of the run.
+    pub async fn connect(&self, frontend_index: usize, statement_timeout: Duration) -> Result<Connection, Failure> {
+        self.recorder.frontends.connect(frontend_index, &self.recorder.schema, statement_timeout).await
+    }
+
+    /// Waits until every session has succeeded again, for at most [`RECOVERY_TIMEOUT`].
+    pub async fn wait_until_recovered(&self) -> anyhow::Result<()> {
+        let (start, activities) = (self.get_elapsed(), list_activities());
+        loop {
+            let is_stalled = |index: &usize| self.recorder.successes.lock()[*index].last().is_none_or(|at| *at < start);
+            let stalled: Vec<_> = (0..activities.len()).filter(is_stalled).map(|index| activities[index].0).collect();
+            if stalled.is_empty() {
+                return Ok(());
+            }
+            if self.get_elapsed() > start + RECOVERY_TIMEOUT {
+                let errors = &self.recorder.history.lock().errors;
+                anyhow::bail!("no success within {RECOVERY_TIMEOUT:?} for {stalled:?}; errors: {errors:?}");
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// Returns the longest gap of each probe that overlaps the time from `start` until now.
+    pub fn measure_gaps(&self, start: Duration) -> Gaps {
+        let successes = self.recorder.successes.lock();
+        let (end, activities) = (self.get_elapsed(), list_activities());
+        Probe::ALL.map(|probe| {
+            let sessions = activities.iter().zip(successes.iter()).filter(|(item, _)| item.1 == Some(probe));
+            sessions.map(|(_, times)| find_longest_gap(times, start, end)).max().unwrap_or_default()
+        })
+    }
+
+    /// Stops the sessions, reads the final state and checks the history.
+    pub async fn finish_run(mut self) -> Report {
+        let minimum_count = self.get_elapsed().div_duration_f64(MAX_MEAN_SUCCESS_INTERVAL) as usize + 1;
+        self.recorder.is_stopping.store(true, Ordering::Relaxed);
+        std::mem::take(&mut self.sessions).join_all().await;
+        for ((activity, _), times) in list_activities().iter().zip(self.recorder.successes.lock().iter()) {
+            if times.len() < minimum_count {
+                let description = format!("{activity:?} succeeded {} times, expected {minimum_count}", times.len());
+                self.report_violation(Promise::Availability, description);
+            }
+        }
+        let result = self.record_final_state().await;
+        if let Err(error) = &result {
+            self.report_violation(Promise::Availability, format!("cannot read the final state: {error:#}"));
+        }
+        let history = std::mem::take(&mut *self.recorder.history.lock());
+        let verification = tokio::task::spawn_blocking(move || {
+            Report::new(&history, if result.is_ok() { verify_history(&history) } else { history.violations.clone() })
+        });
+        verification.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    async fn record_final_state(&self) -> anyhow::Result<()> {
+        let connection = self.connect(0, RECOVERY_TIMEOUT).await?;
+        let session = Session::new(list_activities().len(), 0, self.recorder.clone());
+        let mut snapshot = session.begin_snapshot(&connection, "BEGIN READ ONLY", ReadMode::Strict).await?;
+        let final_state = schema::read_final_state(&connection, &mut snapshot, self.start_timestamp).await?;
+        let mut history = self.recorder.history.lock();
+        (history.final_counter, history.receipts) = final_state;
+        history.snapshots.push(snapshot);
+        Ok(())
+    }
+}
+
+/// The result of a run.
+#[derive(Debug)]
+pub struct Report {
+    /// Empty if the run passed.
+    pub violations: Vec<Violation>,
+    /// How many operations of each kind were checked.
+    pub counts: BTreeMap<&'static str, usize>,
+    errors: BTreeMap<String, (usize, String)>,
+}
+
+impl Report {
+    fn new(history: &History, violations: Vec<Violation>) -> Self {
+        let mut counts = BTreeMap::from([
+            ("read-only transactions", history.snapshots.len()),
+            ("increments", history.increments.len()),
+            ("subscription rows", history.subscriptions.iter().map(|item| item.events.len()).sum()),
+            ("resumes", history.subscriptions.iter().filter(|item| item.resumed_at.is_some()).count()),
+        ]);
+        for transaction in &history.transactions {
+            let name = match transaction.outcome {
+                Outcome::Committed(_) => "commits",
+                Outcome::Aborted => "aborts",
+                Outcome::Unknown => "unknown outcomes",
+            };
+            *counts.entry(name).or_default() += 1;
+        }
+        Self { violations, counts, errors: history.errors.clone() }
+    }
+}
+
+impl std::fmt::Display for Report {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        writeln!(formatter, "{} violations in {:?}", self.violations.len(), self.counts)?;
+        for (code, (count, message)) in &self.errors {
+            writeln!(formatter, "  {count} times {code}, first: {message}")?;
+        }
+        let mut counts: BTreeMap<Promise, usize> = BTreeMap::new();
+        for Violation { promise, description } in &self.violations {
+            let count = counts.entry(*promise).or_default();
+            *count += 1;
+            if *count <= PRINTED_VIOLATIONS_PER_PROMISE {
+                writeln!(formatter, "  VIOLATION of {promise:?}: {description}")?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! Sessions that read, and the session that reads the views that it creates.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::connection::{Connection, Failure};
+use super::session::Session;
+use crate::history::{Promise, ReadMode, Snapshot};
+use crate::model::{BUCKET_COUNT, Query, Relation, Row, Table};
+
+const UNDEFINED_TABLE: &str = "42P01";
+
+async fn query_sorted_rows(connection: &Connection, sql: &str) -> Result<Vec<Row>, Failure> {
+    let mut rows = connection.query_integers(sql).await?;
+    rows.sort_unstable();
+    Ok(rows)
+}
+
+/// Runs `query` in the open transaction and adds its result to `snapshot`.
+pub async fn extend_snapshot(connection: &Connection, snapshot: &mut Snapshot, query: Query) -> Result<(), Failure> {
+    snapshot.results.push((query, query_sorted_rows(connection, &query.format_sql()).await?));
+    Ok(())
+}
+
+impl Session {
+    fn choose_query(&mut self) -> Query {
+        let relation = Relation::ALL[self.random.random_range(0..Relation::ALL.len())];
+        let bucket = self.random.random_bool(0.8).then(|| self.random.random_range(0..BUCKET_COUNT));
+        Query { relation, bucket, id: None }
+    }
+
+    fn record_snapshot(&self, snapshot: Snapshot) {
+        self.recorder.history.lock().snapshots.push(snapshot);
+    }
+
+    /// Opens a transaction with the statement `begin`, and reads its timestamp.
+    pub async fn begin_snapshot(
+        &self,
+        connection: &Connection,
+        begin: &str,
+        mode: ReadMode,
+    ) -> Result<Snapshot, Failure> {
+        let (span, timestamp) = self.measure_span(connection.query_integer(&format!("{begin}; SELECT mz_now()"))).await;
+        Ok(Snapshot { span, mode, timestamp: timestamp?, results: Vec::new() })
+    }
+
+    pub async fn probe_relations(&mut self, connection: &Connection, relations: &[Relation]) -> Result<(), Failure> {
+        let relation = relations[self.operation_count % relations.len()];
+        self.read_in_autocommit(connection, relation, relation.get_name()).await?;
+        self.record_success();
+        Ok(())
+    }
+
+    /// Reads the rows of `name`, which is defined as `relation`, and the timestamp in one statement.
+    async fn read_in_autocommit(&self, connection: &Connection, relation: Relation, name: &str) -> Result<(), Failure> {
+        let sql = format!("SELECT mz_now()::bigint, * FROM {name} UNION ALL SELECT mz_now()::bigint, -1, 0, 0, 0");
+        let (span, rows) = self.measure_span(connection.query_integers::<5>(&sql)).await;
+        let mut rows = rows?;
+        rows.sort_unstable();
+        let (Some(&[timestamp, -1, ..]), Some(last)) = (rows.first(), rows.last()) else {
+            return Err(Failure::from_malformed((sql, rows)));
+        };
+        if last[0] != timestamp {
+            self.report_violation(Promise::Recomputation, format!("{sql} read at {timestamp} and {}", last[0]));
+        }
+        let rows = rows[1..].iter().map(|&[_, row @ ..]| row).collect();
+        let results = vec![(Query::for_relation(relation), rows)];
+        self.record_snapshot(Snapshot { span, mode: ReadMode::Strict, timestamp, results });
+        Ok(())
+    }
+
+    pub async fn read_snapshot(
+        &mut self,
+        connection: &Connection,
+        level: &str,
+        pause: Duration,
+    ) -> Result<(), Failure> {
+        let mode = if level == "strict serializable" { ReadMode::Strict } else { ReadMode::Stale };
+        connection.execute_sql(&format!("SET transaction_isolation = '{level}'")).await?;
+        let mut snapshot = self.begin_snapshot(connection, "BEGIN READ ONLY", mode).await?;
+        let result = async {
+            for _ in 0..4 {
+                tokio::time::sleep(pause).await;
+                extend_snapshot(connection, &mut snapshot, self.choose_query()).await?;
+            }
+            connection.query_integer("SELECT mz_now(); COMMIT").await
+        };
+        let result = result.await;
+        let timestamp = snapshot.timestamp;
+        self.record_snapshot(snapshot);
+        let last_timestamp = result?;
+        if last_timestamp != timestamp {
+            let description = format!("one transaction read at {timestamp} and {last_timestamp}");
+            self.report_violation(Promise::Recomputation, description);
+        }
+        self.record_success();
+        self.should_reconnect = self.random.random_bool(0.05);
+        Ok(())
+    }
+
+    /// Reads at the timestamp of an earlier read, or just after the latest one.
+    pub async fn read_history(&mut self, connection: &Connection) -> Result<(), Failure> {
+        let age = self.random.random_range(0..16);
+        let timestamp = {
+            let history = self.recorder.history.lock();
+            let Some(snapshot) = history.snapshots.iter().rev().take(1 << age).next_back() else { return Ok(()) };
+            snapshot.timestamp + self.random.random_range(0..20)
+        };
+        let query = self.choose_query();
+        let sql = format!("{} AS OF {timestamp}", query.format_sql());
+        let (span, rows) = self.measure_span(query_sorted_rows(connection, &sql)).await;
+        self.record_snapshot(Snapshot { span, mode: ReadMode::Historical, timestamp, results: vec![(query, rows?)] });
+        self.record_success();
+        Ok(())
+    }
+
+    /// Another frontend must see a new view complete at once, and must not see a dropped one.
+    pub async fn change_schema(&mut self, connection: &Connection) -> Result<(), Failure> {
+        let other = self.connect_frontend(self.frontend_index + 1).await?;
+        let relation = [Relation::Totals, Relation::Pairs, Relation::Leaders][self.random.random_range(0..3)];
+        let cluster = &self.recorder.clusters[self.random.random_range(0..2)];
+        let table = Table::ALL[self.random.random_range(0..2)].get_name();
+        // Names are never reused, because a statement with an unknown outcome can take effect late.
+        let (name, definition) = (format!("transient_{}", self.allocate_id()), relation.get_definition().unwrap_or(""));
+        connection
+            .execute_sql(&format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster} AS {definition}"))
+            .await?;
+        self.read_in_autocommit(&other, relation, &name).await?;
+        connection.execute_sql(&format!("CREATE INDEX {name}_index ON {table} (bucket)")).await?;
+        tokio::time::sleep(Duration::from_millis(self.random.random_range(0..100))).await;
+        self.read_in_autocommit(&other, relation, &name).await?;
+        other.execute_sql(&format!("DROP INDEX {name}_index")).await?;
+        connection.execute_sql(&format!("DROP MATERIALIZED VIEW {name}")).await?;
+        match other.execute_sql(&format!("SELECT * FROM {name}")).await {
+            Ok(()) => self.report_violation(Promise::RealTimeOrder, format!("{name} is readable after its DROP")),
+            Err(failure) if failure.code == UNDEFINED_TABLE => self.record_success(),
+            Err(failure) => return Err(failure),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,180 @@
+//! A client that repeats one kind of operation, and moves to the next frontend when it loses one.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::Recorder;
+use super::connection::{Connection, Failure};
+use super::subscriber::ResumePoint;
+use crate::gaps::Probe;
+use crate::history::{Promise, Span};
+use crate::model::{BUCKET_COUNT, PARTITION_COUNT, Relation, Table};
+
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// The operation that a session repeats.
+#[derive(Clone, Copy, Debug)]
+pub enum Activity {
+    /// Autocommit strict reads of these relations in turn.
+    ReadProbe(&'static [Relation]),
+    /// Read-only transactions at this isolation level.
+    Reader(&'static str),
+    /// Read-only transactions that stay open for seconds.
+    LongReader,
+    /// `AS OF` reads on both sides of the since.
+    HistoricalReader,
+    /// Blind writes to one bucket.
+    Feed(Table, i64),
+    /// Read-write transactions.
+    Transactor,
+    /// Autocommit increments.
+    Incrementer,
+    /// A subscription that resumes after errors, and after this many fetches.
+    Subscriber(Relation, usize),
+    /// Creates, reads and drops views and indexes.
+    SchemaChanger,
+}
+
+/// Returns the first bucket of each partition, by the documented partitioning function.
+pub fn list_feed_buckets() -> impl Iterator<Item = i64> {
+    let compute_partition = |bucket: i64| {
+        let hash = bucket as u64;
+        let hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        (hash ^ (hash >> 31)) % PARTITION_COUNT
+    };
+    (0..PARTITION_COUNT).filter_map(move |index| (0..BUCKET_COUNT).find(|bucket| compute_partition(*bucket) == index))
+}
+
+/// Lists the sessions of a run. Neighbours start on different frontends.
+pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
+    use Activity::*;
+    const PARTITIONED: Relation = Relation::Table(Table::Partitioned);
+    const UNPARTITIONED: Relation = Relation::Table(Table::Unpartitioned);
+    let mut probes = vec![
+        (ReadProbe(&[PARTITIONED, UNPARTITIONED]), Probe::TableRead),
+        (ReadProbe(&[Relation::Totals]), Probe::ReplicatedViewRead),
+        (ReadProbe(&[Relation::Pairs, Relation::Leaders, Relation::Backlog]), Probe::UnreplicatedViewRead),
+        (Subscriber(PARTITIONED, usize::MAX), Probe::TableProgress),
+        (Subscriber(Relation::Totals, usize::MAX), Probe::ReplicatedViewProgress),
+        (Subscriber(Relation::Pairs, usize::MAX), Probe::UnreplicatedViewProgress),
+        (Feed(Table::Unpartitioned, 0), Probe::Write),
+    ];
+    probes.extend(list_feed_buckets().map(|bucket| (Feed(Table::Partitioned, bucket), Probe::Write)));
+    let readers = ["strict serializable", "strict serializable", "serializable", "bounded staleness 5s"].map(Reader);
+    let subscribers = [UNPARTITIONED, Relation::Totals, Relation::Leaders].map(|relation| Subscriber(relation, 20));
+    let others = [LongReader, HistoricalReader, SchemaChanger, Incrementer, Incrementer];
+    let others = readers.into_iter().chain(subscribers).chain(others).chain([Transactor; 5]);
+    probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
+}
+
+/// The state of a session that outlives its connections.
+pub struct Session {
+    pub index: usize,
+    pub recorder: Arc<Recorder>,
+    pub random: StdRng,
+    pub frontend_index: usize,
+    pub operation_count: usize,
+    /// The first of the ids that only this feed writes.
+    pub first_feed_id: Option<i64>,
+    pub resume_point: Option<ResumePoint>,
+    /// Set by an operation after which the session moves to the next frontend.
+    pub should_reconnect: bool,
+}
+
+impl Session {
+    pub fn new(index: usize, seed: u64, recorder: Arc<Recorder>) -> Self {
+        Self {
+            index,
+            recorder,
+            random: StdRng::seed_from_u64(seed.wrapping_mul(1000).wrapping_add(index as u64)),
+            frontend_index: index,
+            operation_count: 0,
+            first_feed_id: None,
+            resume_point: None,
+            should_reconnect: false,
+        }
+    }
+
+    /// Repeats `activity` until the workload stops.
+    pub async fn run_activity(mut self, activity: Activity) {
+        while !self.recorder.is_stopping() {
+            match self.connect_frontend(self.frontend_index).await {
+                Ok(connection) => self.use_connection(&connection, activity).await,
+                Err(failure) => self.handle_failure(failure).await,
+            }
+            self.frontend_index += 1;
+        }
+    }
+
+    pub async fn connect_frontend(&self, index: usize) -> Result<Connection, Failure> {
+        self.recorder.frontends.connect(index, &self.recorder.schema, STATEMENT_TIMEOUT).await
+    }
+
+    async fn use_connection(&mut self, connection: &Connection, activity: Activity) {
+        self.should_reconnect = false;
+        while !self.recorder.is_stopping() && !self.should_reconnect {
+            self.operation_count += 1;
+            if let Err(failure) = self.run_operation(connection, activity).await {
+                let is_conflict = failure.code == "40001";
+                self.handle_failure(failure).await;
+                self.should_reconnect |= !is_conflict || connection.execute_sql("ROLLBACK").await.is_err();
+            }
+            tokio::time::sleep(Duration::from_millis(self.random.random_range(0..4))).await;
+        }
+    }
+
+    async fn run_operation(&mut self, connection: &Connection, activity: Activity) -> Result<(), Failure> {
+        match activity {
+            Activity::ReadProbe(relations) => self.probe_relations(connection, relations).await,
+            Activity::Reader(isolation) => self.read_snapshot(connection, isolation, Duration::ZERO).await,
+            Activity::LongReader => {
+                let pause = Duration::from_millis(self.random.random_range(0..400));
+                self.read_snapshot(connection, "strict serializable", pause).await
+            }
+            Activity::HistoricalReader => self.read_history(connection).await,
+            Activity::Feed(table, bucket) => self.write_blindly(connection, table, bucket).await,
+            Activity::Transactor => self.run_transaction(connection).await,
+            Activity::Incrementer => self.increment_counter(connection).await,
+            Activity::Subscriber(relation, fetch_limit) => self.subscribe_to(connection, relation, fetch_limit).await,
+            Activity::SchemaChanger => self.change_schema(connection).await,
+        }
+    }
+
+    async fn handle_failure(&self, failure: Failure) {
+        // Connection, rollback, resource, operator and I/O classes, and compaction.
+        let is_documented = ["08", "40", "53", "57", "58", "72000", Failure::NO_RESPONSE]
+            .iter()
+            .any(|prefix| failure.code.starts_with(prefix));
+        if !is_documented {
+            self.report_violation(Promise::Availability, format!("undocumented error {failure}"));
+        }
+        let Failure { code, message } = failure;
+        self.recorder.history.lock().errors.entry(code).or_insert((0, message)).0 += 1;
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+
+    pub fn report_violation(&self, promise: Promise, description: String) {
+        self.recorder.report_violation(promise, format!("session {}: {description}", self.index));
+    }
+
+    /// Runs `request` and returns when it ran.
+    pub async fn measure_span<T>(&self, request: impl Future<Output = T>) -> (Span, T) {
+        let started_at = self.recorder.get_elapsed();
+        let result = request.await;
+        (Span { session: self.index, started_at, finished_at: self.recorder.get_elapsed() }, result)
+    }
+
+    pub fn allocate_id(&self) -> i64 {
+        self.recorder.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn record_success(&self) {
+        self.recorder.successes.lock()[self.index].push(self.recorder.get_elapsed());
+    }
+}

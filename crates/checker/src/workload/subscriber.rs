@@ -1,0 +1,80 @@
+//! Sessions that subscribe, and resume by the documented recipe.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::connection::{Connection, Failure};
+use super::session::Session;
+use crate::history::{Event, Promise, Subscription};
+use crate::model::{Relation, Timestamp};
+
+/// A subscribed collection keeps 60 s of history. The margin covers the lag of the last progress row.
+const GUARANTEED_RESUME_AGE: Duration = Duration::from_secs(45);
+
+/// The last progress row of a subscriber.
+#[derive(Clone, Copy, Debug)]
+pub struct ResumePoint {
+    progress: Timestamp,
+    received_at: Duration,
+}
+
+impl Session {
+    pub async fn subscribe_to(
+        &mut self,
+        connection: &Connection,
+        relation: Relation,
+        fetch_limit: usize,
+    ) -> Result<(), Failure> {
+        let resumed_at = self.resume_point.map(|point| point.progress);
+        let mut subscription = Subscription { session: self.index, relation, resumed_at, events: Vec::new() };
+        let result = self.fetch_events(connection, &mut subscription, fetch_limit).await;
+        self.recorder.history.lock().subscriptions.push(subscription);
+        self.should_reconnect = true;
+        match &result {
+            Err(failure) if failure.code == "72000" => {
+                let age = self.resume_point.take().map(|point| self.recorder.get_elapsed() - point.received_at);
+                if let Some(age) = age.filter(|age| *age < GUARANTEED_RESUME_AGE) {
+                    let description = format!("{relation:?} lost its history {age:?} after a progress row: {failure}");
+                    self.report_violation(Promise::Availability, description);
+                }
+            }
+            Ok(()) if self.random.random_bool(0.1) => self.resume_point = None,
+            _ => {}
+        }
+        result
+    }
+
+    async fn fetch_events(
+        &mut self,
+        connection: &Connection,
+        subscription: &mut Subscription,
+        fetch_limit: usize,
+    ) -> Result<(), Failure> {
+        let options = match subscription.resumed_at {
+            Some(progress) => format!("WITH (SNAPSHOT = false, PROGRESS) AS OF {progress} - 1"),
+            None => "WITH (PROGRESS)".into(),
+        };
+        let name = subscription.relation.get_name();
+        connection.execute_sql(&format!("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE {name} {options}")).await?;
+        for fetch_count in 1..=fetch_limit {
+            if self.recorder.is_stopping() {
+                break;
+            }
+            // A short last fetch disconnects in the middle of a timestamp.
+            let row_limit = if fetch_count == fetch_limit { self.random.random_range(1..4) } else { 10_000 };
+            let rows = connection.query_integers::<7>(&format!("FETCH {row_limit} changes")).await?;
+            let received_at = self.recorder.get_elapsed();
+            for [timestamp, is_progress, diff, row @ ..] in rows {
+                let is_past_start = subscription.events.first().is_some_and(|first| first.timestamp < timestamp);
+                if is_progress == 1 && is_past_start {
+                    self.resume_point = Some(ResumePoint { progress: timestamp, received_at });
+                    self.record_success();
+                }
+                let change = (is_progress == 0).then_some((row, diff));
+                subscription.events.push(Event { received_at, timestamp, change });
+            }
+        }
+        Ok(())
+    }
+}
