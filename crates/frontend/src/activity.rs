@@ -22,6 +22,7 @@ const PROCESS_ID_RANGE: i32 = 1_000_000;
 const RANGE_COUNT: u32 = (i32::MAX / PROCESS_ID_RANGE) as u32;
 /// A frontend that does not answer within this time is skipped.
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+const EMPTY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// An interruption of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub enum Signal {
     Cancel = 1,
     /// Ends the session.
     Terminate = 2,
+    /// Ends the session once that interrupts no transaction other than a subscription.
+    Drain = 4,
 }
 
 /// What entitles the sender of a signal.
@@ -98,6 +101,11 @@ impl SessionHandle {
         self.signals.load(Ordering::Acquire) & signal as u8 != 0
     }
 
+    fn raise_signal(&self, signal: Signal) {
+        self.signals.fetch_or(signal as u8, Ordering::AcqRel);
+        self.waker.wake();
+    }
+
     /// Clears a pending cancel signal, and returns whether there was one.
     pub fn take_cancel(&self) -> bool {
         let is_pending = self.has_signal(Signal::Cancel);
@@ -145,6 +153,8 @@ enum PeerResponse {
 struct SessionTable {
     handles: HashMap<i32, Arc<SessionHandle>>,
     last_offset: i32,
+    /// Whether the frontend is stopping.
+    is_closed: bool,
 }
 
 /// The sessions of this frontend, and the connections to the other frontends.
@@ -187,11 +197,25 @@ impl SessionRegistry {
             user: user.to_owned(),
             client_address,
             start_us: crate::read_clock_us(),
-            signals: AtomicU8::new(0),
+            signals: AtomicU8::new(if table.is_closed { Signal::Terminate as u8 } else { 0 }),
         });
         table.handles.insert(handle.process_id, handle.clone());
         metrics::gauge!("tidemark_sql_sessions").increment(1);
         Some(Registration { registry: self.clone(), handle })
+    }
+
+    /// Sends `signal` to every local session. Sessions that register later are terminated.
+    pub fn close_sessions(&self, signal: Signal) {
+        let mut table = self.table.lock();
+        table.is_closed = true;
+        table.handles.values().for_each(|handle| handle.raise_signal(signal));
+    }
+
+    /// Waits until there is no local session.
+    pub async fn wait_until_empty(&self) {
+        while !self.table.lock().handles.is_empty() {
+            tokio::time::sleep(EMPTY_POLL_INTERVAL).await;
+        }
     }
 
     /// Lists the sessions of every frontend that answers.
@@ -269,7 +293,6 @@ fn deliver_signal(handle: &SessionHandle, signal: Signal, authority: &SignalAuth
             format!("permission denied to signal process {}, which belongs to another role", handle.process_id);
         return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
     }
-    handle.signals.fetch_or(signal as u8, Ordering::AcqRel);
-    handle.waker.wake();
+    handle.raise_signal(signal);
     Ok(true)
 }

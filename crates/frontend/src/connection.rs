@@ -28,6 +28,8 @@ pub struct Connection {
     pub output: Output,
     /// The longest wait for the client to send or to receive. It is set while a transaction is open.
     pub idle_timeout: Option<Duration>,
+    /// Whether [`Signal::Drain`] ends the session during its current wait.
+    pub is_drainable: bool,
     socket: Socket,
     registration: Registration,
     statement_timeout: Option<Duration>,
@@ -45,6 +47,7 @@ impl Connection {
         Self {
             output,
             idle_timeout: None,
+            is_drainable: false,
             socket,
             registration,
             statement_timeout: None,
@@ -81,20 +84,22 @@ impl Connection {
 
     /// Waits for the next frame.
     pub async fn read_frame(&mut self) -> SqlResult<Frame> {
-        let result = wait_for_client(&self.registration, self.idle_timeout, self.socket.read_frame()).await;
+        let result =
+            wait_for_client(&self.registration, self.idle_timeout, self.is_drainable, self.socket.read_frame()).await;
         result.inspect_err(|_| self.is_fatal = true)
     }
 
     /// Returns whether the next message is `Sync`. A client sends `Sync` or `Flush` before it waits.
     pub async fn is_sync_next(&mut self) -> SqlResult<bool> {
-        let result = wait_for_client(&self.registration, self.idle_timeout, self.socket.peek_tag()).await;
+        let result =
+            wait_for_client(&self.registration, self.idle_timeout, self.is_drainable, self.socket.peek_tag()).await;
         Ok(result.inspect_err(|_| self.is_fatal = true)? == b'S')
     }
 
     /// Sends the pending output.
     pub async fn flush(&mut self) -> SqlResult<()> {
         let send = self.socket.send(self.output.as_bytes());
-        let result = wait_for_client(&self.registration, self.idle_timeout, send).await;
+        let result = wait_for_client(&self.registration, self.idle_timeout, self.is_drainable, send).await;
         self.output.clear();
         result.inspect_err(|_| (self.is_fatal, self.is_desynchronized) = (true, true))
     }
@@ -120,7 +125,7 @@ impl Connection {
 
     /// Fails if the statement is cancelled or timed out, or the session is terminated.
     pub fn check_interruptions(&mut self) -> SqlResult<()> {
-        check_termination(&self.registration).inspect_err(|_| self.is_fatal = true)?;
+        check_termination(&self.registration, self.is_drainable).inspect_err(|_| self.is_fatal = true)?;
         if self.registration.take_cancel() {
             return Err(SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request"));
         }
@@ -131,6 +136,14 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Waits for a subscription, which never ends by itself and so does not delay a stopping frontend.
+    pub async fn wait_for_subscription<T>(&mut self, future: impl Future<Output = T>) -> SqlResult<T> {
+        self.is_drainable = true;
+        let result = self.wait_for(future).await;
+        self.is_drainable = false;
+        result
     }
 
     /// Waits for `future`, unless the statement is interrupted.
@@ -165,6 +178,7 @@ impl Connection {
 async fn wait_for_client<T>(
     handle: &SessionHandle,
     idle_timeout: Option<Duration>,
+    is_drainable: bool,
     operation: impl Future<Output = SqlResult<T>>,
 ) -> SqlResult<T> {
     let mut operation = pin!(operation);
@@ -174,7 +188,7 @@ async fn wait_for_client<T>(
             return Poll::Ready(result);
         }
         handle.waker.register(context.waker());
-        check_termination(handle)?;
+        check_termination(handle, is_drainable)?;
         if idle_timer.is_none() {
             idle_timer.set(idle_timeout.map(sleep));
         }
@@ -191,8 +205,8 @@ fn has_elapsed(timer: Pin<&mut Option<Sleep>>, context: &mut Context<'_>) -> boo
     timer.as_pin_mut().is_some_and(|timer| timer.poll(context).is_ready())
 }
 
-fn check_termination(handle: &SessionHandle) -> SqlResult<()> {
-    match handle.has_signal(Signal::Terminate) {
+fn check_termination(handle: &SessionHandle, is_drainable: bool) -> SqlResult<()> {
+    match handle.has_signal(Signal::Terminate) || (is_drainable && handle.has_signal(Signal::Drain)) {
         true => Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, "terminating connection due to administrator command")),
         false => Ok(()),
     }

@@ -148,13 +148,14 @@ impl RelationBuilder<'_> {
                 history_bytes += statuses.map(|status| status.history_bytes as u64).max().unwrap_or(0);
             }
             // A collection that has just been dropped has no partitions.
-            if upper != Timestamp::MAX {
+            if self.metadata.list_partitions(item.id).next().is_some() {
                 self.push_row(&[
-                    ("name", Datum::Text(&format_collection_name(self.catalog, item.id))),
+                    ("name", Datum::Text(&item.name.item)),
+                    ("schema", Datum::Text(&item.name.schema)),
                     ("since", convert_integer(Some(since))),
                     ("upper", convert_integer(Some(upper))),
                     ("lag_ms", convert_integer(Some((published + 1).saturating_sub(upper)))),
-                    ("is_lagging", Datum::Bool(estimate.upper <= published)),
+                    ("is_lagging", Datum::Bool(estimate.upper.max(upper) <= published)),
                     ("history_bytes", convert_integer(Some(history_bytes))),
                 ]);
             }
@@ -163,12 +164,15 @@ impl RelationBuilder<'_> {
 
     async fn push_placements(&mut self) {
         let (replicas, summary) = (self.fetch_replicas().await, self.frontend.node.control.get_summary());
-        for partition in self.catalog.list_collections().flat_map(|item| self.metadata.list_partitions(item.id)) {
-            let name = format_collection_name(self.catalog, partition.collection);
+        let (catalog, metadata) = (self.catalog, self.metadata);
+        let partitions =
+            catalog.list_collections().flat_map(|item| metadata.list_partitions(item.id).map(move |id| (item, id)));
+        for (item, partition) in partitions {
             for (replica, &node) in self.metadata.get_replicas(partition).iter().enumerate() {
                 let has_snapshot = replicas.get(&(partition, node)).is_some_and(|status| status.since < status.upper);
                 self.push_row(&[
-                    ("name", Datum::Text(&name)),
+                    ("name", Datum::Text(&item.name.item)),
+                    ("schema", Datum::Text(&item.name.schema)),
                     ("partition", Datum::Int(partition.index.into())),
                     ("replica", Datum::Int(replica as i64)),
                     ("node", convert_text(self.metadata.get_node(node).map(|node| node.name.as_str()))),
@@ -242,7 +246,7 @@ impl RelationBuilder<'_> {
             ("state", Datum::Text(state)),
             ("query", Datum::Text(query)),
             ("backend_type", Datum::Text("client backend")),
-            ("frontend", Datum::Text(&session.frontend)),
+            ("node", Datum::Text(&session.frontend)),
         ]);
     }
 }
@@ -252,5 +256,5 @@ fn convert_text(text: Option<&str>) -> Datum<'_> {
 }
 
 fn convert_integer(value: Option<u64>) -> Datum<'static> {
-    value.map_or(Datum::Null, |value| Datum::Int(value as i64))
+    value.map_or(Datum::Null, |value| Datum::Int(value.try_into().unwrap_or(i64::MAX)))
 }

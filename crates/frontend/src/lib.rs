@@ -10,6 +10,7 @@ mod activity;
 mod config;
 mod connection;
 mod copy;
+mod handle;
 mod handshake;
 mod introspection;
 mod protocol;
@@ -21,7 +22,9 @@ mod statement;
 mod subscribe;
 
 pub use config::Config;
-pub use server::run;
+pub use handle::FrontendHandle;
+pub use security::tls::load_acceptor;
+pub use server::{run, start};
 use tidemark_repr::{SqlError, SqlState};
 
 /// Work on more input than this would delay the other sessions of its runtime thread.

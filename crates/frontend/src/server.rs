@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use crate::activity::SessionRegistry;
 use crate::security::Security;
 use crate::statement::StatementCache;
-use crate::{Config, handshake};
+use crate::{Config, FrontendHandle, handshake};
 
 /// The connections that may be in their handshake at once. Others wait in the listen backlog.
 const MAX_HANDSHAKE_COUNT: usize = 4096;
@@ -48,6 +48,12 @@ pub struct Frontend {
 
 /// Serves SQL until the runtime stops.
 pub async fn run(node: NodeContext, config: Config) -> anyhow::Result<()> {
+    start(node, config).await?;
+    std::future::pending().await
+}
+
+/// Starts serving SQL on the current runtime, and returns once the listener is bound.
+pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<FrontendHandle> {
     let security = Security::load(&config, &node.control.get_metadata().catalog)?;
     let listener =
         bind_listener(config.sql_listen).with_context(|| format!("cannot listen on {}", config.sql_listen))?;
@@ -66,13 +72,13 @@ pub async fn run(node: NodeContext, config: Config) -> anyhow::Result<()> {
         node,
     });
     tracing::info!(address = %listener.local_addr()?, "serving SQL");
-    tokio::spawn(accept_clients(frontend, listener)).await?
+    let listener_task = tokio::spawn(accept_clients(frontend.clone(), listener)).abort_handle();
+    Ok(FrontendHandle { frontend, listener_task })
 }
 
-async fn accept_clients(frontend: Arc<Frontend>, listener: TcpListener) -> anyhow::Result<()> {
+async fn accept_clients(frontend: Arc<Frontend>, listener: TcpListener) {
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
-    loop {
-        let permit = handshake_permits.clone().acquire_owned().await?;
+    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, peer)) => {
                 if let Err(error) = configure_stream(&stream) {

@@ -19,6 +19,13 @@ async fn start_with_schema(flags: &[&str]) -> (TestCluster, Client) {
     (cluster, client)
 }
 
+async fn connect_with_options(cluster: &TestCluster, options: &str) -> Client {
+    let mut config: tokio_postgres::Config = cluster.get_url(1).parse().unwrap();
+    let (client, connection) = config.options(options).connect(NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
 async fn query_integer(client: &Client, sql: &str) -> i64 {
     query_rows(client, sql).await[0].parse().unwrap()
 }
@@ -151,25 +158,50 @@ async fn as_of_reads_retained_history_only() {
 }
 
 #[tokio::test]
-async fn stale_modes_read_a_paused_view_without_going_below_the_floor() {
-    let (cluster, writer) = start_with_schema(&[]).await;
-    let reader = cluster.connect(1).await;
-    query_rows(&writer, "INSERT INTO docks VALUES (1, 'north', 1)").await;
-    let first_timestamp = query_integer(&reader, "SELECT mz_now() FROM site_load").await;
-    query_rows(
-        &writer,
-        "CREATE CLUSTER unstaffed; CREATE MATERIALIZED VIEW stalled IN CLUSTER unstaffed AS SELECT count(*) FROM docks",
+async fn stale_modes_read_a_lagging_view_without_going_below_the_floor() {
+    const READ_SQL: &str = "SELECT total_load.pallets, docks.pallets FROM total_load, docks";
+    const SCAN_SQL: &str = "SELECT pallets FROM total_load";
+    let cluster = TestCluster::start(&["--coordinators=1", "--ingest-workers=1", "--workers-per-cluster=1"]);
+    let (writer, reader) = (cluster.connect(0).await, cluster.connect(1).await);
+    // This view lags on a live worker while the worker of its input is paused.
+    let view =
+        "CREATE MATERIALIZED VIEW total_load IN CLUSTER cluster_1 AS SELECT sum(pallets) AS pallets FROM site_load";
+    query_rows(&writer, &format!("{SCHEMA}; {view}; INSERT INTO docks VALUES (1, 'north', 1)")).await;
+    let floor = query_integer(&reader, "SELECT mz_now() FROM total_load").await;
+    cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
+    query_rows(&writer, "UPDATE docks SET pallets = 2").await;
+    wait_until_rows(
+        &reader,
+        "SELECT is_lagging AND lag_ms > 3000 FROM tidemark.frontiers WHERE name = 'total_load'",
+        &["t"],
     )
     .await;
-    query_rows(&reader, "SET transaction_isolation = 'serializable'").await;
-    assert!(query_integer(&reader, "SELECT mz_now() FROM site_load").await >= first_timestamp);
 
-    query_rows(&reader, "SET statement_timeout = '300ms'").await;
-    let (state, message) = query_error(&reader, "SELECT * FROM stalled").await;
-    assert!(state == "57014" && message.contains("stalled"), "{message}");
-    query_rows(&reader, "SET transaction_isolation = 'bounded staleness 100ms'").await;
-    let (state, message) = query_error(&reader, "SELECT * FROM stalled").await;
-    assert!(state == "40001" && message.contains("stalled"), "{message}");
+    query_rows(&reader, "SET transaction_isolation = 'serializable'; SET statement_timeout = '1s'").await;
+    let stale_reader = connect_with_options(
+        &cluster,
+        &format!("-c transaction_isolation=serializable -c min_timestamp={floor} -c statement_timeout=1min"),
+    )
+    .await;
+    assert_eq!(query_rows(&stale_reader, READ_SQL).await, ["1|1"]);
+    // The previous transaction predicts that this one reads the view after the table.
+    assert_eq!(query_rows(&stale_reader, "BEGIN; SELECT pallets FROM docks").await, ["1"]);
+    assert_eq!(query_rows(&stale_reader, &format!("{SCAN_SQL}; COMMIT")).await, ["1"]);
+    query_rows(&stale_reader, "SET transaction_isolation = 'bounded staleness 1s'").await;
+    let (state, message) = query_error(&stale_reader, SCAN_SQL).await;
+    assert!(state == "40001" && message.contains("total_load"), "{message}");
+
+    // A session that has observed the update, or is new, must wait for the view.
+    assert_eq!(query_rows(&reader, "SELECT pallets FROM docks").await, ["2"]);
+    let new_reader =
+        connect_with_options(&cluster, "-c transaction_isolation=serializable -c statement_timeout=1s").await;
+    for client in [&reader, &new_reader] {
+        let (state, message) = query_error(client, SCAN_SQL).await;
+        assert!(state == "57014" && message.contains("total_load") && message.contains("compute-1"), "{message}");
+    }
+    cluster.get_node("compute-0").send_signal(libc::SIGCONT);
+    query_rows(&reader, "SET statement_timeout = 0").await;
+    assert_eq!(query_rows(&reader, READ_SQL).await, ["2|2"]);
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@
 //! loopback listener that has no superuser password. A listener off loopback requires TLS.
 
 pub mod scram;
-mod tls;
+pub mod tls;
 
 use anyhow::{Context, ensure};
 use scram::Verifier;
@@ -72,4 +72,23 @@ pub fn hash_passwords(operations: &mut [CatalogOp]) -> bool {
         }
     }
     has_password
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    fn load_security(arguments: &[&str]) -> anyhow::Result<Security> {
+        let command = Config::augment_args(clap::Command::new("frontend").no_binary_name(true));
+        Security::load(&Config::from_arg_matches(&command.try_get_matches_from(arguments)?)?, &Catalog::default())
+    }
+
+    #[test]
+    fn only_a_loopback_listener_starts_without_credentials() {
+        assert!(load_security(&[]).unwrap().find_verifier(&Catalog::default(), DEFAULT_ROLE).is_none());
+        let error = load_security(&["--sql-listen=0.0.0.0:6875"]).err().unwrap();
+        assert!(error.to_string().contains("requires --sql-tls-certificate"), "{error}");
+    }
 }

@@ -15,6 +15,8 @@ use crate::protocol::build_violation;
 /// The SASL mechanism's name.
 pub const MECHANISM: &str = "SCRAM-SHA-256";
 const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+/// Bounds the cost of [`Verifier::accepts_password`] for a verifier that a client supplied.
+const MAX_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(1_000_000).unwrap();
 
 type Digest = [u8; 32];
 
@@ -31,7 +33,7 @@ impl Verifier {
     /// Hashes `password` with a random salt. A password that is already a verifier, as psql's
     /// `\password` sends, is kept.
     pub fn from_password(password: &str) -> Self {
-        Self::parse(password).unwrap_or_else(|| Self::derive(password, &rand::random::<[u8; 16]>()))
+        Self::parse(password).unwrap_or_else(|| Self::derive(password, &rand::random::<[u8; 16]>(), ITERATION_COUNT))
     }
 
     /// Returns a verifier that accepts no password. Its salt depends only on `secret` and `user`,
@@ -52,20 +54,25 @@ impl Verifier {
         let (iteration_count, salt) = hashing.split_once(':')?;
         let (stored_key, server_key) = keys.split_once(':')?;
         Some(Self {
-            iteration_count: iteration_count.parse().ok()?,
+            iteration_count: iteration_count.parse().ok().filter(|&count| count <= MAX_ITERATION_COUNT)?,
             salt: BASE64_STANDARD.decode(salt).ok()?,
             stored_key: decode_digest(stored_key)?,
             server_key: decode_digest(server_key)?,
         })
     }
 
-    fn derive(password: &str, salt: &[u8]) -> Self {
+    /// Returns whether the verifier was derived from `password`.
+    pub fn accepts_password(&self, password: &str) -> bool {
+        Self::derive(password, &self.salt, self.iteration_count).stored_key.ct_eq(&self.stored_key).into()
+    }
+
+    fn derive(password: &str, salt: &[u8], iteration_count: NonZeroU32) -> Self {
         // As in PostgreSQL, a password that SASLprep rejects is used as it is.
         let password = stringprep::saslprep(password).unwrap_or(password.into());
         let mut salted_password = Digest::default();
-        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATION_COUNT, salt, password.as_bytes(), &mut salted_password);
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, iteration_count, salt, password.as_bytes(), &mut salted_password);
         Self {
-            iteration_count: ITERATION_COUNT,
+            iteration_count,
             salt: salt.to_vec(),
             stored_key: compute_hash(&compute_hmac(&salted_password, b"Client Key")),
             server_key: compute_hmac(&salted_password, b"Server Key"),
@@ -163,7 +170,7 @@ mod tests {
     /// Runs the example exchange of RFC 7677, whose client uses the password "pencil".
     fn run_example_exchange(password: &str) -> Option<String> {
         let salt = BASE64_STANDARD.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap();
-        let verifier = Verifier::derive(password, &salt);
+        let verifier = Verifier::derive(password, &salt, ITERATION_COUNT);
         let (client_first, server_nonce) = ("n,,n=user,r=rOprNGfwEbeRWgbNEkqO", "%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0");
         let exchange = Exchange::start_with_nonce(verifier, client_first, server_nonce).unwrap();
         exchange.verify_proof(&format!(
@@ -182,5 +189,6 @@ mod tests {
     fn keeps_a_password_that_is_already_a_verifier() {
         let verifier = Verifier::from_password("pencil");
         assert_eq!(Verifier::from_password(&verifier.to_string()), verifier);
+        assert!(verifier.accepts_password("pencil") && !verifier.accepts_password("pen"));
     }
 }

@@ -107,7 +107,9 @@ impl Session {
         }
         self.timeline.discard_oracle_answer();
         self.update_idle_timeout();
+        self.connection.is_drainable = !self.transaction.is_open() && self.pending_reads.is_empty();
         let frame = self.connection.read_frame().await?;
+        self.connection.is_drainable = false;
         if self.pending_reads.is_empty() {
             // A cancel request that finds no running statement has no effect.
             self.connection.get_handle().take_cancel();
@@ -226,7 +228,6 @@ impl Session {
 
     /// Limits how long a client can keep a transaction open without sending or receiving.
     fn update_idle_timeout(&mut self) {
-        let is_open = self.transaction.block != Block::Implicit || self.transaction.snapshot.is_some();
-        self.connection.idle_timeout = self.settings.idle_in_transaction_timeout.filter(|_| is_open);
+        self.connection.idle_timeout = self.settings.idle_in_transaction_timeout.filter(|_| self.transaction.is_open());
     }
 }

@@ -199,7 +199,7 @@ impl Session {
         {
             let wait = async {
                 self.connection.flush().await?;
-                self.connection.wait_for(subscription.produce_rows(rows)).await?
+                self.connection.wait_for_subscription(subscription.produce_rows(rows)).await?
             };
             Box::pin(wait).await?;
             self.timeline.raise_floor(subscription.get_progress());
@@ -242,10 +242,12 @@ impl Session {
             let is_produced = match (rows.is_empty(), timeout) {
                 // The subscription repeats an error, after the rows that precede it have been fetched.
                 (false, _) => subscription.produce_rows(rows).now_or_never().is_some_and(|result| result.is_ok()),
-                (true, None) => self.connection.wait_for(subscription.produce_rows(rows)).await?.map(|()| true)?,
+                (true, None) => {
+                    self.connection.wait_for_subscription(subscription.produce_rows(rows)).await?.map(|()| true)?
+                }
                 (true, Some(timeout)) => {
                     let production = tokio::time::timeout(timeout, subscription.produce_rows(rows));
-                    self.connection.wait_for(production).await?.ok().transpose()?.is_some()
+                    self.connection.wait_for_subscription(production).await?.ok().transpose()?.is_some()
                 }
             };
             self.timeline.raise_floor(subscription.get_progress());

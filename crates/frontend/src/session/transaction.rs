@@ -71,6 +71,11 @@ pub struct TransactionState {
 }
 
 impl TransactionState {
+    /// Returns whether the client is in a transaction block, or an implicit transaction has a snapshot.
+    pub fn is_open(&self) -> bool {
+        self.block != Block::Implicit || self.snapshot.is_some()
+    }
+
     /// Returns whether no statement has read or written anything.
     pub fn is_fresh(&self) -> bool {
         self.snapshot.is_none() && self.work.is_none()

@@ -76,6 +76,7 @@ pub const DEFINITIONS: &[Definition] = {
         Definition::new("client_min_messages", "notice", Typed(apply_message_level), "The lowest severity that is sent: debug, log, notice, warning or error."),
         Definition::new("cluster", "", Typed(apply_cluster), "The cluster of a materialized view without IN CLUSTER. Empty selects the oldest."),
         Definition::new("DateStyle", "ISO, MDY", Fixed(&["iso", "isomdy", "mdy"]), "Only ISO, MDY is supported.").mark_reported(),
+        Definition::new("default_table_access_method", "heap", Fixed(&["heap"]), "Only heap is supported."),
         Definition::new("default_transaction_isolation", "serializable", Fixed(LEVELS), "A standard isolation level. It never weakens transaction_isolation."),
         Definition::new("default_transaction_read_only", "off", Typed(apply_default_read_only), "Whether new transactions are read-only: on or off.").mark_reported(),
         Definition::new("extra_float_digits", "1", Fixed(&["1", "2", "3"]), "Floats are written with the shortest exact digits, as with 1, 2 or 3."),

@@ -1,0 +1,53 @@
+//! What the rest of the process may ask of a running frontend.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_repr::{Row, SqlResult};
+use tokio::task::AbortHandle;
+
+use crate::activity::Signal;
+use crate::introspection::build_runtime_rows;
+use crate::server::Frontend;
+
+/// How long terminated sessions get to tell their clients.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A running frontend. Its methods use the latest catalog that this node knows, so they need no oracle.
+#[derive(Clone)]
+pub struct FrontendHandle {
+    pub(crate) frontend: Arc<Frontend>,
+    pub(crate) listener_task: AbortHandle,
+}
+
+impl FrontendHandle {
+    /// Returns whether a SQL client that names `user` must prove a password.
+    pub fn requires_password(&self, user: &str) -> bool {
+        let metadata = self.frontend.node.control.get_metadata();
+        self.frontend.security.find_verifier(&metadata.catalog, user).is_some()
+    }
+
+    /// Returns whether `user` may log in and has `password`. Hashing takes about a millisecond of CPU time.
+    pub fn verify_password(&self, user: &str, password: &str) -> bool {
+        let catalog = &self.frontend.node.control.get_metadata().catalog;
+        self.frontend.security.find_verifier(catalog, user).is_some_and(|verifier| verifier.accepts_password(password))
+            && catalog.get_role(user).is_some_and(|role| role.can_login)
+    }
+
+    /// Returns the rows that `user` sees in `tidemark.*` or `pg_catalog.pg_stat_activity`, by qualified `name`.
+    pub async fn read_system_relation(&self, name: &str, user: &str) -> SqlResult<Vec<Row>> {
+        let metadata = self.frontend.node.control.get_metadata();
+        build_runtime_rows(&self.frontend, name, &metadata.catalog, user, &[]).await
+    }
+
+    /// Closes the listener and ends every session with 57P01: at once if it subscribes, otherwise when
+    /// it is idle outside a transaction, and at the latest after `timeout`.
+    pub async fn stop(&self, timeout: Duration) {
+        self.listener_task.abort();
+        let sessions = &self.frontend.sessions;
+        for (signal, timeout) in [(Signal::Drain, timeout), (Signal::Terminate, TERMINATION_TIMEOUT)] {
+            sessions.close_sessions(signal);
+            let _ = tokio::time::timeout(timeout, sessions.wait_until_empty()).await;
+        }
+    }
+}
