@@ -114,6 +114,12 @@ impl Leader {
         }
     }
 
+    /// Makes the next cut greater than `timestamp`. Later terms start from that cut.
+    pub(crate) fn advance_timeline(&mut self, timestamp: Timestamp, now_ms: u64) {
+        self.config.min_timestamp = self.config.min_timestamp.max(timestamp + 1);
+        self.schedule.record_work(now_ms);
+    }
+
     pub(crate) fn submit_decision(&mut self, decision: CommitDecision, now_ms: u64) {
         self.cut_builder.record_decision(decision);
         self.schedule.record_work(now_ms);

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tidemark_consensus::Term;
-use tidemark_repr::NodeId;
+use tidemark_repr::{NodeId, SqlError, SqlState, Timestamp};
 use tidemark_rpc::control::{ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport};
 use tidemark_rpc::{CommitDecision, Metadata};
 use tidemark_timeline::OracleValue;
@@ -17,6 +17,8 @@ use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
 
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The start of the year 3000. A greater value is most likely in another unit than milliseconds.
+const MAX_REQUESTED_TIMESTAMP: Timestamp = 32_503_680_000_000;
 
 pub(crate) struct LeaderTerm {
     coordinator: Arc<Coordinator>,
@@ -175,6 +177,7 @@ impl LeaderTerm {
             ControlRequest::Drain { request_id, name } => {
                 self.change_metadata(request_id, ChangeRequest::Drain(name)).await
             }
+            ControlRequest::AdvanceTimeline(timestamp) => self.advance_timeline(timestamp).await,
             ControlRequest::Commit(decision) => self.commit_transaction(decision).await,
             ControlRequest::FetchCuts { log, after } => {
                 Some(ControlResponse::Cuts(state.read().get_cut_history(log, after)))
@@ -195,6 +198,17 @@ impl LeaderTerm {
             Some(ControlResponse::Changed(result.clone().map(|()| value)))
         })
         .await
+    }
+
+    async fn advance_timeline(&self, timestamp: Timestamp) -> Option<ControlResponse> {
+        if timestamp > MAX_REQUESTED_TIMESTAMP {
+            let message = format!("timestamp {timestamp} exceeds the maximum of {MAX_REQUESTED_TIMESTAMP}");
+            return Some(ControlResponse::Changed(Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))));
+        }
+        self.update_leader(|leader, now_ms| leader.advance_timeline(timestamp, now_ms));
+        // A cut at `t` is published as `t + 1`.
+        let is_past = |published: OracleValue| published.timestamp > timestamp + 1;
+        self.wait_for_response(|published| is_past(published).then_some(ControlResponse::Changed(Ok(published)))).await
     }
 
     async fn commit_transaction(&self, decision: CommitDecision) -> Option<ControlResponse> {

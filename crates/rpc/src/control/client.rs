@@ -204,6 +204,11 @@ impl ControlClient {
         self.change_metadata(ControlRequest::Drain { request_id: rand::random(), name: name.into() }).await
     }
 
+    /// Makes all later cuts greater than `timestamp`, and returns the timestamp of a published one.
+    pub async fn advance_timeline(&self, timestamp: Timestamp) -> SqlResult<Timestamp> {
+        self.change_metadata(ControlRequest::AdvanceTimeline(timestamp)).await
+    }
+
     /// The leader answers, also with an error, only once the request's cut is published.
     async fn change_metadata(&self, request: ControlRequest) -> SqlResult<Timestamp> {
         let error = match self.call_leader(&request).await {

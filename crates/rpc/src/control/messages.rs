@@ -132,6 +132,8 @@ pub enum ControlRequest {
     },
     /// Returns the leader's view of all nodes and holds.
     Describe,
+    /// Publishes a cut with a greater timestamp than this one, whatever the wall clock says.
+    AdvanceTimeline(Timestamp),
 }
 
 /// The answer to a [`ControlRequest`].

@@ -60,6 +60,8 @@ pub enum Service {
     Admin,
     /// Tells a joining node or a tool the deployment's identifier and coordinators.
     Discovery,
+    /// A node's readiness and latencies, for the web page.
+    Health,
 }
 
 /// A failure of a connection or of a request.
