@@ -16,7 +16,7 @@ pub struct Config {
     #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
     pub tick: Duration,
     /// How long a cut waits for healthy views before it is published; 0ms publishes at once.
-    #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "25ms", value_parser = humantime::parse_duration)]
     pub pace_limit: Duration,
     /// The silence after which a node is down and its views move.
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
