@@ -1,11 +1,19 @@
 //! The command line of the history checker and the fault harness.
 
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::Parser;
-use tidemark_checker::gaps::format_gap_table;
+use futures::StreamExt;
+use tidemark_checker::gaps::{Gaps, format_gap_table};
+use tidemark_checker::harness::planted::PLANTED_BUGS;
+use tidemark_checker::harness::saturation::run_saturated;
+use tidemark_checker::harness::schedule::{Fault, FaultKind, Step, Target, generate_schedule, list_fault_types};
+use tidemark_checker::harness::{RunOptions, run_schedule};
 use tidemark_checker::history::Promise;
 use tidemark_checker::workload::{Frontends, Workload};
 
@@ -14,6 +22,75 @@ use tidemark_checker::workload::{Frontends, Workload};
 enum Command {
     /// Record and check a history on a running deployment, while something else injects faults.
     Check(CheckOptions),
+    /// Run seeded schedules of faults on local clusters.
+    Faults(SuiteOptions),
+    /// Measure the longest client-visible gap for each role and fault.
+    Gaps(GapOptions),
+    /// Show that each planted bug is detected, and absent from the ordinary build.
+    Planted {
+        #[command(flatten)]
+        server: Server,
+        /// A `tidemark` executable that was built with `--features planted-bugs`.
+        #[arg(long)]
+        planted_binary: PathBuf,
+        /// The number of clusters that run at once.
+        #[arg(long, default_value = "4")]
+        parallel: NonZeroUsize,
+    },
+    /// Check that full CPU load causes no election and no re-placement.
+    Saturate {
+        #[command(flatten)]
+        server: Server,
+        /// How long the CPU is saturated.
+        #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+        duration: Duration,
+    },
+}
+
+#[derive(clap::Args)]
+struct Server {
+    /// The `tidemark` executable.
+    #[arg(long, default_value = "target/release/tidemark")]
+    binary: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct SuiteOptions {
+    #[command(flatten)]
+    server: Server,
+    /// The first seed.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 20)]
+    seed_count: u64,
+    /// The number of faults for each seed.
+    #[arg(long, default_value_t = 55)]
+    fault_count: usize,
+    /// The number of clusters that run at once. Each needs about two cores.
+    #[arg(long, default_value = "5")]
+    parallel: NonZeroUsize,
+}
+
+#[derive(clap::Args)]
+struct GapOptions {
+    #[command(flatten)]
+    server: Server,
+    /// The faults to measure.
+    #[arg(long, value_delimiter = ',', default_value = "kill,pause,partition,inbound-partition,outbound-partition")]
+    kinds: Vec<FaultKind>,
+    /// The nodes to measure [default: all but frontends, whose clients reconnect].
+    #[arg(long, value_delimiter = ',')]
+    targets: Vec<Target>,
+    /// How often each fault is injected.
+    #[arg(long, default_value_t = 3)]
+    repetitions: usize,
+    /// How long each fault lasts.
+    #[arg(long, default_value = "7s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The number of input rows of the largest view.
+    #[arg(long, default_value_t = 1_000_000)]
+    backlog_rows: u32,
 }
 
 #[derive(clap::Args)]
@@ -62,10 +139,87 @@ async fn check_deployment(options: CheckOptions) -> anyhow::Result<bool> {
     Ok(report.violations.is_empty())
 }
 
+async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
+    let runs = futures::stream::iter(options.seed..options.seed + options.seed_count).map(|seed| {
+        let (run_options, fault_count) = (RunOptions::new(&options.server.binary, seed), options.fault_count);
+        async move { (seed, run_schedule(&run_options, &generate_schedule(seed, fault_count)).await) }
+    });
+    let mut runs = runs.buffer_unordered(options.parallel.get());
+    let (mut fault_count, mut failed_seeds, mut counts) = (0, Vec::new(), BTreeMap::<_, usize>::new());
+    while let Some((seed, result)) = runs.next().await {
+        failed_seeds.extend((!result.as_ref().is_ok_and(|result| result.report.violations.is_empty())).then_some(seed));
+        match result {
+            Ok(result) => {
+                print!("Seed {seed}: {result}");
+                fault_count += result.count_faults();
+                result.report.counts.iter().for_each(|(name, count)| *counts.entry(*name).or_default() += count);
+            }
+            Err(error) => println!("Seed {seed} did not start: {error:#}"),
+        }
+    }
+    println!(
+        "{fault_count} faults over {} seeds; checked {counts:?}; failed seeds: {failed_seeds:?}",
+        options.seed_count
+    );
+    Ok(failed_seeds.is_empty())
+}
+
+async fn measure_gaps(options: GapOptions) -> anyhow::Result<bool> {
+    let mut types = list_fault_types();
+    types.retain(|(kind, target)| {
+        let is_default = options.targets.is_empty() && *target != Target::Frontend;
+        options.kinds.contains(kind) && (is_default || options.targets.contains(target))
+    });
+    types.push((FaultKind::NoFault, Target::Frontend));
+    let steps = types.iter().map(|&(kind, target)| vec![Fault { kind, target, duration: options.duration }]);
+    let schedule: Vec<Step> = steps.cycle().take(types.len() * options.repetitions).collect();
+    let run_options = RunOptions {
+        backlog_row_count: options.backlog_rows,
+        settle_time: Duration::from_secs(3),
+        ..RunOptions::new(options.server.binary, 1)
+    };
+    let result = run_schedule(&run_options, &schedule).await?;
+    let mut maxima = BTreeMap::<_, Gaps>::new();
+    for (step, gaps) in &result.steps {
+        let maximum = maxima.entry((step[0].target, step[0].kind)).or_default();
+        *maximum = std::array::from_fn(|index| maximum[index].max(gaps[index]));
+    }
+    let rows = maxima.into_iter().map(|((target, kind), gaps)| match kind {
+        FaultKind::NoFault => ("No fault".into(), gaps),
+        _ => (format!("{target:?}, {kind:?}"), gaps),
+    });
+    print!("{}\n{result}", format_gap_table("Longest gap in ms", rows));
+    Ok(result.report.violations.is_empty())
+}
+
+async fn detect_planted_bugs(server: Server, planted_binary: PathBuf, parallel: NonZeroUsize) -> anyhow::Result<bool> {
+    let executable = std::fs::read(&server.binary).with_context(|| format!("cannot read {:?}", server.binary))?;
+    let runs = futures::stream::iter(PLANTED_BUGS).map(async |bug| {
+        let (violation, is_shipped) = (bug.find_violation(&planted_binary).await?, bug.is_compiled_into(&executable));
+        let presence = if is_shipped { "PRESENT in" } else { "absent from" };
+        let verdict = violation.as_ref().map_or("NOT DETECTED".into(), |violation| format!("{violation:?}"));
+        println!("{}: {presence} {}; {verdict:.300}", bug.name, server.binary.display());
+        anyhow::Ok(violation.is_some() && !is_shipped)
+    });
+    let verdicts: Vec<_> = runs.buffer_unordered(parallel.get()).collect().await;
+    verdicts.into_iter().try_fold(true, |has_passed, verdict| Ok(verdict? && has_passed))
+}
+
 #[tokio::main]
 async fn main() -> anyhow::Result<ExitCode> {
     let has_passed = match Command::parse() {
         Command::Check(options) => check_deployment(options).await?,
+        Command::Faults(options) => run_suite(options).await?,
+        Command::Gaps(options) => measure_gaps(options).await?,
+        Command::Planted { server, planted_binary, parallel } => {
+            detect_planted_bugs(server, planted_binary, parallel).await?
+        }
+        Command::Saturate { server, duration } => {
+            let result = run_saturated(&RunOptions::new(server.binary, 1), duration).await?;
+            let rows = result.steps.iter().map(|(_, gaps)| ("Saturated".into(), *gaps));
+            print!("{}\n{result}", format_gap_table("Longest gap in ms", rows));
+            result.report.violations.is_empty()
+        }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

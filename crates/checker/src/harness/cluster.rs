@@ -1,0 +1,218 @@
+//! The processes of a cluster whose traffic passes through a [`Network`].
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use tokio::process::{Child, Command};
+
+use super::network::{Link, NODE_PORT, Network, PROXY_PORT, SQL_PORT};
+use crate::workload::{Frontends, RECOVERY_TIMEOUT};
+
+pub const COORDINATORS: Range<usize> = 0..3;
+/// One more than a log has replicas, so that a dead replica can be replaced.
+pub const INGEST_WORKERS: Range<usize> = 3..7;
+pub const REPLICATED_WORKERS: Range<usize> = 7..9;
+pub const UNREPLICATED_WORKERS: Range<usize> = 9..11;
+pub const FRONTENDS: Range<usize> = 11..13;
+pub const ALL_NODES: Range<usize> = 0..13;
+
+fn get_role(node: usize) -> (&'static str, usize) {
+    let roles = [("frontend", FRONTENDS), ("compute", REPLICATED_WORKERS), ("ingest", INGEST_WORKERS)];
+    let role = roles.into_iter().find(|(_, nodes)| node >= nodes.start);
+    role.map_or(("coordinator", node), |(role, nodes)| (role, node - nodes.start))
+}
+
+pub fn get_node_name(node: usize) -> String {
+    let (role, index) = get_role(node);
+    format!("{role}-{index}")
+}
+
+/// Returns the links from `node` to each other node of `peers`, and those back.
+pub fn list_links(node: usize, peers: impl IntoIterator<Item = usize>) -> [Vec<Link>; 2] {
+    peers.into_iter().filter(|peer| *peer != node).map(|peer| ((node, peer), (peer, node))).unzip().into()
+}
+
+/// Dropping it kills every node.
+pub struct Cluster {
+    binary: PathBuf,
+    directory: PathBuf,
+    planted_bug: Option<&'static str>,
+    processes: Vec<Mutex<Option<Child>>>,
+    clock_offsets_ms: Mutex<[i64; COORDINATORS.end]>,
+    pub network: Network,
+}
+
+impl Cluster {
+    /// Starts all nodes, with their data and logs under `directory`, and waits until they are up.
+    pub async fn start(binary: &Path, directory: &Path, planted_bug: Option<&'static str>) -> anyhow::Result<Self> {
+        let cluster = Self {
+            binary: binary.into(),
+            directory: directory.into(),
+            planted_bug,
+            processes: ALL_NODES.map(|_| Mutex::default()).collect(),
+            clock_offsets_ms: Mutex::default(),
+            network: Network::start(ALL_NODES.len()).await?,
+        };
+        for node in ALL_NODES {
+            cluster.spawn_process(node, COORDINATORS.contains(&node))?;
+        }
+        cluster.wait_until_all_up().await?;
+        Ok(cluster)
+    }
+
+    pub fn get_frontends(&self) -> anyhow::Result<Frontends> {
+        let addresses: Vec<_> = FRONTENDS.map(|node| self.network.get_address(node, SQL_PORT).to_string()).collect();
+        Frontends::new(&addresses, None, None)
+    }
+
+    pub fn get_data_directory(&self, node: usize) -> PathBuf {
+        self.directory.join(get_node_name(node))
+    }
+
+    pub fn get_log_path(&self, node: usize) -> PathBuf {
+        self.get_data_directory(node).with_extension("log")
+    }
+
+    fn get_clock_path(&self, node: usize) -> PathBuf {
+        self.get_data_directory(node).with_extension("clock")
+    }
+
+    fn list_arguments(&self, node: usize) -> Vec<String> {
+        let get_proxy = |node| self.network.get_address(node, PROXY_PORT).to_string();
+        let role = get_role(node).0;
+        let mut arguments = vec![
+            format!("--role={role}"),
+            format!("--name={}", get_node_name(node)),
+            format!("--data-dir={}", self.get_data_directory(node).display()),
+            format!("--coordinators={}", COORDINATORS.map(get_proxy).collect::<Vec<_>>().join(",")),
+            format!("--listen={}", self.network.get_address(node, NODE_PORT)),
+            format!("--advertise={}", get_proxy(node)),
+        ];
+        // Short history and small checkpoints make faults coincide with compaction and checkpoints.
+        arguments.extend(match role {
+            "coordinator" => {
+                [format!("--clock-offset-file={}", self.get_clock_path(node).display()), "--default-history=3s".into()]
+            }
+            "ingest" => ["--checkpoint-bytes=16384".into(), "--threads=2".into()],
+            "frontend" => [format!("--sql-listen={}", self.network.get_address(node, SQL_PORT)), "--threads=2".into()],
+            _ if REPLICATED_WORKERS.contains(&node) => ["--cluster=replicated".into(), "--replication-factor=2".into()],
+            _ => ["--cluster=unreplicated".into(), "--replication-factor=1".into()],
+        });
+        arguments.extend((role == "compute").then(|| "--threads=2".into()));
+        arguments
+    }
+
+    fn spawn_process(&self, node: usize, should_initialize: bool) -> anyhow::Result<()> {
+        let mut command = Command::new(&self.binary);
+        command.arg("node").args(self.list_arguments(node)).args(should_initialize.then_some("--initialize"));
+        command.envs(self.planted_bug.map(|name| ("TIDEMARK_PLANTED_BUG", name)));
+        // SAFETY: both calls are async-signal-safe.
+        unsafe {
+            command.pre_exec(|| {
+                libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
+                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+                Ok(())
+            })
+        };
+        let child =
+            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn();
+        let mut child = child.with_context(|| format!("cannot start {}", self.binary.display()))?;
+        // Through a pipe, the log is exempt from the node's file size limit.
+        let mut output = child.stderr.take().context("the node has no stderr")?;
+        let log = std::fs::File::options().create(true).append(true).open(self.get_log_path(node))?;
+        tokio::spawn(async move { tokio::io::copy(&mut output, &mut tokio::fs::File::from_std(log)).await });
+        *self.processes[node].lock() = Some(child);
+        Ok(())
+    }
+
+    pub fn start_node(&self, node: usize) -> anyhow::Result<()> {
+        self.spawn_process(node, false)
+    }
+
+    /// Sends SIGKILL and waits for the exit.
+    pub async fn kill_node(&self, node: usize) -> anyhow::Result<()> {
+        self.check_running(node)?;
+        let child = self.processes[node].lock().take();
+        Ok(child.context("the node was killed twice")?.kill().await?)
+    }
+
+    fn check_running(&self, node: usize) -> anyhow::Result<()> {
+        let status = self.processes[node].lock().as_mut().map(Child::try_wait).transpose()?.flatten();
+        status.map_or(Ok(()), |status| Err(anyhow::anyhow!("{} exited by itself ({status})", get_node_name(node))))
+    }
+
+    fn get_pid(&self, node: usize) -> anyhow::Result<libc::pid_t> {
+        self.check_running(node)?;
+        let pid = self.processes[node].lock().as_ref().and_then(Child::id);
+        Ok(pid.with_context(|| format!("{} is not running", get_node_name(node)))?.try_into()?)
+    }
+
+    pub fn resume_node(&self, node: usize) -> anyhow::Result<()> {
+        // SAFETY: `kill` has no memory preconditions.
+        ensure!(unsafe { libc::kill(self.get_pid(node)?, libc::SIGCONT) } == 0, std::io::Error::last_os_error());
+        Ok(())
+    }
+
+    /// Sends SIGSTOP and waits until all threads have stopped.
+    pub async fn pause_node(&self, node: usize) -> anyhow::Result<()> {
+        let pid = self.get_pid(node)?;
+        let wait_for_stop = move || {
+            // SAFETY: `information` outlives the call, and all-zero bytes are a valid `siginfo_t`.
+            unsafe {
+                let mut information = std::mem::zeroed();
+                libc::kill(pid, libc::SIGSTOP);
+                libc::waitid(libc::P_PID, pid as _, &mut information, libc::WSTOPPED | libc::WEXITED | libc::WNOWAIT)
+            }
+        };
+        tokio::task::spawn_blocking(wait_for_stop).await?;
+        Ok(())
+    }
+
+    /// Makes every write to a file fail, or ends that.
+    pub fn set_disk_full(&self, node: usize, is_full: bool) -> anyhow::Result<()> {
+        let limit =
+            libc::rlimit { rlim_cur: if is_full { 0 } else { libc::RLIM_INFINITY }, rlim_max: libc::RLIM_INFINITY };
+        // SAFETY: `limit` outlives the call, and the old limit is not requested.
+        let result = unsafe { libc::prlimit(self.get_pid(node)?, libc::RLIMIT_FSIZE, &limit, std::ptr::null_mut()) };
+        ensure!(result == 0, std::io::Error::last_os_error());
+        Ok(())
+    }
+
+    /// Moves the wall clock of a coordinator. No other role derives timestamps from its clock.
+    pub fn shift_clock(&self, node: usize, shift_ms: i64) -> anyhow::Result<()> {
+        let mut offsets_ms = self.clock_offsets_ms.lock();
+        offsets_ms[node] += shift_ms;
+        let temporary_path = self.directory.join("clock.new");
+        std::fs::write(&temporary_path, offsets_ms[node].to_string())?;
+        Ok(std::fs::rename(temporary_path, self.get_clock_path(node))?)
+    }
+
+    /// Returns the nodes whose names `sql` returns on the frontend `frontend_index`.
+    pub async fn query_nodes(&self, frontend_index: usize, sql: &str) -> anyhow::Result<Vec<usize>> {
+        let connection = self.get_frontends()?.connect(frontend_index, "public", Duration::from_secs(1)).await?;
+        let names = connection.query_text(sql).await?.concat();
+        Ok(ALL_NODES.filter(|node| names.contains(&get_node_name(*node))).collect())
+    }
+
+    /// Waits until every frontend lists every node as up. Fails if a node has exited by itself.
+    pub async fn wait_until_all_up(&self) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        for frontend_index in 0..FRONTENDS.len() {
+            loop {
+                ALL_NODES.into_iter().try_for_each(|node| self.check_running(node))?;
+                let nodes =
+                    self.query_nodes(frontend_index, "SELECT name FROM tidemark.nodes WHERE status = 'up'").await;
+                if nodes.as_ref().is_ok_and(|nodes| nodes.len() == ALL_NODES.len()) {
+                    break;
+                }
+                ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "the nodes that are up are only {nodes:?}");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        Ok(())
+    }
+}

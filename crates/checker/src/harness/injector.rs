@@ -1,0 +1,250 @@
+//! Applies a fault to a cluster and undoes it.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use tokio::time::sleep;
+
+use super::cluster::*;
+use super::disk::{copy_directory, damage_log_tails};
+use super::network::{Condition, Link};
+use super::schedule::{FaultKind, Target};
+use crate::workload::RECOVERY_TIMEOUT;
+
+const HOUR_MS: i64 = 3_600_000;
+/// Longer than an election.
+const FAILOVER_WAIT: Duration = Duration::from_millis(1500);
+/// Longer than the silence after which views move.
+const REPLACEMENT_WAIT_MS: Range<u64> = 2000..2300;
+const MAX_LEADER_CHANGES: usize = 8;
+const LEADERS_SQL: &str = "SELECT name FROM tidemark.nodes WHERE is_leader";
+
+/// Returns a node for `target`. If that is `excluded`, it returns another one of the same role.
+pub async fn choose_node(
+    cluster: &Cluster,
+    target: Target,
+    excluded: Option<usize>,
+    random: &mut StdRng,
+) -> anyhow::Result<usize> {
+    let (nodes, sql) = match target {
+        Target::CoordinatorLeader => (COORDINATORS, LEADERS_SQL),
+        Target::CoordinatorFollower => (COORDINATORS, "SELECT name FROM tidemark.nodes WHERE NOT is_leader"),
+        Target::Ingest => (INGEST_WORKERS, LEADERS_SQL),
+        Target::ReplicatedCompute => (REPLICATED_WORKERS, "SELECT name FROM tidemark.nodes"),
+        Target::UnreplicatedCompute => {
+            (UNREPLICATED_WORKERS, "SELECT node FROM tidemark.placements WHERE name = 'backlog'")
+        }
+        Target::Frontend => (FRONTENDS, "SELECT name FROM tidemark.nodes"),
+    };
+    let started_at = Instant::now();
+    loop {
+        let result = cluster.query_nodes(0, sql).await;
+        match result.iter().flatten().filter(|node| nodes.contains(node)).choose(random) {
+            Some(&node) if Some(node) != excluded => return Ok(node),
+            Some(_) => return nodes.filter(|node| Some(*node) != excluded).choose(random).context("no other node"),
+            None => ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "no node is {target:?}: {result:?}"),
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// One fault on one node.
+pub struct Injector<'a> {
+    pub cluster: &'a Cluster,
+    pub node: usize,
+    pub duration: Duration,
+    pub random: StdRng,
+}
+
+impl Injector<'_> {
+    /// Returns once the fault is undone.
+    pub async fn inject_fault(mut self, kind: FaultKind) -> anyhow::Result<()> {
+        let (cluster, node) = (self.cluster, self.node);
+        let [outbound, inbound] = list_links(node, ALL_NODES);
+        let mut links = [outbound.as_slice(), &inbound].concat();
+        match kind {
+            FaultKind::NoFault => sleep(self.duration).await,
+            FaultKind::Pause => {
+                cluster.pause_node(node).await?;
+                sleep(self.duration).await;
+                cluster.resume_node(node)?;
+            }
+            FaultKind::Partition => self.block_links(&links).await,
+            FaultKind::InboundPartition => self.block_links(&inbound).await,
+            FaultKind::OutboundPartition => self.block_links(&outbound).await,
+            FaultKind::PartialPartition => {
+                links.retain(|_| self.random.random());
+                self.block_links(&links).await;
+            }
+            FaultKind::Delay => {
+                let delays = links.iter().map(|link| (vec![*link], self.random.random_range(0..200))).collect();
+                self.delay_links(delays).await;
+            }
+            FaultKind::ConnectionReset => {
+                for _ in 0..10 {
+                    self.reset_links(&links).await;
+                    sleep(self.duration / 10).await;
+                }
+            }
+            FaultKind::Kill
+            | FaultKind::EmptyDisk
+            | FaultKind::RolledBackDisk
+            | FaultKind::TornTail
+            | FaultKind::CorruptTail => self.restart_node(kind).await?,
+            FaultKind::CrashLoop => {
+                for _ in 0..5 {
+                    cluster.kill_node(node).await?;
+                    cluster.start_node(node)?;
+                    sleep(self.duration.mul_f64(self.random.random_range(0.0..0.4))).await;
+                }
+            }
+            FaultKind::FullDisk => {
+                cluster.set_disk_full(node, true)?;
+                sleep(self.duration).await;
+                cluster.set_disk_full(node, false)?;
+            }
+            FaultKind::ClockForward => {
+                cluster.shift_clock(node, HOUR_MS)?;
+                sleep(self.duration).await;
+                COORDINATORS
+                    .filter(|other| *other != node)
+                    .try_for_each(|other| cluster.shift_clock(other, HOUR_MS))?;
+            }
+            FaultKind::ClockBackward => {
+                cluster.shift_clock(node, -HOUR_MS)?;
+                sleep(self.duration).await;
+                cluster.shift_clock(node, HOUR_MS)?;
+            }
+            FaultKind::RegainedLeadership => self.rotate_leadership().await?,
+            FaultKind::OracleSkew => self.skew_oracle().await,
+            FaultKind::StaleMajority => self.create_stale_majority().await?,
+            FaultKind::KillDuringHydration => {
+                cluster.kill_node(node).await?;
+                sleep(Duration::from_millis(self.random.random_range(REPLACEMENT_WAIT_MS))).await;
+                let others = UNREPLICATED_WORKERS.filter(|other| *other != node);
+                self.restart_nodes(others.collect()).await?;
+                cluster.start_node(node)?;
+            }
+            FaultKind::ClusterRestart => self.restart_nodes(ALL_NODES.collect()).await?,
+        }
+        Ok(())
+    }
+
+    /// Afterwards, the bytes that were held back either arrive or are lost with their connections.
+    async fn block_links(&mut self, links: &[Link]) {
+        self.cluster.network.set_condition(links, Some(Condition::Blocked));
+        sleep(self.duration).await;
+        if self.random.random() {
+            self.reset_links(links).await;
+        }
+        self.cluster.network.set_condition(links, None);
+    }
+
+    async fn reset_links(&self, links: &[Link]) {
+        self.cluster.network.set_condition(links, Some(Condition::Reset));
+        sleep(Duration::from_millis(10)).await;
+        self.cluster.network.set_condition(links, None);
+    }
+
+    async fn delay_links(&self, delays_ms: Vec<(Vec<Link>, u64)>) {
+        for (links, delay_ms) in &delays_ms {
+            self.cluster.network.set_condition(links, Some(Condition::Delayed(Duration::from_millis(*delay_ms))));
+        }
+        sleep(self.duration).await;
+        delays_ms.iter().for_each(|(links, _)| self.cluster.network.set_condition(links, None));
+    }
+
+    async fn restart_nodes(&self, nodes: Vec<usize>) -> anyhow::Result<()> {
+        futures::future::try_join_all(nodes.iter().map(|node| self.cluster.kill_node(*node))).await?;
+        sleep(self.duration).await;
+        nodes.into_iter().try_for_each(|node| self.cluster.start_node(node))
+    }
+
+    async fn restart_node(&mut self, kind: FaultKind) -> anyhow::Result<()> {
+        let directory = self.cluster.get_data_directory(self.node);
+        if kind == FaultKind::RolledBackDisk {
+            self.save_disk(self.node).await?;
+            sleep(Duration::from_millis(self.random.random_range(200..2000))).await;
+        }
+        self.cluster.kill_node(self.node).await?;
+        match kind {
+            FaultKind::EmptyDisk => std::fs::remove_dir_all(directory)?,
+            FaultKind::RolledBackDisk => self.restore_disk(self.node)?,
+            FaultKind::TornTail => damage_log_tails(&directory, true, &mut self.random)?,
+            FaultKind::CorruptTail => damage_log_tails(&directory, false, &mut self.random)?,
+            _ => {}
+        }
+        sleep(self.duration).await;
+        self.cluster.start_node(self.node)
+    }
+
+    async fn save_disk(&self, node: usize) -> anyhow::Result<()> {
+        let directory = self.cluster.get_data_directory(node);
+        self.cluster.pause_node(node).await?;
+        copy_directory(&directory, &directory.with_extension("saved"))?;
+        self.cluster.resume_node(node)
+    }
+
+    fn restore_disk(&self, node: usize) -> anyhow::Result<()> {
+        let directory = self.cluster.get_data_directory(node);
+        std::fs::remove_dir_all(&directory)?;
+        Ok(std::fs::rename(directory.with_extension("saved"), directory)?)
+    }
+
+    async fn rotate_leadership(&mut self) -> anyhow::Result<()> {
+        let mut leader = self.node;
+        for _ in 0..MAX_LEADER_CHANGES {
+            self.cluster.pause_node(leader).await?;
+            sleep(FAILOVER_WAIT).await;
+            self.cluster.resume_node(leader)?;
+            sleep(FAILOVER_WAIT / 4).await;
+            leader = choose_node(self.cluster, Target::CoordinatorLeader, None, &mut self.random).await?;
+            if leader == self.node {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The near frontend's quorums include the leader, and the far frontend's do not.
+    async fn skew_oracle(&self) {
+        let (near, far) = (FRONTENDS.start, FRONTENDS.start + 1);
+        let followers = COORDINATORS.filter(|other| *other != self.node);
+        let [to_followers, _] = list_links(self.node, followers.clone());
+        let [near_to_followers, _] = list_links(near, followers);
+        self.delay_links(vec![(to_followers, 80), (near_to_followers, 20), (vec![(self.node, far)], 150)]).await;
+    }
+
+    /// With four ingest workers, this hits the logs whose replicas are the three chosen ones. The other
+    /// logs have at most one rolled-back replica too.
+    async fn create_stale_majority(&mut self) -> anyhow::Result<()> {
+        let (cluster, leader) = (self.cluster, self.node);
+        let group = if COORDINATORS.contains(&leader) { COORDINATORS } else { INGEST_WORKERS };
+        let mut choose_other = |excluded| {
+            group
+                .clone()
+                .filter(|node| *node != leader && *node != excluded)
+                .choose(&mut self.random)
+                .context("no peer")
+        };
+        let rolled_back = choose_other(leader)?;
+        let lagging_links = list_links(choose_other(rolled_back)?, group.clone()).concat();
+        cluster.network.set_condition(&lagging_links, Some(Condition::Blocked));
+        self.save_disk(rolled_back).await?;
+        sleep(FAILOVER_WAIT).await;
+        let leader_links = list_links(leader, ALL_NODES).concat();
+        cluster.network.set_condition(&leader_links, Some(Condition::Blocked));
+        cluster.kill_node(rolled_back).await?;
+        self.restore_disk(rolled_back)?;
+        let healed: Vec<Link> = lagging_links.into_iter().filter(|link| !leader_links.contains(link)).collect();
+        self.reset_links(&healed).await;
+        cluster.start_node(rolled_back)?;
+        self.duration += FAILOVER_WAIT;
+        self.block_links(&leader_links).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! TCP proxies that partition and delay the traffic between nodes.
+//!
+//! Each node has a loopback IP address of its own, from which it also dials, and advertises the proxy
+//! on that address. A proxy therefore knows both ends of each connection.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+/// These ports are below the ephemeral range, so they stay free while a node is down.
+pub const NODE_PORT: u16 = 7400;
+pub const PROXY_PORT: u16 = 7401;
+pub const SQL_PORT: u16 = 7402;
+const CHUNK_BYTES: usize = 32 << 10;
+const MAX_QUEUED_CHUNKS: usize = 256;
+
+/// The indexes of a sender and a receiver.
+pub type Link = (usize, usize);
+
+/// What happens to the bytes on a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// They are held back, as TCP would retransmit them after a partition.
+    Blocked,
+    /// They arrive this much later.
+    Delayed(Duration),
+    /// Their connections are closed, and what was in flight is lost.
+    Reset,
+}
+
+type Conditions = watch::Receiver<BTreeMap<Link, Condition>>;
+
+/// The proxies of one cluster.
+pub struct Network {
+    subnet: [u8; 2],
+    conditions: watch::Sender<BTreeMap<Link, Condition>>,
+    proxies: JoinSet<()>,
+}
+
+impl Network {
+    /// Starts the proxies of `node_count` nodes in an unused subnet of 127.0.0.0/8.
+    pub async fn start(node_count: usize) -> anyhow::Result<Self> {
+        let mut result = Self::bind_subnet(node_count).await;
+        for _ in 0..10 {
+            if result.is_err() {
+                result = Self::bind_subnet(node_count).await;
+            }
+        }
+        result.context("cannot listen on any subnet of 127.0.0.0/8")
+    }
+
+    async fn bind_subnet(node_count: usize) -> std::io::Result<Self> {
+        let subnet = [rand::random_range(100..250), rand::random_range(1..250)];
+        let mut network = Self { subnet, conditions: watch::Sender::default(), proxies: JoinSet::new() };
+        for node in 0..node_count {
+            let listener = TcpListener::bind(network.get_address(node, PROXY_PORT)).await?;
+            let target = network.get_address(node, NODE_PORT);
+            network.proxies.spawn(serve_proxy(listener, node, target, network.conditions.subscribe()));
+        }
+        Ok(network)
+    }
+
+    pub fn get_address(&self, node: usize, port: u16) -> SocketAddr {
+        (Ipv4Addr::new(127, self.subnet[0], self.subnet[1], node as u8 + 1), port).into()
+    }
+
+    /// Sets the condition of `links`, or removes it.
+    pub fn set_condition(&self, links: &[Link], condition: Option<Condition>) {
+        self.conditions.send_modify(|conditions| {
+            for link in links {
+                match condition {
+                    Some(condition) => conditions.insert(*link, condition),
+                    None => conditions.remove(link),
+                };
+            }
+        });
+    }
+}
+
+async fn serve_proxy(listener: TcpListener, node: usize, target: SocketAddr, conditions: Conditions) {
+    let mut connections = JoinSet::new();
+    while let Ok((stream, SocketAddr::V4(source))) = listener.accept().await {
+        let dialer = usize::from(source.ip().octets()[3].wrapping_sub(1));
+        connections.spawn(forward_connection(stream, (dialer, node), target, conditions.clone()));
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+async fn forward_connection(
+    inbound: TcpStream,
+    link: Link,
+    target: SocketAddr,
+    mut conditions: Conditions,
+) -> anyhow::Result<()> {
+    let reverse = (link.1, link.0);
+    // The TCP handshake needs both directions.
+    wait_until_open(&mut conditions, link).await?;
+    wait_until_open(&mut conditions, reverse).await?;
+    let outbound = TcpStream::connect(target).await?;
+    inbound.set_nodelay(true)?;
+    outbound.set_nodelay(true)?;
+    let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
+        (inbound.into_split(), outbound.into_split());
+    let requests = forward_bytes(inbound_reader, outbound_writer, link, conditions.clone());
+    let responses = forward_bytes(outbound_reader, inbound_writer, reverse, conditions.clone());
+    let is_reset = |all: &BTreeMap<_, _>| [link, reverse].iter().any(|link| all.get(link) == Some(&Condition::Reset));
+    tokio::select! {
+        result = requests => result,
+        result = responses => result,
+        _ = conditions.wait_for(is_reset) => Ok(()),
+    }
+}
+
+async fn wait_until_open(conditions: &mut Conditions, link: Link) -> anyhow::Result<()> {
+    conditions.wait_for(|all| !matches!(all.get(&link), Some(Condition::Blocked | Condition::Reset))).await?;
+    Ok(())
+}
+
+async fn forward_bytes(
+    mut reader: OwnedReadHalf,
+    mut writer: OwnedWriteHalf,
+    link: Link,
+    mut conditions: Conditions,
+) -> anyhow::Result<()> {
+    let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
+    let delays = conditions.clone();
+    let read_chunks = async move {
+        let mut buffer = vec![0; CHUNK_BYTES];
+        while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+            let due_at = match delays.borrow().get(&link) {
+                Some(Condition::Delayed(delay)) => Some(Instant::now() + *delay),
+                _ => None,
+            };
+            sender.send((due_at, buffer[..length].to_vec())).await?;
+        }
+        Ok(())
+    };
+    let write_chunks = async {
+        while let Some((due_at, chunk)) = receiver.recv().await {
+            if let Some(due_at) = due_at {
+                tokio::time::sleep_until(due_at).await;
+            }
+            wait_until_open(&mut conditions, link).await?;
+            writer.write_all(&chunk).await?;
+        }
+        // A partition also hides the end of the stream.
+        wait_until_open(&mut conditions, link).await
+    };
+    tokio::try_join!(read_chunks, write_chunks).map(drop)
+}

@@ -1,0 +1,60 @@
+//! Shows that the checker detects the server's planted bugs.
+
+use std::path::Path;
+use std::time::Duration;
+
+use super::schedule::FaultKind::{self, *};
+use super::schedule::Target::{self, *};
+use super::schedule::{Fault, Step};
+use super::{RunOptions, run_schedule};
+use crate::history::{Promise, Violation};
+
+const FAULT_DURATION: Duration = Duration::from_secs(4);
+
+/// A deliberate bug, with the faults of the ordinary schedules that expose it.
+#[derive(Clone, Copy, Debug)]
+pub struct PlantedBug {
+    /// The value of `TIDEMARK_PLANTED_BUG`.
+    pub name: &'static str,
+    faults: &'static [(FaultKind, Target)],
+}
+
+/// All planted bugs.
+pub const PLANTED_BUGS: [PlantedBug; 8] = [
+    PlantedBug {
+        name: "ack-before-publication",
+        faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
+    },
+    PlantedBug { name: "cached-oracle-answer", faults: &[(OracleSkew, CoordinatorLeader)] },
+    PlantedBug { name: "missing-write-back", faults: &[(OracleSkew, CoordinatorLeader); 3] },
+    PlantedBug { name: "skipped-since-check", faults: &[(NoFault, Frontend); 3] },
+    PlantedBug { name: "skipped-upper-check", faults: &[(Delay, UnreplicatedCompute)] },
+    PlantedBug { name: "resume-off-by-one", faults: &[(Kill, Frontend); 3] },
+    PlantedBug { name: "skipped-validation", faults: &[(NoFault, Frontend)] },
+    PlantedBug { name: "stale-disk-vote", faults: &[(StaleMajority, CoordinatorLeader), (StaleMajority, Ingest)] },
+];
+
+impl PlantedBug {
+    /// Runs the bug's faults with the bug selected, and returns the first wrong answer. A loss of
+    /// availability does not count as one.
+    pub async fn find_violation(self, binary: &Path) -> anyhow::Result<Option<Violation>> {
+        let build_step = |&(kind, target)| vec![Fault { kind, target, duration: FAULT_DURATION }];
+        let schedule: Vec<Step> = self.faults.iter().map(build_step).collect();
+        let options = RunOptions { planted_bug: Some(self.name), ..RunOptions::new(binary, 1) };
+        let result = run_schedule(&options, &schedule).await?;
+        let mut violations = result.report.violations.iter();
+        let violation = violations.find(|violation| violation.promise != Promise::Availability).cloned();
+        match (&violation, &result.kept_directory) {
+            (Some(_), Some(directory)) => std::fs::remove_dir_all(directory)?,
+            (None, Some(_)) => anyhow::bail!("{}: {result}", self.name),
+            (_, None) => {}
+        }
+        Ok(violation)
+    }
+
+    /// Returns whether the executable `binary` contains the bug's name or the variable that selects it.
+    pub fn is_compiled_into(self, binary: &[u8]) -> bool {
+        let contains_text = |text: &str| binary.windows(text.len()).any(|window| window == text.as_bytes());
+        contains_text(self.name) || contains_text("TIDEMARK_PLANTED_BUG")
+    }
+}

@@ -1,0 +1,169 @@
+//! Faults as data, and seeded schedules of them.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+/// What a fault does to its node. Each is undone after its duration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum FaultKind {
+    /// Nothing, as a baseline.
+    NoFault,
+    /// SIGKILL and a restart.
+    Kill,
+    /// SIGSTOP and SIGCONT.
+    Pause,
+    /// The node neither sends to nor receives from other nodes.
+    Partition,
+    /// The node sends but does not receive.
+    InboundPartition,
+    /// The node receives but does not send.
+    OutboundPartition,
+    /// A random half of the node's links is blocked.
+    PartialPartition,
+    /// Each of the node's links gets a random delay of up to 200 ms.
+    Delay,
+    /// The node's connections are closed ten times.
+    ConnectionReset,
+    /// The node is killed five times, each time shortly after it starts.
+    CrashLoop,
+    /// A restart with an empty data directory.
+    EmptyDisk,
+    /// A restart with an earlier copy of the data directory.
+    RolledBackDisk,
+    /// A restart without the end of each log.
+    TornTail,
+    /// A restart with a wrong byte near the end of each log.
+    CorruptTail,
+    /// Every write to a file fails.
+    FullDisk,
+    /// The clock jumps an hour ahead, and those of the other coordinators follow later.
+    ClockForward,
+    /// The clock jumps an hour back, and returns.
+    ClockBackward,
+    /// Leaders are paused in turn, until the first one leads again.
+    RegainedLeadership,
+    /// Delays under which one frontend hears a new read timestamp long before a majority does.
+    OracleSkew,
+    /// Entries commit without one follower. Then the leader is cut off and the other follower's disk is
+    /// rolled back, so that a majority lacks them.
+    StaleMajority,
+    /// The node is killed, and so is the worker that takes over its views.
+    KillDuringHydration,
+    /// Every node is killed at once.
+    ClusterRestart,
+}
+
+impl FaultKind {
+    /// Returns whether the node loses data that it has acknowledged.
+    fn loses_data(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::RolledBackDisk | Self::TornTail | Self::CorruptTail)
+    }
+
+    /// Returns whether the fault acts on no other node than its own.
+    fn is_local(self) -> bool {
+        self <= Self::ClockBackward
+    }
+}
+
+/// Selects a node when its fault starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Target {
+    /// The leader of the coordinators.
+    CoordinatorLeader,
+    /// Another coordinator.
+    CoordinatorFollower,
+    /// An ingest worker that leads a log.
+    Ingest,
+    /// A compute worker of the cluster with replication factor 2.
+    ReplicatedCompute,
+    /// The compute worker with the largest view of the cluster with replication factor 1.
+    UnreplicatedCompute,
+    /// A frontend.
+    Frontend,
+}
+
+impl Target {
+    /// All targets.
+    pub const ALL: [Self; 6] = [
+        Self::CoordinatorLeader,
+        Self::CoordinatorFollower,
+        Self::Ingest,
+        Self::ReplicatedCompute,
+        Self::UnreplicatedCompute,
+        Self::Frontend,
+    ];
+}
+
+/// One fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// What happens.
+    pub kind: FaultKind,
+    /// To which node.
+    pub target: Target,
+    /// For how long.
+    pub duration: Duration,
+}
+
+/// Faults that overlap. The cluster must recover after each step.
+pub type Step = Vec<Fault>;
+
+/// Lists every kind of fault with each target to which it applies.
+pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
+    use FaultKind::*;
+    let mut types = Vec::new();
+    let mut add_types = |kinds: &[FaultKind], targets: &[Target]| {
+        types.extend(targets.iter().flat_map(|target| kinds.iter().map(|kind| (*kind, *target))));
+    };
+    add_types(&[Kill, Pause, Partition, InboundPartition, OutboundPartition], &Target::ALL);
+    add_types(&[PartialPartition, Delay, ConnectionReset, CrashLoop], &Target::ALL);
+    add_types(&[EmptyDisk, RolledBackDisk, TornTail, CorruptTail, FullDisk], &Target::ALL[..3]);
+    add_types(&[ClockForward, ClockBackward, RegainedLeadership], &[Target::CoordinatorLeader]);
+    add_types(&[OracleSkew, StaleMajority, ClusterRestart], &[Target::CoordinatorLeader]);
+    add_types(&[StaleMajority], &[Target::Ingest]);
+    add_types(&[KillDuringHydration], &[Target::UnreplicatedCompute]);
+    types
+}
+
+/// Returns at least `fault_count` faults, without repeating a type before all have occurred.
+///
+/// A quarter of the steps overlap two faults. No step destroys data on two members of one group.
+pub fn generate_schedule(seed: u64, fault_count: usize) -> Vec<Step> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let (mut steps, mut pending) = (Vec::<Step>::new(), Vec::new());
+    let mut overlapping = list_fault_types();
+    overlapping.retain(|(kind, _)| kind.is_local() && !kind.loses_data());
+    while steps.iter().map(Vec::len).sum::<usize>() < fault_count {
+        let Some(first) = pending.pop() else {
+            pending = list_fault_types();
+            pending.shuffle(&mut random);
+            continue;
+        };
+        let second = overlapping.choose(&mut random).filter(|_| first.0.is_local() && random.random_bool(0.25));
+        let step = std::iter::once(first).chain(second.copied()).map(|(kind, target)| {
+            // Long faults outlast hold leases and the timeout for replacing a log replica.
+            let range_ms = if random.random_bool(0.12) { 6000..9000 } else { 50..3000 };
+            Fault { kind, target, duration: Duration::from_millis(random.random_range(range_ms)) }
+        });
+        steps.push(step.collect());
+    }
+    steps
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_schedule_is_reproducible_and_has_every_fault_type() {
+        let schedule = generate_schedule(7, 2 * list_fault_types().len());
+        assert_eq!(schedule, generate_schedule(7, 2 * list_fault_types().len()));
+        for fault_type in list_fault_types() {
+            assert!(schedule.iter().any(|step| (step[0].kind, step[0].target) == fault_type), "{fault_type:?}");
+        }
+        assert!(schedule.iter().all(|step| step.iter().filter(|fault| fault.kind.loses_data()).count() <= 1));
+    }
+}
