@@ -2,6 +2,7 @@
 
 use clap::{Parser, Subcommand};
 use tidemark_conformance::{Endpoints, ScratchPostgres, random, tpch};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Compares a running Tidemark cluster with a temporary PostgreSQL server.
 #[derive(Parser)]
@@ -26,9 +27,18 @@ async fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let postgres = ScratchPostgres::start()?;
     let endpoints = Endpoints { tidemark: arguments.url, postgres: postgres.get_url() };
-    let report = match arguments.suite {
-        Suite::Random(config) => random::run_suite(&endpoints, &config).await?,
-        Suite::Tpch(config) => tpch::run_suite(&endpoints, &config).await?,
+    let suite = async {
+        match arguments.suite {
+            Suite::Random(config) => random::run_suite(&endpoints, &config).await,
+            Suite::Tpch(config) => tpch::run_suite(&endpoints, &config).await,
+        }
+    };
+    // Returning on a signal stops the PostgreSQL server.
+    let mut termination = signal(SignalKind::terminate())?;
+    let report = tokio::select! {
+        report = suite => report?,
+        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+        _ = termination.recv() => anyhow::bail!("terminated"),
     };
     println!("{report}");
     anyhow::ensure!(report.differences.is_empty(), "the answers differ");

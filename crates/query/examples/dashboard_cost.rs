@@ -2,10 +2,13 @@
 //!
 //! Run it with `cargo run --release -p tidemark-query --example dashboard_cost`.
 
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::hint::black_box;
 use std::time::Instant;
 
 use futures::FutureExt;
+use mimalloc::MiMalloc;
 use tidemark_dataplane::Peek;
 use tidemark_expr::ContextValue;
 use tidemark_query::{PreparedQuery, ReadSource, RebuildPeeks, StatementContext, Transaction, WaitReport};
@@ -14,10 +17,29 @@ use tidemark_sql::plan::SelectPlan;
 use tidemark_sql::{BindContext, Catalog, CatalogOp, Plan};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+thread_local! {
+    static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The server's allocator, with a count of allocations. A reallocation counts as one.
+struct CountingAllocator;
+
+// SAFETY: both methods pass their arguments to `MiMalloc` unchanged.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATION_COUNT.set(ALLOCATION_COUNT.get() + 1);
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+}
 
 const VIEW_COUNT: usize = 30;
-const REPEAT_COUNT: usize = 9;
+const REPEAT_COUNT: usize = 201;
 
 /// Answers every peek with the same row.
 struct ConstantSource(RowBatch);
@@ -87,7 +109,7 @@ fn main() -> SqlResult<()> {
         memory_limit_bytes: usize::MAX,
         wait_report: &WaitReport::default(),
     };
-    println!("{:<36}{:>14}{:>14}", "query", "plan (µs)", "execute (µs)");
+    println!("{:<36}{:>14}{:>14}{:>14}", "query", "plan (µs)", "execute (µs)", "allocations");
     for (name, sql) in [
         ("one lookup, all columns", "SELECT * FROM v0 WHERE k = $1".to_owned()),
         ("one lookup, two columns", "SELECT n, s FROM v0 WHERE k = $1".to_owned()),
@@ -101,12 +123,16 @@ fn main() -> SqlResult<()> {
         let Plan::Select(SelectPlan { relation, finishing, .. }) = bind_statement(&catalog, &sql)? else { continue };
         let prepare = || PreparedQuery::new(relation.clone(), finishing.clone(), &catalog);
         let (query, transaction) = (prepare()?, Transaction::new(true));
-        let plan_microseconds = measure_microseconds(50, || drop(black_box(prepare())));
-        let execute_microseconds = measure_microseconds(20_000, || {
+        let plan_microseconds = measure_microseconds(5, || drop(black_box(prepare())));
+        let execute = || {
             let rows = transaction.execute_query(&query, &context, &source).now_or_never();
             assert!(matches!(black_box(rows), Some(Ok(rows)) if rows.len() == 1));
-        });
-        println!("{name:<36}{plan_microseconds:>14.1}{execute_microseconds:>14.2}");
+        };
+        let execute_microseconds = measure_microseconds(500, execute);
+        ALLOCATION_COUNT.set(0);
+        execute();
+        let allocation_count = ALLOCATION_COUNT.get();
+        println!("{name:<36}{plan_microseconds:>14.1}{execute_microseconds:>14.2}{allocation_count:>14}");
     }
     Ok(())
 }

@@ -7,7 +7,7 @@
 //! 4. Otherwise the peek stays parked on the worker until the view catches up or the statement ends.
 //!
 //! Step 3 always races a peek, so it can only shorten a wait. It starts at once for a view that the
-//! frontier summary lists as lagging, and after [`RECOMPUTE_DELAY`] for any other, because a summary
+//! frontier summary lists as far behind, and after [`RECOMPUTE_DELAY`] for any other, because a summary
 //! reports a paused worker only after some missed publications. Every step gives the same answer, so a
 //! wrong or stale summary costs only time.
 
@@ -34,6 +34,9 @@ use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 
 /// How long a lookup of a view that is not known to lag may be pending before it is also recomputed.
 const RECOMPUTE_DELAY: Duration = Duration::from_millis(20);
+/// A view that is closer to the timestamp is about to catch up. Recomputing it at once would only add load
+/// to a system that is probably short of CPU.
+const MIN_RECOMPUTED_LAG_MS: u64 = 100;
 /// Bounds the cache of base tables. A full one is cleared.
 const MAX_CACHED_VIEW_COUNT: usize = 16_384;
 /// A wait report names at most this many collections.
@@ -180,7 +183,7 @@ async fn follow_cuts(state: Weak<SourceState>, mut cuts: broadcast::Receiver<Arc
 }
 
 impl SourceState {
-    /// Applies step 1 to the peeks of lagging views, and returns those that steps 1 and 2 do not cover.
+    /// Applies step 1 to the peeks of lagging views, and returns those that step 3 should answer at once.
     fn find_suspects(&self, context: &StatementContext<'_>, peeks: &mut [Peek]) -> Vec<PartitionId> {
         let summary = self.control.get_summary();
         if summary.is_empty() {
@@ -201,7 +204,8 @@ impl SourceState {
                 !summary.lagging_nodes.contains_key(node)
                     && peek.unchanged_since.is_some_and(|since| has_passed(node, since))
             };
-            if !replicas.iter().any(can_answer) {
+            let recent_time = context.timestamp.saturating_sub(MIN_RECOMPUTED_LAG_MS);
+            if !replicas.iter().any(|node| can_answer(node) || has_passed(node, recent_time)) {
                 suspects.push(partition);
             }
         }

@@ -11,10 +11,11 @@ use tidemark_expr::{AggregateExpr, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
 
 use super::budget::{Budget, MemoryAccount, run_inline, run_on_pool};
-use super::fetch::concatenate_batches;
+use super::fetch::{Fetch, concatenate_batches};
 use super::finishing::{RowWindow, finish_rows};
 use super::pipeline::Pipeline;
 use super::program::{Operation, Program, Recursion, Slot, Step};
+use super::scratch::use_scratch;
 use crate::scalar::is_unbound;
 use crate::transaction::Transaction;
 use crate::{ReadSource, StatementContext};
@@ -22,12 +23,11 @@ use crate::{ReadSource, StatementContext};
 /// A row costs a dataflow operator about this many times what it costs a pipeline stage.
 const OPERATOR_COST_FACTOR: usize = 4;
 
-/// The state of one execution. It owns everything, so that it can move to the pool.
+/// The state of one execution. It borrows nothing, so that it can move to the pool.
 struct Execution {
-    program: Arc<Program>,
     /// The statement parameters followed by the context values.
     parameters: Row,
-    slots: Vec<RowBatch>,
+    slots: SmallVec<[RowBatch; 2]>,
     memory: MemoryAccount,
     round_index: usize,
     /// The first step of the current round that has not completed.
@@ -45,40 +45,16 @@ pub(crate) async fn execute_program(
     let mut execution = Execution::new(program, context)?;
     for (round_index, round) in program.rounds.iter().enumerate() {
         (execution.round_index, execution.step_index) = (round_index, 0);
-        match run_inline(|budget| execution.run_round(budget)) {
+        match run_inline(|budget| execution.run_round(program, budget)) {
             Some(result) => result?,
-            None => execution = Box::pin(run_on_pool(|budget| execution.run_round(budget).map(|()| execution))).await?,
-        }
-        if round.fetches.is_empty() {
-            continue;
-        }
-        let mut peeks = Vec::with_capacity(round.fetches.len());
-        let mut pending = SmallVec::<[_; 2]>::with_capacity(round.fetches.len());
-        let parameters = unpack_parameters(&execution.parameters);
-        let max_bytes = execution.memory.limit_bytes;
-        for fetch in &round.fetches {
-            let start = peeks.len();
-            fetch.build_peeks(&parameters, &execution.slots, max_bytes, &mut peeks)?;
-            transaction.record_fetch(fetch, &parameters, &peeks[start..], context.timestamp);
-            pending.push((peeks.len() - start, transaction.get_writes().list_own_rows(&fetch.item, &peeks[start..])));
-        }
-        let rebuild_peeks = || {
-            let mut peeks = Vec::new();
-            for fetch in &round.fetches {
-                fetch.build_keyed_peeks(&parameters, &execution.slots, max_bytes, &mut peeks).ok()?;
+            None => {
+                let program = program.clone();
+                let work = move |budget: &mut Budget| execution.run_round(&program, budget).map(|()| execution);
+                execution = Box::pin(run_on_pool(work)).await?;
             }
-            Some(peeks)
-        };
-        let batches =
-            if peeks.is_empty() { Vec::new() } else { source.peek_all(context, peeks, &rebuild_peeks).await? };
-        let mut batches = batches.into_iter();
-        for (fetch, (peek_count, own_rows)) in round.fetches.iter().zip(pending) {
-            let mut rows = concatenate_batches(batches.by_ref().take(peek_count));
-            if let Some(own_rows) = own_rows {
-                rows = transaction.get_writes().overlay_rows(&fetch.item, &rows, own_rows);
-            }
-            execution.memory.charge_bytes(rows.get_byte_size())?;
-            execution.slots[fetch.output] = rows;
+        }
+        if !round.fetches.is_empty() {
+            execution.run_fetches(&round.fetches, transaction, context, source).await?;
         }
     }
     Ok(execution.result)
@@ -95,16 +71,15 @@ pub(super) fn bind_parameters(expression: &mut ScalarExpr, parameters: &[Datum<'
 }
 
 impl Execution {
-    fn new(program: &Arc<Program>, context: &StatementContext<'_>) -> SqlResult<Self> {
+    fn new(program: &Program, context: &StatementContext<'_>) -> SqlResult<Self> {
         let parameters = context.parameters.get(..program.parameter_count).ok_or_else(|| {
             SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${}", program.parameter_count))
         })?;
-        let mut packer = RowPacker::new();
-        packer.extend(parameters.iter().copied());
-        for value in &program.context_values {
-            packer.push_row(&context.values.get_value(value)?);
-        }
-        let mut slots = vec![RowBatch::default(); program.slot_count];
+        let values = program.context_values.iter().map(|value| context.values.get_value(value));
+        let values = values.collect::<SqlResult<SmallVec<[Row; 2]>>>()?;
+        let datums = parameters.iter().copied().chain(values.iter().map(|value| value.get_datum(0)));
+        let parameters = use_scratch(|scratch| scratch.packers.pack_row(datums).to_row());
+        let mut slots: SmallVec<_> = std::iter::repeat_with(RowBatch::default).take(program.slot_count).collect();
         for (slot, name) in &program.system_slots {
             let (_, rows) = context.system_rows.iter().find(|(supplied, _)| supplied == name).ok_or_else(|| {
                 SqlError::internal(format!("the rows of the system relation {name} were not supplied"))
@@ -112,8 +87,7 @@ impl Execution {
             slots[*slot] = rows.iter().map(|row| (&**row, 1)).collect();
         }
         Ok(Self {
-            program: program.clone(),
-            parameters: packer.finish(),
+            parameters,
             slots,
             memory: MemoryAccount { used_bytes: 0, limit_bytes: context.memory_limit_bytes },
             round_index: 0,
@@ -122,9 +96,54 @@ impl Execution {
         })
     }
 
+    /// Sends the peeks of all `fetches` at once and fills their slots.
+    async fn run_fetches(
+        &mut self,
+        fetches: &[Fetch],
+        transaction: &Transaction,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<()> {
+        let (parameters, max_bytes) = (unpack_parameters(&self.parameters), self.memory.limit_bytes);
+        let is_recording = transaction.begin_reads();
+        let mut peeks = Vec::with_capacity(fetches.len());
+        let mut peek_counts = SmallVec::<[u32; 32]>::new();
+        let mut overlays = Vec::new();
+        for fetch in fetches {
+            let start = peeks.len();
+            fetch.build_peeks(&parameters, &self.slots, max_bytes, &mut peeks)?;
+            peek_counts.push((peeks.len() - start) as u32);
+            if is_recording {
+                transaction.record_fetch(fetch, &parameters, &peeks[start..], context.timestamp);
+                overlays.extend(
+                    transaction.get_writes().list_own_rows(&fetch.item, &peeks[start..]).map(|rows| (fetch, rows)),
+                );
+            }
+        }
+        let rebuild_peeks = || {
+            let mut peeks = Vec::new();
+            for fetch in fetches {
+                fetch.build_keyed_peeks(&parameters, &self.slots, max_bytes, &mut peeks).ok()?;
+            }
+            Some(peeks)
+        };
+        let batches =
+            if peeks.is_empty() { Vec::new() } else { source.peek_all(context, peeks, &rebuild_peeks).await? };
+        self.memory.charge_bytes(batches.iter().map(RowBatch::get_byte_size).sum())?;
+        let mut batches = batches.into_iter();
+        for (fetch, peek_count) in fetches.iter().zip(peek_counts) {
+            self.slots[fetch.output] = concatenate_batches(batches.by_ref().take(peek_count as usize));
+        }
+        for (fetch, own_rows) in overlays {
+            self.slots[fetch.output] =
+                transaction.get_writes().overlay_rows(&fetch.item, &self.slots[fetch.output], own_rows);
+        }
+        Ok(())
+    }
+
     /// Runs the remaining steps of the current round, and after the last round the finishing.
-    fn run_round(&mut self, budget: &mut Budget) -> SqlResult<()> {
-        let Program { rounds, finishing, output, .. } = &*self.program;
+    fn run_round(&mut self, program: &Program, budget: &mut Budget) -> SqlResult<()> {
+        let Program { rounds, finishing, output, .. } = program;
         let parameters = unpack_parameters(&self.parameters);
         let mut runner = StepRunner { parameters: &parameters, slots: &mut self.slots, budget, memory: self.memory };
         for step in &rounds[self.round_index].steps[self.step_index..] {

@@ -17,6 +17,7 @@ use super::access::{Access, KeyLookup, KeyPart, RangeLookup};
 use super::execution::bind_parameters;
 use super::finishing::RowLimit;
 use super::program::Slot;
+use super::scratch::use_scratch;
 use crate::KeyedPeek;
 
 /// Bounds the size of a peek request. More keys become several peeks, or a scan if no index has them.
@@ -67,6 +68,28 @@ impl Fetch {
 
     /// Appends the peeks of one execution to `peeks`. There are none if no row can match.
     pub(super) fn build_peeks(
+        &self,
+        parameters: &[Datum<'_>],
+        slots: &[RowBatch],
+        max_bytes: usize,
+        peeks: &mut Vec<Peek>,
+    ) -> SqlResult<()> {
+        // The lookup of a dashboard: one parameter, one partition and no plan.
+        if let (Access::Keys(lookup), None) = (&self.access, &self.plan)
+            && let [KeyPart::Value(ScalarExpr::Parameter(index))] = *lookup.parts
+            && let Some(datum) = parameters.get(index).filter(|datum| !datum.is_null())
+            && self.item.get_partition_count() == 1
+        {
+            let key = use_scratch(|scratch| scratch.packers.pack_key(std::slice::from_ref(datum)));
+            let partition = PartitionId { collection: self.item.id, index: 0 };
+            let selection = Selection::for_key(&lookup.columns, key);
+            peeks.push(Peek { partition, unchanged_since: None, selection, plan: None, max_bytes });
+            return Ok(());
+        }
+        self.build_general_peeks(parameters, slots, max_bytes, peeks)
+    }
+
+    fn build_general_peeks(
         &self,
         parameters: &[Datum<'_>],
         slots: &[RowBatch],
@@ -162,13 +185,12 @@ impl Fetch {
         let positions: Option<SmallVec<[usize; 2]>> = partition_columns.iter().map(find_position).collect();
         let partition_count = self.item.get_partition_count();
         let mut keys = SmallVec::new();
-        let mut packer = KeyPacker::new();
         self.visit_keys(lookup, parameters, slots, |datums| {
             let partition = positions.as_ref().map(|positions| match partition_count {
                 1 => 0,
                 _ => compute_partition(positions.iter().map(|position| datums[*position]), partition_count),
             });
-            keys.push((partition, Key::from_bytes(packer.pack(datums.iter().copied()))));
+            keys.push((partition, use_scratch(|scratch| scratch.packers.pack_key(datums))));
         })?;
         keys.sort_unstable();
         keys.dedup();

@@ -17,6 +17,7 @@ mod lower;
 mod pipeline;
 mod program;
 mod pushdown;
+mod scratch;
 mod stream;
 
 pub(crate) use access::Access;

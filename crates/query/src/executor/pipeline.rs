@@ -5,13 +5,12 @@
 
 use tidemark_dataplane::{Reducer, Reduction};
 use tidemark_expr::{JoinKey, JoinKind, ScalarExpr, TableFunction};
-use tidemark_repr::{
-    Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
-};
+use tidemark_repr::{Arena, Datum, Diff, RowBatch, RowRef, SqlError, SqlResult, SqlState};
 
 use super::budget::{Budget, MemoryAccount};
 use super::join_table::JoinTable;
 use super::program::Slot;
+use super::scratch::{Scratch, use_scratch};
 
 /// Up to this many right rows, a nested loop is cheaper than building a hash table.
 const MAX_NESTED_LOOP_ROW_COUNT: usize = 4;
@@ -77,10 +76,9 @@ struct Scope<'a> {
 
 /// The output of a running pipeline.
 struct Sink<'a> {
-    rows: RowBatchBuilder,
-    /// Takes the rows instead of `rows`, so that they are never all in memory.
+    scratch: &'a mut Scratch,
+    /// Takes the rows instead of the batch in `scratch`, so that they are never all in memory.
     reducer: Option<Reducer>,
-    packer: RowPacker,
     budget: &'a mut Budget,
     memory: MemoryAccount,
 }
@@ -90,14 +88,16 @@ impl Sink<'_> {
         self.reducer.as_ref().is_some_and(|reducer| reducer.get_remaining_count() == Some(0))
     }
 
-    /// Outputs the row in the packer and returns the size of the output so far.
+    /// Outputs a row and returns the size of the output so far.
     #[inline]
-    fn push_row(&mut self, diff: Diff) -> SqlResult<usize> {
+    fn push_row<'d>(&mut self, datums: impl Iterator<Item = Datum<'d>>, diff: Diff) -> SqlResult<usize> {
+        let Scratch { rows, packers, .. } = self.scratch;
+        let row = packers.pack_row(datums);
         let Some(reducer) = &mut self.reducer else {
-            self.rows.push(self.packer.as_row(), diff);
-            return Ok(self.rows.get_byte_size());
+            rows.push(row, diff);
+            return Ok(rows.get_byte_size());
         };
-        let byte_size = reducer.push_row(self.packer.as_row(), diff)?;
+        let byte_size = reducer.push_row(row, diff)?;
         // Only an error ends a table function early. `Pipeline::run` discards this one.
         if self.is_full() { Err(SqlError::internal("the limit is reached")) } else { Ok(byte_size) }
     }
@@ -114,25 +114,27 @@ impl Pipeline {
         memory: MemoryAccount,
     ) -> SqlResult<RowBatch> {
         let reducer = (!matches!(reduction, Reduction::None)).then(|| Reducer::new(reduction));
-        let mut sink = Sink { rows: RowBatchBuilder::new(), reducer, packer: RowPacker::new(), budget, memory };
-        if !slots[self.source.slot].is_empty() && !sink.is_full() {
-            self.push_rows(slots, parameters, &mut sink)
-                .or_else(|error| if sink.is_full() { Ok(()) } else { Err(error) })?;
-        }
-        sink.reducer.map_or_else(|| Ok(sink.rows.finish()), |mut reducer| reducer.finish())
+        use_scratch(|scratch| {
+            let mut sink = Sink { scratch, reducer, budget, memory };
+            if !slots[self.source.slot].is_empty() && !sink.is_full() {
+                self.push_rows(slots, parameters, &mut sink)
+                    .or_else(|error| if sink.is_full() { Ok(()) } else { Err(error) })?;
+            }
+            sink.reducer.map_or_else(|| Ok(sink.scratch.rows.finish()), |mut reducer| reducer.finish())
+        })
     }
 
     fn push_rows(&self, slots: &[RowBatch], parameters: &[Datum<'_>], sink: &mut Sink<'_>) -> SqlResult<()> {
         let tables = self.build_tables(slots, parameters, sink)?;
-        let (mut arena, mut buffer) = (Arena::new(), DatumBuffer::default());
+        let mut arena = Arena::new();
         for (row, diff) in &slots[self.source.slot] {
             sink.budget.charge_rows(1)?;
-            let mut registers = buffer.take();
+            let mut registers = sink.scratch.registers.take();
             registers.resize(self.register_count, Datum::Null);
             self.source.decode_row(row, &mut registers);
             let scope = Scope { pipeline: self, slots, parameters, tables: &tables, arena: &arena };
             scope.run_stages(0, &mut registers, diff, sink)?;
-            buffer.restore(registers);
+            sink.scratch.registers.restore(registers);
             arena.reset();
         }
         Ok(())
@@ -237,8 +239,7 @@ impl<'a> Scope<'a> {
                 }
             }
         }
-        sink.packer.pack(self.pipeline.output.iter().map(|register| registers[*register]));
-        let byte_size = sink.push_row(diff)?;
+        let byte_size = sink.push_row(self.pipeline.output.iter().map(|register| registers[*register]), diff)?;
         sink.memory.check_room(byte_size + self.arena.get_allocated_bytes())
     }
 

@@ -11,6 +11,8 @@ mod mutation;
 mod read_set;
 mod table_writer;
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use parking_lot::Mutex;
 use tidemark_dataplane::Peek;
 use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState, Timestamp};
@@ -33,6 +35,7 @@ pub struct Transaction {
     writes: WriteBuffer,
     /// A rollback to a savepoint keeps the reads, because the client has seen their results.
     reads: Mutex<ReadSet>,
+    has_unrecorded_reads: AtomicBool,
     /// The savepoints, oldest first, each with the length of `writes` at its creation.
     savepoints: Vec<(String, usize)>,
 }
@@ -51,7 +54,7 @@ impl Transaction {
     /// Changes the access mode, as `SET TRANSACTION` does. A read-only transaction that has read cannot
     /// become writable, because its reads were not recorded.
     pub fn set_read_only(&mut self, is_read_only: bool) -> SqlResult<()> {
-        if self.is_read_only && !is_read_only && self.reads.get_mut().is_incomplete {
+        if self.is_read_only && !is_read_only && *self.has_unrecorded_reads.get_mut() {
             let message = "transaction read-write mode must be set before any query";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
@@ -117,12 +120,16 @@ impl Transaction {
 
     /// Adds what `peeks` read to the read set.
     pub(crate) fn record_fetch(&self, fetch: &Fetch, parameters: &[Datum<'_>], peeks: &[Peek], timestamp: Timestamp) {
-        let mut reads = self.reads.lock();
-        if self.is_read_only && !self.has_writes() {
-            reads.is_incomplete = true;
-        } else {
-            reads.add_peeks(&fetch.item, peeks, timestamp, || fetch.bind_read_filter(parameters));
+        self.reads.lock().add_peeks(&fetch.item, peeks, timestamp, || fetch.bind_read_filter(parameters));
+    }
+
+    /// Returns whether the reads that follow must be recorded and merged with own writes.
+    pub(crate) fn begin_reads(&self) -> bool {
+        let is_recording = !self.is_read_only || self.has_writes();
+        if !is_recording {
+            self.has_unrecorded_reads.store(true, Ordering::Relaxed);
         }
+        is_recording
     }
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {

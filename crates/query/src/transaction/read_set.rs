@@ -20,8 +20,6 @@ pub(super) struct ReadSet {
     tables: BTreeMap<PartitionId, PartitionReads>,
     /// The views read. They count as their base tables, which are resolved only at commit.
     views: BTreeSet<CollectionId>,
-    /// Whether a read happened that was not recorded.
-    pub(super) is_incomplete: bool,
 }
 
 impl ReadSet {

@@ -1,0 +1,54 @@
+//! Buffers that the executions on one thread reuse, so that a lookup allocates only its result.
+
+use std::cell::Cell;
+
+use tidemark_repr::{Datum, DatumBuffer, Key, KeyPacker, RowBatchBuilder, RowPacker, RowRef};
+
+/// Buffers that have held a larger row or key are freed instead of reused.
+const MAX_RETAINED_BYTES: usize = 64 << 10;
+
+thread_local! {
+    static SCRATCH: Cell<Option<Box<Scratch>>> = const { Cell::new(None) };
+}
+
+#[derive(Default)]
+pub(super) struct Scratch {
+    pub(super) rows: RowBatchBuilder,
+    pub(super) registers: DatumBuffer,
+    pub(super) packers: Packers,
+}
+
+#[derive(Default)]
+pub(super) struct Packers {
+    row: RowPacker,
+    key: KeyPacker,
+    is_oversized: bool,
+}
+
+impl Packers {
+    #[inline]
+    pub(super) fn pack_row<'a>(&mut self, datums: impl IntoIterator<Item = Datum<'a>>) -> &RowRef {
+        let row = self.row.pack(datums);
+        self.is_oversized |= row.as_bytes().len() > MAX_RETAINED_BYTES;
+        row
+    }
+
+    #[inline]
+    pub(super) fn pack_key(&mut self, datums: &[Datum<'_>]) -> Key {
+        let bytes = self.key.pack(datums.iter().copied());
+        self.is_oversized |= bytes.len() > MAX_RETAINED_BYTES;
+        Key::from_bytes(bytes)
+    }
+}
+
+/// Calls `work` with this thread's buffers. A nested call gets new ones.
+#[inline]
+pub(super) fn use_scratch<T>(work: impl FnOnce(&mut Scratch) -> T) -> T {
+    let mut scratch = SCRATCH.take().unwrap_or_default();
+    let result = work(&mut scratch);
+    if !scratch.packers.is_oversized {
+        scratch.rows.clear();
+        SCRATCH.set(Some(scratch));
+    }
+    result
+}
