@@ -4,6 +4,7 @@ use tidemark_expr::{Mfp, RelationExpr};
 use tidemark_repr::{CollectionId, RowBatch, SqlResult, Timestamp, UpdateBatch};
 
 use crate::builder::GraphBuilder;
+use crate::consolidation::take_consolidated;
 use crate::graph::{Edge, Limits, Node, Output, Step};
 
 /// An input of a [`Dataflow`].
@@ -71,7 +72,8 @@ impl Dataflow {
         Ok(())
     }
 
-    /// Completes `timestamp` and returns the consolidated changes of the result.
+    /// Completes `timestamp` and returns the changes of the result, with one entry per row in no
+    /// particular order.
     pub fn step(&mut self, timestamp: Timestamp) -> SqlResult<UpdateBatch> {
         self.step.timestamp = timestamp;
         let node_count = self.nodes.len();
@@ -80,7 +82,7 @@ impl Dataflow {
         self.step.limits.check_usage(self.get_state_bytes())?;
         let mut errors = std::mem::take(&mut self.step.errors).into_iter().collect();
         tidemark_repr::consolidate(&mut errors);
-        Ok(UpdateBatch { timestamp, rows: self.step.rows.finish_consolidated(), errors })
+        Ok(UpdateBatch { timestamp, rows: take_consolidated(&mut self.step.rows), errors })
     }
 
     /// Returns the next timestamp at which a temporal filter changes the result. The caller must
@@ -126,7 +128,7 @@ impl Dataflow {
 }
 
 /// Evaluates only the root operator of `node` once, with `inputs` in place of its direct inputs.
-/// Parameters and context values must be bound. The result is consolidated.
+/// Parameters and context values must be bound. The result is consolidated and in byte order.
 pub fn evaluate_operator(node: &RelationExpr, inputs: &[&RowBatch]) -> SqlResult<RowBatch> {
     evaluate_operator_with_limits(node, inputs, Limits::default())
 }
@@ -143,6 +145,6 @@ pub fn evaluate_operator_with_limits(node: &RelationExpr, inputs: &[&RowBatch], 
     let output = dataflow.step(0)?;
     match output.errors.into_iter().next() {
         Some((error, _)) => Err(error),
-        None => Ok(output.rows),
+        None => Ok(output.rows.consolidate()),
     }
 }

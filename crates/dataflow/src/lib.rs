@@ -30,6 +30,7 @@
 //! ```
 
 mod builder;
+mod consolidation;
 mod dataflow;
 mod graph;
 mod operator;

@@ -12,6 +12,7 @@ use tidemark_expr::{JoinKey, JoinKind, Mfp, MfpEvaluator, ScalarExpr};
 use tidemark_repr::{Datum, Diff, KeyPacker, Row, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState};
 
 use super::decoder::RowDecoder;
+use crate::consolidation::take_consolidated;
 use crate::graph::{Operator, Output};
 use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, RowMultiset};
 
@@ -265,7 +266,7 @@ impl Operator for Join {
             if self.deferred[side].is_empty() {
                 continue;
             }
-            let batch = self.deferred[side].finish_consolidated();
+            let batch = take_consolidated(&mut self.deferred[side]);
             let insertions = batch.iter().filter(|(_, diff)| *diff > 0);
             for (row, diff) in insertions.chain(batch.iter().filter(|(_, diff)| *diff < 0)) {
                 self.apply_update(Update { side, row, diff }, false, output)?;

@@ -10,6 +10,7 @@ use hashbrown::HashMap;
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{Arena, Diff, Key, KeyPacker, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
 
+use crate::consolidation::take_consolidated;
 use crate::graph::{Operator, Output};
 use crate::state::{KeyTable, OrderedMultiset, SortEntryPacker, split_sort_entry};
 
@@ -184,7 +185,7 @@ impl Operator for TopK {
 
     fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
         if !self.changes.is_empty() {
-            for (row, diff) in &self.changes.finish_consolidated() {
+            for (row, diff) in &take_consolidated(&mut self.changes) {
                 output.emit_row(row, diff)?;
             }
         }
