@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use tidemark_expr::{Accumulator, AggregateExpr, ScalarExpr};
+use tidemark_expr::{Accumulator, AggregateExpr, AggregateFunction, ScalarExpr};
 use tidemark_repr::{Arena, Diff, KeyPacker, Row, RowPacker, RowRef, SqlError, SqlResult};
 
 use super::RETAINED_LIST_CAPACITY;
@@ -27,7 +27,11 @@ struct Group {
 /// `GROUP BY` with aggregates.
 pub(crate) struct Reduce {
     group_key: Vec<ScalarExpr>,
+    /// The inputs of each accumulator.
     aggregates: Vec<AggregateExpr>,
+    /// The function and the accumulator of each output column. `min` and `max` of one expression
+    /// share an accumulator, and so do `sum` and `avg`.
+    results: Vec<(AggregateFunction, usize)>,
     empty_accumulators: Box<[Accumulator]>,
     decoder: RowDecoder,
     key_packer: KeyPacker,
@@ -60,16 +64,40 @@ pub(super) fn append_arguments<'a>(
 
 type ArgumentRanges = SmallVec<[Option<Range<usize>>; 8]>;
 
+/// Returns the aggregates that need an accumulator, and the function and accumulator of each result.
+fn share_accumulators(
+    aggregates: &[AggregateExpr],
+    is_monotonic: bool,
+) -> (Vec<AggregateExpr>, Vec<(AggregateFunction, usize)>) {
+    let (mut owners, mut results) = (Vec::<AggregateExpr>::new(), Vec::new());
+    for aggregate in aggregates {
+        let can_share = |owner: &AggregateExpr| {
+            !is_monotonic
+                && Accumulator::can_share_state(&owner.function, &aggregate.function)
+                && (&owner.arguments, &owner.filter, owner.is_distinct)
+                    == (&aggregate.arguments, &aggregate.filter, aggregate.is_distinct)
+        };
+        let index = owners.iter().position(can_share).unwrap_or_else(|| {
+            owners.push(aggregate.clone());
+            owners.len() - 1
+        });
+        results.push((aggregate.function.clone(), index));
+    }
+    (owners, results)
+}
+
 impl Reduce {
     pub fn new(group_key: &[ScalarExpr], aggregates: &[AggregateExpr], is_monotonic: bool) -> Self {
         let create_accumulator = match is_monotonic {
             true => Accumulator::new_monotonic,
             false => Accumulator::new,
         };
+        let (aggregates, results) = share_accumulators(aggregates, is_monotonic);
         let arguments = aggregates.iter().flat_map(AggregateExpr::list_scalars);
         let mut reduce = Self {
             group_key: group_key.to_vec(),
             aggregates: aggregates.to_vec(),
+            results,
             empty_accumulators: (aggregates.iter())
                 .map(|aggregate| create_accumulator(&aggregate.function, aggregate.is_distinct))
                 .collect(),
@@ -132,8 +160,8 @@ impl Reduce {
         let result = group.key_rows.get_representative().map(|key_row| {
             self.row_packer.clear();
             self.row_packer.push_row(key_row);
-            for (accumulator, aggregate) in group.accumulators.iter().zip(&self.aggregates) {
-                (self.row_packer).push(accumulator.finish(&aggregate.function, &self.arena)?);
+            for (function, index) in &self.results {
+                (self.row_packer).push(group.accumulators[*index].finish(function, &self.arena)?);
             }
             Ok(self.row_packer.finish())
         });

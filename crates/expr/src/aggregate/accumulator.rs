@@ -66,6 +66,12 @@ impl Accumulator {
         }
     }
 
+    /// Returns whether a state from [`new`](Self::new) for `left` can also be finished as `right`.
+    pub fn can_share_state(left: &AggregateFunction, right: &AggregateFunction) -> bool {
+        use AggregateKind::{Avg, Max, Min, Sum};
+        left == right || matches!((left.kind, right.kind), (Min | Max, Min | Max) | (Sum(_) | Avg(_), Sum(_) | Avg(_)))
+    }
+
     /// Adds `diff` occurrences of `arguments`.
     #[inline]
     pub fn update(&mut self, arguments: &[Datum<'_>], diff: Diff) {
