@@ -13,6 +13,7 @@ use tidemark_repr::{Arena, Datum, Diff, Key, Row, SqlResult, consolidate};
 use super::collect::finish_collection;
 use super::multiset::{Multiset, SortedRow};
 use super::sum::{Moments, Sum};
+use super::word::WordType;
 use super::{AggregateFunction, AggregateKind};
 
 /// The state of one aggregate for one group.
@@ -31,6 +32,8 @@ enum State {
         is_max: bool,
         best: Option<SortedRow>,
     },
+    /// The inputs of `min` or `max` while they all fit one [`WordType`], which the first one sets.
+    Words(Option<WordType>, Multiset<i64>),
     /// The first arguments that are not NULL.
     Values(Multiset),
     /// The whole argument lists.
@@ -47,7 +50,8 @@ impl Accumulator {
             Kind::Sum(_) | Kind::Avg(_) => State::Sum(Sum::default()),
             Kind::Dispersion { .. } => State::Moments(Box::default()),
             Kind::BoolAnd | Kind::BoolOr => return Self(State::Booleans([0; 2])),
-            Kind::Min | Kind::Max | Kind::BitAnd | Kind::BitOr => return Self(State::Values(Multiset::default())),
+            Kind::Min | Kind::Max => return Self(State::Words(None, Multiset::default())),
+            Kind::BitAnd | Kind::BitOr => return Self(State::Values(Multiset::default())),
             _ => State::Arguments(Multiset::default()),
         });
         if !is_distinct {
@@ -88,6 +92,16 @@ impl Accumulator {
             (State::Distinct(distinct), _) => distinct.update(arguments, diff),
             (State::Arguments(rows), _) => rows.update(SortedRow::pack(arguments), diff),
             (_, Datum::Null) => {}
+            (State::Words(word_type, words), value) => match WordType::split_datum(value) {
+                Some((value_type, word)) if *word_type.get_or_insert(value_type) == value_type => {
+                    words.update(word, diff)
+                }
+                _ => {
+                    std::mem::replace(self, Self(State::Values(Multiset::default())))
+                        .replay_inputs(&mut |arguments, diff| self.update(arguments, diff));
+                    self.update(arguments, diff);
+                }
+            },
             (State::Values(values), value) => values.update(SortedRow::pack(&[value]), diff),
             (State::Moments(moments), value) => moments.update(&value, diff),
             (State::Booleans(counts), value) => {
@@ -124,6 +138,11 @@ impl Accumulator {
                 sink(&[Datum::Bool(true)], *true_count);
             }
             State::Extreme { best, .. } => best.iter().for_each(|best| sink(&[best.get_value()], 1)),
+            State::Words(word_type, words) => {
+                words
+                    .iter()
+                    .for_each(|(word, diff)| sink(&[word_type.map(|found| found.build_datum(*word)).into()], diff));
+            }
             State::Values(rows) | State::Arguments(rows) => {
                 rows.iter().for_each(|(row, diff)| sink(&row.0.unpack(), diff));
             }
@@ -147,6 +166,10 @@ impl Accumulator {
             (State::Booleans([false_count, _]), AggregateKind::BoolAnd) => Datum::Bool(*false_count == 0),
             (State::Booleans([_, true_count]), _) => Datum::Bool(*true_count > 0),
             (State::Extreme { best, .. }, _) => best.as_ref().map(SortedRow::get_value).into(),
+            (State::Words(word_type, words), kind) => {
+                let extreme = word_type.zip(words.find_extreme(kind == AggregateKind::Max));
+                extreme.map(|(word_type, word)| word_type.build_datum(*word)).into()
+            }
             (State::Values(rows) | State::Arguments(rows), _) => finish_collection(rows, function, arena)?,
             (State::Distinct(distinct), _) => distinct.inner.finish(function, arena)?,
             (State::Sum(_) | State::Moments(_), _) => return Err(crate::function::report_bad_arguments(function, &[])),
@@ -160,6 +183,7 @@ impl Accumulator {
             State::Sum(sum) => sum.get_heap_size(),
             State::Moments(moments) => moments.get_heap_size(),
             State::Extreme { best, .. } => best.as_ref().map_or(0, |best| best.0.get_heap_size()),
+            State::Words(_, words) => words.get_heap_size(),
             State::Values(rows) | State::Arguments(rows) => rows.get_heap_size(),
             State::Distinct(distinct) => {
                 let entry_bytes = distinct.encodings.len() * size_of::<(Key, Encodings)>();

@@ -2,7 +2,7 @@
 
 use tidemark_repr::{Arena, Datum, KeyPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, jsonb};
 
-use super::multiset::Multiset;
+use super::multiset::{Multiset, SortedRow};
 use super::{AggregateFunction, AggregateKind, SortDirection};
 use crate::builtin::check_value_size;
 use crate::builtin::json::{convert_to_json, convert_to_json_key};
@@ -14,8 +14,8 @@ pub(super) fn finish_collection<'a>(
 ) -> SqlResult<Datum<'a>> {
     let mut entries = rows.iter().filter(|entry| entry.1 > 0).map(|(row, diff)| (row.get_value(), diff));
     Ok(match function.kind {
-        AggregateKind::Min => entries.next().map(|entry| entry.0).into(),
-        AggregateKind::Max => entries.next_back().map(|entry| entry.0).into(),
+        AggregateKind::Min => rows.find_extreme(false).map(SortedRow::get_value).into(),
+        AggregateKind::Max => rows.find_extreme(true).map(SortedRow::get_value).into(),
         AggregateKind::BitAnd => entries.filter_map(|entry| entry.0.as_int()).reduce(|all, next| all & next).into(),
         AggregateKind::BitOr => entries.filter_map(|entry| entry.0.as_int()).reduce(|any, next| any | next).into(),
         AggregateKind::SingleValue => match (entries.next(), entries.next()) {

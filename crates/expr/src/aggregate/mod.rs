@@ -4,6 +4,7 @@ mod accumulator;
 mod collect;
 mod multiset;
 mod sum;
+mod word;
 
 use std::sync::LazyLock;
 
