@@ -7,7 +7,7 @@ use tidemark_repr::{Diff, Key, RowRef, Timestamp};
 use crate::entry::Slot;
 use crate::ordered_index::{IndexHandle, OrderedIndex};
 use crate::selection::{KeyRange, ScanOrder, Selection, extract_key, has_prefix};
-use crate::table::Table;
+use crate::table::{PREFETCH_DISTANCE, Table};
 
 /// A position in the rows of one selection. It stays valid across writes and compaction as long as the
 /// timestamp is pinned, because an entry with a visible version keeps its slot and its index keys.
@@ -85,6 +85,7 @@ impl Cursor {
             (Self::Sequential { next_slot }, _) => {
                 let slot_count = step.table.entries.get_slot_count();
                 for slot in (*next_slot..slot_count).take(step.entry_budget) {
+                    step.table.entries[(slot + PREFETCH_DISTANCE as Slot).min(slot_count - 1)].prefetch_latest();
                     step.visit_entry(slot, |row| selection.matches_row(row));
                     *next_slot += 1;
                 }

@@ -5,6 +5,8 @@ use std::ops::{Index, IndexMut};
 use smallvec::SmallVec;
 use tidemark_repr::{Diff, Key, Row, Timestamp};
 
+use crate::prefetch::prefetch_value;
+
 /// The `end` of a version that has not been superseded.
 pub(crate) const LIVE: Timestamp = Timestamp::MAX;
 const PAGE_ENTRY_COUNT: usize = 256;
@@ -21,6 +23,10 @@ pub(crate) struct Version {
 }
 
 impl Version {
+    pub fn prefetch_row(&self) {
+        prefetch_value(self.row.as_bytes());
+    }
+
     pub fn get_byte_count(&self) -> usize {
         size_of::<Self>() + self.row.get_heap_size()
     }
@@ -34,6 +40,15 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// Starts loading whatever the latest version keeps outside the entry.
+    pub fn prefetch_latest(&self) {
+        match self.versions.last() {
+            Some(latest) if self.versions.spilled() => prefetch_value(latest),
+            Some(latest) => latest.prefetch_row(),
+            None => {}
+        }
+    }
+
     pub fn iter_visible(&self, timestamp: Timestamp) -> impl Iterator<Item = &Version> {
         self.versions
             .iter()

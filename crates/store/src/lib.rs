@@ -42,6 +42,8 @@ mod entry;
 mod error_history;
 mod ordered_index;
 mod partition;
+mod prefetch;
+mod primary_index;
 mod retention;
 mod scan;
 mod selection;

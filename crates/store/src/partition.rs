@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use smallvec::SmallVec;
 use tidemark_repr::{Diff, Key, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch, planted};
 
 use crate::changelog::Changelog;
@@ -13,10 +14,10 @@ use crate::ordered_index::OrderedIndex;
 use crate::retention::Retention;
 use crate::scan::Scan;
 use crate::selection::Selection;
-use crate::table::Table;
+use crate::table::{HashedKey, Table};
 
 /// The most entries that are changed under one acquisition of the write lock.
-const WRITE_CHUNK_ENTRY_COUNT: usize = 128;
+const WRITE_CHUNK_ENTRY_COUNT: usize = 64;
 
 /// A write to a table, by primary key.
 #[derive(Clone, Copy, Debug)]
@@ -164,8 +165,9 @@ impl Partition {
     /// If the timestamp is below the upper or below that of an earlier write.
     pub fn append(&self, batch: UpdateBatch) {
         let mut state = self.begin_write(batch.timestamp);
-        for_each_chunked(&mut state, batch.rows.iter(), |table, (row, diff)| {
-            table.apply_diff(row, batch.timestamp, diff);
+        let hash_key = |table: &Table, (row, _): (&RowRef, Diff)| table.hash_row_key(row);
+        apply_in_chunks(&mut state, batch.rows.iter(), hash_key, |table, key, (row, diff)| {
+            table.apply_diff(key, row, batch.timestamp, diff);
         });
         state.errors.append(batch.timestamp, &batch.errors);
         state.record_batch(batch);
@@ -181,18 +183,23 @@ impl Partition {
         let changes = changes.into_iter();
         let mut slots = Vec::with_capacity(changes.size_hint().0);
         let mut state = self.begin_write(timestamp);
-        for_each_chunked(&mut state, changes, |table, change| match change {
-            Change::Upsert(row) => slots.push(table.upsert_row(row, timestamp)),
-            Change::Delete(key) => slots.extend(table.delete_key(key, timestamp)),
+        let hash_key = |table: &Table, change| match change {
+            Change::Upsert(row) => table.hash_row_key(row),
+            Change::Delete(key) => table.hash_key(key.clone()),
+        };
+        apply_in_chunks(&mut state, changes, hash_key, |table, key, change| match change {
+            Change::Upsert(row) => slots.push(table.upsert_row(key, row, timestamp)),
+            Change::Delete(_) => slots.extend(table.delete_key(key, timestamp)),
         });
         RwLockWriteGuard::unlocked(&mut state, || {
             slots.sort_unstable();
             slots.dedup();
         });
-        let mut diffs = RowBatchBuilder::default();
-        for_each_chunked(&mut state, slots.into_iter(), |table, slot| {
-            table.finish_upsert(slot, timestamp, &mut diffs);
-        });
+        let mut diffs = RowBatchBuilder::with_capacity(slots.len() * 2 * state.table.get_mean_row_bytes());
+        for slots in slots.chunks(WRITE_CHUNK_ENTRY_COUNT) {
+            slots.iter().for_each(|slot| state.table.finish_upsert(*slot, timestamp, &mut diffs));
+            RwLockWriteGuard::bump(&mut state);
+        }
         let rows = RwLockWriteGuard::unlocked(&mut state, || diffs.finish());
         state.record_batch(UpdateBatch { timestamp, rows, errors: Vec::new() });
     }
@@ -358,16 +365,22 @@ impl State {
     }
 }
 
-/// Applies each item to the table, and lets waiting readers in after every chunk.
-fn for_each_chunked<T>(
+/// Applies each item to the table. Each chunk is prefetched first, and followed by waiting readers.
+fn apply_in_chunks<T: Copy>(
     state: &mut RwLockWriteGuard<'_, State>,
-    items: impl Iterator<Item = T>,
-    mut apply: impl FnMut(&mut Table, T),
+    mut items: impl Iterator<Item = T>,
+    hash_key: impl Fn(&Table, T) -> HashedKey,
+    mut apply: impl FnMut(&mut Table, HashedKey, T),
 ) {
-    for (position, item) in items.enumerate() {
-        apply(&mut state.table, item);
-        if (position + 1) % WRITE_CHUNK_ENTRY_COUNT == 0 {
-            RwLockWriteGuard::bump(state);
+    let mut chunk = SmallVec::<[(HashedKey, T); WRITE_CHUNK_ENTRY_COUNT]>::new();
+    loop {
+        chunk.extend(items.by_ref().take(WRITE_CHUNK_ENTRY_COUNT).map(|item| (hash_key(&state.table, item), item)));
+        let is_last = chunk.len() < WRITE_CHUNK_ENTRY_COUNT;
+        state.table.prefetch_entries(chunk.iter().map(|(key, _)| key));
+        chunk.drain(..).for_each(|(key, item)| apply(&mut state.table, key, item));
+        if is_last {
+            return;
         }
+        RwLockWriteGuard::bump(state);
     }
 }

@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use hashbrown::HashTable;
-use tidemark_repr::{Diff, Key, RowBatchBuilder, RowRef, Timestamp};
+use tidemark_repr::{Diff, Key, Row, RowBatchBuilder, RowRef, Timestamp};
 
 use crate::entry::{LIVE, Slab, Slot, Version};
 use crate::ordered_index::OrderedIndex;
+use crate::prefetch::prefetch_value;
+use crate::primary_index::PrimaryIndex;
 use crate::selection::{Columns, extract_key};
+
+/// How many entries ahead a loop starts each dependent load.
+pub(crate) const PREFETCH_DISTANCE: usize = 6;
 
 /// Names the versions in `slot` that were superseded at `end`.
 #[derive(Clone, Copy)]
@@ -18,16 +22,10 @@ struct Garbage {
     slot: Slot,
 }
 
-/// A bucket of the primary index. It keeps the hash so that a resize reads no entry.
-#[derive(Clone, Copy)]
-struct Bucket {
+/// A primary key with its hash.
+pub(crate) struct HashedKey {
+    key: Key,
     hash: u32,
-    slot: Slot,
-}
-
-/// Spreads a 32-bit hash over both ends of the word, which are the parts that `hashbrown` uses.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash).wrapping_mul(0x9E37_79B9_7F4A_7C15)
 }
 
 #[derive(Default)]
@@ -36,7 +34,7 @@ pub(crate) struct Table {
     pub key_columns: Columns,
     pub entries: Slab,
     pub indexes: Vec<OrderedIndex>,
-    primary: HashTable<Bucket>,
+    primary: PrimaryIndex,
     hasher: RandomState,
     /// Superseded versions in the order of `end`.
     garbage: VecDeque<Garbage>,
@@ -52,30 +50,49 @@ impl Table {
         Self { key_columns: key_columns.into(), ..Self::default() }
     }
 
-    fn hash_key(&self, key: &Key) -> u32 {
+    /// Returns a slight overestimate of the mean size of an encoded row.
+    pub fn get_mean_row_bytes(&self) -> usize {
+        (self.live_bytes / self.live_row_count.max(1)).saturating_sub(size_of::<Version>() - size_of::<Row>())
+    }
+
+    fn compute_hash(&self, key: &Key) -> u32 {
         self.hasher.hash_one(key.as_bytes()) as u32
     }
 
-    fn find_slot_with_hash(&self, key: &Key, hash: u32) -> Option<Slot> {
-        let is_match = |bucket: &Bucket| bucket.hash == hash && self.entries[bucket.slot].key == *key;
-        self.primary.find(widen_hash(hash), is_match).map(|bucket| bucket.slot)
+    /// Hashes `key`, and starts loading its bucket.
+    pub fn hash_key(&self, key: Key) -> HashedKey {
+        let hash = self.compute_hash(&key);
+        self.primary.prefetch_bucket(hash);
+        HashedKey { key, hash }
     }
 
-    pub fn find_slot(&self, key: &Key) -> Option<Slot> {
-        self.find_slot_with_hash(key, self.hash_key(key))
-    }
-
-    fn find_or_create_slot(&mut self, row: &RowRef) -> Slot {
-        let key = if self.key_columns.is_empty() {
+    pub fn hash_row_key(&self, row: &RowRef) -> HashedKey {
+        self.hash_key(if self.key_columns.is_empty() {
             Key::from_bytes(&self.hasher.hash_one(row.as_bytes()).to_le_bytes())
         } else {
             extract_key(row, &self.key_columns)
-        };
-        let hash = self.hash_key(&key);
+        })
+    }
+
+    /// Loads the entries and latest versions of `keys`, one level at a time so that the misses overlap.
+    pub fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a HashedKey> + Clone) {
+        let slots = keys.filter_map(|key| self.primary.find_slot(key.hash, |_| true));
+        slots.clone().for_each(|slot| prefetch_value(&self.entries[slot]));
+        slots.for_each(|slot| self.entries[slot].prefetch_latest());
+    }
+
+    fn find_slot_with_hash(&self, key: &Key, hash: u32) -> Option<Slot> {
+        self.primary.find_slot(hash, |slot| self.entries[slot].key == *key)
+    }
+
+    pub fn find_slot(&self, key: &Key) -> Option<Slot> {
+        self.find_slot_with_hash(key, self.compute_hash(key))
+    }
+
+    fn find_or_create_slot(&mut self, HashedKey { key, hash }: HashedKey) -> Slot {
         self.find_slot_with_hash(&key, hash).unwrap_or_else(|| {
             let slot = self.entries.allocate(key);
-            let rehash = |bucket: &Bucket| widen_hash(bucket.hash);
-            self.primary.insert_unique(widen_hash(hash), Bucket { hash, slot }, rehash);
+            self.primary.insert_slot(hash, slot);
             slot
         })
     }
@@ -83,12 +100,8 @@ impl Table {
     /// Frees `slot` if it has no versions. A slot that is already free is left alone.
     fn release_slot_if_empty(&mut self, slot: Slot) {
         let entry = &self.entries[slot];
-        if entry.versions.is_empty() {
-            let hash = widen_hash(self.hash_key(&entry.key));
-            if let Ok(bucket) = self.primary.find_entry(hash, |bucket| bucket.slot == slot) {
-                bucket.remove();
-                self.entries.release(slot);
-            }
+        if entry.versions.is_empty() && self.primary.remove_slot(self.compute_hash(&entry.key), slot) {
+            self.entries.release(slot);
         }
     }
 
@@ -133,8 +146,8 @@ impl Table {
         self.garbage.push_back(Garbage { end: timestamp, slot });
     }
 
-    pub fn apply_diff(&mut self, row: &RowRef, timestamp: Timestamp, diff: Diff) {
-        let slot = self.find_or_create_slot(row);
+    pub fn apply_diff(&mut self, key: HashedKey, row: &RowRef, timestamp: Timestamp, diff: Diff) {
+        let slot = self.find_or_create_slot(key);
         let entry = &self.entries[slot];
         let mut count = diff;
         let mut live_positions = entry.find_live_start()..entry.versions.len();
@@ -150,16 +163,16 @@ impl Table {
     }
 
     /// Makes `row` the only row of its key. Returns the slot for [`Table::finish_upsert`].
-    pub fn upsert_row(&mut self, row: &RowRef, timestamp: Timestamp) -> Slot {
-        let slot = self.find_or_create_slot(row);
+    pub fn upsert_row(&mut self, key: HashedKey, row: &RowRef, timestamp: Timestamp) -> Slot {
+        let slot = self.find_or_create_slot(key);
         self.end_last_version(slot, timestamp);
         self.push_version(slot, row, timestamp, 1);
         slot
     }
 
     /// Deletes the row with `key`. Returns the slot for [`Table::finish_upsert`].
-    pub fn delete_key(&mut self, key: &Key, timestamp: Timestamp) -> Option<Slot> {
-        let slot = self.find_slot(key)?;
+    pub fn delete_key(&mut self, key: HashedKey, timestamp: Timestamp) -> Option<Slot> {
+        let slot = self.find_slot_with_hash(&key.key, key.hash)?;
         self.end_last_version(slot, timestamp);
         Some(slot)
     }
@@ -222,7 +235,15 @@ impl Table {
             self.pinned_garbage.remove(snapshot);
             released_snapshots.pop();
         }
+        self.prefetch_garbage();
         self.garbage.pop_front_if(|garbage| garbage.end <= index_since)
+    }
+
+    fn prefetch_garbage(&self) {
+        let get_entry = |level: usize| Some(&self.entries[self.garbage.get(level * PREFETCH_DISTANCE)?.slot]);
+        get_entry(3).into_iter().for_each(prefetch_value);
+        get_entry(2).and_then(|entry| entry.versions.first()).into_iter().for_each(prefetch_value);
+        get_entry(1).and_then(|entry| entry.versions.first()).into_iter().for_each(Version::prefetch_row);
     }
 
     fn collect_versions(&mut self, garbage: Garbage, snapshots: &[Timestamp]) {

@@ -133,7 +133,8 @@ impl Maintenance {
         if is_over_budget && let Some(floor) = self.budget.revoke_oldest(oldest_hold, published) {
             metrics::counter!("tidemark_hold_revocations_total").increment(1);
             tracing::debug!(history_bytes, budget_bytes, floor, "revoked the holds below the floor");
-            is_over_budget = false;
+            // Once set, the flag stays until the history fits, so that throttling does not flicker.
+            is_over_budget = host.is_over_budget.load(Ordering::Relaxed);
         }
         host.is_over_budget.store(is_over_budget, Ordering::Relaxed);
     }
