@@ -1,7 +1,7 @@
 //! The command line of the long conformance runs.
 
 use clap::{Parser, Subcommand};
-use tidemark_conformance::{Endpoints, ScratchPostgres, random, tpch};
+use tidemark_conformance::{Endpoints, ScratchPostgres, random, scripts, sqllogictest, tpch};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Compares a running Tidemark cluster with a temporary PostgreSQL server.
@@ -20,6 +20,10 @@ enum Suite {
     Random(random::Config),
     /// The 22 TPC-H queries as materialized views under inserts and deletes.
     Tpch(tpch::Config),
+    /// SQL scripts, statement by statement.
+    Scripts(scripts::Config),
+    /// Files in the sqllogictest format, one-shot and as materialized views.
+    Sqllogictest(sqllogictest::Config),
 }
 
 #[tokio::main]
@@ -30,6 +34,8 @@ async fn main() -> anyhow::Result<()> {
     let suite = async {
         match arguments.suite {
             Suite::Random(config) => random::run_suite(&endpoints, &config).await,
+            Suite::Scripts(config) => scripts::run_suite(&endpoints, &config).await,
+            Suite::Sqllogictest(config) => sqllogictest::run_suite(&endpoints, &config).await,
             Suite::Tpch(config) => tpch::run_suite(&endpoints, &config).await,
         }
     };

@@ -1,0 +1,92 @@
+//! Runs SQL scripts on both servers and compares every statement: rows, result column names and types, parameter
+//! types and SQLSTATE. A script holds no expected output; PostgreSQL provides it.
+//!
+//! A statement ends with a semicolon at the end of a line. Rows are compared in order if the statement has an
+//! `ORDER BY` outside all parentheses. After the line `-- views: on`, each valid query is also maintained as a
+//! materialized view, which is compared again after every later write, until `-- views: off`.
+
+use std::path::PathBuf;
+
+use tokio_postgres::Client;
+
+use crate::pair::{Answer, Pair, classify_error, fetch_answer, sort_answer};
+use crate::sqllogictest::list_files;
+use crate::views::MaintainedViews;
+use crate::{Endpoints, Report};
+
+/// The parameters of a run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// A file, or a directory that is searched recursively for `*.sql`.
+    pub path: PathBuf,
+}
+
+/// Runs every script in a schema of its own.
+pub async fn run_suite(endpoints: &Endpoints, config: &Config) -> anyhow::Result<Report> {
+    let mut report = Report::default();
+    for path in list_files(&config.path, &["sql"])? {
+        let pair = Pair::connect(endpoints, "script".to_owned()).await?;
+        run_script(&pair, &std::fs::read_to_string(path)?, &mut report).await?;
+        pair.drop_schema().await?;
+    }
+    Ok(report)
+}
+
+async fn run_script(pair: &Pair, text: &str, report: &mut Report) -> anyhow::Result<()> {
+    let (mut views, mut creates_views) = (MaintainedViews::default(), false);
+    for chunk in text.split(";\n") {
+        if chunk.contains("-- views: ") {
+            views.drop_views(&pair.tidemark).await?;
+            creates_views = chunk.contains("-- views: on");
+        }
+        let sql = chunk.lines().filter(|line| !line.starts_with("--")).collect::<Vec<_>>().join("\n");
+        let sql = sql.trim();
+        let is_query = ["SELECT", "WITH", "VALUES", "TABLE", "("].iter().any(|keyword| sql.starts_with(keyword));
+        let is_write = ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.starts_with(keyword));
+        let is_valid = !sql.is_empty() && compare_statement(pair, sql, is_query || is_write, report).await?;
+        if is_write {
+            report.change_count += 1;
+            views.compare_views(&pair.tidemark, &pair.postgres, report).await?;
+        } else if is_query && is_valid && creates_views {
+            views.create_view(pair, sql, report).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether both servers executed `sql` with the same result.
+async fn compare_statement(pair: &Pair, sql: &str, has_description: bool, report: &mut Report) -> anyhow::Result<bool> {
+    if has_description {
+        let (expected, actual) =
+            tokio::try_join!(describe_statement(&pair.postgres, sql), describe_statement(&pair.tidemark, sql))?;
+        // The servers may raise the same error at different stages, so errors are compared after execution.
+        if (expected.is_ok() && actual.is_ok()) || sql.contains("$1") {
+            report.compare_answers(&format!("description of {sql}"), &expected, &actual);
+        }
+        if sql.contains("$1") {
+            return Ok(false);
+        }
+    }
+    let (mut expected, mut actual) =
+        tokio::try_join!(fetch_answer(&pair.postgres, sql), fetch_answer(&pair.tidemark, sql))?;
+    if !has_outer_order(sql) {
+        (expected, actual) = (sort_answer(expected), sort_answer(actual));
+    }
+    report.query_count += 1;
+    report.nonempty_count += u64::from(expected.as_ref().is_ok_and(|lines| lines.len() > 1));
+    Ok(report.compare_answers(sql, &expected, &actual) && actual.is_ok())
+}
+
+async fn describe_statement(client: &Client, sql: &str) -> anyhow::Result<Answer> {
+    Ok(classify_error(client.prepare(sql).await, sql)?.map(|statement| {
+        let parameters = statement.params().iter().zip(1..).map(|(parameter, number)| format!("${number} {parameter}"));
+        parameters
+            .chain(statement.columns().iter().map(|column| format!("{} {}", column.name(), column.type_())))
+            .collect()
+    }))
+}
+
+fn has_outer_order(sql: &str) -> bool {
+    sql.match_indices("ORDER BY")
+        .any(|(index, _)| sql[..index].matches('(').count() == sql[..index].matches(')').count())
+}
