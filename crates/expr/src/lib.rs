@@ -13,7 +13,9 @@ mod resolve;
 mod scalar;
 mod table_function;
 
-pub use aggregate::{Accumulator, AggregateFunction, AggregateKind, SortDirection, is_aggregate, resolve_aggregate};
+pub use aggregate::{
+    Accumulator, AggregateFunction, AggregateKind, OrderStatistic, SortDirection, is_aggregate, resolve_aggregate,
+};
 pub use builtin::{Builtin, list_signatures, quote_identifier};
 pub use cast::{Cast, CastContext, can_cast_implicitly, resolve_cast};
 pub use function::{Comparison, Function};

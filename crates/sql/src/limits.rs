@@ -9,12 +9,14 @@ pub const MAX_TOKEN_COUNT: usize = 2_000_000;
 /// The largest height of a syntax tree. Each parenthesis, operator, join and set operation is one level, but a
 /// chain of `AND` or of `OR` is one level as a whole.
 pub const MAX_NESTING_DEPTH: usize = 200;
-/// The largest height of a plan, with views inlined.
+/// The largest height of a plan with views inlined, and of each of its expressions.
 pub const MAX_PLAN_DEPTH: usize = 400;
 /// The largest number of plan and expression nodes that binding may copy, as it does for views and `BETWEEN`.
 pub const MAX_COPIED_NODE_COUNT: usize = 200_000;
 /// The largest number of relations and subqueries in one statement.
 pub const MAX_RELATION_COUNT: usize = 1000;
+/// The largest number of grouping sets of one `GROUP BY`.
+pub const MAX_GROUPING_SET_COUNT: usize = 256;
 /// The largest parameter number.
 pub const MAX_PARAMETER_COUNT: usize = 65_535;
 /// Longer identifiers are truncated, as in PostgreSQL.

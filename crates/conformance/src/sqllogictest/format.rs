@@ -74,6 +74,10 @@ pub(super) fn parse_records(text: &str) -> anyhow::Result<Vec<Record>> {
             _ => {
                 let body: Vec<_> = lines.by_ref().map(|(line, _)| line).take_while(|line| !line.is_empty()).collect();
                 let record = parse_record(&words, &body, line_number).with_context(|| format!("line {line_number}"))?;
+                // The text of an expected error may contain single empty lines, and ends with two.
+                if matches!(record.expectation, Expectation::Failure) && body.contains(&"----") {
+                    while lines.by_ref().take_while(|(line, _)| !line.is_empty()).count() > 0 {}
+                }
                 records.extend((!std::mem::take(&mut is_skipped)).then_some(record));
             }
         }

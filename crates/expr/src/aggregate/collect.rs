@@ -1,9 +1,9 @@
 //! The results of aggregates that store their inputs.
 
-use tidemark_repr::{Arena, Datum, KeyPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, jsonb};
+use tidemark_repr::{Arena, Datum, Diff, KeyPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, jsonb};
 
 use super::multiset::{Multiset, SortedRow};
-use super::{AggregateFunction, AggregateKind, SortDirection};
+use super::{AggregateFunction, AggregateKind, OrderStatistic, SortDirection};
 use crate::builtin::check_value_size;
 use crate::builtin::json::{convert_to_json, convert_to_json_key};
 
@@ -12,20 +12,23 @@ pub(super) fn finish_collection<'a>(
     function: &AggregateFunction,
     arena: &'a Arena,
 ) -> SqlResult<Datum<'a>> {
-    let mut entries = rows.iter().filter(|entry| entry.1 > 0).map(|(row, diff)| (row.get_value(), diff));
+    let entries = rows.iter().filter(|entry| entry.1 > 0).map(|(row, diff)| (row.get_value(), diff));
     Ok(match function.kind {
         AggregateKind::Min => rows.find_extreme(false).map(SortedRow::get_value).into(),
         AggregateKind::Max => rows.find_extreme(true).map(SortedRow::get_value).into(),
         AggregateKind::BitAnd => entries.filter_map(|entry| entry.0.as_int()).reduce(|all, next| all & next).into(),
         AggregateKind::BitOr => entries.filter_map(|entry| entry.0.as_int()).reduce(|any, next| any | next).into(),
-        AggregateKind::SingleValue => match (entries.next(), entries.next()) {
-            (None, _) => Datum::Null,
-            (Some((value, 1)), None) => value,
-            _ => {
-                let message = "more than one row returned by a subquery used as an expression";
-                return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
+        AggregateKind::OrderedSet { statistic, is_descending } => {
+            let mut values: Vec<_> = entries.filter(|entry| !entry.0.is_null()).collect();
+            if is_descending {
+                values.reverse();
             }
-        },
+            match (statistic, rows.iter().next().and_then(|(row, _)| row.0.iter().nth(1))) {
+                (OrderStatistic::Mode, _) => find_mode(&values),
+                (_, Some(Datum::Float(fraction))) => find_percentile(&values, fraction, statistic)?,
+                _ => Datum::Null,
+            }
+        }
         kind => concatenate_rows(&sort_rows(rows, &function.order)?, kind, arena)?,
     })
 }
@@ -72,4 +75,37 @@ fn join_strings(rows: &[&RowRef]) -> Option<String> {
     let mut result = items.next()?.0.to_owned();
     result.extend(items.flat_map(|(value, delimiter)| [delimiter.unwrap_or(""), value]));
     Some(result)
+}
+
+/// Returns the first of the most frequent among the sorted `values`, each of which has a count.
+fn find_mode<'a>(values: &[(Datum<'a>, Diff)]) -> Datum<'a> {
+    let runs = values.chunk_by(|left, right| left.0 == right.0);
+    runs.rev().max_by_key(|run| run.iter().map(|entry| entry.1).sum::<Diff>()).map(|run| run[0].0).into()
+}
+
+/// Returns the percentile at `fraction` of the sorted `values`, each of which has a count.
+fn find_percentile<'a>(values: &[(Datum<'a>, Diff)], fraction: f64, statistic: OrderStatistic) -> SqlResult<Datum<'a>> {
+    if !(0.0..=1.0).contains(&fraction) {
+        let message = format!("percentile value {fraction} is not between 0 and 1");
+        return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
+    }
+    let row_count = values.iter().map(|entry| entry.1).sum::<Diff>() as f64;
+    let get_value = |index: f64| {
+        let mut remaining = index as Diff;
+        let found = values.iter().find(|entry| {
+            remaining -= entry.1;
+            remaining < 0
+        });
+        Datum::from(found.map(|entry| entry.0))
+    };
+    if statistic == OrderStatistic::DiscretePercentile {
+        return Ok(get_value(((fraction * row_count).ceil() - 1.0).max(0.0)));
+    }
+    let position = fraction * (row_count - 1.0);
+    Ok(match (get_value(position.floor()), get_value(position.ceil())) {
+        (Datum::Float(low), Datum::Float(high)) if position.fract() != 0.0 => {
+            Datum::Float(low + position.fract() * (high - low))
+        }
+        (low, _) => low,
+    })
 }

@@ -55,8 +55,24 @@ pub enum AggregateKind {
     JsonbAgg(ScalarType, TimeZone),
     /// `jsonb_object_agg(key, value)`, with the type of `value`.
     JsonbObjectAgg(ScalarType, TimeZone),
-    /// The value of a scalar subquery: NULL for no row, and error 21000 for more than one.
-    SingleValue,
+    /// An aggregate with `WITHIN GROUP`. Its arguments are the sorted value, then the fraction of a percentile.
+    OrderedSet {
+        /// What it selects.
+        statistic: OrderStatistic,
+        /// Whether the values are sorted in descending order.
+        is_descending: bool,
+    },
+}
+
+/// What an [`AggregateKind::OrderedSet`] selects from its sorted values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OrderStatistic {
+    /// `percentile_cont`, which interpolates between two floats.
+    ContinuousPercentile,
+    /// `percentile_disc`.
+    DiscretePercentile,
+    /// `mode`: the first of the most frequent values.
+    Mode,
 }
 
 /// The direction of one `ORDER BY` item of an aggregate call.
@@ -103,6 +119,9 @@ const DECLARATIONS: &[(&str, &[&str])] = &[
     ("min max", &["(anyelement) -> anyelement"]),
     ("bool_and bool_or every", &["(bool) -> bool"]),
     ("bit_and bit_or", &["(int2) -> int2", "(int4) -> int4", "(int8) -> int8"]),
+    ("percentile_cont", &["(float8, float8) -> float8"]),
+    ("percentile_disc", &["(anyelement, float8) -> anyelement"]),
+    ("mode", &["(anyelement) -> anyelement"]),
     ("string_agg", &["(text, text) -> text"]),
     ("array_agg", &["(anyelement) -> anyarray"]),
     ("jsonb_agg", &["(any) -> jsonb"]),
@@ -136,7 +155,11 @@ pub fn resolve_aggregate(
     let (_, (), instance) = select_overload(overloads.map(|overload| (&overload.1, ())), arguments, false)
         .map_err(|mismatch| report_function_mismatch(name, arguments, mismatch))?;
     let mut result_type = instance.result_types[0];
+    let select = |statistic| AggregateKind::OrderedSet { statistic, is_descending: false };
     let kind = match name {
+        "percentile_cont" => select(OrderStatistic::ContinuousPercentile),
+        "percentile_disc" => select(OrderStatistic::DiscretePercentile),
+        "mode" => select(OrderStatistic::Mode),
         "count" => AggregateKind::Count,
         "sum" => AggregateKind::Sum(result_type),
         "avg" => AggregateKind::Avg(result_type),

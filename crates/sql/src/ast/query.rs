@@ -85,9 +85,11 @@ pub(crate) enum Expr {
     Function(Box<FunctionCall>),
     Array(Vec<Expr>),
     Row(Vec<Expr>),
+    /// `operand[index]`, or the slice `operand[index:end]`.
     Subscript {
         operand: Box<Expr>,
         index: Box<Expr>,
+        end: Option<Box<Expr>>,
     },
     Field {
         operand: Box<Expr>,
@@ -115,6 +117,7 @@ pub(crate) struct FunctionCall {
     pub has_star: bool,
     pub is_distinct: bool,
     pub order_by: Vec<OrderItem>,
+    pub within_group: Option<OrderItem>,
     pub filter: Option<Expr>,
     pub over: Option<WindowSpec>,
 }
@@ -203,8 +206,7 @@ pub(crate) struct Select {
     pub items: Vec<SelectItem>,
     pub from: Vec<TableRef>,
     pub filter: Option<Expr>,
-    /// `GROUP BY ()` is an empty list.
-    pub group_by: Option<Vec<Expr>>,
+    pub group_by: Option<GroupBy>,
     pub having: Option<Expr>,
     pub windows: Vec<(String, WindowSpec)>,
 }
@@ -252,4 +254,11 @@ pub(crate) enum JoinCondition {
     Natural,
     Using(Vec<String>),
     On(Expr),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct GroupBy {
+    pub expressions: Vec<Expr>,
+    /// The grouping sets, as indexes into `expressions`. A plain `GROUP BY` has one.
+    pub sets: Vec<Vec<usize>>,
 }

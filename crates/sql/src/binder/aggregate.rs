@@ -3,10 +3,10 @@
 use tidemark_expr::{AggregateExpr, AggregateKind, ScalarExpr, SortDirection, resolve_aggregate};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
-use super::scope::{Clause, Scope, Step};
+use super::scope::{Clause, Scope};
 use super::{Binder, Typed, list_types};
 use crate::ast::FunctionCall;
-use crate::logical::{ColumnId, ColumnSet};
+use crate::logical::ColumnSet;
 
 impl Binder<'_> {
     /// Adds `call` to the aggregates of the innermost query, and returns its column.
@@ -39,9 +39,28 @@ impl Binder<'_> {
             let message = "count(*) must be used to call a parameterless aggregate function";
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
-        let values = self.bind_expressions(&call.arguments)?;
+        let is_ordered_set = matches!(call.name.as_str(), "percentile_cont" | "percentile_disc" | "mode");
+        if is_ordered_set != call.within_group.is_some()
+            || (is_ordered_set && (call.is_distinct || !call.order_by.is_empty()))
+        {
+            let message =
+                format!("WITHIN GROUP is required for ordered-set aggregates only, in the call of {}", call.name);
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        let values =
+            self.bind_expressions(call.within_group.iter().map(|item| &item.expression).chain(&call.arguments))?;
+        if is_ordered_set
+            && values[1..]
+                .iter()
+                .any(|value| !value.expression.list_columns().is_empty() || value.expression.is_volatile())
+        {
+            return Err(SqlError::unsupported(format_args!("{} with a fraction that is not a constant", call.name)));
+        }
         let mut resolution = resolve_aggregate(&call.name, &list_types(&values), self.context.time_zone)?;
         let mut arguments = self.coerce_all(values, &resolution.argument_types)?;
+        if let AggregateKind::OrderedSet { is_descending, .. } = &mut resolution.function.kind {
+            *is_descending = call.within_group.as_ref().is_some_and(|item| item.descending);
+        }
         let is_ordered = matches!(
             resolution.function.kind,
             AggregateKind::StringAgg
@@ -76,67 +95,4 @@ fn reads_only_outer_columns(aggregate: &AggregateExpr, scope: &Scope) -> bool {
     let read: ColumnSet = aggregate.list_scalars().into_iter().flat_map(ScalarExpr::list_columns).collect();
     let mut own = scope.relations.iter().flat_map(|relation| &relation.columns).chain(&scope.columns);
     !read.is_empty() && !own.any(|column| read.contains(&column.id))
-}
-
-/// Rewrites expressions over the input of a `GROUP BY` to expressions over its output.
-pub(super) struct Grouping<'a> {
-    pub scope: &'a Scope,
-    pub input_columns: ColumnSet,
-    pub keys: Vec<(ColumnId, ScalarExpr)>,
-}
-
-impl Grouping<'_> {
-    pub fn rewrite(&mut self, expression: &mut ScalarExpr) -> SqlResult<()> {
-        if let Some((id, _)) = self.keys.iter().find(|(_, key)| key == expression) {
-            // A constant needs no column, and in a subquery a column would add a correlation.
-            if !matches!(expression, ScalarExpr::Literal(_)) {
-                *expression = ScalarExpr::Column(*id);
-            }
-            return Ok(());
-        }
-        if let Some(id) = expression.as_column().filter(|id| self.input_columns.contains(id)) {
-            return self.add_dependent_column(id);
-        }
-        let mut result = Ok(());
-        expression.visit_children_mut(|child| {
-            if result.is_ok() {
-                result = self.rewrite(child);
-            }
-        });
-        result
-    }
-
-    pub fn rewrite_step(&mut self, step: &mut Step) -> SqlResult<()> {
-        let mut scalars = Vec::new();
-        match step {
-            Step::Subquery(node) => node.collect_scalars_mut(&mut scalars),
-            Step::Window(window) => {
-                scalars.extend(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key));
-                scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()));
-            }
-            Step::TableFunction(call) => scalars.extend(&mut call.arguments),
-        }
-        scalars.into_iter().try_for_each(|scalar| self.rewrite(scalar))
-    }
-
-    /// Adds the ungrouped column `id` to the keys if the primary key of its table is grouped.
-    fn add_dependent_column(&mut self, id: ColumnId) -> SqlResult<()> {
-        let is_grouped = |id: &ColumnId| self.keys.iter().any(|(key, _)| key == id);
-        let owner = self.scope.relations.iter().find_map(|relation| {
-            relation.columns.iter().find(|column| column.id == id).map(|column| (relation, column))
-        });
-        let name = match owner {
-            Some((relation, _)) if relation.primary_key.as_ref().is_some_and(|key| key.iter().all(is_grouped)) => {
-                self.keys.push((id, ScalarExpr::Column(id)));
-                return Ok(());
-            }
-            Some((relation, column)) => format!("{}.{}", relation.name.name, column.name),
-            None => {
-                self.scope.columns.iter().filter(|column| column.id == id).map(|column| column.name.as_str()).collect()
-            }
-        };
-        let message =
-            format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function");
-        Err(SqlError::new(SqlState::GROUPING_ERROR, message))
-    }
 }

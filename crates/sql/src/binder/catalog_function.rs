@@ -146,7 +146,8 @@ impl Binder<'_> {
         Ok(Typed::new(value, ScalarType::Name.to_array()?))
     }
 
-    fn expand_macro(&mut self, body: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
+    /// Binds the SQL expression `body`, in which `$n` stands for one of `arguments`.
+    pub(super) fn expand_macro(&mut self, body: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let expression = parse_expression(body)?;
         let clause = self
             .frames

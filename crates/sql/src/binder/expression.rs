@@ -20,7 +20,7 @@ impl Binder<'_> {
             Expr::Wildcard(_) => Err(SqlError::unsupported("a whole-row reference inside an expression")),
             Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
             Expr::Binary { operator, left, right } => self.bind_binary(operator, left, right),
-            Expr::Subscript { operand, index } => self.bind_operator("[]", &[operand, index]),
+            Expr::Subscript { operand, index, end } => self.bind_subscript(operand, index, end.as_deref()),
             Expr::And(operands) => self.bind_connective(operands, "AND", ScalarExpr::And),
             Expr::Or(operands) => self.bind_connective(operands, "OR", ScalarExpr::Or),
             Expr::Not(operand) => self.bind_test(operand, "NOT", Function::Not),
@@ -151,7 +151,9 @@ impl Binder<'_> {
         results.insert(0, self.bind_expression(otherwise.unwrap_or(&Expr::Null))?);
         let (mut results, scalar_type) = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
-        Ok(Typed::new(self.build_case(conditions.into_iter().zip(results).collect(), otherwise)?, scalar_type))
+        let expression = self.build_case(conditions.into_iter().zip(results).collect(), otherwise)?;
+        // Only CASE makes an expression much higher than its syntax.
+        super::check_expression_height(&expression).map(|()| Typed::new(expression, scalar_type))
     }
 
     /// Nests `branches` as conditionals. A long list is halved, which keeps the height logarithmic.
@@ -160,7 +162,7 @@ impl Binder<'_> {
         mut branches: Vec<(ScalarExpr, ScalarExpr)>,
         otherwise: ScalarExpr,
     ) -> SqlResult<ScalarExpr> {
-        const MAX_CHAIN_LENGTH: usize = 64;
+        const MAX_CHAIN_LENGTH: usize = 32;
         if branches.len() <= MAX_CHAIN_LENGTH {
             let chain = branches.into_iter().rev();
             return Ok(chain.fold(otherwise, |rest, (condition, result)| ScalarExpr::new_if(condition, result, rest)));
@@ -192,6 +194,19 @@ impl Binder<'_> {
         let elements = self.bind_expressions(elements)?;
         let (elements, element_type) = self.unify("ARRAY", elements)?;
         Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, elements), element_type.to_array()?))
+    }
+
+    fn bind_subscript(&mut self, operand: &Expr, index: &Expr, end: Option<&Expr>) -> SqlResult<Typed> {
+        let mut operands = vec![self.bind_expression(operand)?];
+        let is_array = operands[0].scalar_type.get_element_type().is_some();
+        for mut bound in self.bind_expressions([index].into_iter().chain(end))? {
+            if is_array {
+                bound =
+                    Typed::new(self.coerce_argument(bound, ScalarType::Int4, "an array subscript")?, ScalarType::Int4);
+            }
+            operands.push(bound);
+        }
+        if end.is_some() { self.apply_function("array_slice", operands) } else { self.apply_operator("[]", operands) }
     }
 
     fn bind_row(&mut self, fields: &[Expr]) -> SqlResult<Typed> {

@@ -8,7 +8,7 @@ use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 use super::function::refuse_aggregate_clauses;
 use super::names::Relation;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, ScopeRelation, Step, attach_steps, find_column, list_ids};
-use super::{Binder, count_plan_nodes};
+use super::{Binder, ColumnFacts, count_plan_nodes};
 use crate::ast::{Alias, Expr, FunctionCall, Join, JoinCondition, JoinOperator, ObjectName, Query, TableRef};
 use crate::catalog::{Item, ItemKind, Privilege};
 use crate::logical::{ColumnId, ColumnSet, Node};
@@ -120,10 +120,9 @@ impl Binder<'_> {
         alias: Option<&Alias>,
     ) -> SqlResult<(Node, Scope)> {
         self.count_relation()?;
-        let hidden_count = self.frames.iter().rev().take_while(|frame| frame.is_lateral && !is_lateral).count();
-        let hidden_frames = self.frames.split_off(self.frames.len() - hidden_count);
-        let (node, columns) = self.bind_typed_query(query)?.into_relation();
-        self.frames.extend(hidden_frames);
+        let bind_query = |binder: &mut Self| binder.bind_typed_query(query);
+        let (node, columns) =
+            if is_lateral { bind_query(self) } else { self.bind_without_lateral(bind_query) }?.into_relation();
         Ok((node, Scope::new_derived(columns, alias)?))
     }
 
@@ -196,7 +195,9 @@ impl Binder<'_> {
     }
 
     fn mark_nullable(&mut self, ids: Range<ColumnId>) {
-        self.columns[ids].iter_mut().for_each(|column| column.is_nullable = true);
+        self.columns[ids]
+            .iter_mut()
+            .for_each(|column| *column = ColumnFacts { is_nullable: true, is_null_extended: true });
     }
 
     fn bind_join_condition(&mut self, join: &Join, mut left: Scope, right: Scope) -> SqlResult<(Condition, Scope)> {
@@ -204,7 +205,7 @@ impl Binder<'_> {
             JoinCondition::Cross => left.append(right).map(|()| (Condition::default(), left)),
             JoinCondition::On(expression) => {
                 left.append(right)?;
-                self.bind_on(expression, left)
+                self.bind_without_lateral(|binder| binder.bind_on(expression, left))
             }
             JoinCondition::Using(names) => self.bind_using(join.operator, names, left, right),
             JoinCondition::Natural => {

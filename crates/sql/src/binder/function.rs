@@ -15,6 +15,7 @@ pub(super) fn refuse_aggregate_clauses(call: &FunctionCall) -> SqlResult<()> {
         (call.is_distinct, "DISTINCT"),
         (!call.order_by.is_empty(), "ORDER BY"),
         (call.filter.is_some(), "FILTER"),
+        (call.within_group.is_some(), "WITHIN GROUP"),
     ];
     match clauses.into_iter().find(|(is_present, _)| *is_present) {
         Some((_, clause)) => {
@@ -27,6 +28,9 @@ pub(super) fn refuse_aggregate_clauses(call: &FunctionCall) -> SqlResult<()> {
 
 impl Binder<'_> {
     pub(super) fn bind_function(&mut self, call: &FunctionCall) -> SqlResult<Typed> {
+        if let Some(rewritten) = self.rewrite_row_to_json(call)? {
+            return self.bind_function(&rewritten);
+        }
         if let Some(window) = &call.over {
             return self.bind_window_function(call, window);
         }
@@ -34,6 +38,9 @@ impl Binder<'_> {
             return self.bind_aggregate(call);
         }
         refuse_aggregate_clauses(call)?;
+        if call.name == "grouping" {
+            return self.bind_grouping_call(&call.arguments);
+        }
         if is_table_function(&call.name) {
             return self.bind_table_function_value(call);
         }
@@ -41,7 +48,7 @@ impl Binder<'_> {
         self.apply_function(&call.name, arguments)
     }
 
-    fn apply_function(&mut self, name: &str, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
+    pub(super) fn apply_function(&mut self, name: &str, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
         if let Some(value) = self.apply_session_function(name, &arguments)? {
             return Ok(value);
         }
@@ -118,7 +125,8 @@ fn bind_setting(arguments: &[Typed]) -> SqlResult<ContextValue> {
 /// Returns the error for a function that exists, but not as a plain scalar function.
 fn explain_missing_function(name: &str) -> Option<SqlError> {
     match name {
-        "row_number" | "rank" | "dense_rank" | "lag" | "lead" | "first_value" | "last_value" => {
+        "percent_rank" | "cume_dist" | "ntile" | "row_number" | "rank" | "dense_rank" | "lag" | "lead"
+        | "first_value" | "last_value" => {
             Some(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("window function {name} requires an OVER clause")))
         }
         "set_config" | "pg_cancel_backend" | "pg_terminate_backend" => {

@@ -11,8 +11,10 @@ mod ddl;
 mod expression;
 mod from;
 mod function;
+mod grouping;
 mod names;
 mod query;
+mod rewrite;
 mod roles;
 mod scope;
 mod select;
@@ -86,6 +88,8 @@ fn list_types(values: &[Typed]) -> Vec<ScalarType> {
 
 struct ColumnFacts {
     is_nullable: bool,
+    /// Whether the column is on the nullable side of an outer join.
+    is_null_extended: bool,
 }
 
 struct Binder<'a> {
@@ -118,7 +122,7 @@ struct Binder<'a> {
 
 impl Binder<'_> {
     fn allocate_column(&mut self, is_nullable: bool) -> ColumnId {
-        self.columns.push(ColumnFacts { is_nullable });
+        self.columns.push(ColumnFacts { is_nullable, is_null_extended: false });
         self.columns.len() - 1
     }
 
@@ -255,15 +259,28 @@ impl Binder<'_> {
     fn finish_plan(&mut self, node: Node, columns: &[ColumnId]) -> SqlResult<RelationExpr> {
         let plan = self.lowering.lower(node, columns)?;
         let plan = self.attach_shared_plans(plan, 0);
-        let mut level = vec![&plan];
-        for _ in 0..MAX_PLAN_DEPTH {
-            level = level.into_iter().flat_map(RelationExpr::list_inputs).collect();
-            if level.is_empty() {
-                return Ok(plan);
-            }
-        }
-        Err(build_limit_error(SqlState::STATEMENT_TOO_COMPLEX, MAX_PLAN_DEPTH, "nested plan operators"))
+        check_plan_height(&plan, MAX_PLAN_DEPTH).map(|()| plan)
     }
+}
+
+fn build_height_error() -> SqlError {
+    build_limit_error(SqlState::STATEMENT_TOO_COMPLEX, MAX_PLAN_DEPTH, "levels of nesting in its plan")
+}
+
+/// Fails if `plan` is higher than `max_height`, or one of its expressions is higher than [`MAX_PLAN_DEPTH`].
+fn check_plan_height(plan: &RelationExpr, max_height: usize) -> SqlResult<()> {
+    let max_input_height = max_height.checked_sub(1).ok_or_else(build_height_error)?;
+    plan.list_scalars().into_iter().try_for_each(check_expression_height)?;
+    plan.list_inputs().into_iter().try_for_each(|input| check_plan_height(input, max_input_height))
+}
+
+fn check_expression_height(expression: &ScalarExpr) -> SqlResult<()> {
+    fn fits(expression: &ScalarExpr, max_height: usize) -> bool {
+        let mut is_within = max_height > 0;
+        expression.visit_children(|child| is_within = is_within && fits(child, max_height - 1));
+        is_within
+    }
+    if fits(expression, MAX_PLAN_DEPTH) { Ok(()) } else { Err(build_height_error()) }
 }
 
 fn collect_local_ids(plan: &RelationExpr, ids: &mut BTreeSet<LocalId>) {
@@ -294,4 +311,11 @@ fn count_plan_nodes(plan: &RelationExpr) -> usize {
 
 fn build_syntax_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::SYNTAX_ERROR, message)
+}
+
+/// Returns whether equal values of `scalar_type` are always identical, unlike `1.0` and `1.00`.
+fn has_one_representation(scalar_type: ScalarType) -> bool {
+    use ScalarType::*;
+    let element_type = scalar_type.get_element_type().unwrap_or(scalar_type);
+    !matches!(element_type, Numeric(None) | Float4 | Float8 | Interval | Json | Jsonb)
 }

@@ -1,10 +1,10 @@
 //! The names that an expression can see, and the work that binding an expression leaves for its query.
 
-use tidemark_expr::{AggregateExpr, JoinKind, ScalarExpr};
+use tidemark_expr::{AggregateExpr, CastContext, JoinKind, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::window::TableCall;
-use super::{Binder, Typed};
+use super::{Binder, Typed, has_one_representation};
 use crate::ast::{Alias, ObjectName, WindowSpec};
 use crate::logical::{ColumnId, Node, Operator, Window};
 
@@ -173,6 +173,8 @@ pub(super) struct Frame {
     /// What the group keys and the arguments of aggregates need.
     pub input_steps: Vec<Step>,
     pub aggregates: Vec<(ColumnId, AggregateExpr)>,
+    /// The calls of `GROUPING`, with their arguments.
+    pub grouping_calls: Vec<(ColumnId, Vec<ScalarExpr>)>,
     pub named_windows: Vec<(String, WindowSpec)>,
 }
 
@@ -185,6 +187,7 @@ impl Frame {
             steps: Vec::new(),
             input_steps: Vec::new(),
             aggregates: Vec::new(),
+            grouping_calls: Vec::new(),
             named_windows: Vec::new(),
         }
     }
@@ -232,21 +235,48 @@ impl Binder<'_> {
         Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
     }
 
-    pub(super) fn resolve_column(&self, relation: Option<&ObjectName>, name: &str) -> SqlResult<Typed> {
-        if let Some(relation) = relation {
-            let column = find_column(&self.resolve_relation(relation)?.columns, name)?;
-            let message = || format!("column {}.{name} does not exist", relation.name);
-            return Ok(column.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_COLUMN, message()))?.to_value());
+    pub(super) fn find_column_in_frames(&self, name: &str) -> SqlResult<Option<&ScopeColumn>> {
+        self.frames.iter().rev().find_map(|frame| find_column(&frame.scope.columns, name).transpose()).transpose()
+    }
+
+    pub(super) fn resolve_column(&mut self, relation: Option<&ObjectName>, name: &str) -> SqlResult<Typed> {
+        let column = match relation {
+            Some(relation) => find_column(&self.resolve_relation(relation)?.columns, name)?.ok_or_else(|| {
+                SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {}.{name} does not exist", relation.name))
+            })?,
+            None => self.find_column_in_frames(name)?.ok_or_else(|| {
+                match self.resolve_relation(&ObjectName { schema: None, name: name.to_owned() }) {
+                    Ok(_) => SqlError::unsupported(format_args!("the whole-row reference \"{name}\"")),
+                    Err(_) => build_undefined_column_error(name),
+                }
+            })?,
+        };
+        let (id, value) = (column.id, column.to_value());
+        self.record_representation(id, value.scalar_type)?;
+        Ok(value)
+    }
+
+    /// Tells the lowering how to distinguish equal values of the column `id`, in case a subquery reads it.
+    pub(super) fn record_representation(&mut self, id: ColumnId, scalar_type: ScalarType) -> SqlResult<()> {
+        if self.frames.len() > 1 && !has_one_representation(scalar_type) {
+            let text = ScalarExpr::Column(id).cast(
+                scalar_type,
+                ScalarType::Text,
+                CastContext::Explicit,
+                self.context.time_zone,
+            )?;
+            self.lowering.representations.insert(id, text);
         }
-        for frame in self.frames.iter().rev() {
-            if let Some(column) = find_column(&frame.scope.columns, name)? {
-                return Ok(column.to_value());
-            }
-        }
-        match self.resolve_relation(&ObjectName { schema: None, name: name.to_owned() }) {
-            Ok(_) => Err(SqlError::unsupported(format_args!("the whole-row reference \"{name}\""))),
-            Err(_) => Err(build_undefined_column_error(name)),
-        }
+        Ok(())
+    }
+
+    /// Runs `action` while the earlier entries of the innermost `FROM` clause are not visible.
+    pub(super) fn bind_without_lateral<T>(&mut self, action: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+        let hidden_count = self.frames.iter().rev().take_while(|frame| frame.is_lateral).count();
+        let hidden_frames = self.frames.split_off(self.frames.len() - hidden_count);
+        let result = action(self)?;
+        self.frames.extend(hidden_frames);
+        Ok(result)
     }
 
     /// Returns the columns of `*` or `relation.*`.

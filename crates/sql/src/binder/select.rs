@@ -4,15 +4,15 @@
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
-use super::aggregate::Grouping;
 use super::expression::derive_column_name;
+use super::grouping::Grouping;
 use super::query::BoundQuery;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, find_column, list_ids};
 use super::window::resolve_window;
 use super::{Binder, Typed, build_syntax_error};
 use crate::ast::{Expr, OrderItem, Select, SelectItem};
 use crate::catalog::check_column_count;
-use crate::logical::{ColumnId, Node, Operator, TopK};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, TopK};
 
 /// An entry of a select list, with wildcards expanded.
 pub(super) struct Target<'a> {
@@ -88,10 +88,23 @@ impl Binder<'_> {
             named_windows.push((name.clone(), resolve_window(spec, named_windows)?));
         }
         let targets = self.expand_targets(&select.items)?;
-        let keys = self.bind_group_keys(select.group_by.as_deref().unwrap_or_default(), &targets, &node)?;
+        let group_by = select.group_by.as_ref();
+        let keys = self.bind_group_keys(group_by.map_or(&[], |group_by| &group_by.expressions), &targets, &node)?;
+        let to_ids = |set: &Vec<usize>| set.iter().map(|index| keys[*index].id).collect();
+        let sets =
+            group_by.map_or_else(|| vec![ColumnSet::new()], |group_by| group_by.sets.iter().map(to_ids).collect());
+        if sets.len() > 1 {
+            keys.iter().for_each(|key| self.columns[key.id].is_nullable = true);
+        }
         let mut projection = self.bind_projection(select, order_by, &targets, &keys)?;
-        if select.group_by.is_some() || select.having.is_some() || !self.get_frame().aggregates.is_empty() {
-            node = self.apply_grouping(node, keys, &mut projection)?;
+        let frame = self.get_frame();
+        if group_by.is_some()
+            || select.having.is_some()
+            || !frame.aggregates.is_empty()
+            || !frame.grouping_calls.is_empty()
+        {
+            let keys = self.rewrite_grouped_columns(&node, keys, sets.len() > 1, &mut projection)?;
+            node = self.build_reduce(node, keys, &sets)?;
         }
         node = attach_steps(node, projection.having_steps).filter(projection.having);
         node = self.attach_select_steps(node, projection.steps);
@@ -115,10 +128,10 @@ impl Binder<'_> {
         let mut targets = Vec::with_capacity(items.len());
         for SelectItem { expression, alias } in items {
             if let Expr::Wildcard(relation) = expression {
-                let columns = self.expand_wildcard(relation.as_ref())?.into_iter();
-                targets.extend(
-                    columns.map(|column| Target { source: Source::Bound(column.to_value()), name: column.name }),
-                );
+                for column in self.expand_wildcard(relation.as_ref())? {
+                    self.record_representation(column.id, column.scalar_type)?;
+                    targets.push(Target { source: Source::Bound(column.to_value()), name: column.name });
+                }
             } else {
                 let name = alias.as_deref().unwrap_or_else(|| derive_column_name(expression)).to_owned();
                 // Columns are resolved here so that `a`, `t.a` and the `a` of `*` compare as equal.
@@ -146,7 +159,6 @@ impl Binder<'_> {
         targets: &[Target<'e>],
         input: &Node,
     ) -> SqlResult<Vec<Computed<'e>>> {
-        check_column_count(group_by.len())?;
         let input_columns = if group_by.is_empty() { Vec::new() } else { input.list_columns() };
         let mut keys: Vec<Computed<'e>> = Vec::new();
         for expression in group_by {
@@ -231,17 +243,20 @@ impl Binder<'_> {
         Ok(Projection { computed, columns, order, distinct_on, steps: self.take_steps(), having, having_steps })
     }
 
-    fn apply_grouping(
+    /// Rewrites `projection` to read the output of the grouping, and returns the distinct keys that it needs.
+    fn rewrite_grouped_columns(
         &mut self,
-        input: Node,
+        input: &Node,
         keys: Vec<Computed<'_>>,
+        has_sets: bool,
         projection: &mut Projection<'_>,
-    ) -> SqlResult<Node> {
+    ) -> SqlResult<Vec<(ColumnId, ScalarExpr)>> {
         let frame = self.get_frame();
         let mut grouping = Grouping {
             scope: &frame.scope,
             input_columns: input.list_columns().into_iter().collect(),
             keys: Vec::new(),
+            has_sets,
         };
         for key in keys {
             if !grouping.keys.iter().any(|(id, _)| *id == key.id) {
@@ -255,8 +270,7 @@ impl Binder<'_> {
             .iter_mut()
             .chain(&mut projection.having_steps)
             .try_for_each(|step| grouping.rewrite_step(step))?;
-        let reduce = Operator::Reduce { keys: grouping.keys, aggregates: std::mem::take(&mut frame.aggregates) };
-        Ok(attach_steps(input, std::mem::take(&mut frame.input_steps)).apply(reduce))
+        Ok(grouping.keys)
     }
 }
 

@@ -12,6 +12,7 @@ use super::{Binder, Typed, list_types};
 use crate::ast::{Expr, FunctionCall, WindowSpec};
 use crate::logical::{ColumnId, ColumnSet, Node, Operator, Window};
 
+pub(super) const WHOLE_FRAME: WindowFrame = WindowFrame { start: FrameBound::Unbounded, end: FrameBound::Unbounded };
 const DEFAULT_FRAME: WindowFrame = WindowFrame { start: FrameBound::Unbounded, end: FrameBound::Peers };
 
 /// A bound call of a table function.
@@ -44,6 +45,9 @@ impl Binder<'_> {
             return Err(build_windowing_error(format!("window functions are not allowed in {}", clause.name)));
         }
         let spec = resolve_window(spec, &self.get_frame().named_windows)?;
+        if let Some(value) = self.bind_distribution(call, &spec)? {
+            return Ok(value);
+        }
         let inner_clause = Clause { allows_aggregates: true, ..Clause::new("a window function call") };
         let (mut window, (function, scalar_type)) = self.bind_in_clause(inner_clause, |binder| {
             Ok((binder.bind_window(&spec)?, binder.bind_window_call(call, spec.frame.unwrap_or(DEFAULT_FRAME))?))
@@ -77,7 +81,7 @@ impl Binder<'_> {
     fn bind_window_call(&mut self, call: &FunctionCall, frame: WindowFrame) -> SqlResult<(WindowExpr, ScalarType)> {
         let name = call.name.as_str();
         if is_aggregate(name) {
-            if call.is_distinct || !call.order_by.is_empty() {
+            if call.is_distinct || !call.order_by.is_empty() || call.within_group.is_some() {
                 return Err(SqlError::unsupported("DISTINCT or ORDER BY in the arguments of a window function"));
             }
             let (aggregate, scalar_type) = self.bind_aggregate_call(call)?;

@@ -8,7 +8,7 @@ use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 use super::query::check_row_lengths;
 use super::scope::{Clause, Frame, Scope, attach_steps};
 use super::statement::{Described, to_stored_type};
-use super::{Binder, Typed, build_syntax_error};
+use super::{Binder, Typed, build_syntax_error, has_one_representation};
 use crate::ast::{Alias, Assignment, ConflictClause, Expr, ObjectName, Query, QueryBody, TableRef, Write, WriteAction};
 use crate::catalog::{Item, Privilege, Table};
 use crate::logical::{ColumnId, Node, Operator, TopK};
@@ -252,7 +252,7 @@ impl<'a> Binder<'a> {
         // Equal keys of some types, such as 1.0 and 1.00, differ in their text. Those keep the stored key.
         let is_replaced = |(index, value): (usize, &ScalarExpr)| match value.as_column() {
             Some(source) if source == index => {
-                table.key_columns.contains(&index) && has_one_representation(&table.columns[index])
+                table.key_columns.contains(&index) && has_one_representation(table.columns[index].scalar_type)
             }
             source => source == Some(table.columns.len() + index),
         };
@@ -325,12 +325,6 @@ impl<'a> Binder<'a> {
         })?;
         Ok(returning)
     }
-}
-
-/// Returns whether equal values of `column` are always identical.
-fn has_one_representation(column: &Column) -> bool {
-    use tidemark_repr::ScalarType::*;
-    !matches!(column.scalar_type, Numeric(None) | Float4 | Float8 | Interval | Json | Jsonb | Array(_))
 }
 
 /// Returns the privileges that `write` needs on its table. Reading old rows needs `SELECT`.

@@ -9,6 +9,9 @@ use tidemark_repr::Datum;
 
 use super::{ColumnId, ColumnSet, Node, Operator, TopK};
 
+/// Longer chains of dependencies are not followed, which bounds the time of the inference.
+const MAX_CLOSURE_PASS_COUNT: usize = 16;
+
 /// What is known about the rows of a node, for one value of its free columns.
 #[derive(Default)]
 struct Facts {
@@ -59,7 +62,7 @@ impl Facts {
     /// Returns the columns that `known` determines.
     fn compute_closure(&self, mut known: ColumnSet) -> ColumnSet {
         let mut pending: Vec<_> = self.dependencies.iter().collect();
-        loop {
+        for _ in 0..MAX_CLOSURE_PASS_COUNT {
             let pending_count = pending.len();
             pending.retain(|(determinant, dependent)| {
                 let applies = determinant.iter().all(|column| known.contains(column));
@@ -69,9 +72,10 @@ impl Facts {
                 !applies
             });
             if pending.len() == pending_count {
-                return known;
+                break;
             }
         }
+        known
     }
 
     /// Returns a minimal subset of `columns` that, together with `given`, determines the identity.

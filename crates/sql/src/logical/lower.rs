@@ -16,6 +16,9 @@ use super::{AggregateExpr, ColumnId, ColumnSet, Node, Operator, TopK, Window, re
 #[derive(Default)]
 pub(crate) struct Lowering {
     next_local_id: u32,
+    /// For a column whose equal values can differ, as `1.0` and `1.00` do, an expression that tells them apart.
+    /// A domain includes it, because a subquery can return different results for such values.
+    pub representations: BTreeMap<ColumnId, ScalarExpr>,
 }
 
 /// A positional plan and the position of each column in it. Several columns may share a position.
@@ -267,10 +270,17 @@ impl Lowering {
         if kind == JoinKind::Inner && is_row_function(&right) {
             return apply_row_function(left, right)?.filter(on);
         }
+        let mut columns: Vec<_> = free.iter().copied().collect();
+        for (id, representation) in free.iter().filter_map(|id| self.representations.get_key_value(id)) {
+            // The binder allocates identifiers upward from zero, so this one is unused.
+            let representation_id = ColumnId::MAX - id;
+            left.define_column(representation_id, representation.clone())?;
+            columns.push(representation_id);
+        }
         let left_id = self.allocate_local_id();
         let shared_left = RelationExpr::LocalGet { id: left_id, arity: left.arity };
         let left_plan = std::mem::replace(&mut left.plan, shared_left.clone());
-        let domain = Domain { id: self.allocate_local_id(), columns: free.into_iter().collect() };
+        let domain = Domain { id: self.allocate_local_id(), columns };
         let domain_plan = shared_left.project(left.get_positions(&domain.columns)?).distinct();
         let right = self.lower_node(right, Some(&domain))?;
         Ok(left

@@ -133,12 +133,13 @@ impl<'a> Parser<'a> {
         if self.advance() == "::" {
             return Ok(Expr::Cast { operand, target: self.parse_type()? });
         }
-        let index = if self.peek() == ":" { Expr::Null } else { self.parse_expression()? };
-        if self.peek() == ":" {
-            return Err(SqlError::unsupported("an array slice"));
-        }
+        let index = if self.peek() == ":" { Expr::Number("0".to_owned()) } else { self.parse_expression()? };
+        let end = self.parse_after(&[":"], |parser| match parser.peek() {
+            "]" => Ok(Expr::Number(i32::MAX.to_string())),
+            _ => parser.parse_expression(),
+        })?;
         self.expect("]")?;
-        Ok(Expr::Subscript { operand, index: Box::new(index) })
+        Ok(Expr::Subscript { operand, index: Box::new(index), end: end.map(Box::new) })
     }
 
     /// Parses `COLLATE name`. Every accepted collation is the default one.
@@ -219,7 +220,16 @@ impl<'a> Parser<'a> {
             "in" => Expr::InList { operand, list: self.parse_parenthesized_list(Self::parse_expression)? },
             "like" => return self.parse_like(operand, if is_negated { "!~~" } else { "~~" }),
             "ilike" => return self.parse_like(operand, if is_negated { "!~~*" } else { "~~*" }),
-            "similar" => return Err(SqlError::unsupported("SIMILAR TO")),
+            "similar" => {
+                self.expect("to")?;
+                let mut arguments = vec![self.parse_operand(Precedence::Membership)?];
+                arguments.extend(self.parse_after(&["escape"], |parser| parser.parse_operand(Precedence::Membership))?);
+                Expr::Binary {
+                    operator: "~".to_owned(),
+                    left: operand,
+                    right: Box::new(Expr::new_call("similar_to_escape", arguments)),
+                }
+            }
             _ => return Err(SqlError::unsupported("OVERLAPS")),
         };
         Ok(result.negate_if(is_negated))

@@ -5,6 +5,7 @@
 
 mod ddl;
 mod expression;
+mod grouping;
 pub(crate) mod keywords;
 mod lexer;
 mod primary;

@@ -57,7 +57,6 @@ impl Parser<'_> {
             "substring" if has_parenthesis => self.parse_parenthesized(Self::parse_substring),
             "overlay" if has_parenthesis => self.parse_parenthesized(Self::parse_overlay),
             "trim" if has_parenthesis => self.parse_parenthesized(Self::parse_trim),
-            "grouping" if has_parenthesis => Err(SqlError::unsupported("GROUPING")),
             "current_date" | "current_time" | "current_timestamp" | "localtime" | "localtimestamp" | "current_user"
             | "current_role" | "session_user" | "user" | "current_catalog" | "current_schema"
                 if !has_parenthesis =>
@@ -132,14 +131,19 @@ impl Parser<'_> {
         let mut call = Box::new(FunctionCall { name, ..FunctionCall::default() });
         self.expect("(")?;
         call.has_star = self.accept("*");
-        if !call.has_star && self.peek() != ")" {
+        if call.name == "make_interval" && !call.has_star {
+            call.arguments = self.parse_interval_fields()?;
+        } else if !call.has_star && self.peek() != ")" {
             call.is_distinct = !self.accept("all") && self.accept("distinct");
             call.arguments = self.parse_list(Self::parse_argument)?;
             call.order_by = self.parse_order_by()?;
         }
         self.expect(")")?;
-        if self.is_at(&["within", "group"]) {
-            return Err(SqlError::unsupported("WITHIN GROUP"));
+        if self.accept_all(&["within", "group"]) {
+            let mut items = self.parse_parenthesized(Self::parse_order_by)?;
+            let item = items.pop().filter(|_| items.is_empty());
+            call.within_group =
+                Some(item.ok_or_else(|| SqlError::unsupported("WITHIN GROUP without exactly one sort key"))?);
         }
         if self.accept_all(&["filter", "(", "where"]) {
             call.filter = Some(self.parse_expression()?);
@@ -152,6 +156,24 @@ impl Parser<'_> {
             });
         }
         Ok(call)
+    }
+
+    /// Parses the arguments of `make_interval`, the only function with named and optional parameters.
+    fn parse_interval_fields(&mut self) -> SqlResult<Vec<Expr>> {
+        const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let (mut fields, mut positional_index) = (vec![None; NAMES.len()], 0);
+        if self.peek() != ")" {
+            self.parse_list(|parser| {
+                let named_index = NAMES.iter().position(|name| parser.accept_all(&[name, "=>"]));
+                let index = named_index.unwrap_or(positional_index);
+                positional_index = if named_index.is_some() { NAMES.len() } else { index + 1 };
+                let field =
+                    fields.get_mut(index).filter(|field| field.is_none()).ok_or_else(|| parser.build_syntax_error())?;
+                *field = Some(parser.parse_argument()?);
+                Ok(())
+            })?;
+        }
+        Ok(fields.into_iter().map(|field| field.unwrap_or_else(|| Expr::Number("0".to_owned()))).collect())
     }
 
     fn parse_argument(&mut self) -> SqlResult<Expr> {

@@ -188,22 +188,6 @@ impl Parser<'_> {
         Ok(select)
     }
 
-    fn parse_group_by(&mut self) -> SqlResult<Vec<Expr>> {
-        let elements = self.parse_list(|parser| {
-            if matches!((parser.peek(), parser.peek_at(1)), ("rollup" | "cube", "(") | ("grouping", "sets")) {
-                return Err(SqlError::unsupported("GROUP BY with ROLLUP, CUBE or GROUPING SETS"));
-            }
-            if parser.accept_all(&["(", ")"]) {
-                return Ok(Vec::new());
-            }
-            Ok(match parser.parse_expression()? {
-                Expr::Row(fields) => fields,
-                expression => vec![expression],
-            })
-        })?;
-        Ok(elements.into_iter().flatten().collect())
-    }
-
     /// Accepts the `AS` of an alias, but not that of `AS OF time`.
     fn accept_alias_keyword(&mut self) -> bool {
         let is_as_of = self.peek_at(1) == "of" && !matches!(self.peek_at(2), "," | "from" | ")" | ";" | "");

@@ -56,4 +56,5 @@ SELECT (i, b) = (1, 10), (i, b) <> (1, 11), (i, b) < (1, 11), (1, b) >= (0, 11),
 SELECT i IS DISTINCT FROM b, i IS NOT DISTINCT FROM NULL, (i, s) IS DISTINCT FROM (1.0, 'Ab'), (i = 1) IS NOT FALSE, (i = 1) IS UNKNOWN FROM t;
 SELECT CASE i WHEN 1 THEN 'one' WHEN 1.5 THEN 'other' END, CASE WHEN i = 1 THEN b WHEN i / (i - 1) > 0 THEN n ELSE 0 END, CASE s WHEN 'Ab' THEN 1 END FROM t;
 SELECT s LIKE 'A_', s NOT LIKE 'A#_' ESCAPE '#', s ILIKE 'ab', s ~ '^A', s OPERATOR(pg_catalog.!~) 'b' COLLATE "C", j -> 'k' ->> 0, j @> '{}' FROM t;
+SELECT s SIMILAR TO '(A|B)%', s NOT SIMILAR TO 'A#_' ESCAPE '#', a[2:], a[:1], a[1:b], a[b - 8], make_interval(days => i, secs => f), make_interval(1, i) FROM t;
 UPDATE t SET i = 2, s = 'c' WHERE i IS NULL;

@@ -48,7 +48,10 @@ SELECT FROM s;
 SELECT id FROM s ORDER BY weight DESC NULLS LAST, "Day", -id OFFSET 1 ROWS FETCH FIRST 3 ROWS ONLY;
 SELECT id AS carrier FROM s ORDER BY carrier DESC LIMIT ALL;
 SELECT carrier, carrier, s.* FROM s ORDER BY carrier, id LIMIT NULL;
-(SELECT id FROM s ORDER BY id DESC LIMIT 3) ORDER BY id;
+SELECT grouping(id) FROM s GROUP BY status;
+SELECT weight FROM s GROUP BY ROLLUP (id);
+SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY id) FROM s;
+SELECT sum(1) WITHIN GROUP (ORDER BY id) FROM s;
 (SELECT id FROM s ORDER BY id DESC) LIMIT 2;
 WITH RECURSIVE r(n, p) AS (SELECT 1, 'a' UNION ALL SELECT n + 1, p || 'b' FROM r WHERE n < 5) SELECT * FROM r ORDER BY n;
 WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT (n + v) % 5 FROM r, k WHERE v = 3), z AS (SELECT 1 UNION SELECT 2) SELECT * FROM r, z;
@@ -70,6 +73,16 @@ SELECT c.carrier, z.n FROM c LEFT JOIN (SELECT status, count(*) n FROM s GROUP B
 SELECT carrier + 1, (carrier + 1) * 2, count(*) FROM s GROUP BY carrier + 1 ORDER BY count(*), 1;
 SELECT upper(status) AS u, 'x', 5 AS five, min("Day") FROM s GROUP BY u, 2, five HAVING count(*) > 0 AND max(id) <> 4;
 SELECT count(*), count(DISTINCT weight), avg(weight) FILTER (WHERE id > 1), bool_or(status = 'new') FROM s;
+SELECT status, carrier, grouping(status, carrier), count(*), sum(carrier) FROM s GROUP BY ROLLUP (status, carrier);
+SELECT status, carrier + 1 AS k, weight, max(id) FROM s GROUP BY weight, CUBE (1, k) HAVING grouping(status) = 0 OR count(*) > 1;
+SELECT id, id NOT IN (SELECT 0), count(*) FROM s GROUP BY GROUPING SETS ((), id, (id, status), ());
+SELECT name, z.* FROM c, LATERAL (SELECT status, count(*) FROM s WHERE s.carrier = c.carrier GROUP BY ROLLUP (status)) z;
+SELECT status, grouping(status), percentile_cont(0.3) WITHIN GROUP (ORDER BY weight), percentile_disc(0.5) WITHIN GROUP (ORDER BY "Day" DESC),
+  mode() WITHIN GROUP (ORDER BY weight) FROM s GROUP BY status;
+SELECT percentile_cont(0.95) WITHIN GROUP (ORDER BY id DESC), percentile_disc(0) WITHIN GROUP (ORDER BY id) FILTER (WHERE id > 1),
+  mode() WITHIN GROUP (ORDER BY status DESC), percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY id) FROM s;
+SELECT id, percent_rank() OVER w, cume_dist() OVER w, ntile(3) OVER (ORDER BY id), ntile(9) OVER (ORDER BY id) FROM s WINDOW w AS (ORDER BY weight);
+SELECT to_jsonb(s), row_to_json(s.*)::jsonb, (SELECT jsonb_agg(c ORDER BY name) FROM c WHERE c.carrier <= s.id) FROM s;
 SELECT 1 FROM s HAVING count(*) > 4;
 SELECT count(*) FROM s GROUP BY ();
 SELECT carrier, string_agg(status, ',' ORDER BY id DESC), array_agg(DISTINCT weight ORDER BY weight), sum(id ORDER BY weight) FROM s GROUP BY 1;

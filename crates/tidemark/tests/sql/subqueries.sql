@@ -65,6 +65,8 @@ SELECT a.id, b.id FROM a LEFT JOIN b ON b.y = (SELECT max(y) FROM b z WHERE z.x 
 SELECT a.id, b.id FROM a LEFT JOIN b ON EXISTS (SELECT 1 FROM c WHERE c.x = a.x AND c.x = b.x);
 SELECT a.id, b.id FROM a FULL JOIN b ON a.id = b.id AND b.x IN (SELECT x FROM c);
 SELECT a.id, b.id FROM a JOIN b ON a.id = b.id AND a.x + b.x IN (SELECT x FROM c);
+SELECT n, (SELECT c.n + count(*) FROM b), (SELECT (SELECT c.n::text FROM b LIMIT 1) FROM a LIMIT 1) FROM c;
+INSERT INTO c VALUES (3, 1.50), (3, 3.000);
 DELETE FROM b WHERE x IS NULL;
 UPDATE a SET x = 1 WHERE id IN (3, 4);
 INSERT INTO c VALUES (7, 0.5), (9, 9);
