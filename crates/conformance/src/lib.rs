@@ -3,6 +3,7 @@
 //! [`random`] sends seeded random queries and changes to both, and [`tpch`] maintains the TPC-H queries
 //! as materialized views. [`scripts`] and [`sqllogictest`] run files. None shares any code with the server.
 
+pub mod mutation;
 mod pair;
 mod postgres;
 pub mod random;

@@ -32,6 +32,15 @@ pub async fn run_suite(endpoints: &Endpoints, config: &Config) -> anyhow::Result
     Ok(report)
 }
 
+fn remove_comments(chunk: &str) -> String {
+    chunk.trim().lines().filter(|line| !line.starts_with("--")).collect::<Vec<_>>().join("\n")
+}
+
+/// Returns the statements of a script.
+pub fn split_statements(text: &str) -> Vec<String> {
+    text.split(";\n").map(remove_comments).collect()
+}
+
 async fn run_script(pair: &Pair, text: &str, report: &mut Report) -> anyhow::Result<()> {
     let (mut views, mut creates_views) = (MaintainedViews::default(), false);
     for chunk in text.split(";\n") {
@@ -39,8 +48,7 @@ async fn run_script(pair: &Pair, text: &str, report: &mut Report) -> anyhow::Res
             views.drop_views(&pair.tidemark).await?;
             creates_views = chunk.contains("-- views: on");
         }
-        let sql = chunk.lines().filter(|line| !line.starts_with("--")).collect::<Vec<_>>().join("\n");
-        let sql = sql.trim();
+        let sql = &remove_comments(chunk);
         let is_query = ["SELECT", "WITH", "VALUES", "TABLE", "("].iter().any(|keyword| sql.starts_with(keyword));
         let is_write = ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.starts_with(keyword));
         let is_valid = !sql.is_empty() && compare_statement(pair, sql, is_query || is_write, report).await?;

@@ -179,7 +179,7 @@ pub fn resolve_aggregate(
             is_root: name.starts_with("stddev"),
         },
     };
-    if matches!(result_type, ScalarType::Varchar(_) | ScalarType::Name) {
+    if matches!(result_type, ScalarType::Varchar(_) | ScalarType::Name) && matches!(name, "min" | "max") {
         result_type = ScalarType::Text;
     }
     Ok(Resolution { function: kind.into(), argument_types: instance.argument_types, result_type })

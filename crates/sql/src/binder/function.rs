@@ -97,7 +97,7 @@ impl Binder<'_> {
                 build_context(ContextValue::CurrentUser, Name)
             }
             ("pg_backend_pid", []) => build_context(ContextValue::BackendPid, Int4),
-            ("current_setting", [_] | [_, _]) => build_context(bind_setting(arguments)?, Text),
+            ("current_setting", [name, rest @ ..]) if rest.len() <= 1 => self.bind_setting(name, rest.first())?,
             ("current_database" | "current_catalog", []) => build_text(Some(DATABASE_NAME), Name),
             ("current_schema", []) => build_text(self.list_search_path().next(), Name),
             ("version", []) => {
@@ -110,15 +110,22 @@ impl Binder<'_> {
             _ => return Ok(None),
         }))
     }
-}
 
-fn bind_setting(arguments: &[Typed]) -> SqlResult<ContextValue> {
-    let missing_ok = arguments.get(1).map_or(Some(Datum::Bool(false)), |value| value.expression.as_literal());
-    match (arguments[0].expression.as_literal(), missing_ok) {
-        (Some(Datum::Text(name)), Some(Datum::Bool(missing_ok))) => {
-            Ok(ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok })
+    fn bind_setting(&mut self, name: &Typed, missing_ok: Option<&Typed>) -> SqlResult<Typed> {
+        let missing_ok = missing_ok.cloned().unwrap_or_else(|| Typed::new_bool(ScalarExpr::new_literal(false)));
+        let name = self.coerce_argument(name.clone(), ScalarType::Text, "current_setting")?;
+        let missing_ok = self.coerce_argument(missing_ok, ScalarType::Bool, "current_setting")?;
+        if let (Some(Datum::Text(name)), Some(Datum::Bool(missing_ok))) = (name.as_literal(), missing_ok.as_literal()) {
+            let setting = ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok };
+            return Ok(Typed::new(ScalarExpr::Context(setting), ScalarType::Text));
         }
-        _ => Err(SqlError::unsupported("current_setting with arguments that are not literals")),
+        let error =
+            ScalarExpr::Error(SqlError::new(SqlState::UNDEFINED_OBJECT, "unrecognized configuration parameter"));
+        let arguments =
+            vec![Typed::new(name, ScalarType::Text), Typed::new_bool(missing_ok), Typed::new(error, ScalarType::Text)];
+        let body = "coalesce((SELECT setting FROM pg_catalog.pg_settings WHERE lower(name) = lower($1)), \
+                    CASE WHEN $1 IS NOT NULL AND NOT $2 THEN $3 END)";
+        self.expand_macro(body, arguments)
     }
 }
 

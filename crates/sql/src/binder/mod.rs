@@ -23,6 +23,7 @@ mod subquery;
 mod table;
 mod view;
 mod window;
+mod with;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -108,7 +109,7 @@ struct Binder<'a> {
     /// The enclosing scopes, outermost first.
     frames: Vec<Frame>,
     /// The visible `WITH` queries, outermost first.
-    common_tables: Vec<query::CommonTable>,
+    common_tables: Vec<with::CommonTable>,
     /// While a function that is defined in SQL is expanded, the values of its `$n`.
     macro_arguments: Option<Vec<Typed>>,
     /// Uncorrelated plans that become `Let`s around the statement. Each reads only earlier ones.
@@ -240,13 +241,13 @@ impl Binder<'_> {
         Ok(Node::new_leaf(RelationExpr::LocalGet { id, arity: columns.len() }, columns, key))
     }
 
-    /// Wraps `plan` in the shared plans from index `first` on that it needs, and removes all of those.
-    fn attach_shared_plans(&mut self, mut plan: RelationExpr, first: usize) -> RelationExpr {
+    /// Wraps `plan` in the shared plans that it needs.
+    fn attach_shared_plans(&mut self, mut plan: RelationExpr) -> RelationExpr {
         let mut needed = BTreeSet::new();
-        if self.shared_plans.len() > first {
+        if !self.shared_plans.is_empty() {
             collect_local_ids(&plan, &mut needed);
         }
-        for (id, value) in self.shared_plans.drain(first..).rev() {
+        for (id, value) in self.shared_plans.drain(..).rev() {
             if needed.contains(&id) {
                 collect_local_ids(&value, &mut needed);
                 plan = RelationExpr::Let { id, value: Box::new(value), body: Box::new(plan) };
@@ -258,7 +259,7 @@ impl Binder<'_> {
     /// Returns the complete plan for `columns` of the statement's root `node`.
     fn finish_plan(&mut self, node: Node, columns: &[ColumnId]) -> SqlResult<RelationExpr> {
         let plan = self.lowering.lower(node, columns)?;
-        let plan = self.attach_shared_plans(plan, 0);
+        let plan = self.attach_shared_plans(plan);
         check_plan_height(&plan, MAX_PLAN_DEPTH).map(|()| plan)
     }
 }

@@ -1,14 +1,12 @@
-//! Queries: `WITH`, set operations, `VALUES`, `ORDER BY` and `LIMIT`.
+//! Queries: set operations, `VALUES`, `ORDER BY` and `LIMIT`.
 
-use std::rc::Rc;
-
-use tidemark_expr::{CastContext, ColumnOrder, LocalId, RelationExpr, ScalarExpr, find_common_type};
+use tidemark_expr::{CastContext, ColumnOrder, RelationExpr, ScalarExpr, find_common_type};
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
-use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, list_ids, rename_columns};
+use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, list_ids};
 use super::select::{Source, Target, find_target};
 use super::{Binder, Typed, build_syntax_error};
-use crate::ast::{self, Expr, OrderItem, Query, QueryBody, SetOperator, With};
+use crate::ast::{Expr, OrderItem, Query, QueryBody, SetOperator};
 use crate::catalog::check_column_count;
 use crate::logical::{ColumnId, Node, Operator, TopK};
 
@@ -47,23 +45,6 @@ impl BoundQuery {
         let top_k = TopK { columns, group_key: Vec::new(), order: self.order, limit: self.limit, offset: self.offset };
         (self.node.apply(Operator::TopK(Box::new(top_k))), self.columns)
     }
-}
-
-/// A visible `WITH` query.
-pub(super) struct CommonTable {
-    name: String,
-    definition: Definition,
-    reference_count: usize,
-}
-
-#[derive(Clone)]
-enum Definition {
-    /// A shared plan or the working table of a recursion. `key` holds indexes into `columns`.
-    Shared { id: LocalId, columns: Vec<Column>, key: Option<Vec<usize>> },
-    /// A correlated query, which is bound again at each reference in the first `frame_count` frames.
-    Correlated { table: Rc<ast::CommonTable>, frame_count: usize },
-    /// A query under `WITH RECURSIVE` whose columns are not known yet.
-    Incomplete,
 }
 
 /// Returns the index in `columns` of each column of a unique key of `node`.
@@ -138,7 +119,7 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_body(&mut self, body: &QueryBody, order_by: &[OrderItem]) -> SqlResult<BoundQuery> {
+    pub(super) fn bind_body(&mut self, body: &QueryBody, order_by: &[OrderItem]) -> SqlResult<BoundQuery> {
         let bound = match body {
             QueryBody::Select(select) => return self.bind_select(select, order_by),
             QueryBody::Values(rows) => self.bind_values(rows)?,
@@ -217,7 +198,7 @@ impl Binder<'_> {
     }
 
     /// Converts both operands to their common types, and returns them with the result columns.
-    fn align_operands(
+    pub(super) fn align_operands(
         &mut self,
         keyword: &str,
         left: BoundQuery,
@@ -268,137 +249,6 @@ impl Binder<'_> {
         let needs_distinct = operator == SetOperator::Union && !is_all;
         Ok(BoundQuery::new(if needs_distinct { node.apply(Operator::Distinct(ids)) } else { node }, columns))
     }
-
-    /// Makes the queries of `with` visible until `common_tables` is truncated.
-    pub(super) fn bind_with(&mut self, with: &With) -> SqlResult<()> {
-        let first = self.common_tables.len();
-        for table in &with.tables {
-            let name = table.alias.name.clone();
-            if self.common_tables[first..].iter().any(|existing| existing.name == name) {
-                let message = format!("WITH query name \"{name}\" specified more than once");
-                return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
-            }
-            self.count_relation()?;
-            let (node, columns) =
-                if with.is_recursive { self.bind_recursive_table(table)? } else { self.bind_common_table(table)? };
-            let definition = if node.is_correlated() {
-                Definition::Correlated { table: Rc::new(table.clone()), frame_count: self.frames.len() }
-            } else {
-                let key = find_key_indexes(&node, &columns);
-                let (id, plan) = (self.lowering.allocate_local_id(), self.lowering.lower(node, &list_ids(&columns))?);
-                self.shared_plans.push((id, plan));
-                Definition::Shared { id, columns: self.describe_columns(&columns), key }
-            };
-            self.common_tables.push(CommonTable { name, definition, reference_count: 0 });
-        }
-        Ok(())
-    }
-
-    fn describe_columns(&self, columns: &[ScopeColumn]) -> Vec<Column> {
-        let describe = |column: &ScopeColumn| Column {
-            nullable: self.columns[column.id].is_nullable,
-            ..Column::new(&column.name, column.scalar_type)
-        };
-        columns.iter().map(describe).collect()
-    }
-
-    fn bind_common_table(&mut self, table: &ast::CommonTable) -> SqlResult<(Node, Vec<ScopeColumn>)> {
-        let (node, mut columns) = self.bind_typed_query(&table.query)?.into_relation();
-        rename_columns(&mut columns, &table.alias)?;
-        Ok((node, columns))
-    }
-
-    fn bind_recursive_table(&mut self, table: &ast::CommonTable) -> SqlResult<(Node, Vec<ScopeColumn>)> {
-        let index = self.common_tables.len();
-        self.common_tables.push(CommonTable {
-            name: table.alias.name.clone(),
-            definition: Definition::Incomplete,
-            reference_count: 0,
-        });
-        let recursion = match &table.query.body {
-            QueryBody::SetOperation { operator: SetOperator::Union, is_all, left, right }
-                if !table.query.has_finishing() =>
-            {
-                self.bind_with(&table.query.with)?;
-                self.bind_recursion(index, &table.alias, [left, right], *is_all)?
-            }
-            _ => None,
-        };
-        self.common_tables.truncate(index + 1);
-        self.common_tables[index].definition = Definition::Incomplete;
-        let result = recursion.map_or_else(|| self.bind_common_table(table), Ok);
-        self.common_tables.truncate(index);
-        result
-    }
-
-    /// Binds the two `terms` of the common table at `index`. Returns `None` if the second does not read the table.
-    fn bind_recursion(
-        &mut self,
-        index: usize,
-        alias: &ast::Alias,
-        terms: [&QueryBody; 2],
-        is_all: bool,
-    ) -> SqlResult<Option<(Node, Vec<ScopeColumn>)>> {
-        let mut initial = self.bind_body(terms[0], &[])?;
-        rename_columns(&mut initial.columns, alias)?;
-        let working_columns = initial
-            .columns
-            .iter()
-            .map(|column| Ok(Column::new(&column.name, find_common_type("UNION", &[column.scalar_type])?)));
-        let working_columns = working_columns.collect::<SqlResult<Vec<_>>>()?;
-        let (id, first_shared) = (self.lowering.allocate_local_id(), self.shared_plans.len());
-        self.common_tables[index].definition = Definition::Shared { id, columns: working_columns.clone(), key: None };
-        let step = self.bind_body(terms[1], &[])?;
-        match self.common_tables[index].reference_count {
-            0 => return Ok(None),
-            1 => {}
-            _ => return Err(build_recursion_error(&alias.name, "must not appear more than once")),
-        }
-        let ([initial, step], columns) = self.align_operands("UNION", initial, step)?;
-        let mut pairs = columns.iter().zip(&working_columns);
-        if let Some((overall, working)) =
-            pairs.find(|(overall, working)| overall.scalar_type.get_oid() != working.scalar_type.get_oid())
-        {
-            let (name, initial_type, overall_type) = (&working.name, working.scalar_type, overall.scalar_type);
-            let message = format!(
-                "recursive column \"{name}\" has type {initial_type} in non-recursive term but type {overall_type} overall"
-            );
-            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
-        }
-        if initial.0.is_correlated() || step.0.is_correlated() {
-            return Err(SqlError::unsupported("a correlated WITH RECURSIVE query"));
-        }
-        let (initial, step) = (self.lowering.lower(initial.0, &initial.1)?, self.lowering.lower(step.0, &step.1)?);
-        let step = Box::new(self.attach_shared_plans(step, first_shared));
-        let columns = self.allocate_scope_columns(&columns);
-        let plan = RelationExpr::Recursive { id, initial: Box::new(initial), step, is_distinct: !is_all };
-        Ok(Some((Node::new_leaf(plan, list_ids(&columns), None), columns)))
-    }
-
-    /// Returns a new instance of the `WITH` query `name`, if one is visible.
-    pub(super) fn instantiate_common_table(&mut self, name: &str) -> SqlResult<Option<(Node, Vec<ScopeColumn>)>> {
-        let Some(index) = self.common_tables.iter().rposition(|table| table.name == name) else { return Ok(None) };
-        self.common_tables[index].reference_count += 1;
-        match self.common_tables[index].definition.clone() {
-            Definition::Shared { id, columns, key } => {
-                let plan = RelationExpr::LocalGet { id, arity: columns.len() };
-                Ok(Some(self.build_leaf(plan, &columns, key.as_deref())))
-            }
-            Definition::Correlated { table, frame_count } => {
-                let (inner_frames, later_tables) =
-                    (self.frames.split_off(frame_count), self.common_tables.split_off(index));
-                let instance = self.bind_common_table(&table)?;
-                self.frames.extend(inner_frames);
-                self.common_tables.extend(later_tables);
-                Ok(Some(instance))
-            }
-            Definition::Incomplete => Err(build_recursion_error(name, "must appear in the second term of a UNION")),
-        }
-    }
-}
-
-fn build_recursion_error(name: &str, requirement: &str) -> SqlError {
-    SqlError::new(SqlState(*b"42P19"), format!("recursive reference to query \"{name}\" {requirement}"))
 }
 
 /// Returns the multiset difference, as `EXCEPT ALL` does.

@@ -166,6 +166,15 @@ impl Binder<'_> {
             let is_timestamp = matches!(value.scalar_type, ScalarType::Timestamp | ScalarType::TimestampTz);
             binder.coerce_argument(value, if is_timestamp { ScalarType::MzTimestamp } else { ScalarType::Int8 }, clause)
         };
+        // PostgreSQL's rules would give the parameter of `AS OF $1 - 1` the type `integer`, which is too narrow.
+        if let Some(Expr::Binary { left, right, .. }) = time
+            && let (Expr::Parameter(index), Expr::Number(_)) | (Expr::Number(_), Expr::Parameter(index)) =
+                (&**left, &**right)
+            && let parameter @ Typed { scalar_type: ScalarType::Unknown, .. } =
+                self.bind_expression(&Expr::Parameter(*index))?
+        {
+            self.coerce(parameter, ScalarType::Int8, CastContext::Implicit)?;
+        }
         time.map(|time| self.bind_constant(time, clause, convert)).transpose()
     }
 

@@ -113,7 +113,7 @@ fn derive_facts(node: &Node) -> Facts {
         Node::Leaf { columns, key, .. } => Facts::new(key.clone(), columns.clone()),
         Node::Unary { input, operator } => derive_unary_facts(input, operator),
         Node::Join { kind, left, right, on } => derive_join_facts(*kind, left, right, on),
-        Node::Union { .. } => Facts::default(),
+        Node::Union { .. } | Node::Recursive(_) => Facts::default(),
     }
 }
 
@@ -134,10 +134,13 @@ fn derive_unary_facts(input: &Node, operator: &Operator) -> Facts {
                 facts.add_equality(id, source);
             }
         }
-        Operator::Window(window) if facts.identity.is_none() => {
+        Operator::Window(window) => {
             let partition_key: Option<Vec<_>> = window.partition_key.iter().map(ScalarExpr::as_column).collect();
             let row_number = window.functions.iter().find(|(_, function)| *function == WindowExpr::RowNumber);
-            facts.identity = partition_key.zip(row_number).map(|(key, (id, _))| [key, vec![*id]].concat());
+            if let Some(key) = partition_key.zip(row_number).map(|(key, (id, _))| [key, vec![*id]].concat()) {
+                let identity = facts.identity.get_or_insert_with(|| key.clone());
+                facts.dependencies.push((key, identity.clone()));
+            }
         }
         _ => {}
     }

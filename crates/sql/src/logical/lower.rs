@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use tidemark_expr::{AggregateKind, ColumnOrder, Comparison, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{SqlError, SqlResult};
 
-use super::{AggregateExpr, ColumnId, ColumnSet, Node, Operator, TopK, Window, reads_any};
+use super::{AggregateExpr, ColumnId, ColumnSet, Node, Operator, Recursive, TopK, Window, reads_any};
 
 /// The state that all conversions of one statement share.
 #[derive(Default)]
@@ -216,7 +216,23 @@ impl Lowering {
                 self.lower_join(kind, left, *right, on)
             }
             Node::Union { inputs, columns } => self.lower_union(inputs, &columns, domain),
+            Node::Recursive(recursive) => self.lower_recursive(*recursive, domain),
         }
+    }
+
+    fn lower_recursive(&mut self, recursive: Recursive, domain: Option<&Domain>) -> SqlResult<Lowered> {
+        let Recursive { terms: [initial, step], working_columns, columns, is_distinct } = recursive;
+        let initial = self.lower_node(initial.0, domain)?.project(&prepend_domain(domain, &initial.1))?;
+        let id = self.allocate_local_id();
+        let working = Lowered::new(
+            RelationExpr::LocalGet { id, arity: initial.arity },
+            &prepend_domain(domain, &working_columns),
+        );
+        let step =
+            self.lower_join(JoinKind::Inner, working, step.0, Vec::new())?.project(&prepend_domain(domain, &step.1))?;
+        let plan =
+            RelationExpr::Recursive { id, initial: Box::new(initial.plan), step: Box::new(step.plan), is_distinct };
+        Ok(Lowered::new(plan, &prepend_domain(domain, &columns)))
     }
 
     fn lower_union(

@@ -39,6 +39,18 @@ pub(crate) enum Node {
         inputs: Vec<(Node, Vec<ColumnId>)>,
         columns: Vec<ColumnId>,
     },
+    Recursive(Box<Recursive>),
+}
+
+/// `WITH RECURSIVE`. The second term is evaluated for each row of the previous iteration, like a `LATERAL` query.
+#[derive(Clone, Debug)]
+pub(crate) struct Recursive {
+    /// Both terms, each with the columns that it contributes to `columns`.
+    pub terms: [(Node, Vec<ColumnId>); 2],
+    /// The columns of the row of the previous iteration, which are free in the second term.
+    pub working_columns: Vec<ColumnId>,
+    pub columns: Vec<ColumnId>,
+    pub is_distinct: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -170,6 +182,7 @@ impl Node {
                 right.visit(visitor);
             }
             Self::Union { inputs, .. } => inputs.iter().for_each(|(input, _)| input.visit(visitor)),
+            Self::Recursive(recursive) => recursive.terms.iter().for_each(|(term, _)| term.visit(visitor)),
         }
         visitor(self);
     }
@@ -179,7 +192,7 @@ impl Node {
         match self {
             Self::Unary { operator, .. } => operator.list_scalars(),
             Self::Join { on, .. } => on.iter().collect(),
-            Self::Leaf { .. } | Self::Union { .. } => Vec::new(),
+            Self::Leaf { .. } | Self::Union { .. } | Self::Recursive(_) => Vec::new(),
         }
     }
 
@@ -197,6 +210,9 @@ impl Node {
                 scalars.extend(on);
             }
             Self::Union { inputs, .. } => inputs.iter_mut().for_each(|(input, _)| input.collect_scalars_mut(scalars)),
+            Self::Recursive(recursive) => {
+                recursive.terms.iter_mut().for_each(|(term, _)| term.collect_scalars_mut(scalars))
+            }
         }
     }
 
@@ -204,6 +220,7 @@ impl Node {
     pub fn list_columns(&self) -> Vec<ColumnId> {
         match self {
             Self::Leaf { columns, .. } | Self::Union { columns, .. } => columns.clone(),
+            Self::Recursive(recursive) => recursive.columns.clone(),
             Self::Unary { input, operator } => {
                 let mut columns = if operator.keeps_input_columns() { input.list_columns() } else { Vec::new() };
                 columns.extend(operator.list_own_columns());
@@ -231,6 +248,9 @@ impl Node {
             self.visit(&mut |node| match node {
                 Self::Leaf { columns, .. } | Self::Union { columns, .. } => remove_all(&mut free, columns),
                 Self::Unary { operator, .. } => remove_all(&mut free, &operator.list_own_columns()),
+                Self::Recursive(recursive) => {
+                    remove_all(&mut free, &[&recursive.columns[..], &recursive.working_columns].concat())
+                }
                 Self::Join { .. } => {}
             });
         }

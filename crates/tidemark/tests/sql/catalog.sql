@@ -24,4 +24,6 @@ SELECT (name || '')::regclass FROM (VALUES ('t'), (NULL)) z(name);
 SELECT 'missing'::regclass;
 SELECT 'missing'::text::regnamespace;
 SELECT set_config('application_name', 'script', false), 1;
+SELECT current_setting(name), current_setting(name || '.x', true) FROM (VALUES ('DateStyle'), (NULL)) z(name);
+SELECT current_setting(name) FROM (VALUES ('missing')) z(name);
 SELECT current_setting('application_name'), current_setting('missing.setting', true);

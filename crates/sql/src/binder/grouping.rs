@@ -1,0 +1,159 @@
+//! `GROUP BY`: the rewriting of expressions to the grouped columns, and grouping sets.
+
+use tidemark_expr::{AggregateExpr, ScalarExpr};
+use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
+
+use super::scope::{Scope, Step, attach_steps};
+use super::{Binder, Typed, count_nodes};
+use crate::ast::Expr;
+use crate::logical::{ColumnId, ColumnSet, Node, Operator};
+
+/// The result of `GROUPING` has one bit for each argument.
+const MAX_GROUPING_ARGUMENT_COUNT: usize = 31;
+
+fn build_grouping_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::GROUPING_ERROR, message)
+}
+
+impl Binder<'_> {
+    /// Binds `GROUPING(arguments)`.
+    pub(super) fn bind_grouping_call(&mut self, arguments: &[Expr]) -> SqlResult<Typed> {
+        let clause = self.get_frame().clause;
+        if !clause.allows_aggregates {
+            return Err(build_grouping_error(format!("grouping operations are not allowed in {}", clause.name)));
+        }
+        if !(1..=MAX_GROUPING_ARGUMENT_COUNT).contains(&arguments.len()) {
+            return Err(build_grouping_error(format!(
+                "GROUPING must have 1 to {MAX_GROUPING_ARGUMENT_COUNT} arguments"
+            )));
+        }
+        let arguments = self.bind_expressions(arguments)?.into_iter().map(|argument| argument.expression).collect();
+        let id = self.allocate_column(false);
+        self.get_frame().grouping_calls.push((id, arguments));
+        Ok(Typed::new(ScalarExpr::Column(id), ScalarType::Int4))
+    }
+
+    /// Groups `input` by each of `sets`, which are subsets of `keys`, and computes the aggregates of the frame.
+    pub(super) fn build_reduce(
+        &mut self,
+        input: Node,
+        keys: Vec<(ColumnId, ScalarExpr)>,
+        sets: &[ColumnSet],
+    ) -> SqlResult<Node> {
+        let frame = self.get_frame();
+        let mut input = attach_steps(input, std::mem::take(&mut frame.input_steps));
+        let (aggregates, calls) = (std::mem::take(&mut frame.aggregates), std::mem::take(&mut frame.grouping_calls));
+        let evaluate_calls = |set: &ColumnSet| -> SqlResult<Vec<_>> {
+            calls.iter().map(|(id, arguments)| Ok((*id, compute_grouping_mask(arguments, &keys, set)?))).collect()
+        };
+        if sets.len() == 1 {
+            let masks = evaluate_calls(&keys.iter().map(|(id, _)| *id).collect())?;
+            return Ok(input.apply(Operator::Reduce { keys, aggregates }).map(masks));
+        }
+        let scalars = || {
+            keys.iter()
+                .map(|(_, key)| key)
+                .chain(aggregates.iter().flat_map(|(_, call)| AggregateExpr::list_scalars(call)))
+        };
+        self.count_copies((count_nodes(scalars()) + calls.len()) * sets.len())?;
+        if !input.is_correlated() {
+            let read: ColumnSet = scalars().flat_map(ScalarExpr::list_columns).collect();
+            let needed = input.list_columns().into_iter().filter(|id| read.contains(id)).collect();
+            input = self.share_node(input, needed)?;
+        }
+        let ids = keys.iter().map(|(id, _)| *id).chain(aggregates.iter().map(|(id, _)| *id));
+        let columns: Vec<_> = ids.chain(calls.iter().map(|(id, _)| *id)).collect();
+        let mut inputs = Vec::new();
+        for set in sets {
+            let (present, absent): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(|(id, _)| set.contains(id));
+            let nulls = absent.into_iter().map(|(id, _)| (id, ScalarExpr::new_null())).collect();
+            let reduced =
+                self.copy_node(&input)?.apply(Operator::Reduce { keys: present, aggregates: aggregates.clone() });
+            inputs.push((reduced.map(nulls).map(evaluate_calls(set)?), columns.clone()));
+        }
+        Ok(Node::Union { inputs, columns })
+    }
+}
+
+/// Returns the value of `GROUPING(arguments)` in `set`: a bit for each argument that the set omits.
+fn compute_grouping_mask(
+    arguments: &[ScalarExpr],
+    keys: &[(ColumnId, ScalarExpr)],
+    set: &ColumnSet,
+) -> SqlResult<ScalarExpr> {
+    let mut mask = 0i64;
+    for argument in arguments {
+        let Some((id, _)) = keys.iter().find(|(_, key)| key == argument) else {
+            return Err(build_grouping_error(
+                "arguments to GROUPING must be grouping expressions of the associated query level",
+            ));
+        };
+        mask = mask << 1 | i64::from(!set.contains(id));
+    }
+    Ok(ScalarExpr::new_literal(mask))
+}
+
+/// Rewrites expressions over the input of a `GROUP BY` to expressions over its output.
+pub(super) struct Grouping<'a> {
+    pub scope: &'a Scope,
+    pub input_columns: ColumnSet,
+    pub keys: Vec<(ColumnId, ScalarExpr)>,
+    /// Whether there are several grouping sets, so that any key can be NULL in the output.
+    pub has_sets: bool,
+}
+
+impl Grouping<'_> {
+    pub fn rewrite(&mut self, expression: &mut ScalarExpr) -> SqlResult<()> {
+        if let Some((id, _)) = self.keys.iter().find(|(_, key)| key == expression) {
+            // A constant needs no column, and in a subquery a column would add a correlation.
+            if self.has_sets || !matches!(expression, ScalarExpr::Literal(_)) {
+                *expression = ScalarExpr::Column(*id);
+            }
+            return Ok(());
+        }
+        if let Some(id) = expression.as_column().filter(|id| self.input_columns.contains(id)) {
+            return self.add_dependent_column(id);
+        }
+        let mut result = Ok(());
+        expression.visit_children_mut(|child| {
+            if result.is_ok() {
+                result = self.rewrite(child);
+            }
+        });
+        result
+    }
+
+    pub fn rewrite_step(&mut self, step: &mut Step) -> SqlResult<()> {
+        let mut scalars = Vec::new();
+        match step {
+            Step::Subquery(node) => node.collect_scalars_mut(&mut scalars),
+            Step::Window(window) => {
+                scalars.extend(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key));
+                scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()));
+            }
+            Step::TableFunction(call) => scalars.extend(&mut call.arguments),
+        }
+        scalars.into_iter().try_for_each(|scalar| self.rewrite(scalar))
+    }
+
+    /// Adds the ungrouped column `id` to the keys if the primary key of its table is grouped.
+    fn add_dependent_column(&mut self, id: ColumnId) -> SqlResult<()> {
+        let is_grouped = |id: &ColumnId| !self.has_sets && self.keys.iter().any(|(key, _)| key == id);
+        let owner = self.scope.relations.iter().find_map(|relation| {
+            relation.columns.iter().find(|column| column.id == id).map(|column| (relation, column))
+        });
+        let name = match owner {
+            Some((relation, _)) if relation.primary_key.as_ref().is_some_and(|key| key.iter().all(is_grouped)) => {
+                self.keys.push((id, ScalarExpr::Column(id)));
+                return Ok(());
+            }
+            Some((relation, column)) => format!("{}.{}", relation.name.name, column.name),
+            None => {
+                self.scope.columns.iter().filter(|column| column.id == id).map(|column| column.name.as_str()).collect()
+            }
+        };
+        let message =
+            format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function");
+        Err(SqlError::new(SqlState::GROUPING_ERROR, message))
+    }
+}

@@ -1,0 +1,84 @@
+//! Calls that are rewritten to other calls before they are bound.
+
+use tidemark_repr::{ScalarType, SqlError, SqlResult};
+
+use super::{Binder, Typed};
+use crate::ast::{Expr, FunctionCall, ObjectName, WindowSpec};
+
+/// Functions that convert their only argument to JSON, which may be a whole row, and the type of that JSON.
+const JSON_FUNCTIONS: [(&str, &str); 5] = [
+    ("to_jsonb", "jsonb_build_object"),
+    ("jsonb_agg", "jsonb_build_object"),
+    ("to_json", "json_build_object"),
+    ("row_to_json", "json_build_object"),
+    ("json_agg", "json_build_object"),
+];
+
+/// Window functions in terms of `$1` = `rank()`, `$2` = `row_number()`, `$3` = the number of rows through the last
+/// peer, `$4` = the number of rows, and `$5` = the argument.
+const DISTRIBUTIONS: [(&str, usize, &str); 3] = [
+    ("percent_rank", 0, "($1 - 1)::float8 / greatest($4 - 1, 1)"),
+    ("cume_dist", 0, "$3::float8 / $4"),
+    // The first `$4 % $5` buckets have one more row than the others.
+    (
+        "ntile",
+        1,
+        "CASE WHEN $2 <= $4 % $5 * ($4 / $5 + 1) THEN ($2 - 1) / ($4 / $5 + 1) + 1 \
+         ELSE ($2 - 1 - $4 % $5) / ($4 / $5) + 1 END::int4",
+    ),
+];
+
+impl Binder<'_> {
+    /// If `call` converts a whole row to JSON, returns the call with an object of the row's columns instead.
+    pub(super) fn rewrite_row_to_json(&self, call: &FunctionCall) -> SqlResult<Option<FunctionCall>> {
+        let Some((_, constructor)) = JSON_FUNCTIONS.iter().find(|(name, _)| *name == call.name) else {
+            return Ok(None);
+        };
+        let name = match &call.arguments[..] {
+            [Expr::Wildcard(Some(name))] => name.clone(),
+            [Expr::Column { relation: None, name }] if self.find_column_in_frames(name)?.is_none() => {
+                ObjectName { schema: None, name: name.clone() }
+            }
+            _ => return Ok(None),
+        };
+        let Ok(relation) = self.resolve_relation(&name) else { return Ok(None) };
+        // The row that an outer join adds is NULL as a whole, which its columns cannot express.
+        if relation.columns.iter().any(|column| self.columns[column.id].is_null_extended) {
+            return Err(SqlError::unsupported("a whole-row reference to the nullable side of an outer join"));
+        }
+        let members = relation.columns.iter().flat_map(|column| {
+            [
+                Expr::String(column.name.clone()),
+                Expr::Column { relation: Some(name.clone()), name: column.name.clone() },
+            ]
+        });
+        let arguments = vec![Expr::new_call(constructor, members.collect())];
+        Ok(Some(FunctionCall { name: call.name.replace("row_to_json", "to_json"), arguments, ..call.clone() }))
+    }
+
+    /// Binds `call` if it is one of the window functions that derive from ranks and counts.
+    pub(super) fn bind_distribution(&mut self, call: &FunctionCall, spec: &WindowSpec) -> SqlResult<Option<Typed>> {
+        let is_match = |(name, argument_count, _): &&(&str, usize, &str)| {
+            *name == call.name && *argument_count == call.arguments.len()
+        };
+        let Some((_, _, body)) = DISTRIBUTIONS.iter().find(is_match) else { return Ok(None) };
+        super::function::refuse_aggregate_clauses(call)?;
+        let mut arguments = Vec::new();
+        for (name, frame) in
+            [("rank", None), ("row_number", None), ("count", None), ("count", Some(super::window::WHOLE_FRAME))]
+        {
+            let operand = FunctionCall { name: name.to_owned(), has_star: name == "count", ..FunctionCall::default() };
+            arguments.push(self.bind_window_function(&operand, &WindowSpec { frame, ..spec.clone() })?);
+        }
+        for argument in &call.arguments {
+            let count = self.bind_constant(argument, "ntile", |binder, value| {
+                binder.coerce_argument(value, ScalarType::Int4, "ntile")
+            })?;
+            if count.as_literal().and_then(|datum| datum.as_int()).is_none_or(|count| count <= 0) {
+                return Err(SqlError::unsupported("ntile with an argument that is not a positive constant"));
+            }
+            arguments.push(Typed::new(count, ScalarType::Int4));
+        }
+        self.expand_macro(body, arguments).map(Some)
+    }
+}

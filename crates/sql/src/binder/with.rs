@@ -1,0 +1,199 @@
+//! `WITH` queries. An uncorrelated one is computed once, however often it is read.
+
+use std::rc::Rc;
+
+use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr, find_common_type};
+use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
+
+use super::Binder;
+use super::query::find_key_indexes;
+use super::scope::{ScopeColumn, list_ids, rename_columns};
+use crate::ast::{self, QueryBody, SetOperator, With};
+use crate::logical::{ColumnSet, Node, Operator, Recursive};
+
+/// A visible `WITH` query.
+pub(super) struct CommonTable {
+    name: String,
+    definition: Definition,
+    reference_count: usize,
+}
+
+#[derive(Clone)]
+enum Definition {
+    /// A shared plan. `key` holds indexes into `columns`.
+    Shared { id: LocalId, columns: Vec<Column>, key: Option<Vec<usize>> },
+    /// A correlated query, which is bound again at each reference in the first `frame_count` frames.
+    Correlated { table: Rc<ast::CommonTable>, is_recursive: bool, frame_count: usize },
+    /// Inside the recursive term, one row of the previous iteration.
+    WorkingRow(Vec<ScopeColumn>),
+    /// A query under `WITH RECURSIVE` whose columns are not known yet.
+    Incomplete,
+}
+
+impl Binder<'_> {
+    /// Makes the queries of `with` visible until `common_tables` is truncated.
+    pub(super) fn bind_with(&mut self, with: &With) -> SqlResult<()> {
+        let first = self.common_tables.len();
+        for table in &with.tables {
+            let name = table.alias.name.clone();
+            if self.common_tables[first..].iter().any(|existing| existing.name == name) {
+                let message = format!("WITH query name \"{name}\" specified more than once");
+                return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
+            }
+            self.count_relation()?;
+            let (node, columns) =
+                if with.is_recursive { self.bind_recursive_table(table)? } else { self.bind_common_table(table)? };
+            let definition = if node.is_correlated() {
+                Definition::Correlated {
+                    table: Rc::new(table.clone()),
+                    is_recursive: with.is_recursive,
+                    frame_count: self.frames.len(),
+                }
+            } else {
+                let key = find_key_indexes(&node, &columns);
+                let (id, plan) = (self.lowering.allocate_local_id(), self.lowering.lower(node, &list_ids(&columns))?);
+                self.shared_plans.push((id, plan));
+                Definition::Shared { id, columns: self.describe_columns(&columns), key }
+            };
+            self.common_tables.push(CommonTable { name, definition, reference_count: 0 });
+        }
+        Ok(())
+    }
+
+    fn describe_columns(&self, columns: &[ScopeColumn]) -> Vec<Column> {
+        let describe = |column: &ScopeColumn| Column {
+            nullable: self.columns[column.id].is_nullable,
+            ..Column::new(&column.name, column.scalar_type)
+        };
+        columns.iter().map(describe).collect()
+    }
+
+    fn bind_common_table(&mut self, table: &ast::CommonTable) -> SqlResult<(Node, Vec<ScopeColumn>)> {
+        let (node, mut columns) = self.bind_typed_query(&table.query)?.into_relation();
+        rename_columns(&mut columns, &table.alias)?;
+        Ok((node, columns))
+    }
+
+    fn bind_recursive_table(&mut self, table: &ast::CommonTable) -> SqlResult<(Node, Vec<ScopeColumn>)> {
+        let index = self.common_tables.len();
+        self.common_tables.push(CommonTable {
+            name: table.alias.name.clone(),
+            definition: Definition::Incomplete,
+            reference_count: 0,
+        });
+        let recursion = match &table.query.body {
+            QueryBody::SetOperation { operator: SetOperator::Union, is_all, left, right }
+                if !table.query.has_finishing() =>
+            {
+                self.bind_with(&table.query.with)?;
+                self.bind_recursion(index, &table.alias, [left, right], *is_all)?
+            }
+            _ => None,
+        };
+        self.common_tables.truncate(index + 1);
+        self.common_tables[index].definition = Definition::Incomplete;
+        let result = recursion.map_or_else(|| self.bind_common_table(table), Ok);
+        self.common_tables.truncate(index);
+        result
+    }
+
+    /// Binds the two `terms` of the common table at `index`. Returns `None` if the second does not read the table.
+    fn bind_recursion(
+        &mut self,
+        index: usize,
+        alias: &ast::Alias,
+        terms: [&QueryBody; 2],
+        is_all: bool,
+    ) -> SqlResult<Option<(Node, Vec<ScopeColumn>)>> {
+        let mut initial = self.bind_body(terms[0], &[])?;
+        rename_columns(&mut initial.columns, alias)?;
+        let mut working = Vec::new();
+        for column in &initial.columns {
+            working.push(Column::new(&column.name, find_common_type("UNION", &[column.scalar_type])?));
+        }
+        let working = self.allocate_scope_columns(&working);
+        self.common_tables[index].definition = Definition::WorkingRow(working.clone());
+        let step = self.bind_body(terms[1], &[])?;
+        match self.common_tables[index].reference_count {
+            0 => return Ok(None),
+            1 => {}
+            _ => return Err(build_recursion_error(&alias.name, "must not appear more than once")),
+        }
+        let (terms, columns) = self.align_operands("UNION", initial, step)?;
+        check_recursive_types(&working, &columns)?;
+        let working_columns = list_ids(&working);
+        if !is_linear(&terms[1].0, &working_columns.iter().copied().collect(), !is_all) {
+            return Err(build_recursion_error(&alias.name, "must appear only below filters, joins and select lists"));
+        }
+        let columns = self.allocate_scope_columns(&columns);
+        let recursive = Recursive { terms, working_columns, columns: list_ids(&columns), is_distinct: !is_all };
+        Ok(Some((Node::Recursive(Box::new(recursive)), columns)))
+    }
+
+    /// Returns a new instance of the `WITH` query `name`, if one is visible.
+    pub(super) fn instantiate_common_table(&mut self, name: &str) -> SqlResult<Option<(Node, Vec<ScopeColumn>)>> {
+        let Some(index) = self.common_tables.iter().rposition(|table| table.name == name) else { return Ok(None) };
+        self.common_tables[index].reference_count += 1;
+        match self.common_tables[index].definition.clone() {
+            Definition::Shared { id, columns, key } => {
+                let plan = RelationExpr::LocalGet { id, arity: columns.len() };
+                Ok(Some(self.build_leaf(plan, &columns, key.as_deref())))
+            }
+            Definition::Correlated { table, is_recursive, frame_count } => {
+                let (inner_frames, later_tables) =
+                    (self.frames.split_off(frame_count), self.common_tables.split_off(index));
+                let instance =
+                    if is_recursive { self.bind_recursive_table(&table)? } else { self.bind_common_table(&table)? };
+                self.frames.extend(inner_frames);
+                self.common_tables.extend(later_tables);
+                Ok(Some(instance))
+            }
+            Definition::WorkingRow(working) => {
+                let (mut columns, mut values) = (Vec::new(), Vec::new());
+                for column in working {
+                    self.record_representation(column.id, column.scalar_type)?;
+                    let id = self.allocate_column(true);
+                    values.push((id, ScalarExpr::Column(column.id)));
+                    columns.push(ScopeColumn { id, ..column });
+                }
+                Ok(Some((Node::new_unit().map(values), columns)))
+            }
+            Definition::Incomplete => Err(build_recursion_error(name, "must appear in the second term of a UNION")),
+        }
+    }
+}
+
+fn build_recursion_error(name: &str, requirement: &str) -> SqlError {
+    SqlError::new(SqlState(*b"42P19"), format!("recursive reference to query \"{name}\" {requirement}"))
+}
+
+fn check_recursive_types(working: &[ScopeColumn], overall: &[Column]) -> SqlResult<()> {
+    for (ScopeColumn { name, scalar_type, .. }, Column { scalar_type: overall, .. }) in working.iter().zip(overall) {
+        if scalar_type != overall {
+            let message = format!(
+                "recursive column \"{name}\" has type {scalar_type} in non-recursive term but type {overall} overall"
+            );
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the result of `term` for a table is the union of its results for each `working` row.
+fn is_linear(term: &Node, working: &ColumnSet, is_distinct: bool) -> bool {
+    let reads_working = |node: &Node| !node.list_free_columns().is_disjoint(working);
+    match term {
+        Node::Unary { input, operator: Operator::Map(_) } if !reads_working(input) => true,
+        Node::Unary { input, operator: Operator::Map(_) | Operator::Filter(_) | Operator::FlatMap { .. } } => {
+            is_linear(input, working, is_distinct)
+        }
+        Node::Unary { input, operator: Operator::Distinct(_) } => is_distinct && is_linear(input, working, is_distinct),
+        Node::Join { kind: JoinKind::Inner, right, .. } if reads_working(right) => {
+            is_linear(right, working, is_distinct)
+        }
+        Node::Join { kind, left, .. } => {
+            *kind != JoinKind::Full && reads_working(left) && is_linear(left, working, is_distinct)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,89 @@
+//! The catalog as a replicated state machine.
+
+use tidemark_repr::SqlState;
+use tidemark_sql::{Catalog, CatalogOp, Plan, build_system_rows, get_system_columns};
+
+use crate::Session;
+
+const VIEWS: &str = "
+    CREATE VIEW heavy AS SELECT * FROM shipments WHERE weight > 10 AND carrier NOT IN (SELECT shipment FROM notes);
+    CREATE MATERIALIZED VIEW loads AS SELECT carrier, sum(weight), rank() OVER (ORDER BY count(*)) FROM heavy GROUP BY 1;
+    CREATE INDEX ON loads (sum);
+    ALTER TABLE notes ADD COLUMN is_open bool DEFAULT true;
+    CREATE ROLE reader IN ROLE pg_read_all_data";
+
+fn bind_operations(session: &Session, text: &str) -> Vec<CatalogOp> {
+    let Plan::Ddl(ddl) = session.bind_statement(text).plan else { panic!("{text} is not DDL") };
+    ddl.operations
+}
+
+#[test]
+fn the_catalog_survives_both_encodings() {
+    let mut session = Session::new();
+    session.execute(VIEWS).unwrap();
+    let catalog = session.catalog;
+    assert_eq!(postcard::from_bytes::<Catalog>(&postcard::to_stdvec(&catalog).unwrap()).unwrap(), catalog);
+    assert_eq!(rmp_serde::from_slice::<Catalog>(&rmp_serde::to_vec_named(&catalog).unwrap()).unwrap(), catalog);
+}
+
+#[test]
+fn a_cascade_follows_plain_views_and_removes_indexes() {
+    let mut session = Session::new();
+    session.execute(VIEWS).unwrap();
+    let [loads, shipments, notes] = ["loads", "shipments", "notes"].map(|name| session.get_item(name).id);
+    assert_eq!(session.catalog.list_base_tables(loads), [shipments, notes].into());
+    assert_eq!(session.catalog.list_indexes(loads).count(), 1);
+    let error = session.assert_error("DROP TABLE notes", "2BP01", "table notes");
+    assert_eq!(error.detail.as_deref(), Some("view heavy depends on table notes"));
+    session.assert_error("DROP CLUSTER first", "2BP01", "cluster first");
+    session.execute("DROP TABLE notes CASCADE; CREATE TABLE loads (a int)").unwrap();
+    let names: Vec<_> = session.catalog.list_items().map(|item| item.name.item.as_str()).collect();
+    assert_eq!(names, ["shipments", "carriers", "loads"]);
+    assert_eq!(session.catalog.list_indexes(loads).count(), 0);
+    assert!(session.get_item("loads").id > loads);
+}
+
+#[test]
+fn an_operation_is_validated_again_after_a_concurrent_change() {
+    for (text, concurrent, state) in [
+        ("CREATE VIEW v AS TABLE notes", "DROP TABLE notes; CREATE TABLE notes (a int)", SqlState::UNDEFINED_TABLE),
+        ("CREATE VIEW v AS TABLE notes", "CREATE TABLE v (a int)", SqlState::DUPLICATE_TABLE),
+        ("CREATE MATERIALIZED VIEW v IN CLUSTER second AS SELECT 1", "DROP CLUSTER second", SqlState::UNDEFINED_OBJECT),
+        ("DROP TABLE carriers, notes", "CREATE VIEW v AS TABLE notes", SqlState::DEPENDENT_OBJECTS_STILL_EXIST),
+        ("ALTER TABLE notes ADD a int, ADD b int", "ALTER TABLE notes ADD b text", SqlState::DUPLICATE_COLUMN),
+    ] {
+        let mut session = Session::new();
+        let operations = bind_operations(&session, text);
+        session.execute(concurrent).unwrap();
+        let before = session.catalog.clone();
+        assert_eq!(session.catalog.apply_all(&operations, 1).unwrap_err().state, state, "{text}");
+        assert_eq!(session.catalog, before, "{text}");
+    }
+}
+
+#[test]
+fn a_version_requirement_fails_after_any_change() {
+    let mut session = Session::new();
+    let requirement = CatalogOp::RequireVersion(session.catalog.get_version());
+    session.catalog.apply(&requirement, 1).unwrap();
+    session.execute("CREATE SCHEMA other").unwrap();
+    assert_eq!(session.catalog.apply(&requirement, 1).unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+}
+
+#[test]
+fn every_system_relation_has_rows_of_its_own_arity() {
+    let mut session = Session::new();
+    session.execute(VIEWS).unwrap();
+    let mut relation_count = 0;
+    for class in build_system_rows(&session.catalog, "pg_catalog.pg_class").unwrap() {
+        for schema in ["pg_catalog", "information_schema", "tidemark"] {
+            let name = format!("{schema}.{}", class.get_datum(1).as_text().unwrap());
+            let Some(columns) = get_system_columns(&name) else { continue };
+            relation_count += 1;
+            for row in build_system_rows(&session.catalog, &name).unwrap_or_default() {
+                assert_eq!(row.count_columns(), columns.len(), "{name}");
+            }
+        }
+    }
+    assert!(relation_count > 40);
+}

@@ -1,0 +1,112 @@
+//! Statements that are too large or too deep fail with an error that names the limit.
+
+use tidemark_sql::limits::*;
+
+use crate::Session;
+
+/// Returns `template` with `{}` replaced by itself `depth` times, and by `innermost` in the end.
+fn nest(template: &str, innermost: &str, depth: usize) -> String {
+    let (prefix, suffix) = template.split_once("{}").unwrap();
+    format!("{}{innermost}{}", prefix.repeat(depth), suffix.repeat(depth))
+}
+
+/// Ways to nest, as a statement around the nested part, a template and its innermost value.
+const NESTINGS: &[(&str, &str, &str)] = &[
+    ("SELECT {}", "({})", "1"),
+    ("SELECT {}", "{} + 1", "1"),
+    ("SELECT {}", "({} + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1)", "1"),
+    ("SELECT {}", "- {}", "$1::int"),
+    ("SELECT {}", "NOT {}", "true"),
+    ("SELECT {}", "{}::text", "1"),
+    ("SELECT {}", "abs({})", "1"),
+    ("SELECT {}", "CASE WHEN $1 THEN {} END", "1"),
+    ("SELECT {}", "(SELECT {})", "1"),
+    ("SELECT {}", "EXISTS (SELECT FROM notes WHERE {})", "true"),
+    ("{}", "({})", "SELECT 1"),
+    ("{}", "{} UNION SELECT 1", "SELECT 1"),
+    ("{}", "SELECT * FROM ({}) z", "SELECT 1"),
+    ("{}", "WITH w AS ({}) TABLE w", "SELECT 1"),
+    ("{}", "EXPLAIN {}", "SELECT 1"),
+    ("SELECT FROM {}", "{} CROSS JOIN (SELECT)", "notes"),
+    ("SELECT FROM {}", "(SELECT) LEFT JOIN {} ON true", "notes"),
+    ("SELECT 1 GROUP BY {}", "GROUPING SETS ({})", "()"),
+];
+
+#[test]
+fn deep_nesting_is_refused() {
+    let mut session = Session::new();
+    for (statement, template, innermost) in NESTINGS {
+        let text = statement.replace("{}", &nest(template, innermost, 20_000));
+        session.assert_error(&text, "54001", &format!("{MAX_NESTING_DEPTH} levels"));
+    }
+}
+
+/// Test threads have stacks of 2 MiB, and the threads of a node have larger ones.
+#[test]
+fn the_deepest_accepted_nesting_fits_the_stack() {
+    let mut session = Session::new();
+    for (statement, template, innermost) in NESTINGS.iter().filter(|nesting| !nesting.1.starts_with("EXPLAIN")) {
+        let is_accepted =
+            |depth: &usize| session.execute(&statement.replace("{}", &nest(template, innermost, *depth))).is_ok();
+        let deepest = (1..).take_while(is_accepted).last();
+        assert!(deepest >= Some(15), "{template} nests {deepest:?} times");
+    }
+}
+
+#[test]
+fn long_flat_lists_are_accepted() {
+    let mut session = Session::new();
+    for (statement, item) in [
+        ("SELECT 1 FROM carriers WHERE id IN (0{})", ", 1"),
+        ("SELECT 1 FROM carriers WHERE id = 0{}", " OR id = 1"),
+        ("SELECT CASE id{} END FROM carriers", " WHEN 1 THEN 2"),
+        ("INSERT INTO carriers VALUES (0, ''){}", ", (1, 'a')"),
+    ] {
+        session.execute(&statement.replace("{}", &item.repeat(5000))).unwrap();
+    }
+}
+
+#[test]
+fn exponential_expansion_is_refused() {
+    let mut session = Session::new();
+    for template in [
+        "({} BETWEEN false AND true)",
+        "CASE {} WHEN true THEN true WHEN false THEN false END",
+        "(({}, 1) < (true, 2))",
+    ] {
+        session.assert_error(&format!("SELECT {}", nest(template, "$1::bool", 40)), "54001", "expanded plan nodes");
+    }
+    let correlated = nest("SELECT shipment FROM notes WHERE note = name AND shipment NOT IN ({})", "SELECT 1", 30);
+    session.assert_error(&format!("SELECT ({correlated}) FROM carriers"), "54001", "limit");
+    session.assert_error("SELECT 1 FROM notes GROUP BY CUBE (1, 1, 1, 1, 1, 1, 1, 1, 1)", "54001", "grouping sets");
+}
+
+#[test]
+fn stacked_views_are_bounded_in_size_and_height() {
+    for (query, unit) in
+        [("TABLE {} UNION ALL TABLE {}", "expanded plan nodes"), ("SELECT DISTINCT * FROM {}", "levels of nesting")]
+    {
+        let mut session = Session::new();
+        let views = (0..MAX_PLAN_DEPTH)
+            .map(|index| format!("CREATE VIEW v{} AS {};", index + 1, query.replace("{}", &format!("v{index}"))));
+        session.assert_error(
+            &format!("CREATE VIEW v0 AS TABLE carriers; {}", views.collect::<String>()),
+            "54001",
+            unit,
+        );
+    }
+}
+
+#[test]
+fn large_statements_are_refused() {
+    let mut session = Session::new();
+    session.assert_error(&" ".repeat(MAX_STATEMENT_BYTES + 1), "54000", &format!("{MAX_STATEMENT_BYTES} bytes"));
+    session.assert_error(&"+".repeat(MAX_TOKEN_COUNT + 1), "54000", "tokens");
+    session.assert_error("SELECT $65536", "54000", "65535 parameters");
+    session.assert_error(&format!("SELECT 1{}", ", 1".repeat(1600)), "54000", "1600 columns");
+    session.assert_error(
+        &format!("SELECT FROM notes{}", ", (SELECT)".repeat(MAX_RELATION_COUNT)),
+        "54001",
+        "relations",
+    );
+}
