@@ -9,6 +9,7 @@ use std::path::PathBuf;
 
 use tokio_postgres::Client;
 
+use crate::mutation::Mutator;
 use crate::pair::{Answer, Pair, classify_error, fetch_answer, sort_answer};
 use crate::sqllogictest::list_files;
 use crate::views::MaintainedViews;
@@ -19,6 +20,13 @@ use crate::{Endpoints, Report};
 pub struct Config {
     /// A file, or a directory that is searched recursively for `*.sql`.
     pub path: PathBuf,
+    /// Also compares this many mutations of each script's queries, at `-- views: on`. Some of them leave the
+    /// choice of rows or of an error open, so each difference needs a review.
+    #[arg(long, default_value_t = 0)]
+    pub mutation_count: u64,
+    /// The seed of the mutations.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
 }
 
 /// Runs every script in a schema of its own.
@@ -26,7 +34,7 @@ pub async fn run_suite(endpoints: &Endpoints, config: &Config) -> anyhow::Result
     let mut report = Report::default();
     for path in list_files(&config.path, &["sql"])? {
         let pair = Pair::connect(endpoints, "script".to_owned()).await?;
-        run_script(&pair, &std::fs::read_to_string(path)?, &mut report).await?;
+        run_script(&pair, &std::fs::read_to_string(path)?, config, &mut report).await?;
         pair.drop_schema().await?;
     }
     Ok(report)
@@ -41,16 +49,18 @@ pub fn split_statements(text: &str) -> Vec<String> {
     text.split(";\n").map(remove_comments).collect()
 }
 
-async fn run_script(pair: &Pair, text: &str, report: &mut Report) -> anyhow::Result<()> {
+async fn run_script(pair: &Pair, text: &str, config: &Config, report: &mut Report) -> anyhow::Result<()> {
     let (mut views, mut creates_views) = (MaintainedViews::default(), false);
     for chunk in text.split(";\n") {
         if chunk.contains("-- views: ") {
             views.drop_views(&pair.tidemark).await?;
             creates_views = chunk.contains("-- views: on");
+            if creates_views && config.mutation_count > 0 {
+                compare_mutations(pair, text, config, report).await?;
+            }
         }
         let sql = &remove_comments(chunk);
-        let is_query = ["SELECT", "WITH", "VALUES", "TABLE", "("].iter().any(|keyword| sql.starts_with(keyword));
-        let is_write = ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.starts_with(keyword));
+        let (is_query, is_write) = (is_query(sql), is_write(sql));
         let is_valid = !sql.is_empty() && compare_statement(pair, sql, is_query || is_write, report).await?;
         if is_write {
             report.change_count += 1;
@@ -60,6 +70,33 @@ async fn run_script(pair: &Pair, text: &str, report: &mut Report) -> anyhow::Res
         }
     }
     Ok(())
+}
+
+fn is_write(sql: &str) -> bool {
+    ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.contains(keyword))
+}
+
+fn is_query(sql: &str) -> bool {
+    ["SELECT", "WITH", "VALUES", "TABLE", "("].iter().any(|keyword| sql.starts_with(keyword)) && !is_write(sql)
+}
+
+/// Compares the mutations that PostgreSQL executes and Tidemark supports. No mutation may cause an internal error.
+async fn compare_mutations(pair: &Pair, text: &str, config: &Config, report: &mut Report) -> anyhow::Result<()> {
+    pair.execute_on_both("SET statement_timeout = '2s'").await?;
+    let statements = split_statements(text);
+    let mut mutator = Mutator::new(statements.iter().map(String::as_str).filter(|sql| is_query(sql)), config.seed);
+    for sql in (0..config.mutation_count).map(|_| mutator.generate_statement()) {
+        let (expected, actual) =
+            tokio::try_join!(fetch_answer(&pair.postgres, &sql), fetch_answer(&pair.tidemark, &sql))?;
+        let state = actual.as_ref().err().map_or("", |failure| &failure.state);
+        if (expected.is_err() || state == "0A000") && !state.starts_with("XX") {
+            report.skipped_count += 1;
+        } else {
+            report.query_count += 1;
+            report.compare_answers(&sql, &sort_answer(expected), &sort_answer(actual));
+        }
+    }
+    pair.execute_on_both("RESET statement_timeout").await
 }
 
 /// Returns whether both servers executed `sql` with the same result.

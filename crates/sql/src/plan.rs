@@ -233,6 +233,8 @@ pub struct CopyOptions {
     pub force_not_null: Vec<usize>,
     /// The `ENCODING` option as given.
     pub encoding: Option<String>,
+    /// The `DATESTYLE` option: whether the day precedes the month in input such as `01/02/2030`.
+    pub is_day_first: Option<bool>,
 }
 
 /// A `SUBSCRIBE`. The statement's columns are `mz_timestamp`, `mz_progressed` (with `PROGRESS`), `mz_diff` or

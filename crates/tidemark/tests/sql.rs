@@ -41,7 +41,10 @@ fn get_script_directory() -> PathBuf {
 async fn scripts_give_the_answers_of_postgres() {
     let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
     let endpoints = Endpoints { tidemark: cluster.get_url(0), postgres: postgres.get_url() };
-    let report = scripts::run_suite(&endpoints, &scripts::Config { path: get_script_directory() }).await.unwrap();
+    let report =
+        scripts::run_suite(&endpoints, &scripts::Config { path: get_script_directory(), mutation_count: 0, seed: 0 })
+            .await
+            .unwrap();
     assert!(report.differences.is_empty() && report.view_read_count > 500, "{report}");
 }
 

@@ -20,6 +20,7 @@ fn build_options(format: CopyFormat) -> CopyOptions {
         force_null: Vec::new(),
         force_not_null: Vec::new(),
         encoding: None,
+        is_day_first: None,
     }
 }
 

@@ -96,6 +96,7 @@ impl CopyOptions {
             force_null: Vec::new(),
             force_not_null: Vec::new(),
             encoding: None,
+            is_day_first: None,
         }
     }
 }
@@ -118,6 +119,13 @@ fn resolve_options(list: &OptionList, columns: &[&str], is_input: bool) -> SqlRe
             "quote" => options.quote = get_byte(name, value)?,
             "null" => options.null = get_text(name, value)?.to_owned(),
             "encoding" => options.encoding = Some(get_text(name, value)?.to_owned()),
+            "datestyle" => {
+                options.is_day_first = Some(match get_text(name, value)?.to_ascii_uppercase().as_str() {
+                    "DMY" => true,
+                    "MDY" => false,
+                    other => return Err(build_option_error(format!("COPY datestyle \"{other}\" must be DMY or MDY"))),
+                });
+            }
             "header" => {
                 options.must_match_header =
                     is_input && get_text(name, value).is_ok_and(|text| text.eq_ignore_ascii_case("match"));
@@ -139,6 +147,7 @@ fn check_option_applies(name: &str, format: CopyFormat, is_input: bool) -> SqlRe
         // There is no vacuum, so every row is as good as frozen.
         "changes" | "freeze" => (true, is_input),
         "delimiter" | "null" | "header" => (format != CopyFormat::Binary, true),
+        "datestyle" => (format != CopyFormat::Binary, is_input),
         "quote" | "escape" => (format == CopyFormat::Csv, true),
         "force_quote" => (format == CopyFormat::Csv, !is_input),
         "force_null" | "force_not_null" => (format == CopyFormat::Csv, is_input),

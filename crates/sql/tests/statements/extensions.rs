@@ -97,6 +97,9 @@ fn copy_options_have_the_defaults_of_their_format() {
         (plan.options.format, plan.options.delimiter, plan.options.force_quote),
         (CopyFormat::Csv, b';', vec![0, 1])
     );
+    let plan = session.bind_statement("COPY notes FROM STDIN (DATESTYLE dmy)").plan;
+    assert!(matches!(plan, Plan::CopyFrom(plan) if plan.options.is_day_first == Some(true)));
+    session.assert_error("COPY notes FROM STDIN (DATESTYLE 'YMD')", "22023", "DMY or MDY");
     session.assert_error("COPY notes FROM STDIN WITH (CHANGES)", "42P10", "primary key");
     session.assert_error("COPY notes FROM STDIN (FORMAT csv, DELIMITER '\"')", "22023", "must be different");
     session.assert_error("COPY notes FROM STDIN (NULL 'a', NULL 'b')", "42601", "more than once");
