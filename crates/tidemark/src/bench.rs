@@ -127,7 +127,7 @@ pub async fn run_demo(options: DemoOptions) -> anyhow::Result<()> {
     let fsync_ms = tidemark_bench::measure_fsync_ms(directory.path())?;
     let core_count = std::thread::available_parallelism()?;
     eprintln!("Starting a local cluster in {} ({core_count} cores, fsync {fsync_ms:.2} ms)", up.data_dir.display());
-    let cluster = LocalCluster::start(&up).await?;
+    let mut cluster = LocalCluster::start(&up).await?;
     let target = Target { addresses: cluster.sql_addresses[paused_frontend_count..].to_vec(), password: None };
     let benchmark = async {
         install_workload(&target, &profile).await?;
@@ -137,7 +137,7 @@ pub async fn run_demo(options: DemoOptions) -> anyhow::Result<()> {
     };
     let result = tokio::select! {
         result = benchmark => result,
-        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+        () = cluster.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
     };
     if options.keep && result.is_ok() {
         return cluster.serve_until_signal().await;

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use tidemark_rpc::control::ControlConfig;
-use tidemark_rpc::{ControlClient, Network, NetworkConfig, NodeCredentials, RpcClient, Service};
+use tidemark_rpc::control::{ControlConfig, Registration};
+use tidemark_rpc::{ControlClient, Network, NetworkConfig, NodeContext, NodeCredentials, Role, RpcClient, Service};
 
 /// The default data directory of `tidemark up`.
 pub const DEFAULT_DATA_DIRECTORY: &str = "tidemark-data";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const CERTIFICATES_HINT: &str = "a deployment with certificates requires --certificates-dir";
 
 /// The identity of a deployment. Every node serves it and stores it in its data directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,7 +33,8 @@ impl Deployment {
         let network =
             Network::bind(NetworkConfig { credentials, ..NetworkConfig::for_loopback("discovery", "") }).await?;
         let client = RpcClient::<(), Self>::new(&network, address, Service::Discovery);
-        Ok(tokio::time::timeout(CONNECT_TIMEOUT, client.call(())).await.context("discovery timed out")??)
+        let result = tokio::time::timeout(CONNECT_TIMEOUT, client.call(())).await.context("discovery timed out")?;
+        result.with_context(|| format!("no node answered at {address}; {CERTIFICATES_HINT}"))
     }
 }
 
@@ -46,24 +48,54 @@ pub struct TargetOptions {
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
     /// The directory that `tidemark certificates` created.
-    #[arg(long)]
+    #[arg(long, env = "TIDEMARK_CERTIFICATES_DIR")]
     certificates_dir: Option<PathBuf>,
 }
 
 impl TargetOptions {
-    /// Connects to the coordinators without registering a node.
-    pub async fn connect(&self) -> anyhow::Result<ControlClient> {
+    /// Finds the deployment, and opens a loopback port from which a tool can call its nodes.
+    pub async fn bind_network(&self) -> anyhow::Result<(Network, Deployment)> {
         let credentials = self.certificates_dir.as_deref().map(NodeCredentials::load).transpose()?;
-        let Deployment { deployment_id, coordinator_addresses } = match &self.address {
+        let deployment = match &self.address {
             Some(address) => Deployment::discover(address, credentials.clone()).await?,
             None => crate::files::read_json(&Deployment::get_path(&self.data_dir))
                 .context("no deployment found; pass --data-dir or --address")?,
         };
-        let addresses = coordinator_addresses.join(", ");
-        let network =
-            Network::bind(NetworkConfig { credentials, ..NetworkConfig::for_loopback("tool", &deployment_id) }).await?;
-        let start = ControlClient::start(&network, ControlConfig { coordinator_addresses, registration: None });
-        let result = tokio::time::timeout(CONNECT_TIMEOUT, start).await;
-        result.with_context(|| format!("no coordinator leader answered at {addresses} within {CONNECT_TIMEOUT:?}"))?
+        let config = NetworkConfig { credentials, ..NetworkConfig::for_loopback("tool", &deployment.deployment_id) };
+        Ok((Network::bind(config).await?, deployment))
     }
+
+    /// Connects to the coordinators without registering a node.
+    pub async fn connect(&self) -> anyhow::Result<(Network, ControlClient)> {
+        let (network, deployment) = self.bind_network().await?;
+        let control = start_control(&network, deployment.coordinator_addresses, None).await?;
+        Ok((network, control))
+    }
+
+    /// Registers a draining frontend, which can take holds and is removed once this process has ended.
+    pub async fn register_tool(&self, name: &str) -> anyhow::Result<NodeContext> {
+        let (network, Deployment { deployment_id, coordinator_addresses }) = self.bind_network().await?;
+        let address = network.get_address().into();
+        let registration =
+            Registration { name: name.into(), role: Role::Frontend, address, coordinator_index: None, cluster: None };
+        let control = start_control(&network, coordinator_addresses, Some(registration)).await?;
+        control.drain_node(name).await?;
+        Ok(NodeContext { name: name.into(), data_directory: self.data_dir.clone(), deployment_id, network, control })
+    }
+}
+
+async fn start_control(
+    network: &Network,
+    coordinator_addresses: Vec<String>,
+    registration: Option<Registration>,
+) -> anyhow::Result<ControlClient> {
+    let addresses = coordinator_addresses.join(", ");
+    let start = async {
+        let control = ControlClient::start(network, ControlConfig { coordinator_addresses, registration }).await?;
+        control.wait_until_published(1).await;
+        Ok(control)
+    };
+    tokio::time::timeout(CONNECT_TIMEOUT, start).await.with_context(|| {
+        format!("no coordinator leader answered at {addresses} within {CONNECT_TIMEOUT:?}; {CERTIFICATES_HINT}")
+    })?
 }

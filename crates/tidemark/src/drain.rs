@@ -20,7 +20,7 @@ pub struct DrainOptions {
 
 /// Marks the node as draining and waits until it holds no replica.
 pub async fn drain_node(DrainOptions { node: name, timeout, target }: DrainOptions) -> anyhow::Result<()> {
-    let control = target.connect().await?;
+    let (_, control) = target.connect().await?;
     control.drain_node(&name).await?;
     let count_replicas = |metadata: &tidemark_rpc::Metadata| {
         metadata.find_node(&name).map_or(0, |node| metadata.count_replicas(node.id))

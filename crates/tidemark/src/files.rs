@@ -25,6 +25,13 @@ pub fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Creates a file that only its owner can read. It fails if `path` exists.
+pub fn create_private_file(path: &Path) -> anyhow::Result<File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    file.with_context(|| format!("cannot create {}", path.display()))
+}
+
 /// Creates `directory` and locks it against other processes until the returned file is closed.
 pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     use std::os::unix::fs::DirBuilderExt;

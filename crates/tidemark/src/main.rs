@@ -1,11 +1,16 @@
 //! The `tidemark` command.
 
+mod backup;
 mod bench;
 mod certificates;
 mod deployment;
 mod drain;
 mod files;
+mod lag;
+mod monitoring;
 mod node;
+mod runtime;
+mod signals;
 mod status;
 mod up;
 
@@ -34,6 +39,10 @@ enum Command {
     Status(deployment::TargetOptions),
     /// Move a node's logs and views away, so that it can leave.
     Drain(drain::DrainOptions),
+    /// Copy the catalog and all tables at one timestamp to a directory.
+    Backup(backup::BackupOptions),
+    /// Load a backup into a running, empty deployment.
+    Restore(backup::RestoreOptions),
     /// Run the freight workload against a running deployment.
     #[command(subcommand)]
     Bench(Box<bench::BenchCommand>),
@@ -42,24 +51,31 @@ enum Command {
 }
 
 fn run_async(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    let runtime = runtime::build_runtime("tidemark", None)?;
     let result = runtime.block_on(task);
     runtime.shutdown_background();
     result
 }
 
-fn main() -> ExitCode {
-    // Thousands of client and peer sockets exceed the usual soft limit of 1,024 files.
-    rlimit::increase_nofile_limit(u64::MAX).ok();
-    let result = match Command::parse() {
+fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
         Command::Demo(options) => run_async(bench::run_demo(options)),
         Command::Bench(command) => run_async(bench::run_bench(*command)),
         Command::Up(options) => run_async(up::run_cluster(options)),
         Command::Node { arguments } => node::run_node(arguments),
         Command::Status(target) => run_async(status::print_status(target)),
         Command::Drain(options) => run_async(drain::drain_node(options)),
+        Command::Backup(options) => run_async(backup::create_backup(options)),
+        Command::Restore(options) => run_async(backup::restore_backup(options)),
         Command::Certificates(options) => certificates::create_certificates(&options),
-    };
+    }
+}
+
+fn main() -> ExitCode {
+    // Thousands of client and peer sockets exceed the usual soft limit of 1,024 files.
+    rlimit::increase_nofile_limit(u64::MAX).ok();
+    let command = Command::parse();
+    let result = runtime::run_with_large_stack(|| run_command(command));
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

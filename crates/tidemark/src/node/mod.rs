@@ -2,6 +2,10 @@
 
 mod options;
 
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use clap::Parser;
 use tidemark_coordinator::CoordinatorContext;
@@ -14,20 +18,18 @@ use tracing_subscriber::EnvFilter;
 pub use options::parse_role;
 use options::{NodeCommand, NodeOptions};
 
+use crate::certificates::{SERVER_CERTIFICATE_FILE, SERVER_KEY_FILE};
 use crate::deployment::Deployment;
 use crate::files;
+use crate::monitoring::{Monitor, MonitorConfig};
+use crate::signals::StopSignals;
 
-/// Plans are processed recursively; the binder's nesting limit is sized for this stack.
-const THREAD_STACK_BYTES: usize = 32 << 20;
-
-/// Runs the node that `arguments` describe until it fails or is killed. Every state on disk is a valid
-/// state to restart from, so a node needs no shutdown procedure.
+/// Runs the node that `arguments` describe until it fails or gets a signal. Every state on disk is a
+/// valid state to restart from, so only a frontend's sessions need a shutdown procedure.
 pub fn run_node(arguments: Vec<String>) -> anyhow::Result<()> {
     let arguments = options::expand_config_file(arguments)?;
     match options::find_flag_value(&arguments, "--role").and_then(|name| parse_role(name).ok()) {
-        Some(Role::Frontend) => {
-            run_role(arguments, async |node, config| tidemark_frontend::run(node.register(None).await?, config).await)
-        }
+        Some(Role::Frontend) => run_role(arguments, run_frontend),
         Some(Role::Ingest) => {
             run_role(arguments, async |node, config| tidemark_ingest::run(node.register(None).await?, config).await)
         }
@@ -39,24 +41,32 @@ pub fn run_node(arguments: Vec<String>) -> anyhow::Result<()> {
     }
 }
 
-fn run_role<RoleConfig: clap::Args + Send>(
+fn run_role<RoleConfig: clap::Args>(
     arguments: Vec<String>,
-    run: impl AsyncFnOnce(BoundNode, RoleConfig) -> anyhow::Result<()> + Send,
+    run: impl AsyncFnOnce(BoundNode, RoleConfig) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let NodeCommand { options, role_config } =
         NodeCommand::parse_from([vec!["tidemark node".into()], arguments].concat());
     initialize_process(&options);
     let _lock = files::lock_directory(&options.data_dir)?;
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if let Some(thread_count) = options.threads.map(usize::from).or((options.role == Role::Coordinator).then_some(1)) {
-        builder.worker_threads(thread_count);
-    }
-    let runtime =
-        builder.enable_all().thread_name(options.role.to_string()).thread_stack_size(THREAD_STACK_BYTES).build()?;
-    let result = std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().name("main".into()).stack_size(THREAD_STACK_BYTES);
-        let task = || runtime.block_on(async { run(BoundNode::bind(options).await?, role_config).await });
-        thread.spawn_scoped(scope, task)?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    let thread_count = options.threads.or((options.role == Role::Coordinator).then_some(NonZeroUsize::MIN));
+    let runtime = crate::runtime::build_runtime(&options.role.to_string(), thread_count)?;
+    let result = runtime.block_on(async {
+        let mut signals = StopSignals::install()?;
+        let shutdown_timeout = options.shutdown_timeout;
+        let node = BoundNode::bind(options).await?;
+        let monitor = node.monitor.clone();
+        let mut role = std::pin::pin!(run(node, role_config));
+        tokio::select! {
+            result = &mut role => return result,
+            () = signals.wait_for_signal() => tracing::info!("stopping"),
+        }
+        // A second signal ends the wait.
+        tokio::select! {
+            () = stop_sessions(&monitor, shutdown_timeout) => {}
+            () = signals.wait_for_signal() => {}
+        }
+        exit_process()
     });
     runtime.shutdown_background();
     result
@@ -82,9 +92,20 @@ fn initialize_process(options: &NodeOptions) {
     if options.exit_with_stdin {
         std::thread::spawn(|| {
             std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
-            // SAFETY: `_exit` has no preconditions. Unlike `exit`, it runs no handlers beside live threads.
-            unsafe { libc::_exit(0) }
+            exit_process()
         });
+    }
+}
+
+fn exit_process() -> ! {
+    // SAFETY: `_exit` has no preconditions. Unlike `exit`, it runs no handlers beside live threads.
+    unsafe { libc::_exit(0) }
+}
+
+async fn stop_sessions(monitor: &Monitor, timeout: Duration) {
+    monitor.mark_stopping();
+    if let Some(frontend) = monitor.get_frontend() {
+        frontend.stop(timeout).await;
     }
 }
 
@@ -93,6 +114,7 @@ struct BoundNode {
     options: NodeOptions,
     deployment: Deployment,
     network: Network,
+    monitor: Arc<Monitor>,
 }
 
 impl BoundNode {
@@ -119,11 +141,18 @@ impl BoundNode {
         let served = deployment.clone();
         tokio::spawn(serve_requests(&network, Service::Discovery, move |()| std::future::ready(served.clone())));
         tracing::info!(name = options.name, role = %options.role, address = network.get_address(), "starting");
-        Ok(Self { options, deployment, network })
+        let monitor_config = MonitorConfig {
+            role: options.role,
+            listen_address: options.http_listen,
+            data_directory: &options.data_dir,
+            certificates_directory: options.certificates_dir.as_deref(),
+        };
+        let monitor = Monitor::start(monitor_config, &network).await?;
+        Ok(Self { options, deployment, network, monitor })
     }
 
     async fn register(self, coordinator_index: Option<u32>) -> anyhow::Result<NodeContext> {
-        let Self { options, deployment: Deployment { deployment_id, coordinator_addresses }, network } = self;
+        let Self { options, deployment: Deployment { deployment_id, coordinator_addresses }, network, monitor } = self;
         let registration = Some(Registration {
             name: options.name.clone(),
             role: options.role,
@@ -132,6 +161,7 @@ impl BoundNode {
             cluster: (options.role == Role::Compute).then_some((options.cluster, options.replication_factor)),
         });
         let control = ControlClient::start(&network, ControlConfig { coordinator_addresses, registration }).await?;
+        monitor.set_control(&control);
         tracing::info!(id = %control.get_node_id(), "registered");
         Ok(NodeContext { name: options.name, data_directory: options.data_dir, deployment_id, network, control })
     }
@@ -154,6 +184,16 @@ async fn find_deployment(options: &NodeOptions, credentials: Option<NodeCredenti
         tracing::warn!("{error:#}");
     }
     Ok(deployment)
+}
+
+async fn run_frontend(node: BoundNode, mut config: tidemark_frontend::Config) -> anyhow::Result<()> {
+    if let Some(directory) = &node.options.certificates_dir {
+        config.sql_tls_certificate.get_or_insert_with(|| directory.join(SERVER_CERTIFICATE_FILE));
+        config.sql_tls_key.get_or_insert_with(|| directory.join(SERVER_KEY_FILE));
+    }
+    let monitor = node.monitor.clone();
+    monitor.set_frontend(&tidemark_frontend::start(node.register(None).await?, config).await?);
+    std::future::pending().await
 }
 
 async fn run_coordinator(node: BoundNode, config: tidemark_coordinator::Config) -> anyhow::Result<()> {

@@ -34,6 +34,9 @@ pub struct NodeOptions {
     /// The address under which other nodes reach the node port [default: that of --listen].
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// The HTTP port: /readyz, /metrics and a frontend's web page. An address off loopback requires --certificates-dir.
+    #[arg(long, default_value = "127.0.0.1:0")]
+    pub http_listen: SocketAddr,
     /// The advertised addresses of all coordinators, in the same order on every node.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", required_unless_present = "join")]
     pub coordinators: Vec<String>,
@@ -43,7 +46,7 @@ pub struct NodeOptions {
     /// The node port of any running node, which replaces --coordinators and --deployment-id.
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["coordinators", "deployment_id"])]
     pub join: Option<String>,
-    /// The directory that `tidemark certificates` created. Enables mutual TLS between nodes.
+    /// The directory that `tidemark certificates` created. Enables mutual TLS between nodes, HTTPS and TLS for SQL.
     #[arg(long)]
     pub certificates_dir: Option<PathBuf>,
     /// The cluster of a compute worker. It is created if it does not exist.
@@ -55,6 +58,9 @@ pub struct NodeOptions {
     /// The number of network threads [default: 1 for a coordinator, else the number of cores].
     #[arg(long)]
     pub threads: Option<std::num::NonZeroUsize>,
+    /// How long a frontend lets running statements and open transactions finish after SIGTERM.
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    pub shutdown_timeout: std::time::Duration,
     /// Write logs as JSON lines. RUST_LOG selects the levels.
     #[arg(long)]
     pub log_json: bool,

@@ -3,21 +3,23 @@
 mod supervisor;
 mod topology;
 
+use std::convert::Infallible;
 use std::fs::File;
-use std::path::PathBuf;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tidemark_rpc::control::ControlConfig;
-use tidemark_rpc::{ControlClient, Metadata, Network, NetworkConfig, Role};
-use tokio::signal::unix::{SignalKind, signal};
+use tidemark_rpc::{ControlClient, Metadata, Network, NetworkConfig, NodeCredentials, Role};
 
 use self::supervisor::Supervisor;
 pub use self::topology::Topology;
 use self::topology::{NodeCounts, NodeProcess, PortAllocator};
 use crate::deployment::{DEFAULT_DATA_DIRECTORY, Deployment};
 use crate::files;
+use crate::signals::StopSignals;
 
 const SLOW_START_NOTICE: Duration = Duration::from_secs(15);
 
@@ -30,6 +32,12 @@ pub struct UpOptions {
     /// The SQL port of the first frontend; further frontends follow it. 0 picks free ports.
     #[arg(long, default_value_t = 6875)]
     pub port: u16,
+    /// The HTTP port of the first frontend; the other frontends and then all other nodes follow it. 0 picks free ports.
+    #[arg(long, default_value_t = 0)]
+    pub http_port: u16,
+    /// The directory that `tidemark certificates` created. Enables mutual TLS between nodes, HTTPS and TLS for SQL.
+    #[arg(long, env = "TIDEMARK_CERTIFICATES_DIR")]
+    pub certificates_dir: Option<PathBuf>,
     #[command(flatten)]
     pub topology: Topology,
     /// The delay before a node that exited is started again.
@@ -38,6 +46,14 @@ pub struct UpOptions {
     /// Pass a flag of `tidemark node` to all nodes of a role, as in `coordinator.tick=5ms`.
     #[arg(long = "set", value_name = "ROLE.FLAG[=VALUE]", value_parser = parse_node_flag)]
     pub node_flags: Vec<(Role, String)>,
+}
+
+impl UpOptions {
+    /// Returns the flags that these options add to each node of `role`.
+    fn list_node_flags(&self, role: Role) -> impl Iterator<Item = String> {
+        let certificates = self.certificates_dir.iter().map(|path| format!("--certificates-dir={}", path.display()));
+        certificates.chain(self.node_flags.iter().filter(move |flag| flag.0 == role).map(|flag| flag.1.clone()))
+    }
 }
 
 fn parse_node_flag(text: &str) -> Result<(Role, String), String> {
@@ -55,66 +71,71 @@ struct StoredCluster {
     is_initialized: bool,
 }
 
+/// A signal ended the start of a cluster.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+struct Interrupted;
+
 /// A local cluster that serves SQL.
 pub struct LocalCluster {
     supervisor: Supervisor,
+    signals: StopSignals,
     /// The SQL address of each frontend.
     pub sql_addresses: Vec<String>,
+    page_url: String,
+    _ports: PortAllocator,
     _directory_lock: File,
 }
 
 impl LocalCluster {
-    /// Starts the nodes and waits until all have registered and every frontend listens.
+    /// Starts the nodes and waits until all have registered and every frontend listens. On an error or
+    /// a signal it stops them first.
     pub async fn start(options: &UpOptions) -> anyhow::Result<Self> {
+        let mut signals = StopSignals::install()?;
         let directory = std::path::absolute(&options.data_dir)?;
         let directory_lock = files::lock_directory(&directory)?;
         std::fs::remove_file(supervisor::get_manifest_path(&directory)).ok();
         let path = Deployment::get_path(&directory);
-        let previous: Option<StoredCluster> = path.exists().then(|| files::read_json(&path)).transpose()?;
-        let counts = NodeCounts::resolve(&options.topology, previous.as_ref().map(|stored| stored.counts))?;
         let mut ports = PortAllocator::default();
-        let coordinator_addresses =
-            (0..counts.coordinators).map(|_| ports.allocate_address(0)).collect::<Result<_, _>>()?;
-        let (deployment_id, is_initialized) = match previous {
-            Some(stored) => (stored.deployment.deployment_id, stored.is_initialized),
-            None => (format!("{:016x}", rand::random::<u64>()), false),
-        };
-        let deployment = Deployment { deployment_id, coordinator_addresses };
-        let mut nodes = topology::list_nodes(counts, &deployment, &directory, options.port, &mut ports)?;
-        for node in &mut nodes {
-            let flags = options.node_flags.iter().filter(|(role, _)| *role == node.role);
-            node.arguments.extend(flags.map(|(_, flag)| flag.clone()));
-        }
-        let stored = StoredCluster { deployment, counts, is_initialized };
+        let stored = prepare_deployment(&path, &options.topology, &mut ports)?;
+        let nodes = topology::list_nodes(stored.counts, &stored.deployment, &directory, options, &mut ports)?;
+        let credentials = options.certificates_dir.as_deref().map(NodeCredentials::load).transpose()?;
+        let scheme = if credentials.is_some() { "https" } else { "http" };
         files::write_json(&path, &stored)?;
 
-        let mut supervisor = Supervisor::start(&directory, nodes.clone(), options.restart_delay, !is_initialized);
-        let report_slow_start = async {
-            tokio::time::sleep(SLOW_START_NOTICE).await;
-            eprintln!("still starting; the nodes' logs are in {}", directory.join("logs").display());
-            std::future::pending().await
+        let mut supervisor =
+            Supervisor::start(&directory, nodes.clone(), options.restart_delay, !stored.is_initialized);
+        let result = tokio::select! {
+            result = wait_until_serving(stored.deployment.clone(), credentials, nodes.clone()) => result,
+            error = supervisor.wait_for_failure() => Err(error),
+            () = signals.wait_for_signal() => Err(Interrupted.into()),
+            never = report_slow_start(&directory) => match never {},
         };
-        tokio::select! {
-            result = wait_until_serving(stored.deployment.clone(), nodes.clone()) => result?,
-            error = supervisor.wait_for_failure() => return Err(error),
-            () = report_slow_start => {}
+        let result = result.and_then(|()| files::write_json(&path, &StoredCluster { is_initialized: true, ..stored }));
+        if let Err(error) = result.and_then(|()| supervisor.mark_serving()) {
+            supervisor.stop().await;
+            return Err(error);
         }
-        files::write_json(&path, &StoredCluster { is_initialized: true, ..stored })?;
-        supervisor.mark_serving()?;
+        let frontend = nodes.iter().find(|node| node.role == Role::Frontend).context("the cluster has no frontend")?;
+        let page_url = format!("{scheme}://{}/", frontend.http_address);
         let sql_addresses = nodes.into_iter().filter_map(|node| node.sql_address).collect();
-        Ok(Self { supervisor, sql_addresses, _directory_lock: directory_lock })
+        Ok(Self { supervisor, signals, sql_addresses, page_url, _ports: ports, _directory_lock: directory_lock })
+    }
+
+    /// Waits for SIGINT or SIGTERM, which no longer end the process by themselves. Cancel safe.
+    pub async fn wait_for_signal(&mut self) {
+        self.signals.wait_for_signal().await;
     }
 
     /// Prints how to connect, supervises until SIGINT or SIGTERM, and stops every node.
     pub async fn serve_until_signal(mut self) -> anyhow::Result<()> {
-        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         println!("Tidemark is serving. Press Ctrl-C to stop it.");
         for address in &self.sql_addresses {
             println!("  psql postgres://postgres@{address}/postgres");
         }
+        println!("  Web page: {}", self.page_url);
         let result = tokio::select! {
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = self.signals.wait_for_signal() => Ok(()),
             error = self.supervisor.wait_for_failure() => Err(error),
         };
         self.stop().await;
@@ -127,17 +148,50 @@ impl LocalCluster {
     }
 }
 
-async fn wait_until_serving(deployment: Deployment, nodes: Vec<NodeProcess>) -> anyhow::Result<()> {
-    // The client's background tasks end with this runtime, instead of following the feed for ever.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || sender.send(runtime.block_on(wait_for_nodes(deployment, &nodes))));
-    receiver.await.context("the readiness check ended")?
+/// Reads or creates the deployment's identity, and adds this run's node counts and addresses.
+fn prepare_deployment(path: &Path, topology: &Topology, ports: &mut PortAllocator) -> anyhow::Result<StoredCluster> {
+    let previous: Option<StoredCluster> = path.exists().then(|| files::read_json(path)).transpose()?;
+    let counts = NodeCounts::resolve(topology, previous.as_ref().map(|stored| stored.counts))?;
+    let coordinator_addresses =
+        (0..counts.coordinators).map(|_| ports.allocate_address(0, 0)).collect::<Result<_, _>>()?;
+    let (deployment_id, is_initialized) = match previous {
+        Some(stored) => (stored.deployment.deployment_id, stored.is_initialized),
+        None => (format!("{:016x}", rand::random::<u64>()), false),
+    };
+    Ok(StoredCluster { deployment: Deployment { deployment_id, coordinator_addresses }, counts, is_initialized })
 }
 
-async fn wait_for_nodes(deployment: Deployment, nodes: &[NodeProcess]) -> anyhow::Result<()> {
-    let Deployment { deployment_id, coordinator_addresses } = deployment;
-    let network = Network::bind(NetworkConfig::for_loopback("supervisor", &deployment_id)).await?;
+async fn report_slow_start(directory: &Path) -> Infallible {
+    tokio::time::sleep(SLOW_START_NOTICE).await;
+    eprintln!("still starting; the nodes' logs are in {}", directory.join("logs").display());
+    std::future::pending().await
+}
+
+async fn wait_until_serving(
+    deployment: Deployment,
+    credentials: Option<NodeCredentials>,
+    nodes: Vec<NodeProcess>,
+) -> anyhow::Result<()> {
+    /// The client's background tasks end with this runtime, instead of following the feed for ever.
+    struct ProbeRuntime(Option<tokio::runtime::Runtime>);
+    impl Drop for ProbeRuntime {
+        fn drop(&mut self) {
+            self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
+        }
+    }
+    let runtime = crate::runtime::build_runtime("start-probe", Some(NonZeroUsize::MIN))?;
+    let probe = runtime.spawn(wait_for_nodes(deployment, credentials, nodes));
+    let _runtime = ProbeRuntime(Some(runtime));
+    probe.await?
+}
+
+async fn wait_for_nodes(
+    Deployment { deployment_id, coordinator_addresses }: Deployment,
+    credentials: Option<NodeCredentials>,
+    nodes: Vec<NodeProcess>,
+) -> anyhow::Result<()> {
+    let config = NetworkConfig { credentials, ..NetworkConfig::for_loopback("supervisor", &deployment_id) };
+    let network = Network::bind(config).await?;
     let control = ControlClient::start(&network, ControlConfig { coordinator_addresses, registration: None }).await?;
     let is_complete = |metadata: &std::sync::Arc<Metadata>| {
         let has_log = metadata.logs.get(&Metadata::DEFAULT_LOG).is_some();
@@ -154,5 +208,8 @@ async fn wait_for_nodes(deployment: Deployment, nodes: &[NodeProcess]) -> anyhow
 
 /// Runs a local cluster in the foreground.
 pub async fn run_cluster(options: UpOptions) -> anyhow::Result<()> {
-    LocalCluster::start(&options).await?.serve_until_signal().await
+    match LocalCluster::start(&options).await {
+        Err(error) if error.is::<Interrupted>() => Ok(()),
+        cluster => cluster?.serve_until_signal().await,
+    }
 }

@@ -1,13 +1,13 @@
 //! The nodes of a local cluster and their command lines.
 
-use std::collections::BTreeSet;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_rpc::Role;
+use tokio::net::TcpSocket;
 
+use super::UpOptions;
 use crate::deployment::Deployment;
 
 /// The number of nodes of each role. A restart keeps the counts that it does not name.
@@ -97,6 +97,7 @@ pub struct NodeProcess {
     pub data_dir: PathBuf,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sql_address: Option<String>,
+    pub http_address: String,
     #[serde(skip)]
     pub arguments: Vec<String>,
 }
@@ -106,32 +107,34 @@ fn serialize_role<S: serde::Serializer>(role: &Role, serializer: S) -> Result<S:
 }
 
 /// Chooses loopback ports that stay the same when a node restarts.
+///
+/// On Linux it keeps each port bound without listening. A node can then listen on it, and the kernel
+/// gives it to no other socket that asks for a free port.
 #[derive(Default)]
-pub struct PortAllocator(BTreeSet<u16>);
+pub struct PortAllocator(Vec<TcpSocket>);
 
 impl PortAllocator {
-    /// Returns the address of `port` if it is free, or of a random free port if it is 0.
-    pub fn allocate_address(&mut self, port: u16) -> anyhow::Result<String> {
-        let probe = |port: u16| TcpListener::bind(("127.0.0.1", port)).map(drop);
-        let port = if port == 0 {
-            // Below the ephemeral range, so that no outgoing connection takes it while the node is down.
-            let mut candidates = (0..1000).map(|_| rand::random_range(10_000..32_000));
-            candidates.find(|port| !self.0.contains(port) && probe(*port).is_ok()).context("no free port found")?
-        } else {
-            probe(port).with_context(|| format!("cannot listen on port {port}; choose another with --port"))?;
-            port
-        };
-        self.0.insert(port);
-        Ok(format!("127.0.0.1:{port}"))
+    /// Returns the address of the port `first_port + offset`, or of a free port if `first_port` is 0.
+    pub fn allocate_address(&mut self, first_port: u16, offset: usize) -> anyhow::Result<String> {
+        let port = if first_port == 0 { 0 } else { usize::from(first_port) + offset };
+        let port = u16::try_from(port).with_context(|| format!("port {port} exceeds {}", u16::MAX))?;
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(([127, 0, 0, 1], port).into()).with_context(|| format!("cannot listen on port {port}"))?;
+        let address = socket.local_addr()?.to_string();
+        if cfg!(target_os = "linux") {
+            self.0.push(socket);
+        }
+        Ok(address)
     }
 }
 
-/// Lists the nodes with their flags. Frontends listen from `first_port` upwards.
+/// Lists the nodes with their flags.
 pub fn list_nodes(
     counts: NodeCounts,
     deployment: &Deployment,
     directory: &Path,
-    first_port: u16,
+    options: &UpOptions,
     ports: &mut PortAllocator,
 ) -> anyhow::Result<Vec<NodeProcess>> {
     let build_node = |role: Role, index: usize, flags: &[String]| {
@@ -145,7 +148,8 @@ pub fn list_nodes(
             format!("--coordinators={}", deployment.coordinator_addresses.join(",")),
             "--exit-with-stdin".into(),
         ];
-        NodeProcess { name, role, pid: 0, data_dir, sql_address: None, arguments: [&common, flags].concat() }
+        let arguments = [&common, flags].concat();
+        NodeProcess { name, role, pid: 0, data_dir, sql_address: None, http_address: String::new(), arguments }
     };
     // The nodes share this machine, so each role gets a part of its cores.
     let core_count = std::thread::available_parallelism()?.get();
@@ -168,14 +172,19 @@ pub fn list_nodes(
         nodes.push(build_node(Role::Compute, index, &flags));
     }
     for index in 0..counts.frontends {
-        let port = if first_port == 0 { Some(0) } else { first_port.checked_add(index as u16) };
-        let address = ports.allocate_address(port.context("--port leaves no room for all frontends")?)?;
+        let address = ports.allocate_address(options.port, index).context("choose another --port")?;
         let node = build_node(
             Role::Frontend,
             index,
             &[format!("--sql-listen={address}"), share_threads(4 * counts.frontends)],
         );
         nodes.push(NodeProcess { sql_address: Some(address), ..node });
+    }
+    let (frontends, others): (Vec<_>, Vec<_>) = nodes.iter_mut().partition(|node| node.role == Role::Frontend);
+    for (index, node) in frontends.into_iter().chain(others).enumerate() {
+        node.http_address = ports.allocate_address(options.http_port, index).context("choose another --http-port")?;
+        node.arguments.push(format!("--http-listen={}", node.http_address));
+        node.arguments.extend(options.list_node_flags(node.role));
     }
     Ok(nodes)
 }

@@ -19,6 +19,7 @@ pub struct Node {
     pub pid: i32,
     pub data_dir: PathBuf,
     pub sql_address: Option<String>,
+    pub http_address: String,
 }
 
 impl Node {

@@ -1,0 +1,151 @@
+//! `tidemark backup`.
+//!
+//! The command registers as a frontend that serves no SQL, so its snapshot hold is leased and listed
+//! like a transaction's. It is draining from the start, and so leaves the deployment however it ends.
+
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_dataplane::{KeyRange, Peek, PeekClient, PeekPlan, Reduction, ScanOrder, Selection};
+use tidemark_expr::{Mfp, RelationExpr};
+use tidemark_repr::{Key, PartitionId, RowBatch, RowBatchBuilder, SqlError, SqlState, Timestamp};
+use tidemark_rpc::ReadCoordinator;
+use tidemark_sql::Item;
+
+use super::format::{self, CATALOG_FILE, FileSummary, Manifest, RecordWriter};
+use crate::deployment::TargetOptions;
+use crate::files;
+
+/// The number of partitions that are read at once.
+const CONCURRENT_READ_COUNT: usize = 2;
+/// A record, which a restore commits as one transaction, ends once it has this size.
+const RECORD_BYTES: usize = 1 << 20;
+/// The first page size for a partition that exceeds `--max-read-bytes`. It is halved until a page fits.
+const MAX_PAGE_ROW_COUNT: usize = 1 << 20;
+
+/// The options of `tidemark backup`.
+#[derive(clap::Args)]
+pub struct BackupOptions {
+    /// A new or empty directory.
+    directory: PathBuf,
+    /// The largest result of one read. A larger partition is read in key order, which makes its worker
+    /// build an ordered index.
+    #[arg(long, default_value_t = 256 << 20)]
+    max_read_bytes: usize,
+    /// The longest wait for one read.
+    #[arg(long, default_value = "5min", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    target: TargetOptions,
+}
+
+/// Copies the catalog and all tables at the current read timestamp.
+pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
+    let directory = &std::path::absolute(&options.directory)?;
+    let _lock = files::lock_directory(directory)?;
+    ensure!(directory.read_dir()?.next().is_none(), "{} is not empty", directory.display());
+    let node = options.target.register_tool(&format!("backup-{:08x}", rand::random::<u32>())).await?;
+    let reads = ReadCoordinator::start(&node.network, &node.control);
+    let snapshot = tokio::time::timeout(options.timeout, reads.acquire_read_snapshot()).await;
+    let snapshot = snapshot.context("no majority of the coordinators answered")?;
+
+    let mut manifest = Manifest::new(snapshot.timestamp);
+    let mut catalog_file = RecordWriter::create(directory.join(CATALOG_FILE))?;
+    catalog_file.write_record(&snapshot.catalog)?;
+    manifest.files.insert(CATALOG_FILE.into(), catalog_file.finish()?);
+    let copier = Copier { options: &options, directory, peeks: PeekClient::new(&node), timestamp: snapshot.timestamp };
+    let copies = format::list_table_partitions(&snapshot.catalog).map(async |(table, partition)| {
+        let copy = copier.copy_partition(table, partition).await;
+        copy.with_context(|| format!("cannot copy partition {} of {}", partition.index, table.name))
+    });
+    let mut copies = stream::iter(copies).buffer_unordered(CONCURRENT_READ_COUNT);
+    while let Some((name, summary, row_count)) = copies.try_next().await? {
+        manifest.files.insert(name, summary);
+        manifest.row_count += row_count;
+    }
+    manifest.save(directory)?;
+    println!(
+        "Backed up {} rows ({} bytes) at timestamp {} to {}",
+        manifest.row_count,
+        manifest.count_bytes(),
+        manifest.timestamp,
+        directory.display()
+    );
+    Ok(())
+}
+
+struct Copier<'a> {
+    options: &'a BackupOptions,
+    directory: &'a Path,
+    peeks: PeekClient,
+    timestamp: Timestamp,
+}
+
+impl Copier<'_> {
+    /// Returns the name and the summary of the written file, and its number of rows.
+    async fn copy_partition(&self, table: &Item, partition: PartitionId) -> anyhow::Result<(String, FileSummary, u64)> {
+        let name = format::format_partition_file(partition);
+        let mut file = RecordWriter::create(self.directory.join(&name))?;
+        let row_count = match self.read_rows(partition, Selection::All, None).await {
+            Err(error) if is_too_large(&error) => self.copy_pages(table, partition, &mut file).await?,
+            rows => write_rows(&mut file, &rows?)?,
+        };
+        Ok((name, file.finish()?, row_count))
+    }
+
+    async fn copy_pages(&self, table: &Item, partition: PartitionId, file: &mut RecordWriter) -> anyhow::Result<u64> {
+        let RelationExpr::Get { arity, padding, .. } = table.build_get() else { anyhow::bail!("not a collection") };
+        let (columns, mfp) = (table.get_key_columns(), Mfp::new(arity).with_padding(padding));
+        let (mut lower, mut page_row_count, mut row_count) = (Bound::Unbounded, MAX_PAGE_ROW_COUNT, 0);
+        loop {
+            let (upper, order) = (Bound::Unbounded, ScanOrder::Ascending);
+            let range = KeyRange { columns: columns.into(), lower: lower.clone(), upper, order };
+            let plan = PeekPlan { mfp: mfp.clone(), reduction: Reduction::Limit(page_row_count) };
+            let rows = match self.read_rows(partition, Selection::Range(range.into()), Some(plan)).await {
+                Err(error) if is_too_large(&error) && page_row_count > 1 => {
+                    page_row_count /= 2;
+                    continue;
+                }
+                rows => rows?,
+            };
+            let Some((last_row, _)) = rows.iter().last() else { return Ok(row_count) };
+            lower = Bound::Excluded(Key::from_columns(last_row, columns));
+            row_count += write_rows(file, &rows)?;
+        }
+    }
+
+    async fn read_rows(
+        &self,
+        partition: PartitionId,
+        selection: Selection,
+        plan: Option<PeekPlan>,
+    ) -> anyhow::Result<RowBatch> {
+        let BackupOptions { max_read_bytes: max_bytes, timeout, .. } = *self.options;
+        let peek = Peek { partition, unchanged_since: None, selection, plan: plan.map(Arc::new), max_bytes };
+        let mut call = self.peeks.peek_all(self.timestamp, vec![peek]);
+        let results = tokio::time::timeout(timeout, call.wait()).await;
+        let mut results = results.with_context(|| format!("no replica answered within --timeout {timeout:?}"))??;
+        results.pop().context("the peek has no result")
+    }
+}
+
+fn is_too_large(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<SqlError>().is_some_and(|error| error.state == SqlState::OUT_OF_MEMORY)
+}
+
+/// Appends `rows` as records of bounded size, and returns their number.
+fn write_rows(file: &mut RecordWriter, rows: &RowBatch) -> anyhow::Result<u64> {
+    let mut record = RowBatchBuilder::new();
+    for (index, (row, multiplicity)) in rows.iter().enumerate() {
+        ensure!(multiplicity == 1, "a row of a table has the multiplicity {multiplicity}");
+        record.push(row, tidemark_rpc::write::UPSERT);
+        if record.get_byte_size() >= RECORD_BYTES || index + 1 == rows.len() {
+            file.write_record(&record.finish())?;
+        }
+    }
+    Ok(rows.len() as u64)
+}

@@ -1,0 +1,13 @@
+//! `tidemark backup` and `tidemark restore`.
+//!
+//! A backup is the catalog and the rows of every table at one strict read timestamp. Views are not
+//! copied: a restore recomputes them. Both commands act as nodes do, so they need the deployment's
+//! certificates and no SQL role.
+
+mod create;
+mod format;
+mod restore;
+mod restore_plan;
+
+pub use create::{BackupOptions, create_backup};
+pub use restore::{RestoreOptions, restore_backup};

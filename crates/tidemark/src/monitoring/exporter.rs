@@ -1,0 +1,72 @@
+//! The recorder of the metrics that the roles report through the `metrics` facade.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+
+/// The upper bounds of the buckets of every histogram.
+pub const BUCKET_BOUNDS_SECONDS: [f64; 16] =
+    [0.0001, 0.0002, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 10.0];
+/// Histogram samples are buffered for at most this long, whether or not anything scrapes them.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The process's recorder.
+pub struct Exporter(PrometheusHandle);
+
+impl Exporter {
+    /// Installs the global recorder. It fails on a second call.
+    pub fn install() -> anyhow::Result<Self> {
+        let handle = PrometheusBuilder::new().set_buckets(&BUCKET_BOUNDS_SECONDS)?.install_recorder()?;
+        let maintained = handle.clone();
+        std::thread::Builder::new().name("metrics".into()).spawn(move || {
+            loop {
+                std::thread::sleep(UPKEEP_INTERVAL);
+                maintained.run_upkeep();
+            }
+        })?;
+        Ok(Self(handle))
+    }
+
+    /// Returns all metrics in Prometheus's text format.
+    pub fn render_metrics(&self) -> String {
+        self.0.render()
+    }
+
+    /// Returns the cumulative bucket counts of each histogram, added up over its labels. The last
+    /// bucket has no upper bound.
+    pub fn read_histograms(&self) -> BTreeMap<String, Vec<u64>> {
+        sum_histograms(&self.render_metrics())
+    }
+}
+
+fn sum_histograms(text: &str) -> BTreeMap<String, Vec<u64>> {
+    let buckets = text.lines().filter_map(|line| {
+        let (name, rest) = line.split_once("_bucket{")?;
+        let (bound, count) = rest.rsplit_once("le=\"")?.1.split_once("\"} ")?;
+        Some((name, bound.parse::<f64>().ok()?, count.parse::<u64>().ok()?))
+    });
+    let mut histograms = BTreeMap::new();
+    for (name, bound, count) in buckets {
+        let counts = histograms.entry(name.to_owned()).or_insert_with(|| vec![0; BUCKET_BOUNDS_SECONDS.len() + 1]);
+        counts[BUCKET_BOUNDS_SECONDS.partition_point(|listed| *listed < bound)] += count;
+    }
+    histograms
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn histograms_are_added_up_over_their_labels() {
+        let recorder = PrometheusBuilder::new().set_buckets(&BUCKET_BOUNDS_SECONDS).unwrap().build_recorder();
+        metrics::with_local_recorder(&recorder, || {
+            metrics::histogram!("apply_seconds", "log" => "0").record(0.0003);
+            metrics::histogram!("apply_seconds", "log" => "1").record(60.0);
+            metrics::counter!("cuts_total").increment(1);
+        });
+        let expected = [vec![0; 2], vec![1; 14], vec![2]].concat();
+        assert_eq!(sum_histograms(&recorder.handle().render()), BTreeMap::from([("apply_seconds".into(), expected)]));
+    }
+}

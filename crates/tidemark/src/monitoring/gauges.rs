@@ -1,0 +1,101 @@
+//! The metrics that are computed for each scrape, so that no series outlives its subject.
+//!
+//! Every node reports its process. Coordinators also report the state of the whole deployment.
+
+use std::collections::BTreeMap;
+
+use metrics::{counter, gauge};
+use metrics_exporter_prometheus::PrometheusBuilder;
+use tidemark_rpc::control::ClusterDescription;
+use tidemark_rpc::{ControlClient, Metadata, NodeStatus, Role};
+
+use super::Monitor;
+use crate::lag;
+
+/// Returns the metrics in Prometheus's text format.
+pub async fn render_gauges(monitor: &Monitor) -> String {
+    let is_ready = monitor.check_readiness().await.is_ok();
+    let control = monitor.control.get().filter(|_| monitor.role == Role::Coordinator);
+    let description = if control.is_some() { monitor.describe_cluster().await } else { None };
+    let recorder = PrometheusBuilder::new().build_recorder();
+    metrics::with_local_recorder(&recorder, || {
+        gauge!("tidemark_build_info", "role" => monitor.role.to_string(), "version" => env!("CARGO_PKG_VERSION"))
+            .set(1);
+        gauge!("tidemark_ready").set(u8::from(is_ready));
+        gauge!("tidemark_timeline_stall_seconds").set(monitor.get_stall_duration());
+        record_process(monitor);
+        if let Some(control) = control {
+            let metadata = control.get_metadata();
+            record_nodes(&metadata);
+            record_collections(control, &metadata);
+            if let Some(description) = &description {
+                record_leader_state(control, &metadata, description);
+            }
+        }
+    });
+    recorder.handle().render()
+}
+
+fn record_process(monitor: &Monitor) {
+    if let Some(statistics) = memory_stats::memory_stats() {
+        gauge!("process_resident_memory_bytes").set(statistics.physical_mem as f64);
+    }
+    let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    counter!("process_cpu_seconds_total").absolute(cpu_time.tv_sec.unsigned_abs());
+    if let Ok(disk) = rustix::fs::statvfs(&monitor.data_directory) {
+        gauge!("tidemark_disk_available_bytes").set(disk.f_bavail as f64 * disk.f_frsize as f64);
+        gauge!("tidemark_disk_total_bytes").set(disk.f_blocks as f64 * disk.f_frsize as f64);
+    }
+}
+
+fn record_nodes(metadata: &Metadata) {
+    for node in metadata.nodes.values().filter(|node| !node.is_draining) {
+        let is_up = node.status == NodeStatus::Up;
+        gauge!("tidemark_node_up", "node" => node.name.clone(), "role" => node.role.to_string()).set(u8::from(is_up));
+    }
+    for (log, descriptor) in metadata.logs.iter() {
+        let missing_count = descriptor.replicas.len() - count_live_nodes(metadata, &descriptor.replicas);
+        gauge!("tidemark_log_missing_replicas", "log" => log.to_string()).set(missing_count as f64);
+    }
+}
+
+fn count_live_nodes(metadata: &Metadata, nodes: &[tidemark_repr::NodeId]) -> usize {
+    nodes.iter().filter_map(|id| metadata.get_node(*id)).filter(|node| node.status == NodeStatus::Up).count()
+}
+
+fn record_collections(control: &ControlClient, metadata: &Metadata) {
+    let catalog = &metadata.catalog;
+    gauge!("tidemark_read_timestamp_seconds").set(control.get_published().timestamp as f64 / 1e3);
+    gauge!("tidemark_collections").set(catalog.list_collections().count() as f64);
+    let lags = lag::find_lags(control, metadata);
+    gauge!("tidemark_lagging_collections").set(lags.len() as f64);
+    for (item, lag) in lags.iter().filter_map(|(id, lag)| Some((catalog.get_item(*id)?, lag))) {
+        gauge!("tidemark_collection_lag_seconds", "collection" => item.name.to_string(), "cause" => lag.cause.get_label())
+            .set(lag.lag_ms as f64 / 1e3);
+    }
+    for cluster in catalog.list_clusters() {
+        let views = catalog
+            .list_items()
+            .filter(|item| item.as_materialized_view().is_some_and(|view| view.cluster == cluster.id));
+        let replicas = views.map(|view| metadata.placements.get(&view.id).map_or(&[][..], Vec::as_slice));
+        let view_count =
+            replicas.filter(|nodes| count_live_nodes(metadata, nodes) < cluster.replication_factor as usize).count();
+        gauge!("tidemark_underreplicated_views", "cluster" => cluster.name.clone()).set(view_count as f64);
+    }
+}
+
+fn record_leader_state(control: &ControlClient, metadata: &Metadata, description: &ClusterDescription) {
+    gauge!("tidemark_coordinator_is_leader").set(u8::from(description.leader == control.get_node_id()));
+    for log in metadata.logs.keys() {
+        let has_leader = description.nodes.iter().any(|node| node.led_logs.contains(log));
+        gauge!("tidemark_log_has_leader", "log" => log.to_string()).set(u8::from(has_leader));
+    }
+    let mut oldest = BTreeMap::new();
+    for hold in &description.holds {
+        oldest.entry(&hold.kind).and_modify(|time| *time = hold.timestamp.min(*time)).or_insert(hold.timestamp);
+    }
+    for (kind, timestamp) in oldest {
+        gauge!("tidemark_oldest_hold_age_seconds", "kind" => kind.clone())
+            .set(description.published.saturating_sub(timestamp) as f64 / 1e3);
+    }
+}

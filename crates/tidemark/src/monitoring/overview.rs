@@ -1,0 +1,154 @@
+//! The document that the web page polls. It shows what any role can read in the `tidemark` schema.
+//!
+//! A part that needs an unreachable node is left empty, and the rest is still returned.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+use tidemark_frontend::FrontendHandle;
+use tidemark_repr::{CollectionId, Datum, Row};
+use tidemark_rpc::control::ClusterDescription;
+use tidemark_rpc::{ControlClient, Metadata, NodeDescriptor, NodeStatus};
+use tidemark_sql::Item;
+use tidemark_sql::catalog::DEFAULT_SCHEMA;
+
+use super::exporter::BUCKET_BOUNDS_SECONDS;
+use super::{Monitor, PEER_TIMEOUT};
+use crate::lag::{self, Lag, LagCause};
+
+const MAX_LISTED_HOLDS: usize = 50;
+
+type Record = Map<String, Value>;
+
+/// A node's answer on `Service::Health`.
+#[derive(Serialize, Deserialize)]
+pub struct NodeHealth {
+    unready_reason: Option<String>,
+    histograms: BTreeMap<String, Vec<u64>>,
+}
+
+impl NodeHealth {
+    /// Returns the health of the local node.
+    pub async fn collect(monitor: Arc<Monitor>) -> Self {
+        Self { unready_reason: monitor.check_readiness().await.err(), histograms: monitor.exporter.read_histograms() }
+    }
+}
+
+/// Returns the state of the deployment as `user` may see it.
+pub async fn build_overview(
+    monitor: &Monitor,
+    control: &ControlClient,
+    frontend: &FrontendHandle,
+    user: &str,
+) -> Value {
+    let metadata = control.get_metadata();
+    let (timestamp, lags) = (control.get_published().timestamp, lag::find_lags(control, &metadata));
+    let (frontiers, mut holds, description, healths) = tokio::join!(
+        read_relation(frontend, "tidemark.frontiers", user),
+        read_relation(frontend, "tidemark.holds", user),
+        monitor.describe_cluster(),
+        join_all(metadata.nodes.values().map(|node| fetch_health(monitor, node))),
+    );
+    let frontiers: HashMap<CollectionId, &Record> =
+        frontiers.iter().filter_map(|record| Some((find_collection(&metadata, record)?, record))).collect();
+    let collections = metadata
+        .catalog
+        .list_collections()
+        .filter_map(|item| Some(describe_collection(&metadata, item, frontiers.get(&item.id)?, lags.get(&item.id))));
+    let nodes = metadata.nodes.values().zip(healths);
+    let hold_count = holds.len();
+    holds.sort_by_key(|hold| hold.get("timestamp").and_then(Value::as_u64));
+    holds.truncate(MAX_LISTED_HOLDS);
+    json!({
+        "timestamp": timestamp,
+        "stall_ms": monitor.get_stall_duration().as_millis(),
+        "has_leader": description.is_some(),
+        "bucket_bounds_seconds": BUCKET_BOUNDS_SECONDS,
+        "collections": collections.collect::<Value>(),
+        "nodes": nodes.map(|(node, health)| describe_node(&metadata, node, description.as_ref(), health)).collect::<Value>(),
+        "hold_count": hold_count,
+        "holds": holds,
+    })
+}
+
+async fn read_relation(frontend: &FrontendHandle, name: &str, user: &str) -> Vec<Record> {
+    let result = tokio::time::timeout(2 * PEER_TIMEOUT, frontend.read_system_relation(name, user)).await;
+    let columns = tidemark_sql::get_system_columns(name).unwrap_or_default();
+    let convert_row = |row: &Row| {
+        columns.iter().zip(row.iter()).map(|(column, datum)| (column.name.clone(), convert_datum(datum))).collect()
+    };
+    result.ok().and_then(Result::ok).unwrap_or_default().iter().map(convert_row).collect()
+}
+
+fn convert_datum(datum: Datum<'_>) -> Value {
+    match datum {
+        Datum::Null => Value::Null,
+        Datum::Bool(value) => value.into(),
+        Datum::Int(value) => value.into(),
+        Datum::Text(value) => value.into(),
+        _ => datum.to_string().into(),
+    }
+}
+
+fn find_collection(metadata: &Metadata, frontier: &Record) -> Option<CollectionId> {
+    let (schema, name) = (frontier.get("schema")?.as_str()?, frontier.get("name")?.as_str()?);
+    Some(metadata.catalog.find_item(schema, name)?.id)
+}
+
+fn describe_collection(metadata: &Metadata, item: &Item, frontier: &Record, lag: Option<&Lag>) -> Value {
+    let cluster = item.as_materialized_view().and_then(|view| metadata.catalog.get_cluster(view.cluster));
+    let mut nodes: Vec<&str> = (metadata.list_partitions(item.id).flat_map(|id| metadata.get_replicas(id)))
+        .filter_map(|node| Some(metadata.get_node(*node)?.name.as_str()))
+        .collect();
+    nodes.sort_unstable();
+    nodes.dedup();
+    json!({
+        "id": item.id,
+        "name": if item.name.schema == DEFAULT_SCHEMA { item.name.item.clone() } else { item.name.to_string() },
+        "cluster": cluster.map(|cluster| &cluster.name),
+        "inputs": lag::list_inputs(item),
+        "nodes": nodes,
+        "since": frontier.get("since"),
+        "upper": frontier.get("upper"),
+        "history_bytes": frontier.get("history_bytes"),
+        "lag": lag.map(|lag| json!({
+            "lag_ms": lag.lag_ms,
+            "cause": lag.cause.format_description(metadata),
+            "input": if let LagCause::Input(input) = lag.cause { Some(input) } else { None },
+        })),
+    })
+}
+
+/// Returns the health of `node` and the round-trip time of the request in milliseconds.
+async fn fetch_health(monitor: &Monitor, node: &NodeDescriptor) -> Option<(NodeHealth, f64)> {
+    let client = (node.status == NodeStatus::Up).then(|| monitor.peers.get_client(&node.address))?;
+    let started_at = Instant::now();
+    let health = tokio::time::timeout(PEER_TIMEOUT, client.call(())).await.ok()?.ok()?;
+    Some((health, started_at.elapsed().as_secs_f64() * 1e3))
+}
+
+fn describe_node(
+    metadata: &Metadata,
+    node: &NodeDescriptor,
+    description: Option<&ClusterDescription>,
+    health: Option<(NodeHealth, f64)>,
+) -> Value {
+    let report = description.and_then(|description| description.nodes.iter().find(|report| report.id == node.id));
+    let (health, round_trip_ms) = health.unzip();
+    json!({
+        "name": node.name,
+        "role": node.role.to_string(),
+        "cluster": node.cluster,
+        "status": node.get_status_name(),
+        "is_coordinator_leader": description.is_some_and(|description| description.leader == node.id),
+        "led_logs": report.map(|report| &report.led_logs),
+        "memory_bytes": report.map(|report| report.memory_bytes),
+        "replica_count": metadata.count_replicas(node.id),
+        "round_trip_ms": round_trip_ms,
+        "health": health,
+    })
+}

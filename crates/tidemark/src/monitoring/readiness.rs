@@ -1,0 +1,60 @@
+//! Whether a node does its share of the work.
+//!
+//! A rolling restart waits for readiness before it stops the next node, and a load balancer sends
+//! sessions only to ready frontends. One slow view does not make its worker unready.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tidemark_rpc::{ControlClient, NodeStatus, Role, Service};
+
+use super::{Monitor, PEER_TIMEOUT};
+
+/// Longer than a coordinator election, during which reads continue.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(3);
+/// A worker that is further behind as a whole is not ready.
+const MAX_WORKER_LAG_MS: u64 = 1000;
+
+impl Monitor {
+    /// Returns the reason why the node is not ready, if there is one. It names no user object.
+    pub(super) async fn check_readiness(&self) -> Result<(), String> {
+        require(!self.is_stopping.load(Ordering::Relaxed), "stopping")?;
+        let control = self.control.get().ok_or("waiting to register with the coordinators")?;
+        let stall_duration = self.get_stall_duration();
+        if stall_duration > MAX_STALL_DURATION {
+            return Err(format!("the read timestamp has not advanced for {} s", stall_duration.as_secs()));
+        }
+        let metadata = control.get_metadata();
+        let node = metadata.get_node(control.get_node_id()).ok_or("removed from the deployment")?;
+        require(node.status == NodeStatus::Up, "the coordinator leader receives no reports from this node")?;
+        match self.role {
+            Role::Coordinator => {
+                // The service is registered only once the register has been recovered.
+                let probe = self.network.connect::<(), ()>(self.network.get_address(), Service::Oracle);
+                let is_serving = tokio::time::timeout(PEER_TIMEOUT, probe).await.is_ok_and(|result| result.is_ok());
+                require(is_serving, "catching up with the other coordinators")
+            }
+            Role::Frontend => {
+                require(!node.is_draining, "draining")?;
+                require(self.frontend.get().is_some(), "not serving SQL yet")
+            }
+            Role::Ingest | Role::Compute => check_worker(control),
+        }
+    }
+}
+
+fn check_worker(control: &ControlClient) -> Result<(), String> {
+    let (node, summary) = (control.get_node_id(), control.get_summary());
+    let local = summary.exceptions.iter().filter(|((_, worker), _)| *worker == node);
+    let hydrating_count = local.filter(|(_, exception)| !exception.is_hydrated).count();
+    if hydrating_count > 0 {
+        return Err(format!("{hydrating_count} replicas are hydrating"));
+    }
+    let published = control.get_published().timestamp;
+    let lag_ms = summary.lagging_nodes.get(&node).map_or(0, |upper| published.saturating_sub(*upper));
+    require(lag_ms <= MAX_WORKER_LAG_MS, "catching up with the read timestamp")
+}
+
+fn require(condition: bool, reason: &str) -> Result<(), String> {
+    if condition { Ok(()) } else { Err(reason.into()) }
+}
