@@ -135,19 +135,34 @@ impl PeekCall {
     /// with 72000 if the timestamp is compacted on all replicas, with 42P01 if a collection is dropped,
     /// and with any evaluation error.
     pub async fn wait(&mut self) -> SqlResult<Vec<RowBatch>> {
-        if self.started_at.is_none() {
-            self.send_first_requests();
+        loop {
+            if let Some(result) = self.wait_until_delayed().await {
+                return result;
+            }
         }
+    }
+
+    /// Like [`PeekCall::wait`], but returns `None` whenever the call handles a timer or a refusal 20 ms
+    /// or more after its start. The call then stays usable.
+    pub async fn wait_until_delayed(&mut self) -> Option<SqlResult<Vec<RowBatch>>> {
+        let started_at = self.started_at.unwrap_or_else(|| self.send_first_requests());
         loop {
             let delivery = poll_fn(|context| self.mailbox.poll_delivery(context));
-            match tokio::time::timeout_at(self.deadline, delivery).await {
+            let events = match tokio::time::timeout_at(self.deadline, delivery).await {
                 Ok(Delivery::Finished(result)) => {
                     self.cancel_requests(result.is_ok());
-                    return result;
+                    return Some(result);
                 }
-                Ok(Delivery::Events(events)) => self.retry_peeks(events)?,
-                Err(_) => self.retry_peeks(Vec::new())?,
+                Ok(Delivery::Events(events)) => events,
+                Err(_) => Vec::new(),
+            };
+            if let Err(error) = self.retry_peeks(events) {
+                return Some(Err(error));
             }
+            if started_at.elapsed() >= LOOKUP_HEDGE_DELAY {
+                return None;
+            }
+            self.deadline = self.deadline.min(started_at + LOOKUP_HEDGE_DELAY);
         }
     }
 
@@ -162,7 +177,8 @@ impl PeekCall {
         self.mailbox.list_missing_indexes().into_iter().map(describe_peek).collect()
     }
 
-    fn send_first_requests(&mut self) {
+    /// Returns the start time of the call.
+    fn send_first_requests(&mut self) -> Instant {
         let metadata = self.client.cluster.get_metadata();
         let mut summary = None;
         let mut assignments = Vec::new();
@@ -183,6 +199,7 @@ impl PeekCall {
             }
         }
         self.send_requests(&metadata, assignments);
+        started_at
     }
 
     fn choose_replica(
