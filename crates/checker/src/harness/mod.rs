@@ -129,13 +129,10 @@ impl Run {
     async fn wait_until_compacted(&self) -> anyhow::Result<()> {
         let connection = self.workload.connect(0, RECOVERY_TIMEOUT).await?;
         let (timestamp, started_at) = (connection.query_integer("SELECT mz_now()").await?, Instant::now());
-        let sql = format!(
-            "SELECT name, since FROM tidemark.frontiers \
-             WHERE name IN ('counter', 'backlog', 'backlog_rows') AND since <= {timestamp}"
-        );
+        let sql = "SELECT since FROM tidemark.frontiers WHERE name IN ('counter', 'backlog', 'backlog_rows')";
         loop {
-            let rows = connection.query_text(&sql).await?;
-            if rows.is_empty() {
+            let rows = connection.query_integers(sql).await?;
+            if rows.iter().filter(|[since]| *since > timestamp).count() == 3 {
                 return Ok(());
             }
             ensure!(started_at.elapsed() < 2 * RECOVERY_TIMEOUT, "sinces do not pass {timestamp}: {rows:?}");
