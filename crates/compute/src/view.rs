@@ -156,7 +156,7 @@ impl View {
         advance: StreamAdvance,
         partition: &HostedPartition,
     ) -> Result<(), SqlError> {
-        let upper = advance.upper;
+        let (upper, has_input) = (advance.upper, !advance.updates.is_empty());
         let started_at = Instant::now();
         let mut reported_at = started_at;
         pipeline.apply_advance(advance, |batch| {
@@ -168,7 +168,11 @@ impl View {
             }
         })?;
         self.advance_upper(partition, upper);
-        if started_at.elapsed() > TIME_SLICE {
+        let elapsed = started_at.elapsed();
+        if has_input {
+            self.worker.step_histogram.record(elapsed);
+        }
+        if elapsed > TIME_SLICE {
             // A view that never catches up never waits, so it must yield to get its priority.
             futures_lite::future::yield_now().await;
         }

@@ -31,6 +31,7 @@ pub(crate) struct Worker {
     /// Each view holds a receiver until it has loaded its snapshot.
     pub hydrating_views: watch::Sender<()>,
     pub restoration_slots: Semaphore,
+    pub step_histogram: metrics::Histogram,
 }
 
 struct RunningView {
@@ -95,6 +96,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         reporter: FrontierReporter::new(control.clone()),
         hydrating_views: watch::Sender::new(()),
         restoration_slots: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
+        step_histogram: metrics::histogram!("tidemark_view_step_seconds"),
         control: control.clone(),
         config,
     });

@@ -149,7 +149,8 @@ impl ProcessorStopwatch {
     }
 }
 
-fn read_thread_processor_time() -> Duration {
+/// Returns the processor time that the calling thread has used.
+pub fn read_thread_processor_time() -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is a valid `timespec`. If the call fails, it stays zero.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };

@@ -11,7 +11,7 @@ use tidemark_repr::{CollectionId, SqlError, SqlResult};
 use crate::Source;
 use crate::graph::{Edge, Node, Operator};
 use crate::operator::{
-    FlatMap, Reduce, Scale, TemporalFilter, Threshold, TopK, Transform, Values, Window, report_misplaced_mz_now,
+    FlatMap, Keyed, Reduce, Scale, TemporalFilter, Threshold, TopK, Transform, Values, Window, report_misplaced_mz_now,
     uses_mz_now,
 };
 
@@ -154,17 +154,17 @@ impl GraphBuilder {
                 self.add_binary_join(*kind, sides, keys, residual)?
             }
             RelationExpr::Reduce { group_key, aggregates, .. } => {
-                let operator = Reduce::new(group_key, aggregates, self.is_monotonic);
+                let operator = Keyed::new(Reduce::new(group_key, aggregates, self.is_monotonic));
                 self.add_node(operator, inputs, arity)
             }
-            RelationExpr::Distinct { .. } => self.add_node(Threshold::new(1), inputs, arity),
-            RelationExpr::Threshold { .. } => self.add_node(Threshold::new(i64::MAX), inputs, arity),
+            RelationExpr::Distinct { .. } => self.add_node(Keyed::new(Threshold::new(1)), inputs, arity),
+            RelationExpr::Threshold { .. } => self.add_node(Keyed::new(Threshold::new(i64::MAX)), inputs, arity),
             RelationExpr::TopK { group_key, order, limit, offset, .. } => {
-                let operator = TopK::new(group_key, order, limit, offset, self.is_monotonic)?;
+                let operator = Keyed::new(TopK::new(group_key, order, limit, offset, self.is_monotonic)?);
                 self.add_node(operator, inputs, arity)
             }
             RelationExpr::Window { partition_key, order, functions, .. } => {
-                self.add_node(Window::new(partition_key, order, functions), inputs, arity)
+                self.add_node(Keyed::new(Window::new(partition_key, order, functions)), inputs, arity)
             }
             RelationExpr::Union { .. } => self.add_node(Scale { factor: 1 }, inputs, arity),
             RelationExpr::Negate { .. } => self.add_node(Scale { factor: -1 }, inputs, arity),

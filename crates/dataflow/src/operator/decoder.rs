@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_expr::ScalarExpr;
-use tidemark_repr::{Arena, Datum, DatumBuffer, RowRef};
+use tidemark_repr::{Arena, Datum, DatumBuffer, RowRef, SqlResult};
 
 /// Decodes rows for a fixed set of expressions, without allocating.
 pub(super) struct RowDecoder {
@@ -53,7 +53,7 @@ pub(super) struct DecodedRow<'a> {
 
 impl<'a> DecodedRow<'a> {
     #[inline]
-    pub fn evaluate(&self, expression: &'a ScalarExpr) -> tidemark_repr::SqlResult<Datum<'a>> {
+    pub fn evaluate(&self, expression: &'a ScalarExpr) -> SqlResult<Datum<'a>> {
         expression.evaluate(&self.columns, self.arena)
     }
 }
@@ -62,5 +62,40 @@ impl Drop for DecodedRow<'_> {
     #[inline]
     fn drop(&mut self) {
         self.buffer.restore(std::mem::take(&mut self.columns));
+    }
+}
+
+/// Evaluates the key of an operator on its rows.
+pub(super) struct KeyEvaluator {
+    expressions: Vec<ScalarExpr>,
+    /// Set if every expression is a column and they ascend, so that one pass over a row finds them.
+    column_gaps: Option<Vec<usize>>,
+    decoder: RowDecoder,
+}
+
+impl KeyEvaluator {
+    pub fn new(expressions: Vec<ScalarExpr>) -> Self {
+        let mut next_column = 0;
+        let find_gap = |expression: &ScalarExpr| {
+            let column = expression.as_column()?;
+            column.checked_sub(std::mem::replace(&mut next_column, column + 1))
+        };
+        Self {
+            column_gaps: expressions.iter().map(find_gap).collect(),
+            decoder: RowDecoder::new(&expressions),
+            expressions,
+        }
+    }
+
+    /// Calls `visit` with each part of the key of `row`, in order.
+    #[inline]
+    pub fn visit_key(&mut self, row: &RowRef, mut visit: impl FnMut(Datum)) -> SqlResult<()> {
+        if let Some(gaps) = &self.column_gaps {
+            let mut datums = row.iter();
+            gaps.iter().for_each(|gap| visit(datums.nth(*gap).unwrap_or_default()));
+            return Ok(());
+        }
+        let decoded = self.decoder.decode_row(row);
+        self.expressions.iter().try_for_each(|expression| decoded.evaluate(expression).map(&mut visit))
     }
 }

@@ -9,12 +9,15 @@
 //! retractions, so replacing a row does not unmatch and rematch all its partners.
 
 use tidemark_expr::{JoinKey, JoinKind, Mfp, MfpEvaluator, ScalarExpr};
-use tidemark_repr::{Datum, Diff, KeyPacker, Row, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState};
+use tidemark_repr::{
+    Datum, Diff, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
+};
 
-use super::decoder::RowDecoder;
+use super::decoder::KeyEvaluator;
+use super::keyed::{KeyedOperator, Update};
 use crate::consolidation::take_consolidated;
-use crate::graph::{Operator, Output};
-use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, RowMultiset};
+use crate::graph::Output;
+use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, RowMultiset, SlotIndex};
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
@@ -24,38 +27,6 @@ const MAX_IMMEDIATE_FANOUT: usize = 8;
 
 /// The largest multiplicity of a joined row. It leaves room for sums of multiplicities.
 const MAX_MULTIPLICITY: Diff = 1 << 52;
-
-/// Computes the keys of one input.
-struct KeyEncoder {
-    /// Each expression, and whether its NULL matches NULL.
-    expressions: Vec<(ScalarExpr, bool)>,
-    decoder: RowDecoder,
-    packer: KeyPacker,
-}
-
-impl KeyEncoder {
-    fn new(keys: &[JoinKey], select_expression: fn(&JoinKey) -> &ScalarExpr) -> Self {
-        Self {
-            expressions: (keys.iter()).map(|key| (select_expression(key).clone(), key.nulls_equal)).collect(),
-            decoder: RowDecoder::new(keys.iter().map(select_expression)),
-            packer: KeyPacker::new(),
-        }
-    }
-
-    /// Returns the key of `row`, or `None` if it has a NULL that matches nothing.
-    #[inline]
-    fn encode_key(&mut self, row: &RowRef) -> SqlResult<Option<&[u8]>> {
-        let decoded = self.decoder.decode_row(row);
-        self.packer.clear();
-        for (expression, nulls_equal) in &self.expressions {
-            match decoded.evaluate(expression)? {
-                Datum::Null if !nulls_equal => return Ok(None),
-                datum => self.packer.push(datum),
-            }
-        }
-        Ok(Some(self.packer.as_bytes()))
-    }
-}
 
 /// Builds the output rows of one join kind.
 struct Emitter {
@@ -125,22 +96,24 @@ fn multiply_diffs(left: Diff, right: Diff) -> SqlResult<Diff> {
     })
 }
 
-/// One change of one input.
-#[derive(Clone, Copy)]
-struct Update<'a> {
-    side: usize,
-    row: &'a RowRef,
-    diff: Diff,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    FirstStep,
+    LaterStep,
+    /// The deferred updates are being applied.
+    EndOfStep,
 }
 
 /// A join of two inputs. Port 0 is the left input.
 pub(crate) struct Join {
-    encoders: [KeyEncoder; 2],
+    key_evaluators: [KeyEvaluator; 2],
+    /// For each part of the key, whether its NULL matches NULL.
+    nulls_equal: Vec<bool>,
     /// A filter on pairs. Without one, a row is matched if its key has any row on the other side;
     /// with one, if its own `match_count` is not zero.
     residual: Option<MfpEvaluator>,
     emitter: Emitter,
-    table: KeyTable<[RowMultiset; 2]>,
+    phase: Phase,
     deferred: [RowBatchBuilder; 2],
     row_bytes: usize,
 }
@@ -149,37 +122,83 @@ impl Join {
     pub fn new(kind: JoinKind, arities: [usize; 2], keys: &[JoinKey], residual: &[ScalarExpr]) -> Self {
         let residual_mfp = Mfp::new(arities[LEFT] + arities[RIGHT]).filter(residual.iter().cloned()).project([]);
         Self {
-            encoders: [KeyEncoder::new(keys, |key| &key.left), KeyEncoder::new(keys, |key| &key.right)],
+            key_evaluators: [
+                KeyEvaluator::new(keys.iter().map(|key| key.left.clone()).collect()),
+                KeyEvaluator::new(keys.iter().map(|key| key.right.clone()).collect()),
+            ],
+            nulls_equal: keys.iter().map(|key| key.nulls_equal).collect(),
             residual: (!residual.is_empty()).then(|| MfpEvaluator::new(residual_mfp)),
             emitter: Emitter {
                 kind,
                 padding: arities.map(|arity| Row::pack(std::iter::repeat_n(Datum::Null, arity))),
                 packer: RowPacker::new(),
             },
-            table: KeyTable::default(),
+            phase: Phase::FirstStep,
             deferred: Default::default(),
             row_bytes: 0,
         }
     }
 
     #[inline]
-    fn apply_update(&mut self, update: Update, may_defer: bool, output: &mut Output) -> SqlResult<()> {
-        let Update { side, row, diff } = update;
-        let emitter = &mut self.emitter;
-        let slot_index = match self.encoders[side].encode_key(row) {
-            Ok(Some(key)) => self.table.find_or_insert(key),
-            Ok(None) => return emitter.emit_single_row(side, row, false, diff, output),
-            Err(error) => return output.emit_error(error, diff),
-        };
-        let (own_rows, partners) = match self.table.get_value(slot_index) {
+    fn should_defer(&self, side: usize, partner_count: usize) -> bool {
+        let visits_partners = side == RIGHT || self.residual.is_some() || self.emitter.kind.has_right_columns();
+        match self.phase {
+            Phase::EndOfStep => false,
+            // The snapshot of the right input may be yet to come, and would retract the unmatched row.
+            Phase::FirstStep if side == LEFT && partner_count == 0 => self.emitter.depends_on_match(LEFT),
+            Phase::FirstStep | Phase::LaterStep => visits_partners && partner_count > MAX_IMMEDIATE_FANOUT,
+        }
+    }
+}
+
+impl KeyedOperator for Join {
+    type State = [RowMultiset; 2];
+
+    #[inline]
+    fn encode_key(&mut self, update: Update, key: &mut KeyPacker, output: &mut Output) -> SqlResult<bool> {
+        let Update { port: side, row, diff } = update;
+        let (mut nulls_equal, mut can_match) = (self.nulls_equal.iter(), true);
+        key.clear();
+        let result = self.key_evaluators[side].visit_key(row, |datum| {
+            can_match &= nulls_equal.next() == Some(&true) || !datum.is_null();
+            key.push(datum);
+        });
+        match result {
+            Ok(()) if can_match => return Ok(true),
+            Ok(()) => self.emitter.emit_single_row(side, row, false, diff, output)?,
+            Err(error) => output.emit_error(error, diff)?,
+        }
+        Ok(false)
+    }
+
+    #[inline]
+    fn prefetch_state(&self, sides: &[RowMultiset; 2], update: Update) {
+        sides[update.port].prefetch_row(update.row);
+        sides[1 - update.port].prefetch_all_rows();
+    }
+
+    #[inline]
+    fn apply_update(
+        &mut self,
+        update: Update,
+        table: &mut KeyTable<Self::State>,
+        slot_index: SlotIndex,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        let Update { port: side, row, diff } = update;
+        let (own_rows, partners) = match table.get_value(slot_index) {
             [left, right] if side == LEFT => (left, right),
             [left, right] => (right, left),
         };
         let partner_count = partners.get_row_count();
-        if may_defer && partner_count > MAX_IMMEDIATE_FANOUT {
+        if self.should_defer(side, partner_count) {
             self.deferred[side].push(row, diff);
+            if partner_count == 0 && own_rows.get_row_count() == 0 {
+                table.remove_entry(slot_index);
+            }
             return Ok(());
         }
+        let emitter = &mut self.emitter;
         let match_count = match &mut self.residual {
             Some(residual) => join_with_residual(update, partners, residual, emitter, output)?,
             None => join_by_key(update, partners, emitter, output)?,
@@ -199,16 +218,31 @@ impl Join {
             })?;
         }
         if new_count == 0 && partner_count == 0 {
-            self.table.remove_entry(slot_index);
+            table.remove_entry(slot_index);
         }
         Ok(())
+    }
+
+    fn take_deferred(&mut self) -> Option<(usize, RowBatch)> {
+        self.phase = Phase::EndOfStep;
+        let side = [RIGHT, LEFT].into_iter().find(|side| !self.deferred[*side].is_empty())?;
+        Some((side, take_consolidated(&mut self.deferred[side])))
+    }
+
+    fn flush_step(&mut self, _: &mut KeyTable<Self::State>, _: &mut Output) -> SqlResult<()> {
+        self.phase = Phase::LaterStep;
+        Ok(())
+    }
+
+    fn get_state_bytes(&self) -> usize {
+        self.row_bytes + self.deferred.iter().map(RowBatchBuilder::get_byte_size).sum::<usize>()
     }
 }
 
 /// Emits the pairs of `update` with all `partners`. Returns a count that is zero if there are none.
 #[inline]
 fn join_by_key(
-    Update { side, row, diff }: Update,
+    Update { port: side, row, diff }: Update,
     partners: &mut RowMultiset,
     emitter: &mut Emitter,
     output: &mut Output,
@@ -225,7 +259,7 @@ fn join_by_key(
 /// Emits the pairs that pass `residual` and updates the match counts of those partners. Returns
 /// their total multiplicity.
 fn join_with_residual(
-    Update { side, row, diff }: Update,
+    Update { port: side, row, diff }: Update,
     partners: &mut RowMultiset,
     residual: &mut MfpEvaluator,
     emitter: &mut Emitter,
@@ -253,31 +287,4 @@ fn join_with_residual(
         emitter.emit_match_change(1 - side, row, !was_matched, multiplicity, output)
     })?;
     Ok(match_count)
-}
-
-impl Operator for Join {
-    fn push_row(&mut self, side: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
-        let visits_partners = side == RIGHT || self.residual.is_some() || self.emitter.kind.has_right_columns();
-        self.apply_update(Update { side, row, diff }, visits_partners, output)
-    }
-
-    fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
-        for side in [RIGHT, LEFT] {
-            if self.deferred[side].is_empty() {
-                continue;
-            }
-            let batch = take_consolidated(&mut self.deferred[side]);
-            let insertions = batch.iter().filter(|(_, diff)| *diff > 0);
-            for (row, diff) in insertions.chain(batch.iter().filter(|(_, diff)| *diff < 0)) {
-                self.apply_update(Update { side, row, diff }, false, output)?;
-            }
-        }
-        self.table.compact_if_sparse();
-        Ok(())
-    }
-
-    fn get_state_bytes(&self) -> usize {
-        let deferred = self.deferred.iter().map(RowBatchBuilder::get_byte_size);
-        self.table.get_byte_size() + self.row_bytes + deferred.sum::<usize>()
-    }
 }

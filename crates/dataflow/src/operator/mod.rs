@@ -2,6 +2,7 @@
 
 mod decoder;
 mod join;
+mod keyed;
 mod reduce;
 mod stateless;
 mod temporal_filter;
@@ -11,6 +12,7 @@ mod window;
 mod window_function;
 
 pub(crate) use join::Join;
+pub(crate) use keyed::Keyed;
 pub(crate) use reduce::Reduce;
 pub(crate) use stateless::{FlatMap, Scale, Transform, Values};
 pub(crate) use temporal_filter::{TemporalFilter, report_misplaced_mz_now, uses_mz_now};

@@ -7,26 +7,31 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tidemark_expr::{Accumulator, AggregateExpr, AggregateFunction, ScalarExpr};
-use tidemark_repr::{Arena, Diff, KeyPacker, Row, RowPacker, RowRef, SqlError, SqlResult};
+use tidemark_repr::{Arena, Datum, KeyPacker, Row, RowPacker, SqlError, SqlResult};
 
 use super::RETAINED_LIST_CAPACITY;
-use super::decoder::{DecodedRow, RowDecoder};
-use crate::graph::{Operator, Output};
-use crate::state::{EqualRows, KeyTable, SlotIndex};
+use super::decoder::{KeyEvaluator, RowDecoder};
+use super::keyed::{KeyedOperator, Update};
+use crate::graph::Output;
+use crate::state::{EqualRows, KeyTable, SlotIndex, prefetch_value};
 
 #[derive(Default)]
-struct Group {
+pub(crate) struct Group {
     /// The key as a row, once per input row.
     key_rows: EqualRows,
     accumulators: Box<[Accumulator]>,
     /// What the group contributes to the output so far.
     emitted: Option<Result<Row, SqlError>>,
     is_changed: bool,
+    /// Whether the key has only one encoding, which `key_rows` already holds.
+    is_key_row_known: bool,
 }
 
 /// `GROUP BY` with aggregates.
 pub(crate) struct Reduce {
-    group_key: Vec<ScalarExpr>,
+    key_evaluator: KeyEvaluator,
+    /// Whether the only group of an aggregate without keys is still to be created.
+    lacks_global_group: bool,
     /// The inputs of each accumulator.
     aggregates: Vec<AggregateExpr>,
     /// The function and the accumulator of each output column. `min` and `max` of one expression
@@ -34,10 +39,8 @@ pub(crate) struct Reduce {
     results: Vec<(AggregateFunction, usize)>,
     empty_accumulators: Box<[Accumulator]>,
     decoder: RowDecoder,
-    key_packer: KeyPacker,
     row_packer: RowPacker,
     arena: Arena,
-    groups: KeyTable<Group>,
     changed_slots: Vec<SlotIndex>,
     accumulator_bytes: usize,
 }
@@ -47,7 +50,7 @@ pub(crate) struct Reduce {
 #[inline]
 pub(super) fn append_arguments<'a>(
     aggregate: &'a AggregateExpr,
-    columns: &mut Vec<tidemark_repr::Datum<'a>>,
+    columns: &mut Vec<Datum<'a>>,
     arena: &'a Arena,
 ) -> SqlResult<Option<Range<usize>>> {
     if let Some(filter) = &aggregate.filter
@@ -93,56 +96,55 @@ impl Reduce {
             false => Accumulator::new,
         };
         let (aggregates, results) = share_accumulators(aggregates, is_monotonic);
-        let arguments = aggregates.iter().flat_map(AggregateExpr::list_scalars);
-        let mut reduce = Self {
-            group_key: group_key.to_vec(),
-            aggregates: aggregates.to_vec(),
+        Self {
+            key_evaluator: KeyEvaluator::new(group_key.to_vec()),
+            lacks_global_group: group_key.is_empty(),
             results,
             empty_accumulators: (aggregates.iter())
                 .map(|aggregate| create_accumulator(&aggregate.function, aggregate.is_distinct))
                 .collect(),
-            decoder: RowDecoder::new(group_key.iter().chain(arguments)),
-            key_packer: KeyPacker::new(),
+            decoder: RowDecoder::new(aggregates.iter().flat_map(AggregateExpr::list_scalars)),
+            aggregates,
             row_packer: RowPacker::new(),
             arena: Arena::new(),
-            groups: KeyTable::default(),
             changed_slots: Vec::new(),
             accumulator_bytes: 0,
-        };
-        if group_key.is_empty() {
-            // One extra key row keeps the only group in the output when the input is empty.
-            let slot_index = reduce.groups.find_or_insert(&[]);
-            let group = reduce.groups.get_value(slot_index);
-            group.key_rows.update_row(&Row::EMPTY, 1);
-            group.accumulators = reduce.empty_accumulators.clone();
-            group.is_changed = true;
-            reduce.accumulator_bytes = measure_accumulators(&group.accumulators);
-            reduce.changed_slots.push(slot_index);
         }
-        reduce
     }
 
-    /// Fails before it changes any state, so that a row is counted by all aggregates or by none.
+    /// Lists `group` for the end of the step, and creates its accumulators if it is new.
     #[inline]
-    fn accumulate_row(&mut self, row: &RowRef, diff: Diff) -> SqlResult<()> {
+    fn mark_changed(&mut self, group: &mut Group, slot_index: SlotIndex) {
+        if std::mem::replace(&mut group.is_changed, true) {
+            return;
+        }
+        self.changed_slots.push(slot_index);
+        if group.key_rows.is_empty() {
+            group.accumulators = self.empty_accumulators.clone();
+            self.accumulator_bytes += measure_accumulators(&group.accumulators);
+        }
+    }
+
+    /// Fails before it changes `group`, so that a row is counted by all aggregates or by none.
+    #[inline]
+    fn accumulate_row(&mut self, Update { row, diff, .. }: Update, group: &mut Group) -> SqlResult<()> {
         let mut decoded = self.decoder.decode_row(row);
-        pack_group_key(&self.group_key, &decoded, &mut self.key_packer, &mut self.row_packer)?;
         let mut ranges = ArgumentRanges::new();
         for aggregate in &self.aggregates {
             ranges.push(append_arguments(aggregate, &mut decoded.columns, decoded.arena)?);
         }
-
-        let slot_index = self.groups.find_or_insert(self.key_packer.as_bytes());
-        let group = self.groups.get_value(slot_index);
-        if !group.is_changed {
-            group.is_changed = true;
-            self.changed_slots.push(slot_index);
-            if group.key_rows.is_empty() {
-                group.accumulators = self.empty_accumulators.clone();
-                self.accumulator_bytes += measure_accumulators(&group.accumulators);
-            }
+        if group.is_key_row_known {
+            group.key_rows.update_only_row(diff);
+        } else {
+            self.row_packer.clear();
+            let mut is_unique = true;
+            self.key_evaluator.visit_key(row, |datum| {
+                is_unique &= has_unique_encoding(&datum);
+                self.row_packer.push(datum);
+            })?;
+            group.key_rows.update_row(self.row_packer.as_row(), diff);
+            group.is_key_row_known = is_unique;
         }
-        group.key_rows.update_row(self.row_packer.as_row(), diff);
         for (accumulator, range) in group.accumulators.iter_mut().zip(&ranges) {
             if let Some(range) = range {
                 self.accumulator_bytes -= accumulator.get_heap_size();
@@ -153,8 +155,13 @@ impl Reduce {
         Ok(())
     }
 
-    fn flush_group(&mut self, slot_index: SlotIndex, output: &mut Output) -> SqlResult<()> {
-        let group = self.groups.get_value(slot_index);
+    fn flush_group(
+        &mut self,
+        groups: &mut KeyTable<Group>,
+        slot_index: SlotIndex,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        let group = groups.get_value(slot_index);
         group.is_changed = false;
         self.arena.reset();
         let result = group.key_rows.get_representative().map(|key_row| {
@@ -176,48 +183,71 @@ impl Reduce {
         }
         if group.key_rows.is_empty() {
             self.accumulator_bytes -= measure_accumulators(&group.accumulators);
-            self.groups.remove_entry(slot_index);
+            groups.remove_entry(slot_index);
         }
         Ok(())
     }
 }
 
-#[inline]
-fn pack_group_key<'a>(
-    group_key: &'a [ScalarExpr],
-    decoded: &DecodedRow<'a>,
-    key_packer: &mut KeyPacker,
-    row_packer: &mut RowPacker,
-) -> SqlResult<()> {
-    key_packer.clear();
-    row_packer.clear();
-    for expression in group_key {
-        let datum = decoded.evaluate(expression)?;
-        key_packer.push(datum);
-        row_packer.push(datum);
-    }
-    Ok(())
+/// Returns whether every datum that equals `datum` has the same bytes in a row.
+fn has_unique_encoding(datum: &Datum) -> bool {
+    use Datum::{Bool, Bytes, Date, Int, Null, Text, Time, Timestamp, TimestampTz, Uuid};
+    matches!(
+        datum,
+        Null | Bool(_) | Int(_) | Text(_) | Date(_) | Time(_) | Timestamp(_) | TimestampTz(_) | Uuid(_) | Bytes(_)
+    )
 }
 
 fn measure_accumulators(accumulators: &[Accumulator]) -> usize {
     size_of_val(accumulators) + (accumulators.iter().map(Accumulator::get_heap_size)).sum::<usize>()
 }
 
-impl Operator for Reduce {
-    fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
-        self.accumulate_row(row, diff).or_else(|error| output.emit_error(error, diff))
+impl KeyedOperator for Reduce {
+    type State = Group;
+
+    #[inline]
+    fn encode_key(&mut self, update: Update, key: &mut KeyPacker, output: &mut Output) -> SqlResult<bool> {
+        key.clear();
+        match self.key_evaluator.visit_key(update.row, |datum| key.push(datum)) {
+            Ok(()) => Ok(true),
+            Err(error) => output.emit_error(error, update.diff).map(|()| false),
+        }
     }
 
-    fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
+    #[inline]
+    fn prefetch_state(&self, group: &Group, _: Update) {
+        prefetch_value(&*group.accumulators);
+    }
+
+    #[inline]
+    fn apply_update(
+        &mut self,
+        update: Update,
+        groups: &mut KeyTable<Self::State>,
+        slot_index: SlotIndex,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        let group = groups.get_value(slot_index);
+        self.mark_changed(group, slot_index);
+        self.accumulate_row(update, group).or_else(|error| output.emit_error(error, update.diff))
+    }
+
+    fn flush_step(&mut self, groups: &mut KeyTable<Group>, output: &mut Output) -> SqlResult<()> {
+        if std::mem::take(&mut self.lacks_global_group) {
+            // One extra key row keeps the only group in the output when the input is empty.
+            let slot_index = groups.find_or_insert(groups.hash_key(&[]), &[]);
+            let group = groups.get_value(slot_index);
+            self.mark_changed(group, slot_index);
+            group.key_rows.update_row(&Row::EMPTY, 1);
+        }
         while let Some(slot_index) = self.changed_slots.pop() {
-            self.flush_group(slot_index, output)?;
+            self.flush_group(groups, slot_index, output)?;
         }
         self.changed_slots.shrink_to(RETAINED_LIST_CAPACITY);
-        self.groups.compact_if_sparse();
         Ok(())
     }
 
     fn get_state_bytes(&self) -> usize {
-        self.groups.get_byte_size() + self.accumulator_bytes
+        self.accumulator_bytes
     }
 }

@@ -1,13 +1,14 @@
 //! Clamping of multiplicities, which implements `DISTINCT` and `EXCEPT ALL`.
 
-use tidemark_repr::{Diff, KeyPacker, RowRef, SqlResult};
+use tidemark_repr::{Diff, KeyPacker, SqlResult};
 
 use super::RETAINED_LIST_CAPACITY;
-use crate::graph::{Operator, Output};
+use super::keyed::{KeyedOperator, Update};
+use crate::graph::Output;
 use crate::state::{EqualRows, KeyTable, SlotIndex};
 
 #[derive(Default)]
-struct Group {
+pub(crate) struct Group {
     rows: EqualRows,
     is_changed: bool,
 }
@@ -15,15 +16,13 @@ struct Group {
 /// Clamps the total multiplicity of each set of SQL-equal rows to `0..=max_multiplicity`.
 pub(crate) struct Threshold {
     max_multiplicity: Diff,
-    key_packer: KeyPacker,
-    groups: KeyTable<Group>,
     /// The changed groups, with their rows at the start of the step.
     changed_groups: Vec<(SlotIndex, EqualRows)>,
 }
 
 impl Threshold {
     pub fn new(max_multiplicity: Diff) -> Self {
-        Self { max_multiplicity, key_packer: KeyPacker::new(), groups: KeyTable::default(), changed_groups: Vec::new() }
+        Self { max_multiplicity, changed_groups: Vec::new() }
     }
 }
 
@@ -43,33 +42,44 @@ fn emit_difference(previous: &EqualRows, current: &EqualRows, limit: Diff, outpu
     (changes.into_iter()).try_for_each(|(row, diff)| output.emit_row(row, diff))
 }
 
-impl Operator for Threshold {
-    fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, _: &mut Output) -> SqlResult<()> {
-        let slot_index = self.groups.find_or_insert(self.key_packer.pack(row));
-        let group = self.groups.get_value(slot_index);
+impl KeyedOperator for Threshold {
+    type State = Group;
+
+    fn encode_key(&mut self, update: Update, key: &mut KeyPacker, _: &mut Output) -> SqlResult<bool> {
+        key.pack(update.row);
+        Ok(true)
+    }
+
+    fn apply_update(
+        &mut self,
+        update: Update,
+        groups: &mut KeyTable<Self::State>,
+        slot_index: SlotIndex,
+        _: &mut Output,
+    ) -> SqlResult<()> {
+        let group = groups.get_value(slot_index);
         if !group.is_changed {
             group.is_changed = true;
             self.changed_groups.push((slot_index, group.rows.clone()));
         }
-        group.rows.update_row(row, diff);
+        group.rows.update_row(update.row, update.diff);
         Ok(())
     }
 
-    fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
+    fn flush_step(&mut self, groups: &mut KeyTable<Self::State>, output: &mut Output) -> SqlResult<()> {
         for (slot_index, previous) in self.changed_groups.drain(..) {
-            let group = self.groups.get_value(slot_index);
+            let group = groups.get_value(slot_index);
             group.is_changed = false;
             emit_difference(&previous, &group.rows, self.max_multiplicity, output)?;
             if group.rows.is_empty() {
-                self.groups.remove_entry(slot_index);
+                groups.remove_entry(slot_index);
             }
         }
         self.changed_groups.shrink_to(RETAINED_LIST_CAPACITY);
-        self.groups.compact_if_sparse();
         Ok(())
     }
 
     fn get_state_bytes(&self) -> usize {
-        self.groups.get_byte_size()
+        size_of_val(&self.changed_groups[..])
     }
 }

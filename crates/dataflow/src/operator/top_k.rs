@@ -8,11 +8,12 @@
 
 use hashbrown::HashMap;
 use tidemark_expr::{ColumnOrder, ScalarExpr};
-use tidemark_repr::{Arena, Diff, Key, KeyPacker, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Arena, Diff, Key, KeyPacker, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
 
+use super::keyed::{KeyedOperator, Update};
 use crate::consolidation::take_consolidated;
-use crate::graph::{Operator, Output};
-use crate::state::{KeyTable, OrderedMultiset, SortEntryPacker, split_sort_entry};
+use crate::graph::Output;
+use crate::state::{KeyTable, OrderedMultiset, SlotIndex, SortEntryPacker, split_sort_entry};
 
 const SELECTED: usize = 1;
 const REST: usize = 2;
@@ -102,11 +103,9 @@ pub(crate) struct TopK {
     capacities: [Diff; 2],
     /// Without retractions, a row that is not selected never will be.
     is_monotonic: bool,
-    key_packer: KeyPacker,
     entry_packer: SortEntryPacker,
-    groups: KeyTable<Tiers>,
     /// Retractions that arrived before their insertions.
-    early_retractions: HashMap<tidemark_repr::Row, Diff>,
+    early_retractions: HashMap<Row, Diff>,
     changes: RowBatchBuilder,
     entry_bytes: usize,
 }
@@ -125,9 +124,7 @@ impl TopK {
             group_key: group_key.to_vec(),
             capacities: [offset.unwrap_or(0), limit.unwrap_or(Diff::MAX)],
             is_monotonic,
-            key_packer: KeyPacker::new(),
             entry_packer: SortEntryPacker::new(order),
-            groups: KeyTable::default(),
             early_retractions: HashMap::new(),
             changes: RowBatchBuilder::new(),
             entry_bytes: 0,
@@ -156,16 +153,32 @@ fn evaluate_row_count(expression: &Option<ScalarExpr>, clause: &str, state: SqlS
     }
 }
 
-impl Operator for TopK {
-    fn push_row(&mut self, _: usize, row: &RowRef, mut diff: Diff, _: &mut Output) -> SqlResult<()> {
+impl KeyedOperator for TopK {
+    type State = Tiers;
+
+    fn encode_key(&mut self, update: Update, key: &mut KeyPacker, _: &mut Output) -> SqlResult<bool> {
+        key.pack_columns(update.row, &self.group_key);
+        Ok(true)
+    }
+
+    fn prefetch_state(&self, tiers: &Tiers, _: Update) {
+        tiers.iter().for_each(OrderedMultiset::prefetch_elements);
+    }
+
+    fn apply_update(
+        &mut self,
+        update: Update,
+        groups: &mut KeyTable<Self::State>,
+        slot_index: SlotIndex,
+        _: &mut Output,
+    ) -> SqlResult<()> {
+        let Update { row, mut diff, .. } = update;
         if diff > 0 && !self.early_retractions.is_empty() {
             diff = self.cancel_early_retractions(row, diff);
         }
-        let key = self.key_packer.pack_columns(row, &self.group_key);
-        let slot_index = self.groups.find_or_insert(key);
         let entry = self.entry_packer.pack_entry(row);
         let mut group = Group {
-            tiers: self.groups.get_value(slot_index),
+            tiers: groups.get_value(slot_index),
             capacities: self.capacities,
             keeps_rest: !self.is_monotonic,
             changes: &mut self.changes,
@@ -177,24 +190,23 @@ impl Operator for TopK {
             *self.early_retractions.entry(row.to_row()).or_default() += missing_count;
         }
         match group.get_byte_size() {
-            0 => self.groups.remove_entry(slot_index),
+            0 => groups.remove_entry(slot_index),
             byte_size => self.entry_bytes += byte_size,
         }
         Ok(())
     }
 
-    fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
+    fn flush_step(&mut self, _: &mut KeyTable<Self::State>, output: &mut Output) -> SqlResult<()> {
         if !self.changes.is_empty() {
             for (row, diff) in &take_consolidated(&mut self.changes) {
                 output.emit_row(row, diff)?;
             }
         }
         self.early_retractions.shrink_to_fit();
-        self.groups.compact_if_sparse();
         Ok(())
     }
 
     fn get_state_bytes(&self) -> usize {
-        self.groups.get_byte_size() + self.entry_bytes + self.changes.get_byte_size()
+        self.entry_bytes + self.changes.get_byte_size()
     }
 }

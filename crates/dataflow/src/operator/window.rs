@@ -12,11 +12,12 @@ use std::ops::{Bound, Range};
 
 use smallvec::SmallVec;
 use tidemark_expr::{ColumnOrder, WindowExpr};
-use tidemark_repr::{Diff, Key, KeyPacker, Row, RowRef, SqlResult};
+use tidemark_repr::{Diff, Key, KeyPacker, Row, SqlResult};
 
 use super::RETAINED_LIST_CAPACITY;
+use super::keyed::{KeyedOperator, Update};
 use super::window_function::{evaluate_functions, find_reach};
-use crate::graph::{Operator, Output};
+use crate::graph::Output;
 use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, SlotIndex, SortEntryPacker};
 
 #[derive(Default)]
@@ -26,7 +27,7 @@ struct Copies {
 }
 
 #[derive(Default)]
-struct WindowPartition {
+pub(crate) struct WindowPartition {
     rows: BTreeMap<Key, Copies>,
     changed_entries: Vec<Key>,
 }
@@ -37,9 +38,7 @@ pub(crate) struct Window {
     functions: Vec<WindowExpr>,
     /// The greatest distance at which a row affects another's output, if there is one.
     reach: Option<usize>,
-    key_packer: KeyPacker,
     entry_packer: SortEntryPacker,
-    partitions: KeyTable<WindowPartition>,
     changed_slots: Vec<SlotIndex>,
     row_bytes: usize,
 }
@@ -56,16 +55,19 @@ impl Window {
             partition_key: partition_key.to_vec(),
             functions: functions.to_vec(),
             reach: reaches.try_fold(0, |greatest, reach| Some(reach?.max(greatest))),
-            key_packer: KeyPacker::new(),
             entry_packer: SortEntryPacker::new(order),
-            partitions: KeyTable::default(),
             changed_slots: Vec::new(),
             row_bytes: 0,
         }
     }
 
-    fn flush_partition(&mut self, slot_index: SlotIndex, output: &mut Output) -> SqlResult<()> {
-        let partition = self.partitions.get_value(slot_index);
+    fn flush_partition(
+        &self,
+        partitions: &mut KeyTable<WindowPartition>,
+        slot_index: SlotIndex,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        let partition = partitions.get_value(slot_index);
         let changed_entries = std::mem::take(&mut partition.changed_entries);
         for entry in &changed_entries {
             partition.retract_if_absent(entry, output)?;
@@ -82,7 +84,7 @@ impl Window {
             update_outputs(&mut rows, all_rows, &self.functions, output)?;
         }
         if row_count == 0 {
-            self.partitions.remove_entry(slot_index);
+            partitions.remove_entry(slot_index);
         }
         Ok(())
     }
@@ -154,11 +156,23 @@ fn update_outputs(
     Ok(())
 }
 
-impl Operator for Window {
-    fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
-        let key = self.key_packer.pack_columns(row, &self.partition_key);
-        let slot_index = self.partitions.find_or_insert(key);
-        let partition = self.partitions.get_value(slot_index);
+impl KeyedOperator for Window {
+    type State = WindowPartition;
+
+    fn encode_key(&mut self, update: Update, key: &mut KeyPacker, _: &mut Output) -> SqlResult<bool> {
+        key.pack_columns(update.row, &self.partition_key);
+        Ok(true)
+    }
+
+    fn apply_update(
+        &mut self,
+        update: Update,
+        partitions: &mut KeyTable<Self::State>,
+        slot_index: SlotIndex,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        let Update { row, diff, .. } = update;
+        let partition = partitions.get_value(slot_index);
         if partition.changed_entries.is_empty() {
             self.changed_slots.push(slot_index);
         }
@@ -172,16 +186,15 @@ impl Operator for Window {
         output.check_limits(self.row_bytes)
     }
 
-    fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
+    fn flush_step(&mut self, partitions: &mut KeyTable<Self::State>, output: &mut Output) -> SqlResult<()> {
         while let Some(slot_index) = self.changed_slots.pop() {
-            self.flush_partition(slot_index, output)?;
+            self.flush_partition(partitions, slot_index, output)?;
         }
         self.changed_slots.shrink_to(RETAINED_LIST_CAPACITY);
-        self.partitions.compact_if_sparse();
         Ok(())
     }
 
     fn get_state_bytes(&self) -> usize {
-        self.partitions.get_byte_size() + self.row_bytes
+        self.row_bytes
     }
 }

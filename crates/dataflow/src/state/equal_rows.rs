@@ -36,6 +36,12 @@ impl EqualRows {
         }
     }
 
+    /// Adds `diff` to the only representation that the key can have, which was added before.
+    #[inline]
+    pub fn update_only_row(&mut self, diff: Diff) {
+        self.first_count += diff;
+    }
+
     #[cold]
     fn update_other_row(&mut self, row: &RowRef, diff: Diff) {
         let others = self.others.get_or_insert_default();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidemark_repr::{Diff, Key};
 
-use super::ELEMENT_OVERHEAD_BYTES;
+use super::{ELEMENT_OVERHEAD_BYTES, prefetch_value};
 
 /// The largest number of distinct elements that is kept in a sorted vector.
 const MAX_VECTOR_LENGTH: usize = 24;
@@ -37,6 +37,15 @@ impl OrderedMultiset {
     /// Returns the approximate size of the elements. It is zero only if there are none.
     pub fn get_byte_size(&self) -> usize {
         self.byte_size
+    }
+
+    /// Starts loading a small multiset into the cache.
+    pub fn prefetch_elements(&self) {
+        if let Elements::Vector(vector) = &self.elements
+            && !vector.is_empty()
+        {
+            prefetch_value(&vector[..]);
+        }
     }
 
     fn count_elements(&self) -> usize {

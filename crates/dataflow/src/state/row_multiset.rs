@@ -7,6 +7,8 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use tidemark_repr::{Diff, Row, RowRef};
 
+use super::prefetch_value;
+
 /// The largest number of distinct rows that is searched linearly.
 const MAX_VECTOR_LENGTH: usize = 8;
 
@@ -43,6 +45,28 @@ impl RowMultiset {
             Self::Single(_) => 1,
             Self::Vector(rows) => rows.len(),
             Self::Table(table) => table.rows.len(),
+        }
+    }
+
+    /// Starts loading what an update of `row` reads.
+    #[inline]
+    pub fn prefetch_row(&self, row: &RowRef) {
+        match self {
+            Self::Table(table) => {
+                // Reads only the control bytes. The first candidate is almost always the row.
+                table.rows.iter_hash(table.hasher.hash_one(row)).take(1).for_each(prefetch_value);
+            }
+            _ => self.prefetch_all_rows(),
+        }
+    }
+
+    /// Starts loading the rows of a small multiset.
+    #[inline]
+    pub fn prefetch_all_rows(&self) {
+        match self {
+            Self::Single(stored) => prefetch_value(&*stored.row),
+            Self::Vector(rows) => prefetch_value(&rows[..]),
+            Self::Empty | Self::Table(_) => {}
         }
     }
 
