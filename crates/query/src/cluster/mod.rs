@@ -7,7 +7,7 @@
 //! 4. Otherwise the peek stays parked on the worker until the view catches up or the statement ends.
 //!
 //! Step 3 always races a peek, so it can only shorten a wait. It starts at once for a view that the
-//! frontier summary lists as far behind, and after [`RECOMPUTE_DELAY`] for any other, because a summary
+//! frontier summary lists as far behind, and after the peek client's hedge delay for any other, because a summary
 //! reports a paused worker only after some missed publications. Every step gives the same answer, so a
 //! wrong or stale summary costs only time.
 
@@ -16,7 +16,6 @@ mod recompute;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
@@ -32,8 +31,6 @@ use self::recompute::Recomputer;
 use crate::executor::Program;
 use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 
-/// How long a lookup of a view that is not known to lag may be pending before it is also recomputed.
-const RECOMPUTE_DELAY: Duration = Duration::from_millis(20);
 /// A view that is closer to the timestamp is about to catch up. Recomputing it at once would only add load
 /// to a system that is probably short of CPU.
 const MIN_RECOMPUTED_LAG_MS: u64 = 100;
@@ -159,7 +156,8 @@ impl ReadSource for ClusterSource {
             return round.await;
         }
         let mut call = self.send_peeks(context, peeks);
-        if let Ok(result) = tokio::time::timeout(RECOMPUTE_DELAY, call.wait()).await {
+        if let Some(result) = call.call.wait_until_delayed().await {
+            call.is_finished = true;
             return result;
         }
         let pending: Vec<PartitionId> = call.call.get_pending().into_iter().map(|(partition, _)| partition).collect();
