@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, RaftHost};
 use tidemark_dataplane::PartitionHost;
 use tidemark_repr::{LogId, PartitionId};
-use tidemark_rpc::write::{WriteRequest, WriteResponse};
+use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus, WriteRequest, WriteResponse};
 use tidemark_rpc::{ControlClient, LogDescriptor, Metadata, NodeContext, Service, serve_requests};
 use tidemark_sql::catalog::Table;
 use tokio::sync::mpsc;
@@ -56,9 +56,11 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
     let context = Arc::new(WorkerContext { config, control, host, frontiers, failures });
     let log_directory = node.data_directory.join("logs");
     let worker = Arc::new(Worker { context: context.clone(), raft, log_directory, replicas: RwLock::default() });
-    let router = worker.clone();
+    let (router, administered) = (worker.clone(), worker.clone());
+    let handle_admin_request = move |request| std::future::ready(administered.handle_admin_request(&request));
     tokio::select! {
         () = serve_requests(&node.network, Service::Write, move |request| router.route_request(request)) => Ok(()),
+        () = serve_requests(&node.network, Service::Admin, handle_admin_request) => Ok(()),
         () = context.frontiers.follow_publications() => Ok(()),
         result = worker.follow_metadata() => result,
         Some(error) = failure.recv() => Err(error),
@@ -83,6 +85,15 @@ impl Worker {
                 None => WriteResponse::NotLeader,
             }
         }
+    }
+
+    fn handle_admin_request(&self, request: &LogAdminRequest) -> Vec<LogReplicaStatus> {
+        let replicas = self.replicas.read();
+        let listed = replicas.values().filter(|replica| match request {
+            LogAdminRequest::ListReplicas => true,
+            LogAdminRequest::ForceRejoin { lost_nodes } => replica.force_rejoin(lost_nodes),
+        });
+        listed.map(ReplicaHandle::get_status).collect()
     }
 
     async fn follow_metadata(&self) -> anyhow::Result<()> {

@@ -7,6 +7,7 @@ mod deployment;
 mod drain;
 mod files;
 mod lag;
+mod logs;
 mod monitoring;
 mod node;
 mod runtime;
@@ -39,6 +40,11 @@ enum Command {
     Status(deployment::TargetOptions),
     /// Move a node's logs and views away, so that it can leave.
     Drain(drain::DrainOptions),
+    /// Show the state of every log replica.
+    Logs(deployment::TargetOptions),
+    /// Let restarted log replicas continue without a lost ingest worker. If their disks are not
+    /// current, acknowledged writes can be lost.
+    ForceRejoin(logs::ForceRejoinOptions),
     /// Copy the catalog and all tables at one timestamp to a directory.
     Backup(backup::BackupOptions),
     /// Load a backup into a running, empty deployment.
@@ -65,6 +71,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Node { arguments } => node::run_node(arguments),
         Command::Status(target) => run_async(status::print_status(target)),
         Command::Drain(options) => run_async(drain::drain_node(options)),
+        Command::Logs(target) => run_async(logs::print_logs(target)),
+        Command::ForceRejoin(options) => run_async(logs::force_rejoin(options)),
         Command::Backup(options) => run_async(backup::create_backup(options)),
         Command::Restore(options) => run_async(backup::restore_backup(options)),
         Command::Certificates(options) => certificates::create_certificates(&options),

@@ -70,7 +70,8 @@ fn print_oldest(title: &str, header: &[&str], mut rows: Vec<(u64, Vec<String>)>)
     );
 }
 
-fn print_table(title: &str, header: &[&str], rows: Vec<Vec<String>>) {
+/// Prints `rows` under `title`.
+pub fn print_table(title: &str, header: &[&str], rows: Vec<Vec<String>>) {
     if rows.is_empty() {
         return println!("\n{title}: none");
     }

@@ -9,14 +9,15 @@ mod served_tables;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::Context;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, Term};
-use tidemark_repr::{LogId, Timestamp};
-use tidemark_rpc::write::{WriteOperation, WriteResponse};
+use tidemark_repr::{LogId, NodeId, Timestamp};
+use tidemark_rpc::write::{LogReplicaStatus, WriteOperation, WriteResponse};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::checkpointer::Checkpointer;
@@ -38,6 +39,8 @@ struct ReplicaContext {
     group: Group,
     /// The term in which the replica accepts submissions.
     serving_term: Mutex<Option<Term>>,
+    /// The timestamp of the last applied cut.
+    applied_timestamp: AtomicU64,
     /// The cut timestamp of the latest durable checkpoint.
     checkpoint_timestamp: watch::Sender<Timestamp>,
 }
@@ -54,8 +57,14 @@ pub struct ReplicaHandle {
 impl ReplicaHandle {
     /// Starts the replica of `log`, which was empty at the cut `created_at`.
     pub fn start(worker: Arc<WorkerContext>, log: LogId, created_at: Timestamp, group: Group) -> anyhow::Result<Self> {
-        let (serving_term, checkpoint_timestamp) = (Mutex::default(), watch::Sender::new(0));
-        let context = Arc::new(ReplicaContext { worker, log, group, serving_term, checkpoint_timestamp });
+        let context = Arc::new(ReplicaContext {
+            worker,
+            log,
+            group,
+            serving_term: Mutex::default(),
+            applied_timestamp: AtomicU64::new(0),
+            checkpoint_timestamp: watch::Sender::new(0),
+        });
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let (stop_guard, stopped) = oneshot::channel();
         let (runtime, thread_context) = (tokio::runtime::Handle::current(), context.clone());
@@ -82,6 +91,31 @@ impl ReplicaHandle {
             self.requests.send((operation, responder)).ok();
         }
         response
+    }
+
+    /// Returns the replica's state for an operator.
+    pub fn get_status(&self) -> LogReplicaStatus {
+        let context = &self.context;
+        let status = context.group.get_status();
+        LogReplicaStatus {
+            log: context.log,
+            is_leader: context.serving_term.lock().is_some(),
+            is_voter: status.voters.contains(&context.worker.control.get_node_id()),
+            awaited_peers: status.awaited_peers,
+            applied_timestamp: context.applied_timestamp.load(Ordering::Relaxed),
+            checkpoint_timestamp: *context.checkpoint_timestamp.borrow(),
+            storage_error: status.storage_error,
+        }
+    }
+
+    /// Ends the replica's wait for its peers if all of them are in `lost_nodes`. Returns whether it did.
+    pub fn force_rejoin(&self, lost_nodes: &[NodeId]) -> bool {
+        let awaited_peers = self.context.group.get_status().awaited_peers;
+        let is_forced = !awaited_peers.is_empty() && awaited_peers.iter().all(|peer| lost_nodes.contains(peer));
+        if is_forced {
+            self.context.group.force_rejoin();
+        }
+        is_forced
     }
 
     /// Stops the replica and releases its files.
@@ -176,6 +210,7 @@ impl Replica {
         self.tables.apply_writes(timestamp, &effects.writes);
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);
+        self.context.applied_timestamp.store(timestamp, Ordering::Relaxed);
         if head.is_some() {
             let writes = effects.writes.values().flatten();
             self.applied_changes.increment(writes.map(|writes| writes.changes.len() as u64).sum());

@@ -5,11 +5,13 @@
 //! at most once per [`TransactionId`](crate::TransactionId), and never after that identifier's
 //! deadline, which is what makes retries safe.
 
+mod admin;
 mod client;
 mod protocol;
 mod request;
 mod route;
 
+pub use admin::{LogAdminRequest, LogReplicaStatus};
 pub use client::WriteClient;
 pub use protocol::{MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteOperation, WriteRequest, WriteResponse};
 pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT};
