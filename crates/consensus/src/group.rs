@@ -13,6 +13,7 @@ use tidemark_repr::{LogPosition, NodeId};
 use tokio::sync::watch;
 
 use crate::proposal::ProposalQueue;
+use crate::raft::{RaftMetrics, to_position};
 use crate::replica::{Replica, run_blocking};
 use crate::snapshot::StagedSnapshot;
 use crate::transport::{Request, Response};
@@ -203,7 +204,8 @@ impl Group {
         *self.replica.members.lock() = members;
     }
 
-    /// Asks the leader, which must be this replica, to hand leadership to `target`.
+    /// Asks the leader, which must be this replica, to hand leadership to `target`. It fails without
+    /// interrupting appends unless `target` soon fsyncs everything that was committed before the call.
     pub async fn transfer_leadership(&self, target: NodeId) -> Result<()> {
         let status = self.get_status();
         if status.leading_term.is_none() {
@@ -213,6 +215,15 @@ impl Group {
             return Err(Error::Unavailable(format!("node {target} is not a voter of {}", self.replica.id)));
         }
         let raft = self.replica.get_raft().await?;
+        let committed = self.get_committed();
+        let has_caught_up = |metrics: &RaftMetrics| {
+            let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&target)?);
+            matched.map(to_position) >= committed
+        };
+        let wait = raft.wait(Some(self.replica.options.election_timeout));
+        wait.metrics(has_caught_up, "the successor holds the committed entries").await.map_err(|_| {
+            Error::Unavailable(format!("node {target} has not fsynced the committed entries of {}", self.replica.id))
+        })?;
         raft.trigger().transfer_leader(target).await.map_err(|_| Error::Closed)
     }
 

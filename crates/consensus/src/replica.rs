@@ -112,7 +112,13 @@ impl Replica {
         self.status.send_if_modified(|status| {
             let previous = status.clone();
             update(status);
-            *status != previous
+            let has_changed = *status != previous;
+            if has_changed {
+                let labels = [("group", self.id.to_string())];
+                metrics::gauge!("tidemark_raft_storage_error", &labels).set(u8::from(status.storage_error.is_some()));
+                metrics::gauge!("tidemark_raft_awaited_peers", &labels).set(status.awaited_peers.len() as f64);
+            }
+            has_changed
         });
     }
 

@@ -11,7 +11,7 @@ use tidemark_dataplane::PartitionHost;
 use tidemark_repr::{LogId, PartitionId};
 use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus, WriteRequest, WriteResponse};
 use tidemark_rpc::{ControlClient, LogDescriptor, Metadata, NodeContext, Service, serve_requests};
-use tidemark_sql::catalog::Table;
+use tidemark_sql::catalog::Item;
 use tokio::sync::mpsc;
 
 use crate::Config;
@@ -68,11 +68,11 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
 }
 
 /// Lists the table partitions of `log` with their definitions.
-pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (PartitionId, &Table)> {
-    let tables = metadata.catalog.list_items().filter_map(|item| Some((item.id, item.as_table()?)));
-    tables.filter_map(move |(collection, table)| {
-        let mut partitions = metadata.list_partitions(collection);
-        Some((partitions.find(|&partition| metadata.get_log(partition) == Some(log))?, table))
+pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (PartitionId, &Item)> {
+    let tables = metadata.catalog.list_items().filter(|item| item.as_table().is_some());
+    tables.filter_map(move |item| {
+        let mut partitions = metadata.list_partitions(item.id);
+        Some((partitions.find(|&partition| metadata.get_log(partition) == Some(log))?, item.as_ref()))
     })
 }
 

@@ -7,6 +7,7 @@ use tidemark_dataplane::HostedPartition;
 use tidemark_repr::{PartitionId, Timestamp};
 use tidemark_rpc::write::PartitionWrites;
 use tidemark_sql::catalog::Catalog;
+use tidemark_store::Retention;
 
 use super::ReplicaContext;
 use crate::tables::Tables;
@@ -74,10 +75,13 @@ impl ServedTables {
         self.catalog = Some(metadata.catalog.clone());
         self.registrations.retain(|&partition, _| metadata.get_log(partition).is_some());
         self.tables.retain_tables(|partition| metadata.get_log(partition).is_some());
-        for (partition, definition) in list_tables(&metadata, self.context.log) {
-            let store = &self.tables.ensure_table(partition, &definition.key_columns).store;
-            let register = || worker.host.register_partition(partition, store.clone());
-            self.registrations.entry(partition).or_insert_with(register);
+        for (partition, item) in list_tables(&metadata, self.context.log) {
+            let store = &self.tables.ensure_table(partition, item.get_key_columns()).store;
+            self.registrations.entry(partition).or_insert_with(|| {
+                // The history budget would otherwise take the time before the table existed for a hold.
+                store.compact(&Retention { since: item.created_at, index_since: item.created_at, snapshots: vec![] });
+                worker.host.register_partition(partition, store.clone())
+            });
         }
     }
 }
