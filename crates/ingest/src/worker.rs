@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, RaftHost};
 use tidemark_dataplane::PartitionHost;
 use tidemark_repr::{LogId, PartitionId};
-use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus, WriteRequest, WriteResponse};
+use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
 use tidemark_rpc::{ControlClient, LogDescriptor, Metadata, NodeContext, Service, serve_requests};
 use tidemark_sql::catalog::Item;
 use tokio::sync::mpsc;
@@ -127,7 +127,8 @@ impl Worker {
             directory: self.log_directory.join(log.to_string()),
             members: descriptor.replicas.clone(),
             may_initialize: !descriptor.is_initialized,
-            options: GroupOptions::default(),
+            // The sequencer bounds the uncommitted bytes, and admits one transaction of any valid size.
+            options: GroupOptions { pending_bytes: 2 * MAX_SUBMISSION_BYTES as u64, ..GroupOptions::default() },
         };
         let group = self.raft.open_group(config).await.with_context(|| format!("cannot open log {log}"))?;
         let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group)?;

@@ -17,6 +17,7 @@
 //!   the log, and the cut that commits a prepare covers that prepare.
 //! - If `W` follows a prepared `T`, the leader appends it only once `T` is decided.
 
+mod fragment;
 mod log_state;
 mod pending;
 mod record;
@@ -25,7 +26,8 @@ mod sequencer;
 mod simulation;
 mod validation;
 
+pub use fragment::{BatchDecoder, encode_batch};
 pub use log_state::{LogState, Outcome};
-pub use record::{Record, decode_records, encode_records};
+pub use record::Record;
 pub use sequencer::{AdmissionLimits, Sequencer};
 pub use validation::TableReader;

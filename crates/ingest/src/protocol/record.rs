@@ -1,6 +1,5 @@
-//! The contents of log entries. This is an on-disk format.
+//! The records of a log. This is an on-disk format.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{Key, PartitionId};
 use tidemark_rpc::TransactionId;
@@ -57,16 +56,4 @@ impl Record {
         let writes = self.writes.iter();
         writes.map(|writes| writes.changes.get_byte_size()).sum()
     }
-}
-
-/// Encodes the payload of one log entry.
-pub fn encode_records(records: &[Record]) -> postcard::Result<Bytes> {
-    let estimate = |record: &Record| record.get_byte_size() + 32 * (1 + record.writes.len());
-    let buffer = Vec::with_capacity(records.iter().map(estimate).sum());
-    postcard::to_extend(records, buffer).map(Bytes::from)
-}
-
-/// Decodes the payload of one log entry.
-pub fn decode_records(payload: &[u8]) -> postcard::Result<Vec<Record>> {
-    postcard::from_bytes(payload)
 }

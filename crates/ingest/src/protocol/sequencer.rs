@@ -29,8 +29,8 @@ const MAX_RESPONDERS: usize = 4;
 /// Bounds on the work that a leader accepts. One transaction may exceed each of them.
 #[derive(Clone, Copy, Debug)]
 pub struct AdmissionLimits {
-    /// The size of one log entry.
-    pub entry_bytes: usize,
+    /// The size of one batch.
+    pub batch_bytes: usize,
     /// Submissions wait while this much is appended and not yet covered by an applied cut.
     pub uncut_bytes: usize,
     /// Submissions are refused while this much is waiting.
@@ -170,7 +170,7 @@ impl<Responder> Sequencer<Responder> {
         self.unblock_submissions();
     }
 
-    /// Validates queued submissions and returns the records of the next log entry, if any.
+    /// Validates queued submissions and returns the records of the next batch, if any.
     pub fn take_batch(&mut self, state: &LogState, tables: &impl TableReader) -> Vec<Record> {
         let mut records = Vec::new();
         let mut batch_bytes = 0;
@@ -181,7 +181,7 @@ impl<Responder> Sequencer<Responder> {
             let Some(byte_size) = self.transactions.get(&id).map(|found| found.byte_size) else {
                 continue;
             };
-            if batch_bytes > 0 && batch_bytes + byte_size > self.limits.entry_bytes {
+            if batch_bytes > 0 && batch_bytes + byte_size > self.limits.batch_bytes {
                 self.ready.push_front(submission);
                 break;
             }
@@ -242,7 +242,7 @@ impl<Responder> Sequencer<Responder> {
         self.pending.insert_transaction(submission.id, protected_reads, &request.writes);
     }
 
-    /// Records that the entry with the transactions `ids` is committed at `position`.
+    /// Records that the batch with the transactions `ids` is committed at `position`.
     pub fn record_commit(&mut self, ids: &[TransactionId], position: LogPosition) {
         for &id in ids {
             if let Some(transaction) = self.transactions.get_mut(&id)
@@ -256,7 +256,7 @@ impl<Responder> Sequencer<Responder> {
         }
     }
 
-    /// Records that the entry with the transactions `ids` is certainly not in the log.
+    /// Records that the batch with the transactions `ids` is certainly not in the log.
     pub fn record_refusal(&mut self, ids: &[TransactionId], error: SqlError) {
         let response = WriteResponse::Refused(error);
         for &id in ids {

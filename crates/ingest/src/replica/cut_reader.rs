@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use super::ReplicaContext;
 use crate::checkpoint::{CheckpointHeader, CheckpointReader};
-use crate::protocol::{Record, decode_records};
+use crate::protocol::{BatchDecoder, Record};
 use crate::tables::Tables;
 
 /// The pause after a failed attempt to get cuts or a checkpoint.
@@ -66,6 +66,7 @@ pub(super) async fn read_records(
     through: LogPosition,
 ) -> anyhow::Result<Option<DecodedEntries>> {
     let (mut records, mut byte_size) = (Vec::new(), 0);
+    let mut decoder = BatchDecoder::default();
     while first_index <= through.index {
         let entries = match group.read_entries(first_index, through).await {
             Err(ConsensusError::Compacted { .. }) => return Ok(None),
@@ -74,7 +75,7 @@ pub(super) async fn read_records(
         for entry in entries {
             if let Some(payload) = entry.payload {
                 let index = entry.position.index;
-                records.extend(decode_records(&payload).with_context(|| format!("entry {index} is malformed"))?);
+                records.extend(decoder.decode_entry(&payload).with_context(|| format!("entry {index} is malformed"))?);
                 byte_size += payload.len() as u64;
             }
             first_index = entry.position.index + 1;

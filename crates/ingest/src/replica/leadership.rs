@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_consensus::{Error as ConsensusError, PendingAppend, Term};
+use futures::future::BoxFuture;
+use tidemark_consensus::{Error as ConsensusError, Term};
 use tidemark_repr::{CollectionId, LogPosition, SqlError, SqlState};
 use tidemark_rpc::write::{WriteOperation, WriteResponse};
 use tidemark_rpc::{LogHead, TransactionId};
@@ -15,20 +16,23 @@ use tokio::task::JoinSet;
 
 use super::cut_reader::read_records;
 use super::{ReplicaContext, Responder};
-use crate::protocol::{AdmissionLimits, LogState, Outcome, Record, Sequencer, encode_records};
+use crate::protocol::{AdmissionLimits, LogState, Outcome, Record, Sequencer, encode_batch};
 use crate::tables::Tables;
 
-/// The most entries that await their commit. Submissions that arrive meanwhile share the next entry.
-const MAX_ENTRIES_IN_FLIGHT: usize = 3;
-/// An entry holds at most this many bytes, unless one transaction is larger.
+/// The most batches that await their commit. Submissions that arrive meanwhile share the next batch.
+const MAX_BATCHES_IN_FLIGHT: usize = 3;
+/// The size of a log entry. A batch is one entry, unless one transaction is larger.
 const MAX_ENTRY_BYTES: usize = 1 << 20;
 
-/// An entry on its way to a majority.
-struct AppendedEntry {
-    commit: PendingAppend,
+/// Resolves to the position of a batch's last entry once all its entries are committed.
+type BatchCommit = BoxFuture<'static, Result<LogPosition, ConsensusError>>;
+
+/// A batch on its way to a majority.
+struct AppendedBatch {
+    commit: BatchCommit,
     ids: Vec<TransactionId>,
     tables: Vec<CollectionId>,
-    /// The first index that no applied cut covered when the entry was appended.
+    /// The first index that no applied cut covered when the batch was appended.
     uncut_index: u64,
 }
 
@@ -41,7 +45,7 @@ pub(super) struct AppendEvent {
 struct ActiveTerm {
     term: Term,
     sequencer: Sequencer<Responder>,
-    entries: mpsc::UnboundedSender<AppendedEntry>,
+    batches: mpsc::UnboundedSender<AppendedBatch>,
     events: mpsc::UnboundedReceiver<AppendEvent>,
     in_flight_count: usize,
     /// Aborts the reporting of heads when it is dropped.
@@ -50,13 +54,14 @@ struct ActiveTerm {
 
 enum Phase {
     Following,
-    Starting { term: Term, barrier: PendingAppend },
+    Starting { term: Term, barrier: BatchCommit },
     Leading(Box<ActiveTerm>),
 }
 
 pub(super) struct Leadership {
     context: Arc<ReplicaContext>,
     phase: Phase,
+    next_batch_id: u32,
     queued_bytes: metrics::Gauge,
     conflict_count: metrics::Counter,
     refusal_count: metrics::Counter,
@@ -68,6 +73,7 @@ impl Leadership {
         Self {
             context,
             phase: Phase::Following,
+            next_batch_id: 0,
             queued_bytes: metrics::gauge!("tidemark_log_queued_write_bytes", &labels),
             conflict_count: metrics::counter!("tidemark_log_conflicts_total", &labels),
             refusal_count: metrics::counter!("tidemark_log_refused_writes_total", &labels),
@@ -92,8 +98,10 @@ impl Leadership {
             }
             self.queued_bytes.set(0);
         }
-        if let (Some(term), Ok(payload)) = (term, encode_records(&[])) {
-            self.phase = Phase::Starting { term, barrier: self.context.group.append(term, payload) };
+        if let Some(term) = term
+            && let Ok(barrier) = append_batch(&self.context, term, &[], &mut self.next_batch_id)
+        {
+            self.phase = Phase::Starting { term, barrier };
         }
     }
 
@@ -138,18 +146,18 @@ impl Leadership {
             return Ok(());
         };
         let limits = AdmissionLimits {
-            entry_bytes: MAX_ENTRY_BYTES,
+            batch_bytes: MAX_ENTRY_BYTES,
             uncut_bytes: context.worker.config.max_uncut_bytes.max(1),
             queued_bytes: context.worker.config.max_queued_write_bytes.max(1),
         };
         let mut heads = HeadReporter { context: context.clone(), last_writes: BTreeMap::new() };
         heads.report_head(barrier, list_written_tables(&records), 0);
-        let (entries, entry_receiver) = mpsc::unbounded_channel();
+        let (batches, batch_receiver) = mpsc::unbounded_channel();
         let (event_sender, events) = mpsc::unbounded_channel();
         let mut reporter = JoinSet::new();
-        reporter.spawn(heads.follow_commits(entry_receiver, event_sender));
+        reporter.spawn(heads.follow_commits(batch_receiver, event_sender));
         let sequencer = Sequencer::new(limits, state, &records, barrier);
-        let active = ActiveTerm { term, sequencer, entries, events, in_flight_count: 0, _reporter: reporter };
+        let active = ActiveTerm { term, sequencer, batches, events, in_flight_count: 0, _reporter: reporter };
         *context.serving_term.lock() = Some(term);
         tracing::info!(log = %context.log, term = term.number, "started leading");
         self.phase = Phase::Leading(Box::new(active));
@@ -184,19 +192,19 @@ impl Leadership {
         let Phase::Leading(active) = &mut self.phase else {
             return Ok(());
         };
-        while active.in_flight_count < MAX_ENTRIES_IN_FLIGHT {
+        while active.in_flight_count < MAX_BATCHES_IN_FLIGHT {
             let records = active.sequencer.take_batch(state, tables);
             if records.is_empty() {
                 break;
             }
-            let entry = AppendedEntry {
-                commit: self.context.group.append(active.term, encode_records(&records)?),
+            let batch = AppendedBatch {
+                commit: append_batch(&self.context, active.term, &records, &mut self.next_batch_id)?,
                 ids: records.iter().map(|record| record.id).collect(),
                 tables: list_written_tables(&records),
                 uncut_index: state.get_next_index(),
             };
             active.in_flight_count += 1;
-            active.entries.send(entry).ok();
+            active.batches.send(batch).ok();
         }
         for (responder, response) in active.sequencer.drain_responses() {
             match response {
@@ -222,17 +230,17 @@ struct HeadReporter {
 impl HeadReporter {
     async fn follow_commits(
         mut self,
-        mut entries: mpsc::UnboundedReceiver<AppendedEntry>,
+        mut batches: mpsc::UnboundedReceiver<AppendedBatch>,
         events: mpsc::UnboundedSender<AppendEvent>,
     ) {
-        while let Some(entry) = entries.recv().await {
-            let result = entry.commit.await;
+        while let Some(batch) = batches.recv().await {
+            let result = batch.commit.await;
             if let Ok(position) = result {
-                self.report_head(position, entry.tables, entry.uncut_index);
+                self.report_head(position, batch.tables, batch.uncut_index);
             }
-            // A later head would omit the tables of an entry whose fate is unknown.
+            // A later head would omit the tables of a batch whose outcome is unknown.
             let is_last = result.as_ref().is_err_and(|error| to_refusal(error).is_none());
-            if events.send(AppendEvent { ids: entry.ids, result }).is_err() || is_last {
+            if events.send(AppendEvent { ids: batch.ids, result }).is_err() || is_last {
                 return;
             }
         }
@@ -244,6 +252,24 @@ impl HeadReporter {
         let tables = self.last_writes.iter().map(|(&table, &index)| (table, index)).collect();
         self.context.worker.control.report_log_head(LogHead { log: self.context.log, position, tables });
     }
+}
+
+fn append_batch(
+    context: &ReplicaContext,
+    term: Term,
+    records: &[Record],
+    next_batch_id: &mut u32,
+) -> anyhow::Result<BatchCommit> {
+    *next_batch_id = next_batch_id.wrapping_add(1);
+    let payloads = encode_batch(records, *next_batch_id, MAX_ENTRY_BYTES)?;
+    let commits: Vec<_> = payloads.into_iter().map(|payload| context.group.append(term, payload)).collect();
+    Ok(Box::pin(async move {
+        let mut position = LogPosition::default();
+        for commit in commits {
+            position = commit.await?;
+        }
+        Ok(position)
+    }))
 }
 
 fn list_written_tables(records: &[Record]) -> Vec<CollectionId> {

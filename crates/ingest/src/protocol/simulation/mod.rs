@@ -21,13 +21,13 @@ use tidemark_rpc::write::{Submission, SubmissionKind, WriteOperation, WriteRespo
 use tidemark_store::{Retention, Selection};
 
 use self::model::{Database, LOG_COUNT, Program, get_partition, pack_row};
-use super::{AdmissionLimits, LogState, Record, Sequencer, decode_records, encode_records};
+use super::{AdmissionLimits, BatchDecoder, LogState, Record, Sequencer, encode_batch};
 use crate::checkpoint::{CheckpointHeader, CheckpointReader, PinnedCheckpoint};
 use crate::tables::Tables;
 
 const STEP_COUNT: usize = 6_000;
 const LIFETIME_MS: u64 = 150;
-const LIMITS: AdmissionLimits = AdmissionLimits { entry_bytes: 1_500, uncut_bytes: 4_000, queued_bytes: 3_000 };
+const LIMITS: AdmissionLimits = AdmissionLimits { batch_bytes: 1_500, uncut_bytes: 4_000, queued_bytes: 3_000 };
 
 /// The transaction and the term of a request.
 type Responder = (TransactionId, u64);
@@ -55,7 +55,8 @@ struct Replica {
 
 #[derive(Default)]
 struct Log {
-    entries: Vec<bytes::Bytes>,
+    /// One element per batch, with its fragments.
+    entries: Vec<Vec<bytes::Bytes>>,
     committed_count: usize,
     term: u64,
     replicas: [Replica; 2],
@@ -65,7 +66,8 @@ struct Log {
 
 impl Log {
     fn read_records(&self, range: std::ops::Range<usize>) -> Vec<Record> {
-        self.entries[range].iter().flat_map(|entry| decode_records(entry).unwrap()).collect()
+        let mut decoder = BatchDecoder::default();
+        self.entries[range].iter().flatten().flat_map(|payload| decoder.decode_entry(payload).unwrap()).collect()
     }
 }
 
@@ -260,7 +262,7 @@ impl Simulation {
             let ids: Vec<_> = records.iter().map(|record| record.id).collect();
             sequencer.record_refusal(&ids, tidemark_repr::SqlError::internal("simulated append failure"));
         } else if !records.is_empty() {
-            entries.push(encode_records(&records).unwrap());
+            entries.push(encode_batch(&records, 1, 64).unwrap());
         }
     }
 
@@ -281,7 +283,7 @@ impl Simulation {
             self.network.extend(responses.map(|(responder, response)| Message::Response(index, responder, response)));
         }
         log.entries.truncate(self.random.random_range(log.committed_count..=log.entries.len()));
-        log.entries.push(encode_records(&[]).unwrap());
+        log.entries.push(encode_batch(&[], 0, 64).unwrap());
         log.committed_count = log.entries.len();
         log.term += 1;
         let replica = self.random.random_range(0..2);

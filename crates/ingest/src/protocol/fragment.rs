@@ -1,0 +1,92 @@
+//! Splits a batch of records over log entries of bounded size. This is an on-disk format.
+//!
+//! Raft copies an entry in one step on the threads that also send heartbeats, so one entry for a large
+//! transaction would cause elections.
+//!
+//! # Invariant
+//!
+//! A batch takes effect only if all its fragments are in the log in order, with no other fragment
+//! between them. A leader reports only the last fragment of a batch as a head, so no cut divides one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Record;
+
+/// The payload of one log entry.
+#[derive(Serialize, Deserialize)]
+struct Fragment<'a> {
+    /// Distinguishes the fragments of batches that were only partly appended.
+    batch_id: u32,
+    index: u32,
+    count: u32,
+    bytes: &'a [u8],
+}
+
+/// Encodes `records` as at least one entry payload of about `fragment_bytes` at most. Batches of one
+/// term must have distinct values of `batch_id`.
+pub fn encode_batch(records: &[Record], batch_id: u32, fragment_bytes: usize) -> postcard::Result<Vec<Bytes>> {
+    let estimate_size = |record: &Record| record.get_byte_size() + 32 * (1 + record.writes.len());
+    let batch = postcard::to_extend(records, Vec::with_capacity(records.iter().map(estimate_size).sum()))?;
+    let count = batch.len().div_ceil(fragment_bytes) as u32;
+    let encode_fragment = |(bytes, index): (&[u8], u32)| {
+        let buffer = Vec::with_capacity(bytes.len() + 20);
+        postcard::to_extend(&Fragment { batch_id, index, count, bytes }, buffer).map(Bytes::from)
+    };
+    batch.chunks(fragment_bytes).zip(0..).map(encode_fragment).collect()
+}
+
+/// Reassembles batches from consecutive entry payloads, and skips the incomplete ones.
+#[derive(Default)]
+pub struct BatchDecoder {
+    /// The batch and the index of the fragment that continues `buffer`.
+    expected: Option<(u32, u32)>,
+    buffer: Vec<u8>,
+}
+
+impl BatchDecoder {
+    /// Returns the records of the batch that `payload` completes, or none.
+    pub fn decode_entry(&mut self, payload: &[u8]) -> postcard::Result<Vec<Record>> {
+        let Fragment { batch_id, index, count, bytes } = postcard::from_bytes(payload)?;
+        let expected = self.expected.take();
+        if count == 1 {
+            return postcard::from_bytes(bytes);
+        } else if index == 0 {
+            self.buffer.clear();
+        } else if expected != Some((batch_id, index)) {
+            return Ok(Vec::new());
+        }
+        self.buffer.extend_from_slice(bytes);
+        if index + 1 == count {
+            return postcard::from_bytes(&self.buffer);
+        }
+        self.expected = Some((batch_id, index + 1));
+        Ok(Vec::new())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_rpc::TransactionId;
+
+    use super::*;
+
+    fn encode_transaction(batch_id: u32) -> Vec<Bytes> {
+        let id = TransactionId { deadline: batch_id.into(), nonce: u128::MAX };
+        encode_batch(&[Record { id, prepared_reads: None, writes: Vec::new() }], batch_id, 8).unwrap()
+    }
+
+    #[test]
+    fn every_subset_of_fragments_yields_exactly_its_complete_batches() {
+        let fragments = [encode_transaction(1), encode_transaction(2), encode_transaction(3)].concat();
+        assert_eq!(fragments.len(), 9);
+        for mask in 0..1_u32 << 9 {
+            let mut decoder = BatchDecoder::default();
+            let appended = fragments.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1);
+            let records = appended.flat_map(|(_, payload)| decoder.decode_entry(payload).unwrap());
+            let actual: Vec<u64> = records.map(|record| record.id.deadline).collect();
+            let expected: Vec<u64> = (1..=3).filter(|batch| mask >> (3 * (batch - 1)) & 7 == 7).collect();
+            assert_eq!(actual, expected, "mask {mask:09b}");
+        }
+    }
+}
