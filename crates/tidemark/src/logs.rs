@@ -33,9 +33,9 @@ pub async fn print_logs(target: TargetOptions) -> anyhow::Result<()> {
     let replicas = call_workers(&network, &metadata, &LogAdminRequest::ListReplicas).await;
     let rows = replicas.into_iter().map(|(worker, replica)| {
         let (lag, checkpoint_age) = (format_age(replica.applied_timestamp), format_age(replica.checkpoint_timestamp));
-        [replica.log.to_string(), worker.name.clone(), lag, checkpoint_age, describe_state(&replica, &metadata)]
+        vec![replica.log.to_string(), worker.name.clone(), lag, checkpoint_age, describe_state(&replica, &metadata)]
     });
-    print_table("Log replicas", ["log", "node", "lag", "checkpoint age", "state"], rows.collect());
+    print_table("Log replicas", &["log", "node", "lag", "checkpoint age", "state"], rows.collect());
     Ok(())
 }
 
