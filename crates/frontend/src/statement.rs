@@ -170,14 +170,16 @@ impl Compiled {
         }
     }
 
+    /// Returns whether a query reads at a timestamp. One that names an item may do so after a schema change.
+    pub fn needs_timestamp(&self) -> bool {
+        !self.dependencies.is_empty() || self.as_select().is_ok_and(|select| select.query.needs_timestamp())
+    }
+
     /// Returns whether the result is the same for every catalog and timestamp, as for `SELECT 1`.
     pub fn is_constant(&self) -> bool {
         match &self.action {
             Action::Empty | Action::Session(_) | Action::Execute { .. } => true,
-            Action::Select(select) => {
-                let query = &select.query;
-                self.dependencies.is_empty() && !query.needs_timestamp() && query.get_system_relations().is_empty()
-            }
+            Action::Select(select) => !self.needs_timestamp() && select.query.get_system_relations().is_empty(),
             _ => false,
         }
     }

@@ -213,7 +213,8 @@ async fn min_timestamp_delays_reads_until_it_is_published() {
     );
     query_rows(&client, &format!("SET min_timestamp = {}; SET statement_timeout = 50", i64::MAX)).await;
     assert_eq!(query_error(&client, "SELECT mz_now()").await.0, "57014");
-    assert!(query_integer(&client, "RESET ALL; SELECT mz_now()").await >= min_timestamp);
+    assert!(query_integer(&client, "RESET ALL; BEGIN; SELECT mz_now()").await >= min_timestamp);
+    assert_eq!(query_error(&client, &format!("SET min_timestamp = {}", i64::MAX)).await.0, "25001");
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::{SessionCommand, TransactionModes};
+use tidemark_timeline::Isolation;
 
 use super::Session;
 use super::context::borrow_context;
@@ -83,7 +84,15 @@ impl Session {
 
     /// Executes `SET`, or `RESET` without a `value`.
     pub(super) fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+        let was_strict = self.settings.isolation == Isolation::StrictSerializable;
         self.settings.set_value(name, value, is_local)?;
+        if let Some(snapshot) = &self.transaction.snapshot
+            && (self.settings.min_timestamp > Some(snapshot.timestamp)
+                || (!was_strict && self.settings.isolation == Isolation::StrictSerializable))
+        {
+            let message = format!("{name} must be set before any query: the transaction reads at {}", snapshot.timestamp);
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
         self.timeline.request_floor(self.settings.min_timestamp);
         Ok(())
     }

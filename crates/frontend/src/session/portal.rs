@@ -56,6 +56,9 @@ pub struct RowSource {
     /// The origin of further rows.
     pub subscription: Option<Box<Subscription>>,
     pub tag: CommandTag,
+    /// Whether the statement has already had its effect, so that a cancel request or a timeout must
+    /// not fail it: a write may have committed, and `FETCH` has taken the rows from its cursor.
+    pub has_taken_effect: bool,
 }
 
 /// The text of `CommandComplete`.
@@ -69,7 +72,7 @@ pub enum CommandTag {
 impl RowSource {
     /// Creates the source of a complete result.
     pub fn new(columns: Option<Arc<[Column]>>, rows: impl Into<VecDeque<Row>>, tag: CommandTag) -> Self {
-        Self { columns: columns.unwrap_or_default(), rows: rows.into(), subscription: None, tag }
+        Self { columns: columns.unwrap_or_default(), rows: rows.into(), subscription: None, tag, has_taken_effect: false }
     }
 
     /// Returns the subscription if it can produce more rows.
@@ -187,11 +190,9 @@ impl Session {
 
     /// Returns the next row. It first sends the output if that is large, or if it must wait for the row.
     async fn take_next_row(&mut self, source: &mut RowSource) -> SqlResult<Option<Row>> {
-        // A cancelled FETCH must not lose the rows that it has already taken from its cursor.
         if self.connection.is_output_full() {
-            match source.tag {
-                CommandTag::Counted(FETCH_TAG) => Box::pin(self.connection.flush()).await?,
-                _ => self.connection.flush_partial_result().await?,
+            match source.has_taken_effect { true => Box::pin(self.connection.flush()).await?,
+                false => self.connection.flush_partial_result().await?,
             }
         }
         if source.rows.is_empty()
@@ -220,7 +221,7 @@ impl Session {
         let result = self.fetch_from_portal(&mut portal, row_count, timeout).await;
         let columns = portal.prepared.compiled.columns.clone();
         self.portals.restore_portal(name, portal);
-        Ok(RowSource::new(columns, result?, CommandTag::Counted(FETCH_TAG)))
+        Ok(RowSource { has_taken_effect: true, ..RowSource::new(columns, result?, CommandTag::Counted("FETCH")) })
     }
 
     async fn fetch_from_portal(
@@ -261,5 +262,3 @@ impl Session {
         })
     }
 }
-
-const FETCH_TAG: &str = "FETCH";

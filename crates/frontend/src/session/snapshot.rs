@@ -18,6 +18,7 @@ use tidemark_timeline::{
 };
 
 use super::Session;
+use super::transaction::Block;
 use crate::introspection::{estimate_frontier, format_collection_name};
 use crate::settings::format_isolation;
 use crate::statement::{Action, Compiled, Select};
@@ -89,7 +90,7 @@ impl SessionTimeline {
 
 /// The time and the catalog of a statement. The transaction or the caller holds the time.
 pub struct StatementSnapshot {
-    /// 0 for statements that do not depend on it.
+    /// It may be 0 for statements that do not depend on it.
     pub timestamp: Timestamp,
     pub catalog: Arc<Catalog>,
 }
@@ -164,10 +165,15 @@ impl Session {
         plans: impl Iterator<Item = &'a Compiled> + Clone,
         is_final: bool,
     ) -> SqlResult<StatementSnapshot> {
-        if plans.clone().all(Compiled::is_constant) {
-            let catalog = self.find_catalog().cloned();
-            let catalog = catalog.unwrap_or_else(|| self.frontend.node.control.get_metadata().catalog.clone());
-            return Ok(StatementSnapshot { timestamp: 0, catalog });
+        if !plans.clone().any(Compiled::needs_timestamp) {
+            // Such queries neither pin a time nor raise the floor, so a driver's catalog lookups cost no staleness.
+            let catalog = match self.find_catalog() {
+                Some(catalog) => catalog.clone(),
+                None if plans.clone().all(Compiled::is_constant) => self.frontend.node.control.get_metadata().catalog.clone(),
+                None => Box::pin(self.ask_oracle()).await?.catalog,
+            };
+            let timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
+            return Ok(StatementSnapshot { timestamp, catalog });
         }
         if self.settings.isolation != Isolation::StrictSerializable {
             for plan in plans {
@@ -207,7 +213,7 @@ impl Session {
     /// Selects a time for the transaction's inputs so far and, unless they are final, the predicted ones.
     async fn select_stale_snapshot(&mut self, is_final: bool) -> SqlResult<ReadSnapshot> {
         let (isolation, known_inputs) = (self.settings.isolation, self.transaction.inputs.clone());
-        if !is_final {
+        if !is_final && self.transaction.block == Block::Explicit {
             let collections = &known_inputs | &self.timeline.predicted_inputs;
             match self.select_snapshot(&TimestampRequest { isolation, as_of: None, collections: &collections }).await {
                 // A view that is only predicted must not make the transaction fail.
