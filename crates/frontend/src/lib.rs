@@ -20,6 +20,7 @@ mod session;
 mod settings;
 mod statement;
 mod subscribe;
+mod template;
 
 pub use config::Config;
 pub use handle::FrontendHandle;

@@ -114,6 +114,28 @@ async fn concurrent_reads_answer_as_serial_execution_does() {
 }
 
 #[tokio::test]
+async fn literal_queries_that_share_a_plan_keep_their_meaning() {
+    let (_cluster, client) = start_with_schema(&[]).await;
+    let sql = "CREATE TABLE rates (code varchar(3), rate numeric(4, 1), day date);
+        INSERT INTO rates VALUES ('abc', 1.2, '2024-01-02')";
+    query_rows(&client, sql).await;
+    let cases = [
+        ("code = 'abc'", "1"),
+        ("code = 'abcd'", "0"),
+        ("rate = '1.2'", "1"),
+        ("rate = '1.24'", "0"),
+        ("rate < 5000000000 AND day >= '2024-01-02'", "1"),
+        ("'rates'::regclass = 'rates' GROUP BY rate > 1 HAVING rate > 1", "1"),
+    ];
+    for (predicate, expected) in cases {
+        let rows = query_rows(&client, &format!("SELECT count(*) FROM rates WHERE {predicate}")).await;
+        assert_eq!(rows, [expected], "{predicate}");
+    }
+    assert_eq!(query_error(&client, "SELECT * FROM rates WHERE day = 'soon'").await.0, "22007");
+    assert_eq!(query_error(&client, "SELECT * FROM rates WHERE code = 1").await.0, "42883");
+}
+
+#[tokio::test]
 async fn prepared_statement_follows_schema_changes() {
     let (cluster, client) = start_with_schema(&[]).await;
     let other = cluster.connect(1).await;

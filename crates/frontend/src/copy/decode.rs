@@ -11,6 +11,7 @@ use tidemark_repr::{
 use tidemark_rpc::write::{DELETE, UPSERT};
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
+use super::dates::DateOrder;
 use super::records::{Field, RecordReader};
 use super::{BINARY_SIGNATURE, build_format_error, resolve_encoding};
 use crate::protocol::Reader;
@@ -36,6 +37,7 @@ pub fn decode_rows(input: &CopyInput<'_>, bytes: &[u8]) -> SqlResult<RowBatch> {
         input,
         line_number: 1,
         column: None,
+        date_order: DateOrder::new(input.options.is_day_first),
         arena: Arena::new(),
         packer: RowPacker::new(),
         rows: RowBatchBuilder::with_capacity(bytes.len()),
@@ -45,6 +47,10 @@ pub fn decode_rows(input: &CopyInput<'_>, bytes: &[u8]) -> SqlResult<RowBatch> {
         CopyFormat::Binary => decoder.decode_binary(bytes),
     };
     result.map_err(|error| decoder.add_location(error))?;
+    if let Some((line_number, column, error)) = decoder.date_order.find_ambiguity() {
+        (decoder.line_number, decoder.column) = (line_number, Some(column));
+        return Err(decoder.add_location(error));
+    }
     Ok(decoder.rows.finish())
 }
 
@@ -61,6 +67,7 @@ struct Decoder<'a> {
     line_number: u64,
     /// The column being decoded.
     column: Option<&'a Column>,
+    date_order: DateOrder<'a>,
     arena: Arena,
     packer: RowPacker,
     rows: RowBatchBuilder,
@@ -89,12 +96,12 @@ impl Decoder<'_> {
                 return Ok(());
             }
             // A blank line cannot be a record of several fields.
-            let is_blank = matches!(&fields[..], [field] if field.text.is_empty());
+            let is_blank = matches!(&fields[..], [field] if field.text.trim_ascii().is_empty());
             if is_blank && leading_count + self.input.columns.len() != 1 {
                 continue;
             }
             if std::mem::take(&mut expects_header) {
-                self.check_header(&fields)?;
+                self.check_header(&fields).map_err(|error| self.add_delimiter_hint(error, &fields))?;
                 continue;
             }
             let values = fields
@@ -121,14 +128,18 @@ impl Decoder<'_> {
             .with_hint("Name the file's encoding, for example WITH (ENCODING 'WIN1252')."))
     }
 
+    /// Compares the names, ignoring case and surrounding spaces. Even without `MATCH`, the right names
+    /// in another order are an error, because the values would load into the wrong columns.
     fn check_header(&self, fields: &[Field<'_>]) -> SqlResult<()> {
         let names = fields.iter().skip(self.count_leading_fields());
-        let names: Vec<&str> = names.map(|field| field.text.as_ref()).collect();
-        let expected: Vec<&str> = self.input.columns.iter().map(|column| column.name.as_str()).collect();
-        if !self.input.options.must_match_header || names == expected {
+        let names: Vec<String> = names.map(|field| field.text.trim().to_lowercase()).collect();
+        let expected: Vec<String> = self.input.columns.iter().map(|column| column.name.trim().to_lowercase()).collect();
+        let is_permutation = names.len() == expected.len() && expected.iter().all(|name| names.contains(name));
+        if names == expected || !(is_permutation || self.input.options.must_match_header) {
             return Ok(());
         }
-        Err(build_format_error(format!("header has the columns {names:?}, expected {expected:?}")))
+        let error = build_format_error(format!("header has the columns {names:?}, expected {expected:?}"));
+        Err(error.with_hint("List the file's columns in its order: COPY table (column, ...) FROM."))
     }
 
     fn decode_binary(&mut self, bytes: &[u8]) -> SqlResult<()> {
@@ -178,7 +189,13 @@ impl Decoder<'_> {
             self.column = Some(column);
             self.packer.push(match value {
                 _ if is_ignored => Datum::Null,
-                Some(Value::Text(text)) => parse_text(text, column.scalar_type, input.time_zone, &self.arena)?,
+                Some(Value::Text(text)) => {
+                    let text = match self.date_order.normalize(text, column, self.line_number)? {
+                        Cow::Borrowed(text) => text,
+                        Cow::Owned(text) => self.arena.store_text(&text),
+                    };
+                    parse_text(text, column.scalar_type, input.time_zone, &self.arena)?
+                }
                 Some(Value::Binary(bytes)) => parse_binary(bytes, column.scalar_type, &self.arena)?,
                 _ if column.nullable => Datum::Null,
                 _ => {
@@ -214,6 +231,10 @@ impl Decoder<'_> {
         if self.rows.is_empty() && fields.iter().any(is_column_name) {
             return error.with_hint("The line looks like a header. WITH (HEADER) skips the first line.");
         }
+        self.add_delimiter_hint(error, fields)
+    }
+
+    fn add_delimiter_hint(&self, error: SqlError, fields: &[Field<'_>]) -> SqlError {
         let is_unsplit = fields.len() < self.input.columns.len();
         let separators = [(';', "';'"), ('\t', "E'\\t'"), ('|', "'|'"), (',', "','")];
         match separators.iter().find(|(separator, _)| fields[0].text.contains(*separator)) {

@@ -1,5 +1,6 @@
 //! The text, CSV and binary formats of `COPY`.
 
+mod dates;
 mod decode;
 mod encode;
 mod records;

@@ -88,6 +88,36 @@ fn reads_text_escapes_and_the_end_marker() {
 }
 
 #[test]
+fn refuses_a_header_in_another_order() {
+    let options = CopyOptions { has_header: true, ..build_options(CopyFormat::Csv) };
+    assert_eq!(decode_bytes(&options, false, b"Dock,Remark\n1,2\n").unwrap(), [(build_row(1, Some("2")), 1)]);
+    let error = decode_bytes(&options, false, b"Note, ID\n1,2\n").unwrap_err();
+    assert!(error.message.contains("line 1: header has the columns"), "{error}");
+}
+
+#[test]
+fn reads_dates_only_in_a_stated_or_evident_order() {
+    let column = Column::new("day", ScalarType::Date);
+    let decode_first_date = |is_day_first, text: &str| {
+        let options = &CopyOptions { is_day_first, ..build_options(CopyFormat::Csv) };
+        let input = CopyInput {
+            table_name: "docks",
+            columns: vec![&column],
+            key_flags: None,
+            options,
+            time_zone: TimeZone::UTC,
+        };
+        let rows = decode_rows(&input, text.as_bytes()).map_err(|error| error.message.clone())?;
+        Ok::<_, String>(rows.iter().next().unwrap().0.get_datum(0).to_string())
+    };
+    assert_eq!(decode_first_date(Some(true), "01.02.2024\n2024-03-25\n").unwrap(), "2024-02-01");
+    assert_eq!(decode_first_date(Some(false), "1/2/2024\n").unwrap(), "2024-01-02");
+    assert_eq!(decode_first_date(None, "01/02/2024\n03/25/2024\n").unwrap(), "2024-01-02");
+    assert!(decode_first_date(None, "2024-01-02\n01/02/2024\n").unwrap_err().contains("line 2, column \"day\""));
+    assert!(decode_first_date(None, "25/03/2024\n").unwrap_err().contains("does not start with a month"));
+}
+
+#[test]
 fn reads_deletes_with_all_columns_or_only_the_key() {
     let rows = decode_bytes(&build_options(CopyFormat::Csv), true, b"U,1,a\nD,1,a\nD,2\n");
     let expected = [(build_row(1, Some("a")), 1), (build_row(1, None), -1), (build_row(2, None), -1)];

@@ -90,7 +90,8 @@ impl Session {
             && (self.settings.min_timestamp > Some(snapshot.timestamp)
                 || (!was_strict && self.settings.isolation == Isolation::StrictSerializable))
         {
-            let message = format!("{name} must be set before any query: the transaction reads at {}", snapshot.timestamp);
+            let message =
+                format!("{name} must be set before any query: the transaction reads at {}", snapshot.timestamp);
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.timeline.request_floor(self.settings.min_timestamp);

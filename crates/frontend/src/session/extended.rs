@@ -23,7 +23,8 @@ impl Session {
         }
         let oids = type_oids.as_chunks().0.iter().map(|&bytes| u32::from_be_bytes(bytes));
         let parameter_hints = oids.map(convert_type_oid).collect::<SqlResult<Vec<_>>>()?;
-        let prepared = match &*self.parse_script(text)? {
+        self.check_statement_size(text)?;
+        let prepared = match &*self.frontend.statements.parse_script(text)? {
             [] => Arc::new(Prepared { parsed: None, compiled: Arc::new(Compiled::new_empty()) }),
             [parsed] => self.prepare_statement(parsed, &parameter_hints).await?,
             _ => {

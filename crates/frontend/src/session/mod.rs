@@ -11,23 +11,23 @@ mod pipeline;
 mod portal;
 mod prepare;
 mod query;
+mod simple;
 mod snapshot;
 mod transaction;
 mod write;
 
 use std::sync::Arc;
 
-use tidemark_repr::{Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
-use self::execute::Position;
 use self::pipeline::PendingRead;
-use self::portal::{Portal, Portals};
+use self::portal::Portals;
 use self::prepare::PreparedStatements;
 use self::snapshot::SessionTimeline;
 use self::transaction::{Block, TransactionState};
 use crate::activity::SessionState;
 use crate::connection::Connection;
-use crate::protocol::{Formats, Frame, Request, Severity, Signal, TransactionStatus};
+use crate::protocol::{Frame, Request, Severity, TransactionStatus};
 use crate::server::Frontend;
 use crate::settings::{Settings, Values};
 use crate::statement::Compiled;
@@ -130,27 +130,6 @@ impl Session {
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => Ok(()),
             Request::Sync | Request::Terminate => Ok(()),
         }
-    }
-
-    async fn handle_query(&mut self, text: &str) -> SqlResult<()> {
-        let script = self.parse_script(text)?;
-        if script.is_empty() {
-            self.connection.output.write_signal(Signal::EmptyQuery);
-        }
-        for (index, parsed) in script.iter().enumerate() {
-            self.connection.restart_timeout(self.settings.statement_timeout);
-            let prepared = self.prepare_statement(parsed, &[]).await?;
-            if !prepared.compiled.parameter_types.is_empty() {
-                return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
-            }
-            let mut portal = Portal::new(prepared, Row::EMPTY, Formats::default());
-            if let Some(columns) = self.find_result_columns(&portal.prepared.compiled) {
-                self.connection.output.write_row_description(&columns, &portal.formats);
-            }
-            let position = if index + 1 == script.len() { Position::EndOfQuery } else { Position::InsideQuery };
-            self.execute_portal(&mut portal, usize::MAX, position).await?;
-        }
-        Ok(())
     }
 
     /// Ends an implicit transaction and tells the client that the session is ready.

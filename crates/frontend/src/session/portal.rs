@@ -72,7 +72,13 @@ pub enum CommandTag {
 impl RowSource {
     /// Creates the source of a complete result.
     pub fn new(columns: Option<Arc<[Column]>>, rows: impl Into<VecDeque<Row>>, tag: CommandTag) -> Self {
-        Self { columns: columns.unwrap_or_default(), rows: rows.into(), subscription: None, tag, has_taken_effect: false }
+        Self {
+            columns: columns.unwrap_or_default(),
+            rows: rows.into(),
+            subscription: None,
+            tag,
+            has_taken_effect: false,
+        }
     }
 
     /// Returns the subscription if it can produce more rows.
@@ -191,7 +197,8 @@ impl Session {
     /// Returns the next row. It first sends the output if that is large, or if it must wait for the row.
     async fn take_next_row(&mut self, source: &mut RowSource) -> SqlResult<Option<Row>> {
         if self.connection.is_output_full() {
-            match source.has_taken_effect { true => Box::pin(self.connection.flush()).await?,
+            match source.has_taken_effect {
+                true => Box::pin(self.connection.flush()).await?,
                 false => self.connection.flush_partial_result().await?,
             }
         }

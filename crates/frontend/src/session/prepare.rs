@@ -8,7 +8,7 @@ use tidemark_sql::plan::SessionCommand;
 
 use super::Session;
 use crate::build_limit_error;
-use crate::statement::{Action, Compiled, Parsed, Script};
+use crate::statement::{Action, Compiled, Parsed};
 
 /// The largest number of prepared statements of a session.
 const MAX_STATEMENT_COUNT: usize = 10_000;
@@ -61,13 +61,13 @@ impl PreparedStatements {
 }
 
 impl Session {
-    pub(super) fn parse_script(&self, text: &str) -> SqlResult<Script> {
+    pub(super) fn check_statement_size(&self, text: &str) -> SqlResult<()> {
         let max_statement_bytes = self.frontend.config.max_statement_bytes;
         if text.len() > max_statement_bytes {
             let subject = format!("SQL string of {} bytes", text.len());
             return Err(build_limit_error(&subject, "max_statement_bytes", max_statement_bytes));
         }
-        self.frontend.statements.parse_script(text)
+        Ok(())
     }
 
     /// Compiles `parsed` for a catalog that includes all DDL acknowledged before the message arrived.

@@ -169,7 +169,9 @@ impl Session {
             // Such queries neither pin a time nor raise the floor, so a driver's catalog lookups cost no staleness.
             let catalog = match self.find_catalog() {
                 Some(catalog) => catalog.clone(),
-                None if plans.clone().all(Compiled::is_constant) => self.frontend.node.control.get_metadata().catalog.clone(),
+                None if plans.clone().all(Compiled::is_constant) => {
+                    self.frontend.node.control.get_metadata().catalog.clone()
+                }
                 None => Box::pin(self.ask_oracle()).await?.catalog,
             };
             let timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);

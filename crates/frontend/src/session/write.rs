@@ -43,7 +43,10 @@ impl Session {
             self.connection.output.write_counted_completion(tag, result.row_count);
             return Ok(None);
         }
-        Ok(Some(RowSource { has_taken_effect: true, ..RowSource::new(columns, result.returning, CommandTag::Counted(tag)) }))
+        Ok(Some(RowSource {
+            has_taken_effect: true,
+            ..RowSource::new(columns, result.returning, CommandTag::Counted(tag))
+        }))
     }
 
     /// Runs `COPY FROM STDIN`. It takes its snapshot only after all input has arrived.

@@ -1,0 +1,70 @@
+//! The simple query protocol: one string of statements.
+
+use std::sync::Arc;
+
+use tidemark_repr::{Row, SqlError, SqlResult, SqlState};
+
+use super::Session;
+use super::execute::Position;
+use super::portal::Portal;
+use crate::protocol::{Formats, Signal};
+use crate::statement::Parsed;
+use crate::template::{Literals, Template};
+
+impl Session {
+    pub(super) async fn handle_query(&mut self, text: &str) -> SqlResult<()> {
+        self.check_statement_size(text)?;
+        let template = Template::extract(text).and_then(|template| {
+            let script = self.frontend.statements.parse_script(&template.text).ok()?;
+            (script.len() == template.statements.len()).then_some((script, template.statements))
+        });
+        let (script, literals) = match template {
+            Some(template) => template,
+            None => (self.frontend.statements.parse_script(text)?, Default::default()),
+        };
+        if script.is_empty() {
+            self.connection.output.write_signal(Signal::EmptyQuery);
+        }
+        for (index, parsed) in script.iter().enumerate() {
+            self.connection.restart_timeout(self.settings.statement_timeout);
+            let mut portal = match literals.get(index) {
+                None => self.bind_original(parsed).await?,
+                Some(literals) => match self.bind_template(parsed, literals).await? {
+                    Some(portal) => portal,
+                    None => {
+                        let original = self.frontend.statements.parse_script(text)?;
+                        let parsed =
+                            original.get(index).ok_or_else(|| SqlError::internal("a template added a statement"))?;
+                        self.bind_original(parsed).await?
+                    }
+                },
+            };
+            if let Some(columns) = self.find_result_columns(&portal.prepared.compiled) {
+                self.connection.output.write_row_description(&columns, &portal.formats);
+            }
+            let position = if index + 1 == script.len() { Position::EndOfQuery } else { Position::InsideQuery };
+            self.execute_portal(&mut portal, usize::MAX, position).await?;
+        }
+        Ok(())
+    }
+
+    async fn bind_original(&mut self, parsed: &Arc<Parsed>) -> SqlResult<Portal> {
+        let prepared = self.prepare_statement(parsed, &[]).await?;
+        if !prepared.compiled.parameter_types.is_empty() {
+            return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
+        }
+        Ok(Portal::new(prepared, Row::EMPTY, Formats::default()))
+    }
+
+    /// Returns `None` if the original statement must run instead.
+    async fn bind_template(&mut self, parsed: &Arc<Parsed>, literals: &Literals<'_>) -> SqlResult<Option<Portal>> {
+        let prepared = match self.prepare_statement(parsed, &literals.list_types()).await {
+            Ok(prepared) => prepared,
+            Err(error) if error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal() => return Err(error),
+            Err(_) => return Ok(None),
+        };
+        let time_zone = self.settings.bind_context.time_zone;
+        let parameters = literals.pack_parameters(&prepared.compiled.parameter_types, time_zone);
+        Ok(parameters.map(|parameters| Portal::new(prepared, parameters, Formats::default())))
+    }
+}

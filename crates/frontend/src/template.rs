@@ -1,0 +1,178 @@
+//! Replaces the compared literals of queries with parameters, so that SQL strings which differ only
+//! in those literals share one plan.
+//!
+//! A literal is replaced only as the right operand of a comparison in a `SELECT`, where a parameter
+//! of the same type means the same. The scanner gives up on any syntax that could hide a literal
+//! from it. If a template fails to compile, the session runs the original text instead, so errors
+//! never mention a parameter that the client did not write.
+
+use smallvec::SmallVec;
+use tidemark_repr::{Arena, Row, RowPacker, ScalarType, TimeZone, parse_text};
+
+/// A longer string is unlikely to recur.
+const MAX_TEXT_BYTES: usize = 16 << 10;
+const OPERATOR_BYTES: &[u8] = b"+-*/<>=~!@#%^&|`?";
+
+/// A SQL string with parameters in place of literals.
+#[derive(Debug)]
+pub struct Template<'a> {
+    /// The SQL. Each statement numbers its parameters from `$1`.
+    pub text: String,
+    /// The replaced literals of each statement that is not empty.
+    pub statements: SmallVec<[Literals<'a>; 1]>,
+}
+
+/// The text of each literal, with its type unless the context decides it.
+#[derive(Debug, Default)]
+pub struct Literals<'a>(SmallVec<[(&'a str, Option<ScalarType>); 2]>);
+
+impl Literals<'_> {
+    /// Returns the parameter type hints.
+    pub fn list_types(&self) -> SmallVec<[Option<ScalarType>; 8]> {
+        self.0.iter().map(|(_, scalar_type)| *scalar_type).collect()
+    }
+
+    /// Returns the literals as parameters of the inferred `types`, or `None` if only the binder can convert one.
+    pub fn pack_parameters(&self, types: &[ScalarType], time_zone: TimeZone) -> Option<Row> {
+        let (arena, mut packer) = (Arena::new(), RowPacker::new());
+        for (&(text, _), &scalar_type) in self.0.iter().zip(types) {
+            if scalar_type.is_oid() || scalar_type != scalar_type.without_modifier() {
+                return None;
+            }
+            packer.push(parse_text(text, scalar_type, time_zone, &arena).ok()?);
+        }
+        (types.len() == self.0.len()).then(|| packer.finish())
+    }
+}
+
+impl<'a> Template<'a> {
+    /// Returns the template of `sql`, or `None` if no literal is replaced.
+    pub fn extract(sql: &'a str) -> Option<Self> {
+        if sql.len() > MAX_TEXT_BYTES {
+            return None;
+        }
+        let mut template = Self { text: String::new(), statements: SmallVec::new() };
+        let (mut copied_size, mut remaining) = (0, sql.trim_ascii_start());
+        let (mut previous_token, mut is_query) = (";", false);
+        while !remaining.is_empty() {
+            let offset = sql.len() - remaining.len();
+            let (token, rest) = remaining.split_at(measure_token(remaining.as_bytes())?);
+            remaining = rest.trim_ascii_start();
+            if previous_token == ";" && token != ";" {
+                is_query = token.eq_ignore_ascii_case("select");
+                template.statements.push(Literals::default());
+            }
+            // The optimizer turns a literal bound on `row_number() OVER` into a top-k.
+            if token.eq_ignore_ascii_case("over") {
+                return None;
+            }
+            if is_query
+                && matches!(previous_token, "=" | "<" | ">" | "<=" | ">=")
+                && ends_operand(rest)
+                && let Some(literal) = classify_literal(token)
+            {
+                let literals = &mut template.statements.last_mut()?.0;
+                literals.push(literal);
+                template.text.reserve(sql.len() - copied_size + 8);
+                template.text.extend([&sql[copied_size..offset], "$", itoa::Buffer::new().format(literals.len())]);
+                copied_size = offset + token.len();
+            }
+            previous_token = token;
+        }
+        (copied_size > 0).then(|| {
+            template.text.push_str(&sql[copied_size..]);
+            template
+        })
+    }
+}
+
+/// Returns the length of the token at the start of `bytes`, or `None` for syntax that is not scanned:
+/// comments, parameters, dollar quotes and strings with backslashes.
+fn measure_token(bytes: &[u8]) -> Option<usize> {
+    let is_word_byte = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | 0x80..);
+    match bytes[0] {
+        b'$' => None,
+        // A doubled quote ends one token and starts the next.
+        quote @ (b'\'' | b'"') => {
+            let length = memchr::memchr2(quote, b'\\', &bytes[1..])? + 2;
+            (bytes[length - 1] == quote).then_some(length)
+        }
+        byte if is_word_byte(&byte) => Some(bytes.iter().take_while(|byte| is_word_byte(byte)).count()),
+        byte if OPERATOR_BYTES.contains(&byte) => {
+            let length = bytes.iter().take_while(|byte| OPERATOR_BYTES.contains(byte)).count();
+            (!bytes[..length].windows(2).any(|pair| pair == b"--" || pair == b"/*")).then_some(length)
+        }
+        _ => Some(1),
+    }
+}
+
+/// Returns whether a literal that `rest` follows is a whole operand, without a cast or a continuation.
+fn ends_operand(rest: &str) -> bool {
+    match rest.trim_ascii_start().bytes().next() {
+        None | Some(b')' | b';' | b',') => true,
+        Some(byte) => byte.is_ascii_alphabetic() && rest.starts_with(|character: char| character.is_ascii_whitespace()),
+    }
+}
+
+fn classify_literal(token: &str) -> Option<(&str, Option<ScalarType>)> {
+    if let Some(text) = token.strip_prefix('\'') {
+        return Some((text.strip_suffix('\'')?, None));
+    }
+    let is_small = i32::try_from(token.parse::<i64>().ok()?).is_ok();
+    Some((token, Some(if is_small { ScalarType::Int4 } else { ScalarType::Int8 })))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn replaces_only_compared_literals_of_queries() {
+        let sql = "BEGIN;; select 1, \"a=2\" FROM t WHERE a=2 AND b >= 'x;' LIMIT 3; SET c = 4; SELECT d < 5000000000";
+        let template = Template::extract(sql).unwrap();
+        let expected = "BEGIN;; select 1, \"a=2\" FROM t WHERE a=$1 AND b >= $2 LIMIT 3; SET c = 4; SELECT d < $1";
+        assert_eq!(template.text, expected);
+        let literals: Vec<_> = template.statements.iter().map(|literals| literals.0.to_vec()).collect();
+        let (int4, int8) = (Some(ScalarType::Int4), Some(ScalarType::Int8));
+        assert_eq!(literals, [vec![], vec![("2", int4), ("x;", None)], vec![], vec![("5000000000", int8)]]);
+    }
+
+    #[test]
+    fn keeps_literals_whose_meaning_could_change() {
+        let operands = [
+            "1.5",
+            "1e3",
+            "-1",
+            "1::text",
+            "'a'::regclass",
+            "'it''s'",
+            "'a'\n'b'",
+            "E'\\' = 1'",
+            "DATE '2024-01-02'",
+            "1 AND b = $1",
+            "1 -- = 2",
+            "b /* = 2 */",
+            "$$ = 1 $$",
+            "1 AND rank() OVER () = 1",
+            "99999999999999999999",
+        ];
+        for operand in operands {
+            assert!(Template::extract(&format!("SELECT a = {operand}")).is_none(), "{operand}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn template_parses_exactly_if_the_original_does(suffix in "( ?(a|=|<|1|'|'b'|\"|;|SELECT|AND|\\(|\\)|,|-|\\.|ü|\\\\) ?){0,10}") {
+            let sql = format!("SELECT a = 1 {suffix}");
+            if let Some(template) = Template::extract(&sql) {
+                let count_statements = |text| tidemark_sql::parse(text).ok().map(|statements| statements.len());
+                let statement_count = count_statements(&template.text);
+                prop_assert_eq!(statement_count, count_statements(&sql));
+                prop_assert!(statement_count.is_none_or(|count| count == template.statements.len()));
+            }
+        }
+    }
+}
