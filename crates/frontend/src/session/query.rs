@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use futures::future::join_all;
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
 use tidemark_sql::Catalog;
@@ -41,7 +40,8 @@ pub enum ReadScope {
 }
 
 impl Session {
-    /// Runs queries concurrently and returns their results in order. An interruption is the error of the first.
+    /// Runs queries concurrently and returns their results in order, up to the first error.
+    /// An interruption is the error of the first.
     pub(super) async fn run_queries<'a>(
         &mut self,
         requests: impl Iterator<Item = QueryRequest<'a>>,
@@ -57,20 +57,19 @@ impl Session {
         let work =
             self.transaction.work.as_deref().filter(|_| scope != ReadScope::Historical).unwrap_or(&unrecorded_work);
         let (values, report) = (borrow_context!(self, snapshot.timestamp), WaitReport::default());
-        let (frontend, values, report) = (&*self.frontend, &values, &report);
         let pending_ddl_check = self.check_no_pending_ddl();
-        let pending_ddl_check = &pending_ddl_check;
-        let queries = requests.map(|request| async move {
-            let query = &request.compiled.as_select()?.query;
-            if !query.get_collections().is_empty() {
-                pending_ddl_check.clone()?;
-            }
-            let parameters: smallvec::SmallVec<[Datum<'_>; 4]> = request.parameters.iter().collect();
-            let context = build_statement_context(frontend, snapshot, &parameters, values, system_rows, report);
-            work.execute_query(query, &context, &frontend.source).await
-        });
-        let outcome = self.connection.wait_for(join_all(queries)).await;
-        outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, report))])
+        let queries: smallvec::SmallVec<[_; 1]> = requests
+            .map(|request| {
+                let query = &request.compiled.as_select()?.query;
+                if !query.get_collections().is_empty() {
+                    pending_ddl_check.clone()?;
+                }
+                Ok((query, &**request.parameters))
+            })
+            .collect();
+        let context = build_statement_context(&self.frontend, snapshot, &[], &values, system_rows, &report);
+        let outcome = self.connection.wait_for(work.execute_queries(&queries, &context, &self.frontend.source)).await;
+        outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, &report))])
     }
 
     /// Starts the query or the subscription of `prepared`, which may be inside `COPY TO` or `DECLARE`.

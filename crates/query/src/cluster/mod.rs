@@ -188,22 +188,20 @@ impl SourceState {
             return Vec::new();
         }
         let metadata = self.control.get_metadata();
+        let recent_time = self.control.get_published().timestamp.saturating_sub(MIN_RECOMPUTED_LAG_MS);
         let mut suspects = Vec::new();
         for peek in peeks {
             let (partition, replicas) = (peek.partition, metadata.get_replicas(peek.partition));
             let has_passed =
                 |node: &NodeId, time| summary.get_lagging_upper(partition, *node).is_none_or(|upper| upper > time);
-            if replicas.iter().any(|node| has_passed(node, context.timestamp)) {
+            // A worker that is far behind as a whole may be paused. It then answers nothing, not even at an old time.
+            let is_silent = |node: &NodeId| summary.lagging_nodes.get(node).is_some_and(|upper| *upper < recent_time);
+            let is_live_at = |time| replicas.iter().any(|node| has_passed(node, time) && !is_silent(node));
+            if is_live_at(context.timestamp) {
                 continue;
             }
             self.mark_unchanged(context, peek);
-            // A worker that lags as a whole may be paused, and then answers nothing.
-            let can_answer = |node: &NodeId| {
-                !summary.lagging_nodes.contains_key(node)
-                    && peek.unchanged_since.is_some_and(|since| has_passed(node, since))
-            };
-            let recent_time = context.timestamp.saturating_sub(MIN_RECOMPUTED_LAG_MS);
-            if !replicas.iter().any(|node| can_answer(node) || has_passed(node, recent_time)) {
+            if !is_live_at(peek.unchanged_since.unwrap_or(context.timestamp).min(recent_time)) {
                 suspects.push(partition);
             }
         }

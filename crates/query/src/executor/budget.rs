@@ -56,7 +56,7 @@ impl Budget {
 }
 
 /// The memory that the intermediate results of one query occupy.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct MemoryAccount {
     pub(super) used_bytes: usize,
     pub(super) limit_bytes: usize,

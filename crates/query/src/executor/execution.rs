@@ -1,8 +1,7 @@
-//! The execution of a program: local steps alternate with rounds of peeks.
+//! The local steps of one execution of a program.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
-use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_dataflow::evaluate_operator_with_limits;
@@ -10,57 +9,45 @@ use tidemark_dataplane::Reduction;
 use tidemark_expr::{AggregateExpr, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
 
-use super::budget::{Budget, MemoryAccount, run_inline, run_on_pool};
-use super::fetch::{Fetch, concatenate_batches};
+use super::budget::{Budget, MemoryAccount};
 use super::finishing::{RowWindow, finish_rows};
 use super::pipeline::Pipeline;
 use super::program::{Operation, Program, Recursion, Slot, Step};
 use super::scratch::use_scratch;
+use crate::StatementContext;
 use crate::scalar::is_unbound;
-use crate::transaction::Transaction;
-use crate::{ReadSource, StatementContext};
 
 /// A row costs a dataflow operator about this many times what it costs a pipeline stage.
 const OPERATOR_COST_FACTOR: usize = 4;
 
 /// The state of one execution. It borrows nothing, so that it can move to the pool.
-struct Execution {
+#[derive(Default)]
+pub(super) struct Execution {
     /// The statement parameters followed by the context values.
-    parameters: Row,
-    slots: SmallVec<[RowBatch; 2]>,
-    memory: MemoryAccount,
+    pub(super) parameters: Row,
+    pub(super) slots: SmallVec<[RowBatch; 2]>,
+    pub(super) memory: MemoryAccount,
     round_index: usize,
     /// The first step of the current round that has not completed.
     step_index: usize,
-    result: Vec<Row>,
+    pub(super) result: Vec<Row>,
 }
 
-/// Executes `program`, which sees the writes of `transaction` and adds to its read set.
-pub(crate) async fn execute_program(
-    program: &Arc<Program>,
-    transaction: &Transaction,
-    context: &StatementContext<'_>,
-    source: &impl ReadSource,
-) -> SqlResult<Vec<Row>> {
-    let mut execution = Execution::new(program, context)?;
-    for (round_index, round) in program.rounds.iter().enumerate() {
-        (execution.round_index, execution.step_index) = (round_index, 0);
-        match run_inline(|budget| execution.run_round(program, budget)) {
-            Some(result) => result?,
-            None => {
-                let program = program.clone();
-                let work = move |budget: &mut Budget| execution.run_round(&program, budget).map(|()| execution);
-                execution = Box::pin(run_on_pool(work)).await?;
-            }
+/// The context values of the latest program. The programs of a batch mostly read the same ones.
+#[derive(Default)]
+pub(super) struct ContextCache(SmallVec<[(ContextValue, Row); 1]>);
+
+impl ContextCache {
+    fn load_values(&mut self, values: &[ContextValue], context: &StatementContext<'_>) -> SqlResult<()> {
+        if !self.0.iter().map(|(value, _)| value).eq(values) {
+            let rows = values.iter().map(|value| Ok((value.clone(), context.values.get_value(value)?)));
+            self.0 = rows.collect::<SqlResult<_>>()?;
         }
-        if !round.fetches.is_empty() {
-            execution.run_fetches(&round.fetches, transaction, context, source).await?;
-        }
+        Ok(())
     }
-    Ok(execution.result)
 }
 
-fn unpack_parameters(parameters: &Row) -> SmallVec<[Datum<'_>; 4]> {
+pub(super) fn unpack_parameters(parameters: &Row) -> SmallVec<[Datum<'_>; 4]> {
     parameters.iter().collect()
 }
 
@@ -71,13 +58,20 @@ pub(super) fn bind_parameters(expression: &mut ScalarExpr, parameters: &[Datum<'
 }
 
 impl Execution {
-    fn new(program: &Program, context: &StatementContext<'_>) -> SqlResult<Self> {
-        let parameters = context.parameters.get(..program.parameter_count).ok_or_else(|| {
-            SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${}", program.parameter_count))
-        })?;
-        let values = program.context_values.iter().map(|value| context.values.get_value(value));
-        let values = values.collect::<SqlResult<SmallVec<[Row; 2]>>>()?;
-        let datums = parameters.iter().copied().chain(values.iter().map(|value| value.get_datum(0)));
+    pub(super) fn new<'p>(
+        program: &Program,
+        parameters: impl Iterator<Item = Datum<'p>>,
+        context: &StatementContext<'_>,
+        context_values: &mut ContextCache,
+    ) -> SqlResult<Self> {
+        let mut datums: SmallVec<[Datum<'_>; 4]> = SmallVec::new();
+        parameters.take(program.parameter_count).for_each(|datum| datums.push(datum));
+        if datums.len() < program.parameter_count {
+            let message = format!("there is no parameter ${}", program.parameter_count);
+            return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
+        }
+        context_values.load_values(&program.context_values, context)?;
+        let datums = datums.iter().copied().chain(context_values.0.iter().map(|(_, value)| value.get_datum(0)));
         let parameters = use_scratch(|scratch| scratch.packers.pack_row(datums).to_row());
         let mut slots: SmallVec<_> = std::iter::repeat_with(RowBatch::default).take(program.slot_count).collect();
         for (slot, name) in &program.system_slots {
@@ -96,53 +90,12 @@ impl Execution {
         })
     }
 
-    /// Sends the peeks of all `fetches` at once and fills their slots.
-    async fn run_fetches(
-        &mut self,
-        fetches: &[Fetch],
-        transaction: &Transaction,
-        context: &StatementContext<'_>,
-        source: &impl ReadSource,
-    ) -> SqlResult<()> {
-        let (parameters, max_bytes) = (unpack_parameters(&self.parameters), self.memory.limit_bytes);
-        let is_recording = transaction.begin_reads();
-        let mut peeks = Vec::with_capacity(fetches.len());
-        let mut peek_counts = SmallVec::<[u32; 32]>::new();
-        let mut overlays = Vec::new();
-        for fetch in fetches {
-            let start = peeks.len();
-            fetch.build_peeks(&parameters, &self.slots, max_bytes, &mut peeks)?;
-            peek_counts.push((peeks.len() - start) as u32);
-            if is_recording {
-                transaction.record_fetch(fetch, &parameters, &peeks[start..], context.timestamp);
-                overlays.extend(
-                    transaction.get_writes().list_own_rows(&fetch.item, &peeks[start..]).map(|rows| (fetch, rows)),
-                );
-            }
-        }
-        let rebuild_peeks = || {
-            let mut peeks = Vec::new();
-            for fetch in fetches {
-                fetch.build_keyed_peeks(&parameters, &self.slots, max_bytes, &mut peeks).ok()?;
-            }
-            Some(peeks)
-        };
-        let batches =
-            if peeks.is_empty() { Vec::new() } else { source.peek_all(context, peeks, &rebuild_peeks).await? };
-        self.memory.charge_bytes(batches.iter().map(RowBatch::get_byte_size).sum())?;
-        let mut batches = batches.into_iter();
-        for (fetch, peek_count) in fetches.iter().zip(peek_counts) {
-            self.slots[fetch.output] = concatenate_batches(batches.by_ref().take(peek_count as usize));
-        }
-        for (fetch, own_rows) in overlays {
-            self.slots[fetch.output] =
-                transaction.get_writes().overlay_rows(&fetch.item, &self.slots[fetch.output], own_rows);
-        }
-        Ok(())
+    pub(super) fn begin_round(&mut self, round_index: usize) {
+        (self.round_index, self.step_index) = (round_index, 0);
     }
 
     /// Runs the remaining steps of the current round, and after the last round the finishing.
-    fn run_round(&mut self, program: &Program, budget: &mut Budget) -> SqlResult<()> {
+    pub(super) fn run_round(&mut self, program: &Program, budget: &mut Budget) -> SqlResult<()> {
         let Program { rounds, finishing, output, .. } = program;
         let parameters = unpack_parameters(&self.parameters);
         let mut runner = StepRunner { parameters: &parameters, slots: &mut self.slots, budget, memory: self.memory };

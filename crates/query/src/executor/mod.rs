@@ -17,11 +17,12 @@ mod lower;
 mod pipeline;
 mod program;
 mod pushdown;
+mod rounds;
 mod scratch;
 mod stream;
 
 pub(crate) use access::Access;
-pub(crate) use execution::execute_program;
 pub(crate) use fetch::{Fetch, MAX_KEYS_PER_PEEK, concatenate_batches};
 pub(crate) use lower::{LoweringMode, lower_query};
 pub(crate) use program::Program;
+pub(crate) use rounds::{Batch, execute_program};

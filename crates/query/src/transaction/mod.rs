@@ -11,11 +11,12 @@ mod mutation;
 mod read_set;
 mod table_writer;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tidemark_dataplane::Peek;
-use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_rpc::write::CommitRequest;
 use tidemark_sql::Catalog;
 
@@ -23,7 +24,7 @@ pub use self::buffer::MAX_TRANSACTION_BYTES;
 use self::buffer::WriteBuffer;
 pub use self::mutation::{MutationResult, PreparedMutation};
 use self::read_set::ReadSet;
-use crate::executor::{Fetch, execute_program};
+use crate::executor::{Batch, Fetch, Program, execute_program};
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
 const MAX_SAVEPOINT_COUNT: usize = 10_000;
@@ -75,8 +76,33 @@ impl Transaction {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
+        execute_program(self.select_program(query, context.catalog)?, self, context, source).await
+    }
+
+    /// Executes `queries`, each with its own parameters instead of those of `context`, and sends their peeks
+    /// together. Returns the results in order, up to and including the first error.
+    pub async fn execute_queries(
+        &self,
+        queries: &[SqlResult<(&PreparedQuery, &RowRef)>],
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> Vec<SqlResult<Vec<Row>>> {
+        let mut batch = Batch::new(self, context, queries.len());
+        for query in queries {
+            match query {
+                Ok((query, parameters)) => {
+                    batch.add_program(self.select_program(query, context.catalog), parameters.iter())
+                }
+                Err(error) => batch.add_program(Err(error.clone()), std::iter::empty()),
+            }
+        }
+        batch.run_rounds(source).await;
+        batch.take_results().collect()
+    }
+
+    fn select_program<'a>(&self, query: &'a PreparedQuery, catalog: &Catalog) -> SqlResult<&'a Arc<Program>> {
         let has_own_writes = self.has_writes() && query.get_collections().iter().any(|id| self.writes.has_table(*id));
-        execute_program(query.get_program(has_own_writes, context.catalog)?, self, context, source).await
+        query.get_program(has_own_writes, catalog)
     }
 
     /// Creates a savepoint, which hides older ones of the same name.

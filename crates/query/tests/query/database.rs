@@ -19,6 +19,7 @@ pub struct Database {
     pub memory_limit_bytes: usize,
     partitions: HashMap<PartitionId, Arc<Partition>>,
     timestamp: Timestamp,
+    wait_report: WaitReport,
     /// For each round trip of the latest statement, the number of peeks and the number of rows returned.
     pub rounds: Mutex<Vec<(usize, usize)>>,
 }
@@ -51,6 +52,7 @@ impl Database {
             memory_limit_bytes: 1 << 30,
             partitions: HashMap::new(),
             timestamp: 1,
+            wait_report: WaitReport::default(),
             rounds: Mutex::default(),
         };
         for sql in script.split(';').filter(|sql| !sql.trim().is_empty()) {
@@ -64,9 +66,13 @@ impl Database {
         tidemark_sql::bind(&self.catalog, &BindContext::default(), &statements[0], &[]).unwrap().plan
     }
 
-    pub fn explain_query(&self, sql: &str) -> Vec<String> {
+    fn prepare_query(&self, sql: &str) -> PreparedQuery {
         let Plan::Select(plan) = self.bind_statement(sql) else { panic!("{sql} is no query") };
-        PreparedQuery::new(plan.relation, plan.finishing, &self.catalog).unwrap().explain(&self.catalog)
+        PreparedQuery::new(plan.relation, plan.finishing, &self.catalog).unwrap()
+    }
+
+    pub fn explain_query(&self, sql: &str) -> Vec<String> {
+        self.prepare_query(sql).explain(&self.catalog)
     }
 
     /// Runs and commits `sql`, which must succeed.
@@ -91,17 +97,7 @@ impl Database {
         sql: &str,
         parameters: &[Datum<'_>],
     ) -> SqlResult<Vec<String>> {
-        self.rounds.lock().clear();
-        let catalog = &self.catalog;
-        let context = StatementContext {
-            catalog,
-            timestamp: self.timestamp,
-            parameters,
-            values: &|_: &ContextValue| Ok(Row::pack([Datum::Int(self.timestamp as i64)])),
-            system_rows: &[],
-            memory_limit_bytes: self.memory_limit_bytes,
-            wait_report: &WaitReport::default(),
-        };
+        let (catalog, context) = (&self.catalog, self.begin_statement(parameters));
         let mutation = match self.bind_statement(sql) {
             Plan::Select(plan) => {
                 let query = PreparedQuery::new(plan.relation, plan.finishing, catalog)?;
@@ -113,6 +109,28 @@ impl Database {
             other => panic!("unexpected plan {other:?}"),
         };
         Ok(format_rows(transaction.execute_mutation(&mutation, &context, self).await?.returning))
+    }
+
+    /// Runs `queries` as one pipeline. Each has its index as `$1`.
+    pub async fn execute_pipeline(&self, queries: &[&str]) -> Vec<SqlResult<Vec<String>>> {
+        let prepare = |(index, sql): (i64, &&str)| (self.prepare_query(sql), Row::pack([Datum::Int(index)]));
+        let prepared: Vec<(PreparedQuery, Row)> = (0..).zip(queries).map(prepare).collect();
+        let queries: Vec<_> = prepared.iter().map(|(query, parameters)| Ok((query, &**parameters))).collect();
+        let results = Transaction::new(true).execute_queries(&queries, &self.begin_statement(&[]), self).await;
+        results.into_iter().map(|result| result.map(format_rows)).collect()
+    }
+
+    fn begin_statement<'a>(&'a self, parameters: &'a [Datum<'a>]) -> StatementContext<'a> {
+        self.rounds.lock().clear();
+        StatementContext {
+            catalog: &self.catalog,
+            timestamp: self.timestamp,
+            parameters,
+            values: &|_: &ContextValue| Ok(Row::pack([Datum::Null])),
+            system_rows: &[],
+            memory_limit_bytes: self.memory_limit_bytes,
+            wait_report: &self.wait_report,
+        }
     }
 
     pub fn apply_commit(&mut self, request: CommitRequest) {

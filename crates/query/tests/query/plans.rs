@@ -128,3 +128,27 @@ async fn an_index_on_an_added_column_does_not_hide_older_rows() {
     let upsert = "INSERT INTO t VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE SET b = t.a + 1 RETURNING *";
     assert_eq!(database.run_statement(upsert).await, ["1|5|6"]);
 }
+
+#[tokio::test]
+async fn the_queries_of_a_pipeline_share_their_round_trips() {
+    let database = Database::new(SCHEMA).await;
+    let lookup = "SELECT name FROM carriers WHERE id = $1";
+    let join = "SELECT name FROM shipments s JOIN carriers c ON c.id = s.weight WHERE s.id = $1";
+    let results = database.execute_pipeline(&[lookup, "SELECT $1::int", join, lookup]).await;
+    let rows: Vec<String> = results.into_iter().flat_map(Result::unwrap).collect();
+    assert_eq!(rows, ["carrier 0", "1", "carrier 4", "carrier 3"]);
+    assert_eq!(*database.rounds.lock(), [(3, 3), (1, 1)]);
+}
+
+#[tokio::test]
+async fn a_pipeline_ends_at_its_first_failing_query() {
+    let database = Database::new(SCHEMA).await;
+    let lookup = "SELECT name FROM carriers WHERE id = $1";
+    // The first fails on a worker, and the second on the frontend after the round trip.
+    for failing in ["SELECT 1 / id FROM carriers", "SELECT 1 / (id - 1) FROM carriers WHERE id = $1"] {
+        let results = database.execute_pipeline(&[lookup, failing, lookup, "SELECT sqrt(-$1::float8)"]).await;
+        let outcomes: Vec<_> =
+            results.into_iter().map(|result| result.map_err(|error| error.state.to_string())).collect();
+        assert_eq!(outcomes, [Ok(vec!["carrier 0".to_owned()]), Err("22012".to_owned())]);
+    }
+}
