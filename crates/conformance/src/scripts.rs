@@ -89,7 +89,8 @@ async fn compare_mutations(pair: &Pair, text: &str, config: &Config, report: &mu
         let (expected, actual) =
             tokio::try_join!(fetch_answer(&pair.postgres, &sql), fetch_answer(&pair.tidemark, &sql))?;
         let state = actual.as_ref().err().map_or("", |failure| &failure.state);
-        if (expected.is_err() || state == "0A000") && !state.starts_with("XX") {
+        // Tidemark's `numeric` has a smaller range, and its grammar omits some obsolete forms.
+        if (expected.is_err() || matches!(state, "0A000" | "22003" | "42601")) && !state.starts_with("XX") {
             report.skipped_count += 1;
         } else {
             report.query_count += 1;

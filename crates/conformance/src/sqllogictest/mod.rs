@@ -12,7 +12,7 @@ use anyhow::Context;
 use format::{Expectation, Record, Rows, parse_records};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::pair::{Failure, Pair, classify_error, fetch_answer, sort_answer};
+use crate::pair::{Failure, Pair, classify_error, execute_statement, fetch_answer, sort_answer};
 use crate::views::MaintainedViews;
 use crate::{Endpoints, Report};
 
@@ -110,9 +110,11 @@ impl FileRun<'_> {
             (Expectation::Success, Ok(_)) | (Expectation::Failure, Err(_)) => true,
             _ => false,
         };
-        // PostgreSQL skips what Tidemark refused, so that both hold the same data.
         if !is_expected || (!is_query && actual.is_ok()) {
+            // PostgreSQL rolls back what Tidemark refused, so that both hold the same data.
+            execute_statement(&self.pair.postgres, "BEGIN").await?;
             let reference = fetch_rows(&self.pair.postgres, &replace_materialized_view(&sql)).await?;
+            execute_statement(&self.pair.postgres, if actual.is_ok() { "COMMIT" } else { "ROLLBACK" }).await?;
             if !is_expected {
                 self.judge_mismatch(location, record, reference, actual.clone());
             }

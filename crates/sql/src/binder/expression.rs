@@ -210,7 +210,12 @@ impl Binder<'_> {
     }
 
     fn bind_row(&mut self, fields: &[Expr]) -> SqlResult<Typed> {
-        let fields = self.bind_expressions(fields)?.into_iter().map(|field| field.expression);
+        let fields = self.bind_expressions(fields)?;
+        // A record does not store the types of its fields, so a nested record would be formatted as an array.
+        if fields.iter().any(|field| field.scalar_type == ScalarType::Record) {
+            return Err(SqlError::unsupported("a nested row constructor"));
+        }
+        let fields = fields.into_iter().map(|field| field.expression);
         Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, fields.collect()), ScalarType::Record))
     }
 

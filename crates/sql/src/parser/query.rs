@@ -2,8 +2,8 @@
 
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
-use super::Parser;
 use super::expression::Precedence;
+use super::{Parser, TokenKind};
 use crate::ast::*;
 
 impl Parser<'_> {
@@ -172,7 +172,7 @@ impl Parser<'_> {
         } else {
             select.is_distinct = !self.accept("all") && self.accept("distinct");
         }
-        if !matches!(self.peek(), "from" | "where" | ")" | ";" | "") {
+        if !self.is_after_select_list() {
             select.items = self.parse_list(Self::parse_select_item)?;
         }
         self.refuse("SELECT ...", &["into"])?;
@@ -188,6 +188,33 @@ impl Parser<'_> {
         Ok(select)
     }
 
+    /// Returns whether the next token can follow a select list. Any other word there is an alias, even a reserved one.
+    fn is_after_select_list(&self) -> bool {
+        matches!(
+            self.peek(),
+            "" | ";"
+                | ")"
+                | "as"
+                | "into"
+                | "from"
+                | "where"
+                | "group"
+                | "having"
+                | "window"
+                | "order"
+                | "limit"
+                | "offset"
+                | "fetch"
+                | "for"
+                | "union"
+                | "intersect"
+                | "except"
+                | "on"
+                | "returning"
+                | "with"
+        )
+    }
+
     /// Accepts the `AS` of an alias, but not that of `AS OF time`.
     fn accept_alias_keyword(&mut self) -> bool {
         let is_as_of = self.peek_at(1) == "of" && !matches!(self.peek_at(2), "," | "from" | ")" | ";" | "");
@@ -199,7 +226,9 @@ impl Parser<'_> {
             return Ok(SelectItem { expression: Expr::Wildcard(None), alias: None });
         }
         let expression = self.parse_expression()?;
-        let has_alias = self.accept_alias_keyword() || self.is_at_identifier();
+        let has_alias = self.accept_alias_keyword()
+            || (matches!(self.peek_kind(), TokenKind::Word | TokenKind::QuotedIdentifier)
+                && !self.is_after_select_list());
         Ok(SelectItem { expression, alias: if has_alias { Some(self.parse_label()?) } else { None } })
     }
 

@@ -5,7 +5,7 @@ INSERT INTO t VALUES (1, 10, 1.5, 0.5, 'Ab', 'x', '2030-03-04 05:06:07', '{"k": 
 SELECT 'it''s', E'a\tb\x41\101\u00e9\'', $$a'b$$, $q$x$$y$q$, 'con'
   'tinued' /* nested /* comment */ */ AS "Q""n";
 SELECT 1., .5, 1e3, 1.5E-2, 2147483648, -2147483648, 9223372036854775808, - - 1, +1, 2*-3, 1<-1, 1!=2;
-SELECT 1 AS from, 2 a, 3 "B", 4 AS aaaaaaaaaabbbbbbbbbbccccccccccddddddddddeeeeeeeeeeffffffffffgggggggggg;
+SELECT 1 AS from, 2 a, 5 end, 3 "B", 4 AS aaaaaaaaaabbbbbbbbbbccccccccccddddddddddeeeeeeeeeeffffffffffgggggggggg;
 SELECT 'unterminated;
 SELECT 1x;
 SELECT "";

@@ -45,6 +45,7 @@ VALUES (1), (1, 2);
 VALUES (1), ('x');
 -- One-shot only.
 SELECT FROM s;
+SELECT LIMIT 1;
 SELECT id FROM s ORDER BY weight DESC NULLS LAST, "Day", -id OFFSET 1 ROWS FETCH FIRST 3 ROWS ONLY;
 SELECT id AS carrier FROM s ORDER BY carrier DESC LIMIT ALL;
 SELECT carrier, carrier, s.* FROM s ORDER BY carrier, id LIMIT NULL;
