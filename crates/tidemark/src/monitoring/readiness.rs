@@ -6,7 +6,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tidemark_rpc::{ControlClient, NodeStatus, Role, Service};
+use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus};
+use tidemark_rpc::{ControlClient, NodeStatus, Role, RpcClient, Service};
 
 use super::{Monitor, PEER_TIMEOUT};
 
@@ -38,8 +39,24 @@ impl Monitor {
                 require(!node.is_draining, "draining")?;
                 require(self.frontend.get().is_some(), "not serving SQL yet")
             }
-            Role::Ingest | Role::Compute => check_worker(control),
+            Role::Ingest => self.check_log_replicas(metadata.count_replicas(node.id)).await.and(check_worker(control)),
+            Role::Compute => check_worker(control),
         }
+    }
+
+    /// Another replica of a log may be stopped only once this one takes part in its quorum.
+    async fn check_log_replicas(&self, expected_count: usize) -> Result<(), String> {
+        let client =
+            RpcClient::<_, Vec<LogReplicaStatus>>::new(&self.network, self.network.get_address(), Service::Admin);
+        let result = tokio::time::timeout(PEER_TIMEOUT, client.call(LogAdminRequest::ListReplicas)).await;
+        let replicas = result.ok().and_then(Result::ok).filter(|replicas| replicas.len() >= expected_count);
+        for replica in replicas.ok_or("opening its logs")? {
+            let log = replica.log;
+            require(replica.storage_error.is_none(), &format!("log {log} cannot write to the disk"))?;
+            require(replica.awaited_peers.is_empty(), &format!("log {log} waits for its other replicas"))?;
+            require(replica.is_voter && replica.applied_timestamp > 0, &format!("log {log} is catching up"))?;
+        }
+        Ok(())
     }
 }
 
