@@ -98,10 +98,10 @@ fn multiply_diffs(left: Diff, right: Diff) -> SqlResult<Diff> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    FirstStep,
-    LaterStep,
+    Snapshot,
+    Incremental,
     /// The deferred updates are being applied.
-    EndOfStep,
+    Flushing,
 }
 
 /// A join of two inputs. Port 0 is the left input.
@@ -133,7 +133,7 @@ impl Join {
                 padding: arities.map(|arity| Row::pack(std::iter::repeat_n(Datum::Null, arity))),
                 packer: RowPacker::new(),
             },
-            phase: Phase::FirstStep,
+            phase: Phase::Snapshot,
             deferred: Default::default(),
             row_bytes: 0,
         }
@@ -143,10 +143,10 @@ impl Join {
     fn should_defer(&self, side: usize, partner_count: usize) -> bool {
         let visits_partners = side == RIGHT || self.residual.is_some() || self.emitter.kind.has_right_columns();
         match self.phase {
-            Phase::EndOfStep => false,
+            Phase::Flushing => false,
             // The snapshot of the right input may be yet to come, and would retract the unmatched row.
-            Phase::FirstStep if side == LEFT && partner_count == 0 => self.emitter.depends_on_match(LEFT),
-            Phase::FirstStep | Phase::LaterStep => visits_partners && partner_count > MAX_IMMEDIATE_FANOUT,
+            Phase::Snapshot if side == LEFT && partner_count == 0 => self.emitter.depends_on_match(LEFT),
+            Phase::Snapshot | Phase::Incremental => visits_partners && partner_count > MAX_IMMEDIATE_FANOUT,
         }
     }
 }
@@ -224,13 +224,13 @@ impl KeyedOperator for Join {
     }
 
     fn take_deferred(&mut self) -> Option<(usize, RowBatch)> {
-        self.phase = Phase::EndOfStep;
+        self.phase = Phase::Flushing;
         let side = [RIGHT, LEFT].into_iter().find(|side| !self.deferred[*side].is_empty())?;
         Some((side, take_consolidated(&mut self.deferred[side])))
     }
 
     fn flush_step(&mut self, _: &mut KeyTable<Self::State>, _: &mut Output) -> SqlResult<()> {
-        self.phase = Phase::LaterStep;
+        self.phase = Phase::Incremental;
         Ok(())
     }
 
