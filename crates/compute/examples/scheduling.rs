@@ -86,7 +86,7 @@ fn run_probe(is_stopped: &AtomicBool, latencies: &Latencies) {
 fn spawn_views(design: Design, views: Vec<BoxFuture<'static, ()>>) -> Vec<BoxFuture<'static, ()>> {
     let mut config = SchedulerConfig::default();
     if matches!(design, Design::ElasticPool) {
-        config.expensive_step_threshold = Duration::MAX;
+        config.expensive_step_threshold = Duration::MAX.into();
     }
     let scheduler = Scheduler::new(&config, tokio::runtime::Handle::current());
     let spawn_view = |view| -> BoxFuture<'static, ()> {

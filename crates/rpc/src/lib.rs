@@ -1,6 +1,7 @@
 //! Connections between nodes, and the client of the coordinator.
 
 pub mod control;
+mod thread_priority;
 mod transport;
 pub mod write;
 
@@ -10,6 +11,7 @@ pub use control::{
     CommitDecision, CommitOutcome, ControlClient, Cut, CutHistory, LogAdvance, LogDescriptor, LogHead, LogStatus,
     Metadata, NodeDescriptor, NodeStatus, ReadCoordinator, ReadSnapshot, Role, TransactionId,
 };
+pub use thread_priority::ThreadPriority;
 pub use transport::{
     Connection, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver, RpcClient, RpcError,
     RpcPool, Sender, Service, create_crypto_provider, serve_requests,

@@ -16,27 +16,32 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use pool::{Pool, PoolConfig};
+use tidemark_rpc::ThreadPriority;
 
 /// The settings of a [`Scheduler`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct SchedulerConfig {
     /// How long a view may wait behind other views before another thread is added.
-    #[arg(long, default_value = "500us", value_parser = humantime::parse_duration)]
-    pub view_stall_threshold: Duration,
-    /// The processor time of one step above which a view's next step runs at a low priority.
-    #[arg(long, default_value = "20ms", value_parser = humantime::parse_duration)]
-    pub expensive_step_threshold: Duration,
-    /// The increment of the nice value for low-priority steps.
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(i32).range(0..20))]
-    pub expensive_step_nice: i32,
+    #[arg(long, default_value_t = Self::default().view_stall_threshold)]
+    pub view_stall_threshold: humantime::Duration,
+    /// The priority of the threads that step views: normal, batch, batch+NICE or idle.
+    #[arg(long, default_value_t = Self::default().view_priority)]
+    pub view_priority: ThreadPriority,
+    /// The processor time of one step above which a view counts as expensive for its next step.
+    #[arg(long, default_value_t = Self::default().expensive_step_threshold)]
+    pub expensive_step_threshold: humantime::Duration,
+    /// The priority of the threads that step expensive views and build new ones.
+    #[arg(long, default_value_t = Self::default().expensive_view_priority)]
+    pub expensive_view_priority: ThreadPriority,
 }
 
 impl Default for SchedulerConfig {
     fn default() -> Self {
         Self {
-            view_stall_threshold: Duration::from_micros(500),
-            expensive_step_threshold: Duration::from_millis(20),
-            expensive_step_nice: 10,
+            view_stall_threshold: Duration::from_micros(500).into(),
+            view_priority: ThreadPriority::Normal,
+            expensive_step_threshold: Duration::from_millis(20).into(),
+            expensive_view_priority: ThreadPriority::Batch(10),
         }
     }
 }
@@ -69,11 +74,11 @@ pub struct Scheduler {
 impl Scheduler {
     /// Creates a scheduler whose tasks may use the timers and sockets of `runtime`.
     pub fn new(config: &SchedulerConfig, runtime: tokio::runtime::Handle) -> Self {
-        let create_pool = |thread_name, nice_increment| {
+        let create_pool = |thread_name, thread_priority| {
             Pool::new(PoolConfig {
                 thread_name,
-                stall_threshold: config.view_stall_threshold,
-                nice_increment,
+                stall_threshold: config.view_stall_threshold.into(),
+                thread_priority,
                 runtime: runtime.clone(),
                 run_task: |runnable: async_task::Runnable| {
                     runnable.run();
@@ -81,9 +86,9 @@ impl Scheduler {
             })
         };
         Self {
-            foreground: create_pool("view", 0),
-            background: create_pool("view-background", config.expensive_step_nice),
-            expensive_step_threshold: config.expensive_step_threshold,
+            foreground: create_pool("view", config.view_priority),
+            background: create_pool("view-background", config.expensive_view_priority),
+            expensive_step_threshold: config.expensive_step_threshold.into(),
         }
     }
 

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidemark_rpc::ThreadPriority;
 
 /// How long a thread without work lives.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,8 +27,7 @@ const STACK_SIZE_BYTES: usize = 32 << 20;
 pub(super) struct PoolConfig<T> {
     pub thread_name: &'static str,
     pub stall_threshold: Duration,
-    /// Added to the nice value of each thread.
-    pub nice_increment: i32,
+    pub thread_priority: ThreadPriority,
     /// Gives tasks access to timers and sockets, and starts the pool's threads.
     pub runtime: tokio::runtime::Handle,
     pub run_task: fn(T),
@@ -92,7 +92,7 @@ impl<T: Send + 'static> Pool<T> {
         if state.idle_count > 0 {
             self.idle_signal.notify_one();
         } else {
-            // A thread inherits its creator's nice value and cannot lower it without privileges,
+            // A thread inherits its creator's priority and cannot raise it without privileges,
             // so the runtime creates it: the caller may be a low-priority thread.
             let pool = Arc::clone(self);
             self.config.runtime.spawn(async move { pool.spawn_thread() });
@@ -117,7 +117,7 @@ impl<T: Send + 'static> Pool<T> {
 
     fn run_thread(self: &Arc<Self>) {
         let _runtime_guard = self.config.runtime.enter();
-        increase_thread_nice_value(self.config.nice_increment);
+        self.config.thread_priority.apply_to_current_thread();
         let mut state = self.state.lock();
         loop {
             if state.standby == Standby::Requested {
@@ -161,14 +161,5 @@ impl<T: Send + 'static> Pool<T> {
             MutexGuard::unlocked(state, || (self.config.run_task)(task));
             state.running_count -= 1;
         }
-    }
-}
-
-/// On Linux the nice value belongs to the thread. Elsewhere it belongs to the process, and is left
-/// unchanged.
-fn increase_thread_nice_value(increment: i32) {
-    if cfg!(target_os = "linux") && increment > 0 {
-        // SAFETY: `nice` takes no pointer. If it fails, the thread keeps its priority.
-        unsafe { libc::nice(increment) };
     }
 }
