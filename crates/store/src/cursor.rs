@@ -2,12 +2,15 @@
 
 use std::ops::Bound;
 
-use tidemark_repr::{Diff, Key, RowRef, Timestamp};
+use tidemark_repr::{Diff, RowRef, Timestamp};
 
 use crate::entry::Slot;
-use crate::ordered_index::{IndexHandle, OrderedIndex};
+use crate::ordered_index::{IndexHandle, IndexItem, LIVE, OrderedIndex};
 use crate::selection::{KeyRange, ScanOrder, Selection, extract_key, has_prefix};
-use crate::table::{PREFETCH_DISTANCE, Table};
+use crate::table::Table;
+
+/// How many slots ahead a sequential scan loads rows.
+const PREFETCH_DISTANCE: Slot = 8;
 
 /// A position in the rows of one selection. It stays valid across writes and compaction as long as the
 /// timestamp is pinned, because an entry with a visible version keeps its slot and its index keys.
@@ -15,7 +18,7 @@ pub(crate) enum Cursor {
     /// Lookups in the primary hash index.
     Primary { key_position: usize },
     /// One range of an ordered index, or one range per key.
-    Ordered { index: IndexHandle, key_position: usize, last_visited: Option<(Key, Slot)> },
+    Ordered { index: IndexHandle, key_position: usize, last_visited: Option<IndexItem> },
     /// A filtered scan of all entries. The selection's keys must be sorted.
     Sequential { next_slot: Slot },
 }
@@ -55,7 +58,7 @@ impl Cursor {
             (Self::Primary { key_position }, Selection::Keys { keys, .. }) => {
                 for key in keys[*key_position..].iter().take(step.entry_budget) {
                     *key_position += 1;
-                    if let Some(slot) = step.table.find_slot(key) {
+                    for slot in step.table.iter_slots(key) {
                         step.visit_entry(slot, |_| true);
                     }
                 }
@@ -66,7 +69,7 @@ impl Cursor {
                 while let Some(key) = keys.get(*key_position) {
                     let start = last_visited.take().map_or_else(|| Bound::Included((key.clone(), 0)), Bound::Excluded);
                     let items = index.tree.range((start, Bound::Unbounded));
-                    *last_visited = step.visit_items(index, items.take_while(|item| has_prefix(&item.0, key)));
+                    *last_visited = step.visit_items(index, items.take_while(|(item, _)| has_prefix(&item.0, key)));
                     if last_visited.is_some() {
                         return false;
                     }
@@ -85,7 +88,7 @@ impl Cursor {
             (Self::Sequential { next_slot }, _) => {
                 let slot_count = step.table.entries.get_slot_count();
                 for slot in (*next_slot..slot_count).take(step.entry_budget) {
-                    step.table.entries[(slot + PREFETCH_DISTANCE as Slot).min(slot_count - 1)].prefetch_latest();
+                    step.table.entries[(slot + PREFETCH_DISTANCE).min(slot_count - 1)].prefetch_row();
                     step.visit_entry(slot, |row| selection.matches_row(row));
                     *next_slot += 1;
                 }
@@ -103,10 +106,10 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
     }
 
     fn visit_entry(&mut self, slot: Slot, is_selected: impl Fn(&RowRef) -> bool) {
-        for version in self.table.entries[slot].iter_visible(self.timestamp) {
-            if is_selected(&version.row) {
-                (self.visit)(&version.row, version.count);
-            }
+        if let Some((row, count)) = self.table.find_version(slot, self.timestamp)
+            && is_selected(row)
+        {
+            (self.visit)(row, count);
         }
     }
 
@@ -114,11 +117,11 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
     fn visit_items(
         &mut self,
         index: &OrderedIndex,
-        items: impl Iterator<Item = &'a (Key, Slot)>,
-    ) -> Option<(Key, Slot)> {
-        for item @ (key, slot) in items {
-            let has_one_version = self.table.entries[*slot].versions.len() == 1;
-            self.visit_entry(*slot, |row| has_one_version || extract_key(row, &index.columns) == *key);
+        items: impl Iterator<Item = (&'a IndexItem, &'a Timestamp)>,
+    ) -> Option<IndexItem> {
+        for (item @ (key, slot), end) in items {
+            let is_current = *end == LIVE && self.table.entries[*slot].begin <= self.timestamp;
+            self.visit_entry(*slot, |row| is_current || extract_key(row, &index.columns) == *key);
             self.entry_budget = self.entry_budget.saturating_sub(1);
             if self.entry_budget == 0 {
                 return Some(item.clone());
@@ -131,8 +134,8 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
         &mut self,
         index: &'a OrderedIndex,
         range: &KeyRange,
-        last_visited: Option<(Key, Slot)>,
-    ) -> Option<(Key, Slot)> {
+        last_visited: Option<IndexItem>,
+    ) -> Option<IndexItem> {
         if range.order == ScanOrder::Descending {
             let end = last_visited.or_else(|| match &range.upper {
                 Bound::Unbounded => None,
@@ -140,7 +143,7 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
                 Bound::Excluded(upper) => Some((upper.clone(), 0)),
             });
             let items = index.tree.range((Bound::Unbounded, end.map_or(Bound::Unbounded, Bound::Excluded)));
-            return self.visit_items(index, items.rev().take_while(|item| range.is_above_lower(&item.0)));
+            return self.visit_items(index, items.rev().take_while(|(item, _)| range.is_above_lower(&item.0)));
         }
         let start = match (last_visited, &range.lower) {
             (Some(last_visited), _) => Bound::Excluded(last_visited),
@@ -149,6 +152,6 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
             (None, Bound::Excluded(lower)) => Bound::Included((lower.to_prefix_end(), 0)),
         };
         let items = index.tree.range((start, Bound::Unbounded));
-        self.visit_items(index, items.take_while(|item| range.is_below_upper(&item.0)))
+        self.visit_items(index, items.take_while(|(item, _)| range.is_below_upper(&item.0)))
     }
 }

@@ -1,65 +1,60 @@
-//! The versions of one primary key, and the slab that stores them.
+//! The current version of each row, and the slab that stores them.
 
 use std::ops::{Index, IndexMut};
 
 use smallvec::SmallVec;
-use tidemark_repr::{Diff, Key, Row, Timestamp};
+use tidemark_repr::{Diff, Key, RowRef, Timestamp};
 
 use crate::prefetch::prefetch_value;
+use crate::undo_log::Sequence;
 
-/// The `end` of a version that has not been superseded.
-pub(crate) const LIVE: Timestamp = Timestamp::MAX;
 const PAGE_ENTRY_COUNT: usize = 256;
+/// Row buffers grow in steps of this size, which the allocator rounds up to anyway.
+const ROW_CAPACITY_STEP: usize = 16;
 
-/// The index of an [`Entry`] in the [`Slab`]. It is stable while the entry has a version.
+/// The index of an [`Entry`] in the [`Slab`]. It is stable while any version of the entry is readable.
 pub(crate) type Slot = u32;
 
-/// A row that has multiplicity `count` during `[begin, end)`.
-pub(crate) struct Version {
-    pub row: Row,
-    pub begin: Timestamp,
-    pub end: Timestamp,
-    pub count: Diff,
-}
-
-impl Version {
-    pub fn prefetch_row(&self) {
-        prefetch_value(self.row.as_bytes());
-    }
-
-    pub fn get_byte_count(&self) -> usize {
-        size_of::<Self>() + self.row.get_heap_size()
-    }
-}
-
-/// All versions with one primary key, ordered by `end`, so that recent reads stop after a few.
+/// The current version of a row. An update overwrites it, after saving it to the undo log.
 #[derive(Default)]
 pub(crate) struct Entry {
     pub key: Key,
-    pub versions: SmallVec<[Version; 1]>,
+    /// The time from which this version is valid.
+    pub begin: Timestamp,
+    /// The multiplicity; zero if the row is deleted or the slot is free.
+    pub count: Diff,
+    /// The version before this one, unless that record has expired.
+    pub previous: Sequence,
+    row: SmallVec<[u8; 24]>,
 }
 
 impl Entry {
-    /// Starts loading whatever the latest version keeps outside the entry.
-    pub fn prefetch_latest(&self) {
-        match self.versions.last() {
-            Some(latest) if self.versions.spilled() => prefetch_value(latest),
-            Some(latest) => latest.prefetch_row(),
-            None => {}
+    #[inline]
+    pub fn get_row(&self) -> &RowRef {
+        RowRef::from_bytes(&self.row)
+    }
+
+    /// Replaces the row, in the same allocation unless its size has changed much.
+    pub fn set_row(&mut self, row: &RowRef) {
+        let length = row.as_bytes().len();
+        if length > self.row.capacity() || self.row.spilled() && length < self.row.capacity() / 2 {
+            let is_inline = length <= self.row.inline_size();
+            self.row =
+                SmallVec::with_capacity(if is_inline { length } else { length.next_multiple_of(ROW_CAPACITY_STEP) });
         }
+        self.row.clear();
+        self.row.extend_from_slice(row.as_bytes());
     }
 
-    pub fn iter_visible(&self, timestamp: Timestamp) -> impl Iterator<Item = &Version> {
-        self.versions
-            .iter()
-            .rev()
-            .take_while(move |version| version.end > timestamp)
-            .filter(move |version| version.begin <= timestamp)
+    /// Returns the size of the entry if it has a row, and otherwise zero.
+    pub fn get_live_bytes(&self) -> usize {
+        let heap_bytes = if self.row.spilled() { self.row.capacity() } else { 0 };
+        if self.count == 0 { 0 } else { size_of::<Self>() + heap_bytes }
     }
 
-    /// Returns the index of the first live version, or the version count.
-    pub fn find_live_start(&self) -> usize {
-        self.versions.iter().rposition(|version| version.end != LIVE).map_or(0, |last| last + 1)
+    #[inline]
+    pub fn prefetch_row(&self) {
+        prefetch_value(self.row.as_slice());
     }
 }
 
@@ -72,7 +67,7 @@ pub(crate) struct Slab {
 }
 
 impl Slab {
-    /// Returns the number of slots, free ones included. A free slot has no versions.
+    /// Returns the number of slots, free ones included.
     pub fn get_slot_count(&self) -> Slot {
         self.slot_count
     }
@@ -100,12 +95,14 @@ impl Slab {
 impl Index<Slot> for Slab {
     type Output = Entry;
 
+    #[inline]
     fn index(&self, slot: Slot) -> &Entry {
         &self.pages[slot as usize / PAGE_ENTRY_COUNT][slot as usize % PAGE_ENTRY_COUNT]
     }
 }
 
 impl IndexMut<Slot> for Slab {
+    #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut Entry {
         &mut self.pages[slot as usize / PAGE_ENTRY_COUNT][slot as usize % PAGE_ENTRY_COUNT]
     }

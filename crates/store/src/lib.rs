@@ -42,12 +42,14 @@ mod entry;
 mod error_history;
 mod ordered_index;
 mod partition;
+mod pinned_versions;
 mod prefetch;
 mod primary_index;
 mod retention;
 mod scan;
 mod selection;
 mod table;
+mod undo_log;
 
 pub use partition::{Change, Changes, Partition, PartitionStats, ReadError};
 pub use retention::Retention;

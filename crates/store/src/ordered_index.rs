@@ -1,30 +1,38 @@
 //! An ordered index over the entries of a table.
 //!
-//! The index contains `(key, slot)` if and only if some version in `slot` has that key. It stores no
-//! timestamps: readers take the visible versions from the entry and check their key again. An update
-//! that leaves the indexed columns alone therefore does not touch the tree.
+//! The index contains `(key, slot)` whenever a readable version of `slot` has that key, and maps it to
+//! the end of the latest such version. Readers take the visible version from the entry and check its key
+//! again. An update that leaves the indexed columns alone therefore does not touch the tree.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidemark_repr::{Key, RowRef};
+use tidemark_repr::{Key, RowRef, Timestamp};
 
-use crate::entry::{Entry, Slab, Slot};
+use crate::entry::Slot;
+use crate::pinned_versions::PinnedVersions;
 use crate::selection::extract_key;
+
+/// The end of a current version.
+pub(crate) const LIVE: Timestamp = Timestamp::MAX;
 
 /// The columns of an index. A cursor's clone keeps the index from being dropped.
 pub(crate) type IndexHandle = Arc<[usize]>;
+pub(crate) type IndexItem = (Key, Slot);
 
 pub(crate) struct OrderedIndex {
     pub columns: IndexHandle,
-    pub tree: BTreeSet<(Key, Slot)>,
+    pub tree: BTreeMap<IndexItem, Timestamp>,
     /// The first slot that the initial build has not visited; `None` once the index is complete.
-    build_position: Option<Slot>,
+    pub build_position: Option<Slot>,
+    /// Items that may be removable once the index's since has reached the timestamp.
+    garbage: VecDeque<(Timestamp, IndexItem)>,
 }
 
 impl OrderedIndex {
     pub fn new(columns: &[usize]) -> Self {
-        Self { columns: columns.into(), tree: BTreeSet::new(), build_position: Some(0) }
+        Self { columns: columns.into(), tree: BTreeMap::new(), build_position: Some(0), garbage: VecDeque::new() }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -35,33 +43,47 @@ impl OrderedIndex {
         Arc::strong_count(&self.columns) > 1
     }
 
-    /// Indexes up to `slot_limit` more of the entries that existed before the index.
-    pub fn continue_build(&mut self, entries: &Slab, slot_limit: Slot) {
-        let Some(start) = self.build_position else {
+    /// Indexes a version that existed before the index.
+    pub fn add_version(&mut self, slot: Slot, row: &RowRef, end: Timestamp) {
+        let item = (extract_key(row, &self.columns), slot);
+        let latest_end = self.tree.entry(item.clone()).or_insert(0);
+        if *latest_end < end {
+            *latest_end = end;
+            self.garbage.extend((end != LIVE).then_some((end, item)));
+        }
+    }
+
+    /// Records that the row of `slot` changed from `old` to `new` at `timestamp`.
+    pub fn apply_change(&mut self, slot: Slot, old: Option<&RowRef>, new: Option<&RowRef>, timestamp: Timestamp) {
+        let [old, new] = [old, new].map(|row| row.map(|row| (extract_key(row, &self.columns), slot)));
+        if old == new {
             return;
+        }
+        if let Some(item) = old {
+            self.tree.insert(item.clone(), timestamp);
+            self.garbage.push_back((timestamp, item));
+        }
+        self.tree.extend(new.map(|item| (item, LIVE)));
+    }
+
+    /// Examines one item of the garbage through `expired_time`. Returns false if there is none.
+    pub fn collect_item(&mut self, expired_time: Timestamp, pinned: &PinnedVersions) -> bool {
+        let Some((_, item)) = self.garbage.pop_front_if(|(end, _)| *end <= expired_time) else {
+            self.garbage.shrink_to(4 * self.garbage.len().max(256));
+            return false;
         };
-        let end = entries.get_slot_count().min(start.saturating_add(slot_limit));
-        for slot in start..end {
-            for version in &entries[slot].versions {
-                self.tree.insert((extract_key(&version.row, &self.columns), slot));
-            }
-        }
-        self.build_position = (end < entries.get_slot_count()).then_some(end);
+        self.remove_item_if_unused(item, expired_time, pinned);
+        true
     }
 
-    /// Indexes `row`, which is about to be added to `entry`.
-    pub fn add_row(&mut self, slot: Slot, entry: &Entry, row: &RowRef) {
-        let key = extract_key(row, &self.columns);
-        if entry.versions.last().is_none_or(|last| extract_key(&last.row, &self.columns) != key) {
-            self.tree.insert((key, slot));
-        }
-    }
-
-    /// Forgets `row`, which was removed from `entry`.
-    pub fn remove_row(&mut self, slot: Slot, entry: &Entry, row: &RowRef) {
-        let key = extract_key(row, &self.columns);
-        if entry.versions.iter().rev().all(|other| extract_key(&other.row, &self.columns) != key) {
-            self.tree.remove(&(key, slot));
+    /// Removes `item` if only versions that ended through `expired_time`, and are not pinned, had it.
+    pub fn remove_item_if_unused(&mut self, item: IndexItem, expired_time: Timestamp, pinned: &PinnedVersions) {
+        if let Entry::Occupied(entry) = self.tree.entry(item)
+            && let (key, slot) = entry.key()
+            && *entry.get() <= expired_time
+            && pinned.list_versions(*slot).iter().all(|version| extract_key(&version.row, &self.columns) != *key)
+        {
+            entry.remove();
         }
     }
 }

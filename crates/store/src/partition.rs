@@ -63,6 +63,8 @@ pub struct PartitionStats {
     pub live_bytes: usize,
     /// The bytes of superseded versions that the indexes keep.
     pub version_bytes: usize,
+    /// The number of items in the primary index and all ordered indexes.
+    pub index_item_count: usize,
     /// The bytes of the changelog.
     pub changelog_bytes: usize,
 }
@@ -145,7 +147,8 @@ impl Partition {
         PartitionStats {
             row_count: state.table.live_row_count,
             live_bytes: state.table.live_bytes,
-            version_bytes: state.table.superseded_bytes,
+            version_bytes: state.table.get_version_bytes(),
+            index_item_count: state.table.count_index_items(),
             changelog_bytes: state.changelog.get_byte_count(),
         }
     }
@@ -166,40 +169,42 @@ impl Partition {
     pub fn append(&self, batch: UpdateBatch) {
         let mut state = self.begin_write(batch.timestamp);
         let hash_key = |table: &Table, (row, _): (&RowRef, Diff)| table.hash_row_key(row);
-        apply_in_chunks(&mut state, batch.rows.iter(), hash_key, |table, key, (row, diff)| {
+        // Retractions come first, so that an update reuses the entry of its key.
+        let retractions = batch.rows.iter().filter(|(_, diff)| *diff < 0);
+        let updates = retractions.chain(batch.rows.iter().filter(|(_, diff)| *diff > 0));
+        apply_in_chunks(&mut state, updates, hash_key, |table, key, (row, diff)| {
             table.apply_diff(key, row, batch.timestamp, diff);
         });
+        seal_changes(&mut state, |_, _| {});
         state.errors.append(batch.timestamp, &batch.errors);
         state.record_batch(batch);
     }
 
-    /// Applies `changes` in order, and records their net diffs. All changes of a timestamp after the
-    /// initial one must come in one call.
+    /// Applies `changes` in order, and records their net diffs. A partition takes either upserts or
+    /// diffs, never both.
     ///
     /// # Panics
     ///
     /// If `timestamp` is below the upper or below that of an earlier write.
     pub fn apply_upserts<'a>(&self, timestamp: Timestamp, changes: impl IntoIterator<Item = Change<'a>>) {
-        let changes = changes.into_iter();
-        let mut slots = Vec::with_capacity(changes.size_hint().0);
         let mut state = self.begin_write(timestamp);
         let hash_key = |table: &Table, change| match change {
             Change::Upsert(row) => table.hash_row_key(row),
             Change::Delete(key) => table.hash_key(key.clone()),
         };
-        apply_in_chunks(&mut state, changes, hash_key, |table, key, change| match change {
-            Change::Upsert(row) => slots.push(table.upsert_row(key, row, timestamp)),
-            Change::Delete(_) => slots.extend(table.delete_key(key, timestamp)),
+        let mut diff_bytes = 0;
+        apply_in_chunks(&mut state, changes.into_iter(), hash_key, |table, key, change| match change {
+            Change::Upsert(row) => {
+                diff_bytes += 2 * row.as_bytes().len();
+                table.upsert_row(key, row, timestamp);
+            }
+            Change::Delete(_) => table.delete_key(key, timestamp),
         });
-        RwLockWriteGuard::unlocked(&mut state, || {
-            slots.sort_unstable();
-            slots.dedup();
-        });
-        let mut diffs = RowBatchBuilder::with_capacity(slots.len() * 2 * state.table.get_mean_row_bytes());
-        for slots in slots.chunks(WRITE_CHUNK_ENTRY_COUNT) {
-            slots.iter().for_each(|slot| state.table.finish_upsert(*slot, timestamp, &mut diffs));
-            RwLockWriteGuard::bump(&mut state);
+        if timestamp == self.as_of {
+            return seal_changes(&mut state, |_, _| {});
         }
+        let mut diffs = RowBatchBuilder::with_capacity(diff_bytes);
+        seal_changes(&mut state, |row, diff| diffs.push(row, diff));
         let rows = RwLockWriteGuard::unlocked(&mut state, || diffs.finish());
         state.record_batch(UpdateBatch { timestamp, rows, errors: Vec::new() });
     }
@@ -317,8 +322,8 @@ impl Partition {
         snapshots.extend(self.pins.lock().iter());
         snapshots.sort_unstable();
         let truncated_batches = state.changelog.truncate(since);
-        let mut released = state.table.find_released_snapshots(&snapshots);
-        while state.table.collect_garbage(index_since, &snapshots, &mut released, WRITE_CHUNK_ENTRY_COUNT) {
+        let mut collection = state.table.start_collection(index_since, snapshots);
+        while state.table.collect_garbage(&mut collection, 4 * WRITE_CHUNK_ENTRY_COUNT) {
             RwLockWriteGuard::bump(&mut state);
         }
         drop(state);
@@ -346,11 +351,9 @@ impl Partition {
     pub fn build_indexes(&self, entry_limit: usize) -> bool {
         let mut state = self.state.write();
         for _ in 0..entry_limit.div_ceil(WRITE_CHUNK_ENTRY_COUNT) {
-            let Table { indexes, entries, .. } = &mut state.table;
-            let Some(index) = indexes.iter_mut().find(|index| !index.is_complete()) else {
+            if !state.table.continue_index_build(WRITE_CHUNK_ENTRY_COUNT as u32) {
                 break;
-            };
-            index.continue_build(entries, WRITE_CHUNK_ENTRY_COUNT as u32);
+            }
             RwLockWriteGuard::bump(&mut state);
         }
         state.table.indexes.iter().all(OrderedIndex::is_complete)
@@ -362,6 +365,12 @@ impl State {
         if batch.timestamp > self.retention.since && !batch.is_empty() {
             self.changelog.push_back(Arc::new(batch));
         }
+    }
+}
+
+fn seal_changes(state: &mut RwLockWriteGuard<'_, State>, mut emit_diff: impl FnMut(&RowRef, Diff)) {
+    while state.table.seal_changes(WRITE_CHUNK_ENTRY_COUNT, &mut emit_diff) {
+        RwLockWriteGuard::bump(state);
     }
 }
 

@@ -38,22 +38,29 @@ impl PrimaryIndex {
         prefetch_value(&self.buckets[self.wrap_position(hash as usize)]);
     }
 
-    /// Returns the position of the bucket that matches, or else of the empty one that ends the probe.
-    #[inline]
-    fn probe(&self, hash: u32, is_match: impl Fn(Slot) -> bool) -> Result<usize, usize> {
-        let mut position = self.wrap_position(hash as usize);
-        loop {
-            match self.buckets[position] {
-                EMPTY => return Err(position),
-                bucket if bucket.hash == hash && is_match(bucket.slot) => return Ok(position),
-                _ => position = self.wrap_position(position + 1),
-            }
-        }
+    pub fn get_slot_count(&self) -> usize {
+        self.used_count
     }
 
+    /// Iterates over the positions that a probe for `hash` visits, without end.
     #[inline]
-    pub fn find_slot(&self, hash: u32, is_match: impl Fn(Slot) -> bool) -> Option<Slot> {
-        self.probe(hash, is_match).ok().map(|position| self.buckets[position].slot)
+    fn iter_positions(&self, hash: u32) -> impl Iterator<Item = usize> {
+        (hash as usize..).map(|position| self.wrap_position(position))
+    }
+
+    /// Iterates over the slots that were inserted with `hash`.
+    #[inline]
+    pub fn iter_slots(&self, hash: u32) -> impl Iterator<Item = Slot> {
+        let run =
+            self.iter_positions(hash).map(|position| self.buckets[position]).take_while(|bucket| *bucket != EMPTY);
+        run.filter(move |bucket| bucket.hash == hash).map(|bucket| bucket.slot)
+    }
+
+    /// Returns the position of `bucket`, or else of the empty one that ends its probe.
+    fn find_position(&self, bucket: Bucket) -> usize {
+        let position =
+            self.iter_positions(bucket.hash).find(|position| [bucket, EMPTY].contains(&self.buckets[*position]));
+        position.expect("some buckets are empty")
     }
 
     pub fn insert_slot(&mut self, hash: u32, slot: Slot) {
@@ -67,13 +74,16 @@ impl PrimaryIndex {
     }
 
     fn place_bucket(&mut self, bucket: Bucket) {
-        let (Ok(position) | Err(position)) = self.probe(bucket.hash, |_| false);
+        let position = self.find_position(bucket);
         self.buckets[position] = bucket;
     }
 
     /// Returns whether `slot` was present.
     pub fn remove_slot(&mut self, hash: u32, slot: Slot) -> bool {
-        let Ok(mut hole) = self.probe(hash, |candidate| candidate == slot) else { return false };
+        let mut hole = self.find_position(Bucket { hash, slot });
+        if self.buckets[hole] == EMPTY {
+            return false;
+        }
         let mut position = self.wrap_position(hole + 1);
         // Moves back every later bucket of the run whose probe passes the hole.
         while self.buckets[position] != EMPTY {
@@ -112,7 +122,8 @@ mod tests {
             } else if expected.insert(slot) {
                 index.insert_slot(compute_hash(slot), slot);
             }
-            let actual = (0..120).filter_map(|slot| index.find_slot(compute_hash(slot), |candidate| candidate == slot));
+            let actual =
+                (0..120).filter_map(|slot| index.iter_slots(compute_hash(slot)).find(|candidate| *candidate == slot));
             assert_eq!(BTreeSet::from_iter(actual), expected);
         }
     }

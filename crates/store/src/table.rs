@@ -1,31 +1,37 @@
 //! The versioned rows of a partition, their indexes and their garbage collection.
+//!
+//! An entry has at most one visible version at any time: its current one, one in the undo log, or a
+//! pinned one. Rows that share a key at the same time have separate entries.
+//!
+//! A write has two phases. The first changes entries, and saves each to the undo log before its first
+//! change. The second seals those records: it derives the net change of each entry, and applies it to
+//! the ordered indexes. Garbage collection stops at the first unsealed record.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use tidemark_repr::{Diff, Key, Row, RowBatchBuilder, RowRef, Timestamp};
+use tidemark_repr::{Diff, Key, RowRef, Timestamp};
 
-use crate::entry::{LIVE, Slab, Slot, Version};
-use crate::ordered_index::OrderedIndex;
+use crate::entry::{Entry, Slab, Slot};
+use crate::ordered_index::{LIVE, OrderedIndex};
+use crate::pinned_versions::{PinnedVersion, PinnedVersions, find_pinning_snapshot};
 use crate::prefetch::prefetch_value;
 use crate::primary_index::PrimaryIndex;
 use crate::selection::{Columns, extract_key};
-
-/// How many entries ahead a loop starts each dependent load.
-pub(crate) const PREFETCH_DISTANCE: usize = 6;
-
-/// Names the versions in `slot` that were superseded at `end`.
-#[derive(Clone, Copy)]
-struct Garbage {
-    end: Timestamp,
-    slot: Slot,
-}
+use crate::undo_log::{Sequence, UndoLog};
 
 /// A primary key with its hash.
 pub(crate) struct HashedKey {
     key: Key,
     hash: u32,
+}
+
+/// The parameters and the progress of one compaction.
+pub(crate) struct GarbageCollection {
+    index_since: Timestamp,
+    /// The times below `index_since` that stay readable, sorted.
+    snapshots: Vec<Timestamp>,
+    released_snapshots: Vec<Timestamp>,
 }
 
 #[derive(Default)]
@@ -36,23 +42,24 @@ pub(crate) struct Table {
     pub indexes: Vec<OrderedIndex>,
     primary: PrimaryIndex,
     hasher: RandomState,
-    /// Superseded versions in the order of `end`.
-    garbage: VecDeque<Garbage>,
-    /// Superseded versions below the index's since, under the latest snapshot that sees them.
-    pinned_garbage: BTreeMap<Timestamp, Vec<Garbage>>,
+    undo_log: UndoLog,
+    /// The first record of the write in progress, or the end of the undo log.
+    first_unsealed: Sequence,
+    /// Every version that ended through this time has left the undo log.
+    expired_time: Timestamp,
+    pinned: PinnedVersions,
     pub live_row_count: usize,
     pub live_bytes: usize,
-    pub superseded_bytes: usize,
 }
 
 impl Table {
     pub fn new(key_columns: &[usize]) -> Self {
-        Self { key_columns: key_columns.into(), ..Self::default() }
+        let first_unsealed = UndoLog::default().get_live_range().end;
+        Self { key_columns: key_columns.into(), first_unsealed, ..Self::default() }
     }
 
-    /// Returns a slight overestimate of the mean size of an encoded row.
-    pub fn get_mean_row_bytes(&self) -> usize {
-        (self.live_bytes / self.live_row_count.max(1)).saturating_sub(size_of::<Version>() - size_of::<Row>())
+    pub fn get_version_bytes(&self) -> usize {
+        self.undo_log.get_byte_count() + self.pinned.get_byte_count()
     }
 
     fn compute_hash(&self, key: &Key) -> u32 {
@@ -74,201 +81,217 @@ impl Table {
         })
     }
 
-    /// Loads the entries and latest versions of `keys`, one level at a time so that the misses overlap.
+    /// Loads the entries and rows of `keys`, one level at a time so that the misses overlap.
     pub fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a HashedKey> + Clone) {
-        let slots = keys.filter_map(|key| self.primary.find_slot(key.hash, |_| true));
+        let slots = keys.filter_map(|key| self.primary.iter_slots(key.hash).next());
         slots.clone().for_each(|slot| prefetch_value(&self.entries[slot]));
-        slots.for_each(|slot| self.entries[slot].prefetch_latest());
+        slots.for_each(|slot| self.entries[slot].prefetch_row());
     }
 
-    fn find_slot_with_hash(&self, key: &Key, hash: u32) -> Option<Slot> {
-        self.primary.find_slot(hash, |slot| self.entries[slot].key == *key)
+    fn iter_slots_with_hash(&self, key: &Key, hash: u32) -> impl Iterator<Item = Slot> {
+        self.primary.iter_slots(hash).filter(move |slot| self.entries[*slot].key == *key)
     }
 
-    pub fn find_slot(&self, key: &Key) -> Option<Slot> {
-        self.find_slot_with_hash(key, self.compute_hash(key))
+    /// Iterates over the entries that have or had `key`.
+    pub fn iter_slots(&self, key: &Key) -> impl Iterator<Item = Slot> {
+        self.iter_slots_with_hash(key, self.compute_hash(key))
     }
 
-    fn find_or_create_slot(&mut self, HashedKey { key, hash }: HashedKey) -> Slot {
-        self.find_slot_with_hash(&key, hash).unwrap_or_else(|| {
-            let slot = self.entries.allocate(key);
-            self.primary.insert_slot(hash, slot);
-            slot
-        })
-    }
-
-    /// Frees `slot` if it has no versions. A slot that is already free is left alone.
-    fn release_slot_if_empty(&mut self, slot: Slot) {
+    /// Returns the row of `slot` and its multiplicity at `timestamp`, which must be readable.
+    #[inline]
+    pub fn find_version(&self, slot: Slot, timestamp: Timestamp) -> Option<(&RowRef, Diff)> {
         let entry = &self.entries[slot];
-        if entry.versions.is_empty() && self.primary.remove_slot(self.compute_hash(&entry.key), slot) {
-            self.entries.release(slot);
-        }
-    }
-
-    fn push_version(&mut self, slot: Slot, row: &RowRef, begin: Timestamp, count: Diff) {
-        let entry = &mut self.entries[slot];
-        for index in &mut self.indexes {
-            index.add_row(slot, entry, row);
-        }
-        let version = Version { row: row.to_owned(), begin, end: LIVE, count };
-        self.live_row_count += 1;
-        self.live_bytes += version.get_byte_count();
-        entry.versions.push(version);
-    }
-
-    fn remove_version(&mut self, slot: Slot, position: usize) {
-        let entry = &mut self.entries[slot];
-        let version = entry.versions.remove(position);
-        if version.end == LIVE {
-            self.live_row_count -= 1;
-            self.live_bytes -= version.get_byte_count();
+        let version = if entry.begin <= timestamp {
+            Some((entry.get_row(), entry.count))
         } else {
-            self.superseded_bytes -= version.get_byte_count();
-        }
-        for index in &mut self.indexes {
-            index.remove_row(slot, entry, &version.row);
-        }
+            self.find_old_version(slot, timestamp)
+        };
+        version.filter(|(_, count)| *count != 0)
     }
 
-    /// Ends the live version at `position`. One that began at `timestamp` was never visible.
-    fn end_version(&mut self, slot: Slot, position: usize, timestamp: Timestamp) {
-        let entry = &mut self.entries[slot];
-        if entry.versions[position].begin == timestamp {
-            return self.remove_version(slot, position);
-        }
-        let live_start = entry.find_live_start();
-        entry.versions.swap(position, live_start);
-        let version = &mut entry.versions[live_start];
-        version.end = timestamp;
-        self.live_row_count -= 1;
-        self.live_bytes -= version.get_byte_count();
-        self.superseded_bytes += version.get_byte_count();
-        self.garbage.push_back(Garbage { end: timestamp, slot });
-    }
-
-    pub fn apply_diff(&mut self, key: HashedKey, row: &RowRef, timestamp: Timestamp, diff: Diff) {
-        let slot = self.find_or_create_slot(key);
-        let entry = &self.entries[slot];
-        let mut count = diff;
-        let mut live_positions = entry.find_live_start()..entry.versions.len();
-        if let Some(position) = live_positions.find(|&index| *entry.versions[index].row == *row) {
-            count += entry.versions[position].count;
-            self.end_version(slot, position, timestamp);
-        }
-        if count == 0 {
-            self.release_slot_if_empty(slot);
+    fn find_old_version(&self, slot: Slot, timestamp: Timestamp) -> Option<(&RowRef, Diff)> {
+        // The chain of a hot key is long, so a time that is older than most of it tries the pins first.
+        let find_pinned = || self.pinned.find_version(slot, timestamp).map(|version| (&*version.row, version.count));
+        let find_in_chain = || {
+            let mut chain = self.undo_log.iter_chain(self.entries[slot].previous);
+            chain.find(|(record, _)| record.begin <= timestamp).map(|(record, row)| (row, record.count))
+        };
+        if timestamp < self.expired_time {
+            find_pinned().or_else(find_in_chain)
         } else {
-            self.push_version(slot, row, timestamp, count);
+            find_in_chain().or_else(find_pinned)
         }
     }
 
-    /// Makes `row` the only row of its key. Returns the slot for [`Table::finish_upsert`].
-    pub fn upsert_row(&mut self, key: HashedKey, row: &RowRef, timestamp: Timestamp) -> Slot {
-        let slot = self.find_or_create_slot(key);
-        self.end_last_version(slot, timestamp);
-        self.push_version(slot, row, timestamp, 1);
+    fn create_entry(&mut self, HashedKey { key, hash }: HashedKey) -> Slot {
+        let slot = self.entries.allocate(key);
+        self.primary.insert_slot(hash, slot);
         slot
     }
 
-    /// Deletes the row with `key`. Returns the slot for [`Table::finish_upsert`].
-    pub fn delete_key(&mut self, key: HashedKey, timestamp: Timestamp) -> Option<Slot> {
-        let slot = self.find_slot_with_hash(&key.key, key.hash)?;
-        self.end_last_version(slot, timestamp);
-        Some(slot)
+    fn update_entry(&mut self, slot: Slot, timestamp: Timestamp, change: impl FnOnce(&mut Entry)) {
+        let entry = &mut self.entries[slot];
+        if entry.previous < self.first_unsealed {
+            entry.previous = self.undo_log.push_version(slot, entry, timestamp);
+            entry.begin = timestamp;
+        }
+        self.live_row_count -= usize::from(entry.count != 0);
+        self.live_bytes -= entry.get_live_bytes();
+        change(entry);
+        self.live_row_count += usize::from(entry.count != 0);
+        self.live_bytes += entry.get_live_bytes();
     }
 
-    fn end_last_version(&mut self, slot: Slot, timestamp: Timestamp) {
-        let versions = &self.entries[slot].versions;
-        if versions.last().is_some_and(|last| last.end == LIVE) {
-            self.end_version(slot, versions.len() - 1, timestamp);
+    fn replace_row(&mut self, slot: Slot, row: &RowRef, timestamp: Timestamp, count: Diff) {
+        self.update_entry(slot, timestamp, |entry| {
+            entry.set_row(row);
+            entry.count = count;
+        });
+    }
+
+    pub fn apply_diff(&mut self, key: HashedKey, row: &RowRef, timestamp: Timestamp, diff: Diff) {
+        let (mut equal_slot, mut vacant_slot) = (None, None);
+        for slot in self.iter_slots_with_hash(&key.key, key.hash) {
+            match &self.entries[slot] {
+                entry if entry.count == 0 => vacant_slot = Some(slot),
+                entry if entry.get_row() == row => equal_slot = Some(slot),
+                _ => {}
+            }
+        }
+        if let Some(slot) = equal_slot {
+            return self.update_entry(slot, timestamp, |entry| entry.count += diff);
+        }
+        let slot = vacant_slot.unwrap_or_else(|| self.create_entry(key));
+        self.replace_row(slot, row, timestamp, diff);
+    }
+
+    /// Makes `row` the row of its key. A table that takes upserts has one entry per key.
+    pub fn upsert_row(&mut self, key: HashedKey, row: &RowRef, timestamp: Timestamp) {
+        let slot = self.iter_slots_with_hash(&key.key, key.hash).next();
+        let slot = slot.unwrap_or_else(|| self.create_entry(key));
+        self.replace_row(slot, row, timestamp, 1);
+    }
+
+    pub fn delete_key(&mut self, key: HashedKey, timestamp: Timestamp) {
+        let slot = self.iter_slots_with_hash(&key.key, key.hash).find(|slot| self.entries[*slot].count != 0);
+        if let Some(slot) = slot {
+            self.update_entry(slot, timestamp, |entry| entry.count = 0);
         }
     }
 
-    /// Adds the net change of `slot` at `timestamp` to `diffs`.
-    pub fn finish_upsert(&mut self, slot: Slot, timestamp: Timestamp, diffs: &mut RowBatchBuilder) {
-        let mut newest_first = self.entries[slot].versions.iter().rev().peekable();
-        let new = newest_first.next_if(|version| version.begin == timestamp);
-        let old = newest_first.next_if(|version| version.end == timestamp);
-        if old.map(|version| &version.row) != new.map(|version| &version.row) {
-            if let Some(old) = old {
-                diffs.push(&old.row, -1);
-            }
-            if let Some(new) = new {
-                diffs.push(&new.row, 1);
-            }
-        }
-        self.release_slot_if_empty(slot);
-    }
-
-    /// Removes versions that no time from `index_since` onwards and none of the sorted `snapshots`
-    /// can see. Examines at most `work_limit` entries, and returns whether there may be more.
-    pub fn collect_garbage(
-        &mut self,
-        index_since: Timestamp,
-        snapshots: &[Timestamp],
-        released_snapshots: &mut Vec<Timestamp>,
-        work_limit: usize,
-    ) -> bool {
-        for _ in 0..work_limit {
-            let Some(garbage) = self.pop_garbage(index_since, released_snapshots) else {
-                if self.garbage.capacity() > 4 * self.garbage.len().max(1024) {
-                    self.garbage.shrink_to(2 * self.garbage.len());
+    /// Seals up to `record_limit` records of the write in progress, and calls `emit_diff` with their net
+    /// changes. Returns whether any are left.
+    pub fn seal_changes(&mut self, record_limit: usize, mut emit_diff: impl FnMut(&RowRef, Diff)) -> bool {
+        for _ in 0..record_limit {
+            let Some((record, old_row)) = self.undo_log.get_record(self.first_unsealed) else { return false };
+            let entry = &self.entries[record.slot];
+            let old = (record.count != 0).then_some((old_row, record.count));
+            let new = (entry.count != 0).then_some((entry.get_row(), entry.count));
+            if old != new {
+                old.into_iter().for_each(|(row, count)| emit_diff(row, -count));
+                new.into_iter().for_each(|(row, count)| emit_diff(row, count));
+                for index in &mut self.indexes {
+                    index.apply_change(record.slot, old.map(|(row, _)| row), new.map(|(row, _)| row), record.end);
                 }
-                return false;
-            };
-            self.collect_versions(garbage, snapshots);
+            }
+            if new.is_none() {
+                self.undo_log.mark_deletion(self.first_unsealed);
+            }
+            self.first_unsealed += 1;
         }
         true
     }
 
-    /// Returns the snapshots that pin versions and are not among the sorted `snapshots`.
-    pub fn find_released_snapshots(&self, snapshots: &[Timestamp]) -> Vec<Timestamp> {
-        let is_released = |snapshot: &Timestamp| snapshots.binary_search(snapshot).is_err();
-        self.pinned_garbage.keys().copied().filter(is_released).collect()
-    }
-
-    fn pop_garbage(&mut self, index_since: Timestamp, released_snapshots: &mut Vec<Timestamp>) -> Option<Garbage> {
-        while let Some(snapshot) = released_snapshots.last() {
-            if let Some(garbage) = self.pinned_garbage.get_mut(snapshot).and_then(Vec::pop) {
-                return Some(garbage);
-            }
-            self.pinned_garbage.remove(snapshot);
-            released_snapshots.pop();
-        }
-        self.prefetch_garbage();
-        self.garbage.pop_front_if(|garbage| garbage.end <= index_since)
-    }
-
-    fn prefetch_garbage(&self) {
-        let get_entry = |level: usize| Some(&self.entries[self.garbage.get(level * PREFETCH_DISTANCE)?.slot]);
-        get_entry(3).into_iter().for_each(prefetch_value);
-        get_entry(2).and_then(|entry| entry.versions.first()).into_iter().for_each(prefetch_value);
-        get_entry(1).and_then(|entry| entry.versions.first()).into_iter().for_each(Version::prefetch_row);
-    }
-
-    fn collect_versions(&mut self, garbage: Garbage, snapshots: &[Timestamp]) {
-        let Garbage { end, slot } = garbage;
-        let latest_snapshot = snapshots[..snapshots.partition_point(|time| *time < end)].last();
-        let mut position = self.entries[slot].versions.partition_point(|version| version.end < end);
-        let mut pinning_snapshot = None;
-        while let Some(version) = self.entries[slot].versions.get(position)
-            && version.end == end
-        {
-            match latest_snapshot {
-                Some(&snapshot) if version.begin <= snapshot => {
-                    pinning_snapshot = Some(snapshot);
-                    position += 1;
+    /// Indexes up to `slot_limit` more entries for an incomplete index. Returns false if there is none.
+    pub fn continue_index_build(&mut self, slot_limit: Slot) -> bool {
+        let Some(index) = self.indexes.iter_mut().find(|index| !index.is_complete()) else { return false };
+        let (start, slot_count) = (index.build_position.unwrap_or(0), self.entries.get_slot_count());
+        let end = slot_count.min(start.saturating_add(slot_limit));
+        for slot in start..end {
+            let entry = &self.entries[slot];
+            let chain = self.undo_log.iter_chain(entry.previous).map(|(record, row)| (row, record.count, record.end));
+            let pinned =
+                self.pinned.list_versions(slot).iter().rev().map(|version| (&*version.row, version.count, version.end));
+            let mut versions = [(entry.get_row(), entry.count, LIVE)].into_iter().chain(chain).chain(pinned);
+            // Sealing will apply an unsealed change, so until then the saved version counts as current.
+            let current = versions.nth(usize::from(entry.previous >= self.first_unsealed));
+            for (row, count, end) in current.map(|(row, count, _)| (row, count, LIVE)).into_iter().chain(versions) {
+                if count != 0 {
+                    index.add_version(slot, row, end);
                 }
-                _ => self.remove_version(slot, position),
             }
         }
-        if let Some(snapshot) = pinning_snapshot {
-            self.pinned_garbage.entry(snapshot).or_default().push(garbage);
+        index.build_position = (end < slot_count).then_some(end);
+        true
+    }
+
+    /// Prepares to remove the versions that no time from `index_since` onwards and none of the sorted
+    /// `snapshots` can see.
+    pub fn start_collection(&self, index_since: Timestamp, snapshots: Vec<Timestamp>) -> GarbageCollection {
+        GarbageCollection {
+            index_since,
+            released_snapshots: self.pinned.find_released_snapshots(&snapshots),
+            snapshots,
         }
-        let versions = &mut self.entries[slot].versions;
-        if versions.spilled() && (versions.len() == 1 || versions.len() * 4 < versions.capacity()) {
-            versions.shrink_to_fit();
+    }
+
+    /// Does up to `step_limit` steps of `collection`, and returns whether there may be more.
+    pub fn collect_garbage(&mut self, collection: &mut GarbageCollection, step_limit: usize) -> bool {
+        (0..step_limit).all(|_| {
+            self.expire_record(collection)
+                || self.release_pinned_version(collection)
+                || self.indexes.iter_mut().any(|index| index.collect_item(self.expired_time, &self.pinned))
+        })
+    }
+
+    fn expire_record(&mut self, collection: &GarbageCollection) -> bool {
+        let sequence = self.undo_log.get_live_range().start;
+        let first = self.undo_log.get_record(sequence).filter(|_| sequence < self.first_unsealed);
+        let Some((record, row)) = first.filter(|(record, _)| record.end <= collection.index_since) else {
+            self.expired_time = collection.index_since;
+            return false;
+        };
+        let (slot, is_deletion) = (record.slot, record.is_deletion);
+        if record.count != 0
+            && let Some(snapshot) = find_pinning_snapshot(&collection.snapshots, record.begin, record.end)
+        {
+            let version =
+                PinnedVersion { row: row.to_row(), begin: record.begin, end: record.end, count: record.count };
+            self.pinned.add_version(slot, version, snapshot);
         }
-        self.release_slot_if_empty(slot);
+        self.undo_log.expire_first();
+        if is_deletion {
+            self.release_slot_if_unused(slot);
+        }
+        true
+    }
+
+    fn release_pinned_version(&mut self, collection: &mut GarbageCollection) -> bool {
+        let Some(&released) = collection.released_snapshots.last() else { return false };
+        let Some(slot) = self.pinned.pop_slot(released) else { return collection.released_snapshots.pop().is_some() };
+        if let Some(version) = self.pinned.release_version(slot, released, &collection.snapshots) {
+            for index in &mut self.indexes {
+                let item = (extract_key(&version.row, &index.columns), slot);
+                index.remove_item_if_unused(item, self.expired_time, &self.pinned);
+            }
+            self.release_slot_if_unused(slot);
+        }
+        true
+    }
+
+    fn release_slot_if_unused(&mut self, slot: Slot) {
+        let entry = &self.entries[slot];
+        if entry.count == 0
+            && self.undo_log.get_record(entry.previous).is_none()
+            && self.pinned.list_versions(slot).is_empty()
+        {
+            self.primary.remove_slot(self.compute_hash(&entry.key), slot);
+            self.entries.release(slot);
+        }
+    }
+
+    /// Returns the number of items in the primary index and in the ordered indexes.
+    pub fn count_index_items(&self) -> usize {
+        self.primary.get_slot_count() + self.indexes.iter().map(|index| index.tree.len()).sum::<usize>()
     }
 }

@@ -329,10 +329,13 @@ fn reads_match_the_model_and_compaction_frees_all_history() {
             simulation.advance_scans();
         }
         let latest = simulation.upper - 1;
+        simulation.partition.set_indexes(&[vec![1], vec![2, 1]]);
+        assert!(simulation.partition.build_indexes(usize::MAX));
         simulation.partition.compact(&Retention { since: latest, index_since: latest, snapshots: Vec::new() });
         let stats = simulation.partition.get_stats();
         assert_eq!(stats.get_history_bytes(), 0, "seed {seed}");
         assert_eq!(stats.row_count, simulation.get_contents(latest).len(), "seed {seed}");
+        assert_eq!(stats.index_item_count, 3 * stats.row_count, "seed {seed}");
     }
 }
 
