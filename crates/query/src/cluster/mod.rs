@@ -41,10 +41,12 @@ const MAX_REPORTED_COUNT: usize = 3;
 
 /// Reads collections from the workers that hold them. Clones share all state.
 #[derive(Clone)]
-pub struct ClusterSource(Arc<SourceState>);
+pub struct ClusterSource {
+    peeks: PeekClient,
+    state: Arc<SourceState>,
+}
 
 struct SourceState {
-    peeks: PeekClient,
     control: ControlClient,
     changes: RwLock<ChangeTracker>,
     /// The base tables of views that have lagged, or `None` for those with a temporal filter.
@@ -81,16 +83,21 @@ impl ClusterSource {
     pub fn new(peeks: PeekClient, control: ControlClient) -> Self {
         let cuts = control.subscribe_cuts();
         let (changes, base_tables) = Default::default();
-        let state = Arc::new(SourceState { peeks, control, changes, base_tables, recomputer: Recomputer::new() });
+        let state = Arc::new(SourceState { control, changes, base_tables, recomputer: Recomputer::new() });
         tokio::spawn(follow_cuts(Arc::downgrade(&state), cuts));
-        Self(state)
+        Self { peeks, state }
+    }
+
+    /// Returns a source that sends its peeks through `peeks`, and shares the cuts and recomputations of this one.
+    pub fn clone_with_peek_client(&self, peeks: PeekClient) -> Self {
+        Self { peeks, state: self.state.clone() }
     }
 
     fn send_peeks<'a>(&'a self, context: &'a StatementContext<'a>, peeks: Vec<Peek>) -> ReportingCall<'a> {
         ReportingCall {
-            call: self.0.peeks.peek_all(context.timestamp, peeks),
+            call: self.peeks.peek_all(context.timestamp, peeks),
             is_finished: false,
-            state: &self.0,
+            state: &self.state,
             context,
         }
     }
@@ -104,9 +111,9 @@ impl ClusterSource {
     ) -> Option<BoxFuture<'a, SqlResult<Vec<RowBatch>>>> {
         let (mut direct, mut recomputations, mut indexes) = (Vec::new(), Vec::new(), Vec::new());
         for (index, mut keyed) in rebuild_peeks()?.into_iter().enumerate() {
-            self.0.mark_unchanged(context, &mut keyed.peek);
+            self.state.mark_unchanged(context, &mut keyed.peek);
             let is_suspect = suspects.contains(&keyed.peek.partition);
-            match is_suspect.then(|| self.0.recomputer.find_program(context, &keyed)).flatten() {
+            match is_suspect.then(|| self.state.recomputer.find_program(context, &keyed)).flatten() {
                 Some(program) => {
                     recomputations.push(self.race_recomputation(context, keyed, program));
                     indexes.push(index);
@@ -135,7 +142,7 @@ impl ClusterSource {
         let mut call = self.send_peeks(context, vec![keyed.peek.clone()]);
         let result = tokio::select! {
             batches = call.wait() => batches.map(|mut batches| batches.pop().unwrap_or_default()),
-            Some(batch) = self.0.recomputer.answer_peek(&program, &keyed, context, self) => Ok(batch),
+            Some(batch) = self.state.recomputer.answer_peek(&program, &keyed, context, self) => Ok(batch),
         };
         call.is_finished = true;
         result
@@ -149,7 +156,7 @@ impl ReadSource for ClusterSource {
         mut peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        let suspects = self.0.find_suspects(context, &mut peeks);
+        let suspects = self.state.find_suspects(context, &mut peeks);
         if !suspects.is_empty()
             && let Some(round) = self.recompute_round(context, &suspects, rebuild_peeks)
         {
