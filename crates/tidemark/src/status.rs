@@ -25,12 +25,15 @@ pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
     });
     print_oldest("Lagging views", &["name", "cause", "lag"], lagging.collect());
 
-    let holds = description.holds.iter().map(|hold| {
-        let item = hold.collection.and_then(|id| metadata.catalog.get_item(id));
-        let collection = item.map_or("all".into(), |item| item.name.to_string());
-        (description.published.saturating_sub(hold.timestamp), vec![hold.owner.clone(), hold.kind.clone(), collection])
-    });
-    print_oldest("Oldest holds", &["owner", "kind", "collection", "age"], holds.collect());
+    // Range holds are routinely older than any transaction, and would push those off one common list.
+    for (title, is_range) in [("Oldest holds of frontends", false), ("Oldest holds of collections", true)] {
+        let holds = description.holds.iter().filter(|hold| hold.collection.is_some() == is_range).map(|hold| {
+            let item = hold.collection.and_then(|id| metadata.catalog.get_item(id));
+            let owner = item.map_or_else(|| hold.owner.clone(), |item| item.name.to_string());
+            (description.published.saturating_sub(hold.timestamp), vec![owner, hold.kind.clone()])
+        });
+        print_oldest(title, &["owner", "kind", "age"], holds.collect());
+    }
     Ok(())
 }
 

@@ -20,7 +20,8 @@ use super::exporter::BUCKET_BOUNDS_SECONDS;
 use super::{Monitor, PEER_TIMEOUT};
 use crate::lag::{self, Lag, LagCause};
 
-const MAX_LISTED_HOLDS: usize = 50;
+/// The limit is per kind, because every subscribed collection has an older hold than most transactions.
+const MAX_LISTED_HOLDS_PER_KIND: usize = 5;
 
 type Record = Map<String, Value>;
 
@@ -62,7 +63,12 @@ pub async fn build_overview(
     let nodes = metadata.nodes.values().zip(healths);
     let hold_count = holds.len();
     holds.sort_by_key(|hold| hold.get("timestamp").and_then(Value::as_u64));
-    holds.truncate(MAX_LISTED_HOLDS);
+    let mut listed_counts = HashMap::<Option<Value>, usize>::new();
+    holds.retain(|hold| {
+        let count = listed_counts.entry(hold.get("kind").cloned()).or_default();
+        *count += 1;
+        *count <= MAX_LISTED_HOLDS_PER_KIND
+    });
     json!({
         "timestamp": timestamp,
         "stall_ms": monitor.get_stall_duration().as_millis(),

@@ -3,12 +3,15 @@
 import { createSvgElement, describeCollection, formatDuration, groupBy, truncateText } from "./format.js";
 
 const CHARACTER_WIDTH = 6.5;
-const AXIS_WIDTH = 92;
+const AXIS_WIDTH = 104;
 const TICKS_MS = [10, 100, 1000, 10_000, 60_000, 600_000, 3_600_000, 86_400_000];
 /** A layer with at most this many collections shows their names. */
 const MAX_NAMED_COUNT = 18;
 /** More edges than this would hide the marks. */
 const MAX_BLOCKING_EDGES = 60;
+
+/** Puts the collections of one worker next to each other, so that its failure shows as one block. */
+const compareWorkers = (first, second) => (first.nodes[0] ?? "").localeCompare(second.nodes[0] ?? "");
 
 function createMark(collection, view, ...children) {
   const lagClass = collection.lag && (collection.lag.input === null ? "lagging" : "waiting");
@@ -44,9 +47,9 @@ export function drawFrontiers(svg, view) {
   const step = Math.min(40, Math.max(0.5, (width - AXIS_WIDTH - groupGap * groups.size) / view.collections.length));
   let x = AXIS_WIDTH;
   for (const [cluster, members] of groups) {
-    const label = truncateText(`${cluster ?? "tables"} (${members.length})`, (members.length * step + groupGap) / CHARACTER_WIDTH);
+    const label = truncateText(cluster ?? "tables", Math.floor((members.length * step + groupGap) / CHARACTER_WIDTH));
     elements.push(createSvgElement("text", { x, y: bottom + 14 }, label));
-    for (const collection of members) {
+    for (const collection of members.sort(compareWorkers)) {
       const [upperY, sinceY] = [collection.upper, collection.since].map((time) => getY(time - view.timestamp));
       const bar = createSvgElement("rect", { x, y: upperY, width: step * 0.75, height: Math.max(3, sinceY - upperY) });
       const hitArea = createSvgElement("rect", { class: "hit-area", x, y: top, width: step, height: bottom - top });
@@ -89,8 +92,7 @@ export function drawGraph(svg, view) {
     const isNamed = members.length <= MAX_NAMED_COUNT;
     const columnWidth = isNamed ? 140 : rowHeight;
     const columnCount = Math.max(1, Math.floor((svg.clientWidth - left) / columnWidth));
-    members.sort((first, second) => (first.nodes[0] ?? "").localeCompare(second.nodes[0] ?? ""));
-    members.forEach((collection, index) => {
+    members.sort(compareWorkers).forEach((collection, index) => {
       const [markX, markY] = [left + (index % columnCount) * columnWidth, y + Math.floor(index / columnCount) * rowHeight];
       const square = createSvgElement("rect", { x: markX, y: markY, width: size, height: size, rx: 2 });
       const name = isNamed ? [createSvgElement("text", { x: markX + 16, y: markY + 10 }, truncateText(collection.name, 19))] : [];

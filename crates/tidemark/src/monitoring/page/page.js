@@ -92,7 +92,7 @@ function renderLags({ collections, byId }) {
 
 function renderHolds({ holds, hold_count }) {
   const rows = holds.map((hold) => [hold.owner, hold.kind, hold.collection ?? "all", formatDuration(hold.age_ms)]);
-  getElement("hold-count").textContent = `${holds.length} of ${hold_count}`;
+  getElement("hold-count").textContent = `The oldest of each kind, ${holds.length} of ${hold_count}.`;
   getElement("holds").replaceChildren(createTable(["Owner", "Kind", "Collection", "Age"], rows, "No hold is known."));
 }
 

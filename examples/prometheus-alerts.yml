@@ -1,0 +1,59 @@
+# Alerting rules for Prometheus. docs/operations.md gives the action for each alert.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TimelineStalled
+        expr: min(tidemark_timeline_stall_seconds) > 5
+        labels: { severity: page }
+      - alert: LogWithoutLeader
+        expr: max by (log) (tidemark_log_has_leader) == 0
+        for: 15s
+        labels: { severity: page }
+      - alert: ReplicaWaitsForPeers
+        expr: tidemark_raft_awaited_peers > 0
+        for: 30s
+        labels: { severity: page }
+      - alert: DiskFailing
+        expr: tidemark_raft_storage_error > 0 or increase(tidemark_log_checkpoint_failures_total[5m]) > 0
+        labels: { severity: page }
+      - alert: DiskFilling
+        expr: tidemark_disk_available_bytes / tidemark_disk_total_bytes < 0.15
+        for: 5m
+        labels: { severity: ticket }
+      - alert: NodeDown
+        expr: max by (node, role) (tidemark_node_up) == 0
+        for: 1m
+        labels: { severity: page }
+      - alert: NodeNotReady
+        expr: tidemark_ready == 0 or up{job="tidemark"} == 0
+        for: 5m
+        labels: { severity: ticket }
+      - alert: CollectionLagging
+        expr: max by (collection, cause) (tidemark_collection_lag_seconds{cause!="input"}) > 1
+        for: 30s
+        labels: { severity: page }
+      - alert: ViewsUnderreplicated
+        expr: min by (cluster) (tidemark_underreplicated_views) > 0
+        for: 5m
+        labels: { severity: ticket }
+      - alert: ReadsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_sql_read_seconds_bucket[1m]))) > 0.05
+        for: 5m
+        labels: { severity: page }
+      - alert: CommitsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_sql_commit_seconds_bucket[1m]))) > 0.2
+        for: 5m
+        labels: { severity: ticket }
+      - alert: WritesRefused
+        expr: sum by (log) (increase(tidemark_log_refused_writes_total[5m])) > 0
+        labels: { severity: page }
+      - alert: OldSnapshot
+        expr: max(tidemark_oldest_hold_age_seconds{kind="snapshot"}) > 600
+        labels: { severity: ticket }
+      - alert: HistoryNearBudget
+        expr: tidemark_history_bytes / tidemark_history_budget_bytes > 0.8
+        for: 5m
+        labels: { severity: ticket }
+      - alert: FrequentElections
+        expr: increase(tidemark_coordinator_terms_led_total[15m]) > 3
+        labels: { severity: ticket }
