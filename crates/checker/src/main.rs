@@ -33,6 +33,9 @@ enum Command {
         /// A `tidemark` executable that was built with `--features planted-bugs`.
         #[arg(long)]
         planted_binary: PathBuf,
+        /// Check only the bug with this name.
+        #[arg(long, value_parser = PLANTED_BUGS.map(|bug| bug.name))]
+        bug: Option<String>,
         /// The number of clusters that run at once.
         #[arg(long, default_value = "4")]
         parallel: NonZeroUsize,
@@ -52,6 +55,15 @@ struct Server {
     /// The `tidemark` executable.
     #[arg(long, default_value = "target/release/tidemark")]
     binary: PathBuf,
+    /// Keep the logs and data of passing runs too. They are in the temporary directory.
+    #[arg(long)]
+    keep_files: bool,
+}
+
+impl Server {
+    fn build_run_options(&self, seed: u64) -> RunOptions {
+        RunOptions { should_keep_files: self.keep_files, ..RunOptions::new(&self.binary, seed) }
+    }
 }
 
 #[derive(clap::Args)]
@@ -141,7 +153,7 @@ async fn check_deployment(options: CheckOptions) -> anyhow::Result<bool> {
 
 async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
     let runs = futures::stream::iter(options.seed..options.seed + options.seed_count).map(|seed| {
-        let (run_options, fault_count) = (RunOptions::new(&options.server.binary, seed), options.fault_count);
+        let (run_options, fault_count) = (options.server.build_run_options(seed), options.fault_count);
         async move { (seed, run_schedule(&run_options, &generate_schedule(seed, fault_count)).await) }
     });
     let mut runs = runs.buffer_unordered(options.parallel.get());
@@ -176,7 +188,7 @@ async fn measure_gaps(options: GapOptions) -> anyhow::Result<bool> {
     let run_options = RunOptions {
         backlog_row_count: options.backlog_rows,
         settle_time: Duration::from_secs(3),
-        ..RunOptions::new(options.server.binary, 1)
+        ..options.server.build_run_options(1)
     };
     let result = run_schedule(&run_options, &schedule).await?;
     let mut maxima = BTreeMap::<_, Gaps>::new();
@@ -192,9 +204,15 @@ async fn measure_gaps(options: GapOptions) -> anyhow::Result<bool> {
     Ok(result.report.violations.is_empty())
 }
 
-async fn detect_planted_bugs(server: Server, planted_binary: PathBuf, parallel: NonZeroUsize) -> anyhow::Result<bool> {
+async fn detect_planted_bugs(
+    server: Server,
+    planted_binary: PathBuf,
+    name: Option<String>,
+    parallel: NonZeroUsize,
+) -> anyhow::Result<bool> {
     let executable = std::fs::read(&server.binary).with_context(|| format!("cannot read {:?}", server.binary))?;
-    let runs = futures::stream::iter(PLANTED_BUGS).map(async |bug| {
+    let bugs = PLANTED_BUGS.into_iter().filter(|bug| name.as_ref().is_none_or(|name| name == bug.name));
+    let runs = futures::stream::iter(bugs).map(async |bug| {
         let (violation, is_shipped) = (bug.find_violation(&planted_binary).await?, bug.is_compiled_into(&executable));
         let presence = if is_shipped { "PRESENT in" } else { "absent from" };
         let verdict = violation.as_ref().map_or("NOT DETECTED".into(), |violation| format!("{violation:?}"));
@@ -211,11 +229,11 @@ async fn main() -> anyhow::Result<ExitCode> {
         Command::Check(options) => check_deployment(options).await?,
         Command::Faults(options) => run_suite(options).await?,
         Command::Gaps(options) => measure_gaps(options).await?,
-        Command::Planted { server, planted_binary, parallel } => {
-            detect_planted_bugs(server, planted_binary, parallel).await?
+        Command::Planted { server, planted_binary, bug, parallel } => {
+            detect_planted_bugs(server, planted_binary, bug, parallel).await?
         }
         Command::Saturate { server, duration } => {
-            let result = run_saturated(&RunOptions::new(server.binary, 1), duration).await?;
+            let result = run_saturated(&server.build_run_options(1), duration).await?;
             let rows = result.steps.iter().map(|(_, gaps)| ("Saturated".into(), *gaps));
             print!("{}\n{result}", format_gap_table("Longest gap in ms", rows));
             result.report.violations.is_empty()

@@ -110,9 +110,11 @@ impl Cluster {
         let mut command = Command::new(&self.binary);
         command.arg("node").args(self.list_arguments(node)).args(should_initialize.then_some("--initialize"));
         command.envs(self.planted_bug.map(|name| ("TIDEMARK_PLANTED_BUG", name)));
-        // SAFETY: both calls are async-signal-safe.
+        // SAFETY: these calls are async-signal-safe.
         unsafe {
             command.pre_exec(|| {
+                // In the caller's process group, a paused node would get SIGHUP when the shell exits.
+                libc::setsid();
                 libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
                 libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
                 Ok(())

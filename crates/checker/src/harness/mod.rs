@@ -38,13 +38,22 @@ pub struct RunOptions {
     pub settle_time: Duration,
     /// The bug to activate in a build with the `planted-bugs` feature.
     pub planted_bug: Option<&'static str>,
+    /// Keeps the logs and data of a passing run too.
+    pub should_keep_files: bool,
 }
 
 impl RunOptions {
     /// Returns the defaults.
     pub fn new(binary: impl Into<PathBuf>, seed: u64) -> Self {
         let settle_time = Duration::from_millis(300);
-        Self { binary: binary.into(), seed, backlog_row_count: 10_000, settle_time, planted_bug: None }
+        Self {
+            binary: binary.into(),
+            seed,
+            backlog_row_count: 10_000,
+            settle_time,
+            planted_bug: None,
+            should_keep_files: false,
+        }
     }
 }
 
@@ -141,13 +150,14 @@ impl Run {
     }
 
     /// Checks the history. An error in `result` counts as a violation.
-    async fn finish_run(self, result: anyhow::Result<()>) -> RunResult {
+    async fn finish_run(self, options: &RunOptions, result: anyhow::Result<()>) -> RunResult {
         if let Err(error) = result {
             self.workload.report_violation(Promise::Availability, format!("{error:#}"));
         }
         let report = self.workload.finish_run().await;
         drop(self.cluster);
-        let kept_directory = (!report.violations.is_empty()).then(|| self.directory.keep());
+        let kept_directory =
+            (options.should_keep_files || !report.violations.is_empty()).then(|| self.directory.keep());
         RunResult { report, steps: self.steps, kept_directory }
     }
 }
@@ -163,5 +173,5 @@ pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Re
         run.wait_until_compacted().await
     };
     let result = result.await;
-    Ok(run.finish_run(result).await)
+    Ok(run.finish_run(options, result).await)
 }

@@ -50,5 +50,5 @@ pub async fn run_saturated(options: &RunOptions, duration: Duration) -> anyhow::
     // Logs move their leadership to the preferred replica just after they are created.
     tokio::time::sleep(Duration::from_secs(5)).await;
     let result = observe_saturation(&mut run, duration).await;
-    Ok(run.finish_run(result).await)
+    Ok(run.finish_run(options, result).await)
 }

@@ -11,7 +11,7 @@ mod subscriptions;
 mod tests;
 mod transactions;
 
-use crate::history::{History, Promise, Snapshot, Violation};
+use crate::history::{History, Outcome, Promise, Snapshot, Violation};
 use crate::model::{Model, Row};
 
 #[derive(Default)]
@@ -40,6 +40,18 @@ pub fn verify_history(history: &History) -> Vec<Violation> {
             findings.report_violation(Promise::ExactlyOnce, description);
         }
     }
+    findings.0
+}
+
+/// Returns the violations that are evident without receipts, for a run whose final state is unreadable.
+pub fn verify_incomplete_history(history: &History) -> Vec<Violation> {
+    let (mut findings, mut commits) = (Findings(history.violations.clone()), transactions::Commits::new());
+    for transaction in &history.transactions {
+        if let Outcome::Committed(Some(timestamp)) = transaction.outcome {
+            commits.entry(timestamp).or_default().push(transaction);
+        }
+    }
+    order::check_timestamp_order(history, &commits, &mut findings);
     findings.0
 }
 

@@ -22,7 +22,7 @@ use session::{Session, list_activities};
 use crate::gaps::{Gaps, Probe, find_longest_gap};
 use crate::history::{History, Outcome, Promise, ReadMode, Violation};
 use crate::model::Timestamp;
-use crate::verify::verify_history;
+use crate::verify::{verify_history, verify_incomplete_history};
 
 /// How long after the last fault a session may take to succeed. It bounds only a failing run.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -149,7 +149,10 @@ impl Workload {
         }
         let history = std::mem::take(&mut *self.recorder.history.lock());
         let verification = tokio::task::spawn_blocking(move || {
-            Report::new(&history, if result.is_ok() { verify_history(&history) } else { history.violations.clone() })
+            Report::new(
+                &history,
+                if result.is_ok() { verify_history(&history) } else { verify_incomplete_history(&history) },
+            )
         });
         verification.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }

@@ -9,7 +9,7 @@ use super::session::Session;
 use crate::history::{Promise, ReadMode, Snapshot};
 use crate::model::{BUCKET_COUNT, Query, Relation, Row, Table};
 
-const UNDEFINED_TABLE: &str = "42P01";
+pub const UNDEFINED_TABLE: &str = "42P01";
 
 async fn query_sorted_rows(connection: &Connection, sql: &str) -> Result<Vec<Row>, Failure> {
     let mut rows = connection.query_integers(sql).await?;

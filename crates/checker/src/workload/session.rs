@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::Recorder;
 use super::connection::{Connection, Failure};
+use super::reader::UNDEFINED_TABLE;
 use super::subscriber::ResumePoint;
 use crate::gaps::Probe;
 use crate::history::{Promise, Span};
@@ -151,7 +152,9 @@ impl Session {
         let is_documented = ["08", "40", "53", "57", "58", "72000", Failure::NO_RESPONSE]
             .iter()
             .any(|prefix| failure.code.starts_with(prefix));
-        if !is_documented {
+        if failure.code == UNDEFINED_TABLE {
+            self.report_violation(Promise::Durability, format!("an acknowledged CREATE is not visible: {failure}"));
+        } else if !is_documented {
             self.report_violation(Promise::Availability, format!("undocumented error {failure}"));
         }
         let Failure { code, message } = failure;

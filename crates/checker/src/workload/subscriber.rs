@@ -16,6 +16,8 @@ const GUARANTEED_RESUME_AGE: Duration = Duration::from_secs(45);
 #[derive(Clone, Copy, Debug)]
 pub struct ResumePoint {
     progress: Timestamp,
+    /// The timestamp of the row before it. A resume there has changes exactly at its progress time.
+    previous_timestamp: Timestamp,
     received_at: Duration,
 }
 
@@ -26,7 +28,8 @@ impl Session {
         relation: Relation,
         fetch_limit: usize,
     ) -> Result<(), Failure> {
-        let resumed_at = self.resume_point.map(|point| point.progress);
+        let resumed_at =
+            self.resume_point.map(|point| if self.random.random() { point.progress } else { point.previous_timestamp });
         let mut subscription = Subscription { session: self.index, relation, resumed_at, events: Vec::new() };
         let result = self.fetch_events(connection, &mut subscription, fetch_limit).await;
         self.recorder.history.lock().subscriptions.push(subscription);
@@ -66,9 +69,10 @@ impl Session {
             let rows = connection.query_integers::<7>(&format!("FETCH {row_limit} changes")).await?;
             let received_at = self.recorder.get_elapsed();
             for [timestamp, is_progress, diff, row @ ..] in rows {
-                let is_past_start = subscription.events.first().is_some_and(|first| first.timestamp < timestamp);
-                if is_progress == 1 && is_past_start {
-                    self.resume_point = Some(ResumePoint { progress: timestamp, received_at });
+                let start = subscription.events.first().map_or(timestamp, |first| first.timestamp);
+                if is_progress == 1 && timestamp > start {
+                    let previous_timestamp = subscription.events.last().map_or(0, |last| last.timestamp).max(start + 1);
+                    self.resume_point = Some(ResumePoint { progress: timestamp, previous_timestamp, received_at });
                     self.record_success();
                 }
                 let change = (is_progress == 0).then_some((row, diff));

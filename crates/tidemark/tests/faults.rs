@@ -1,0 +1,52 @@
+//! The short fault suite: real processes under load, with every history checked.
+//! `tidemark-checker faults` runs the long one; see docs/reliability.md.
+
+use std::time::Duration;
+
+use tidemark_checker::harness::schedule::FaultKind::{self, *};
+use tidemark_checker::harness::schedule::Target::{self, *};
+use tidemark_checker::harness::schedule::{Fault, Step, generate_schedule};
+use tidemark_checker::harness::{RunOptions, run_schedule};
+
+const SEED: u64 = 1;
+/// Longer than an election.
+const FAULT_DURATION: Duration = Duration::from_secs(1);
+
+async fn check_schedule(schedule: &[Step]) {
+    let result = run_schedule(&RunOptions::new(env!("CARGO_BIN_EXE_tidemark"), SEED), schedule).await.unwrap();
+    assert!(result.report.violations.is_empty(), "{result}");
+    assert_eq!(result.steps.len(), schedule.len());
+}
+
+async fn check_faults(faults: &[(FaultKind, Target)]) {
+    let steps = faults.iter().map(|&(kind, target)| vec![Fault { kind, target, duration: FAULT_DURATION }]);
+    check_schedule(&steps.collect::<Vec<_>>()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_across_coordinator_failovers() {
+    let kinds = [Kill, InboundPartition, ClockForward, RegainedLeadership, OracleSkew];
+    check_faults(&kinds.map(|kind| (kind, CoordinatorLeader))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_with_bad_disks() {
+    let faults = [(EmptyDisk, Ingest), (TornTail, Ingest), (FullDisk, Ingest), (StaleMajority, CoordinatorLeader)];
+    check_faults(&faults).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_across_restarts() {
+    check_faults(&[
+        (KillDuringHydration, UnreplicatedCompute),
+        (Kill, ReplicatedCompute),
+        (Kill, Frontend),
+        (ClusterRestart, CoordinatorLeader),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_under_a_seeded_schedule() {
+    check_schedule(&generate_schedule(SEED, 6)).await;
+}
