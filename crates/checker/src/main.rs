@@ -151,6 +151,20 @@ async fn check_deployment(options: CheckOptions) -> anyhow::Result<bool> {
     Ok(report.violations.is_empty())
 }
 
+/// Formats the longest gaps of each type of fault, leaving out overlapping faults.
+fn format_longest_gaps(steps: &[(Step, Gaps)]) -> String {
+    let mut maxima = BTreeMap::<_, Gaps>::new();
+    for (step, gaps) in steps.iter().filter(|(step, _)| step.len() == 1) {
+        let maximum = maxima.entry((step[0].target, step[0].kind)).or_default();
+        *maximum = std::array::from_fn(|index| maximum[index].max(gaps[index]));
+    }
+    let rows = maxima.into_iter().map(|((target, kind), gaps)| match kind {
+        FaultKind::NoFault => ("No fault".into(), gaps),
+        _ => (format!("{target:?}, {kind:?}"), gaps),
+    });
+    format_gap_table("Longest gap in ms", rows)
+}
+
 async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
     let runs = futures::stream::iter(options.seed..options.seed + options.seed_count).map(|seed| {
         let (run_options, fault_count) = (options.server.build_run_options(seed), options.fault_count);
@@ -158,6 +172,7 @@ async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
     });
     let mut runs = runs.buffer_unordered(options.parallel.get());
     let (mut fault_count, mut failed_seeds, mut counts) = (0, Vec::new(), BTreeMap::<_, usize>::new());
+    let mut steps = Vec::new();
     while let Some((seed, result)) = runs.next().await {
         failed_seeds.extend((!result.as_ref().is_ok_and(|result| result.report.violations.is_empty())).then_some(seed));
         match result {
@@ -165,10 +180,12 @@ async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
                 print!("Seed {seed}: {result}");
                 fault_count += result.count_faults();
                 result.report.counts.iter().for_each(|(name, count)| *counts.entry(*name).or_default() += count);
+                steps.extend(result.steps);
             }
             Err(error) => println!("Seed {seed} did not start: {error:#}"),
         }
     }
+    println!("\n{}", format_longest_gaps(&steps));
     println!(
         "{fault_count} faults over {} seeds; checked {counts:?}; failed seeds: {failed_seeds:?}",
         options.seed_count
@@ -191,16 +208,7 @@ async fn measure_gaps(options: GapOptions) -> anyhow::Result<bool> {
         ..options.server.build_run_options(1)
     };
     let result = run_schedule(&run_options, &schedule).await?;
-    let mut maxima = BTreeMap::<_, Gaps>::new();
-    for (step, gaps) in &result.steps {
-        let maximum = maxima.entry((step[0].target, step[0].kind)).or_default();
-        *maximum = std::array::from_fn(|index| maximum[index].max(gaps[index]));
-    }
-    let rows = maxima.into_iter().map(|((target, kind), gaps)| match kind {
-        FaultKind::NoFault => ("No fault".into(), gaps),
-        _ => (format!("{target:?}, {kind:?}"), gaps),
-    });
-    print!("{}\n{result}", format_gap_table("Longest gap in ms", rows));
+    print!("{}\n{result}", format_longest_gaps(&result.steps));
     Ok(result.report.violations.is_empty())
 }
 
