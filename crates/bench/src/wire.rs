@@ -1,6 +1,8 @@
 //! A small PostgreSQL client with full control over pipelining.
 
 use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use bytes::{BufMut, BytesMut};
@@ -11,6 +13,11 @@ use postgres_protocol::message::backend::{DataRowBody, Message};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_util::either::Either;
 
 /// The frontends that receive the load.
 #[derive(Clone, Debug)]
@@ -19,9 +26,23 @@ pub struct Target {
     pub addresses: Vec<String>,
     /// The password of the user `postgres`, if the frontends ask for one.
     pub password: Option<String>,
+    /// Set for frontends that use TLS.
+    pub tls: Option<Arc<ClientConfig>>,
 }
 
 impl Target {
+    /// Enables TLS, and trusts the authority in the PEM file `root_certificate`.
+    pub fn enable_tls(&mut self, root_certificate: &Path) -> anyhow::Result<()> {
+        let certificate = CertificateDer::from_pem_file(root_certificate);
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.with_context(|| format!("cannot read {}", root_certificate.display()))?)?;
+        #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+        let provider = Arc::new(tokio_rustls::rustls::crypto::ring::default_provider());
+        let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        self.tls = Some(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()));
+        Ok(())
+    }
+
     /// Connects to the frontend `index`, or to the next one that accepts.
     pub(crate) async fn connect(&self, index: usize) -> anyhow::Result<Connection> {
         self.connect_with_options(index, "").await
@@ -32,10 +53,8 @@ impl Target {
         let mut result = Err(anyhow::anyhow!("no frontend address is given"));
         for offset in 0..self.addresses.len() {
             let address = &self.addresses[(index + offset) % self.addresses.len()];
-            let attempt = tokio::time::timeout(
-                crate::driver::REQUEST_TIMEOUT,
-                Connection::open(address, self.password.as_deref(), options),
-            );
+            let attempt =
+                tokio::time::timeout(crate::driver::REQUEST_TIMEOUT, Connection::open(self, address, options));
             result = attempt
                 .await
                 .unwrap_or_else(|error| Err(error.into()))
@@ -82,15 +101,27 @@ pub(crate) fn parse_number<T: std::str::FromStr>(value: Option<&[u8]>) -> anyhow
 
 /// After any error the connection is in an unknown state and must be dropped.
 pub(crate) struct Connection {
-    stream: TcpStream,
+    stream: Either<TcpStream, Box<tokio_rustls::client::TlsStream<TcpStream>>>,
     input: BytesMut,
     output: BytesMut,
 }
 
 impl Connection {
-    async fn open(address: &str, password: Option<&str>, options: &str) -> anyhow::Result<Self> {
-        let stream = TcpStream::connect(address).await?;
+    async fn open(target: &Target, address: &str, options: &str) -> anyhow::Result<Self> {
+        let mut stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
+        let stream = match &target.tls {
+            None => Either::Left(stream),
+            Some(config) => {
+                let mut request = BytesMut::new();
+                frontend::ssl_request(&mut request);
+                stream.write_all(&request).await?;
+                anyhow::ensure!(stream.read_u8().await? == b'S', "the frontend refuses TLS");
+                let host = ServerName::try_from(address.rsplit_once(':').map_or(address, |(host, _)| host).to_owned())?;
+                Either::Right(Box::new(TlsConnector::from(config.clone()).connect(host, stream).await?))
+            }
+        };
+        let password = target.password.as_deref();
         let mut connection = Self { stream, input: BytesMut::new(), output: BytesMut::new() };
         frontend::startup_message(
             [("user", "postgres"), ("database", "postgres"), ("options", options)],
@@ -145,7 +176,8 @@ impl Connection {
     }
 
     pub(crate) async fn flush(&mut self) -> anyhow::Result<()> {
-        Ok(self.stream.write_all_buf(&mut self.output).await?)
+        self.stream.write_all_buf(&mut self.output).await?;
+        Ok(self.stream.flush().await?)
     }
 
     /// Returns the next message; an error response becomes a [`ServerError`]. Cancel safe.

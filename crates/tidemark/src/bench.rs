@@ -49,13 +49,18 @@ pub struct RemoteOptions {
     /// The SQL addresses of the frontends. PGPASSWORD holds the password of `postgres`.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", default_value = "127.0.0.1:6875,127.0.0.1:6876")]
     addresses: Vec<String>,
+    /// The PEM file of the authority that signed the frontends' certificates. Enables TLS.
+    #[arg(long, env = "PGSSLROOTCERT", value_name = "FILE")]
+    root_certificate: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Workload")]
     workload: WorkloadOptions,
 }
 
 impl RemoteOptions {
     fn resolve(self) -> anyhow::Result<(Target, Profile)> {
-        Ok((Target { addresses: self.addresses, password: std::env::var("PGPASSWORD").ok() }, self.workload.resolve()?))
+        let mut target = Target { addresses: self.addresses, password: std::env::var("PGPASSWORD").ok(), tls: None };
+        self.root_certificate.map(|path| target.enable_tls(&path)).transpose()?;
+        Ok((target, self.workload.resolve()?))
     }
 }
 
@@ -128,7 +133,8 @@ pub async fn run_demo(options: DemoOptions) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism()?;
     eprintln!("Starting a local cluster in {} ({core_count} cores, fsync {fsync_ms:.2} ms)", up.data_dir.display());
     let mut cluster = LocalCluster::start(&up).await?;
-    let target = Target { addresses: cluster.sql_addresses[paused_frontend_count..].to_vec(), password: None };
+    let target =
+        Target { addresses: cluster.sql_addresses[paused_frontend_count..].to_vec(), password: None, tls: None };
     let benchmark = async {
         install_workload(&target, &profile).await?;
         let processes = read_processes(up.data_dir.join("cluster.json"))?;

@@ -71,7 +71,9 @@ impl FeedHub {
         (sender, mut receiver): Connection<FeedMessage, FeedRequest>,
         handle_reports: impl Fn(Vec<NodeReport>),
     ) {
+        let received_count = metrics::counter!("tidemark_feed_messages_received_total");
         while let Ok(request) = receiver.receive().await {
+            received_count.increment(1);
             match request {
                 FeedRequest::Subscribe { metadata_version } => self.add_subscriber(id, &sender, metadata_version),
                 FeedRequest::Unsubscribe => drop(self.0.lock().subscribers.remove(&id)),
