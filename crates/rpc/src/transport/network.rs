@@ -162,7 +162,9 @@ impl Network {
         // A node on its own loopback address also dials from it, so that packet filters and proxies
         // on one machine can tell the nodes apart.
         let own_ip = config.listen_address.ip();
-        if [own_ip, peer.ip()].iter().all(|ip| ip.is_ipv4() && ip.is_loopback()) && own_ip != peer.ip() {
+        if [own_ip, peer.ip()].iter().all(|ip| ip.is_ipv4() && ip.is_loopback())
+            && own_ip != std::net::Ipv4Addr::LOCALHOST
+        {
             socket.bind(SocketAddr::new(own_ip, 0))?;
         }
         let stream = socket.connect(peer).await?;
