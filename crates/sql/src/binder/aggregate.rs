@@ -6,6 +6,7 @@ use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 use super::scope::{Clause, Scope};
 use super::{Binder, Typed, list_types};
 use crate::ast::FunctionCall;
+use crate::catalog::check_column_count;
 use crate::logical::ColumnSet;
 
 impl Binder<'_> {
@@ -24,6 +25,7 @@ impl Binder<'_> {
         if steps.is_empty() && reads_only_outer_columns(&aggregate, &frame.scope) {
             return Err(SqlError::unsupported("an aggregate of only the columns of an outer query"));
         }
+        check_column_count(frame.aggregates.len())?;
         frame.input_steps.extend(steps);
         let existing = frame.aggregates.iter().find(|(_, existing)| *existing == aggregate).map(|(id, _)| *id);
         let id = existing.unwrap_or_else(|| {

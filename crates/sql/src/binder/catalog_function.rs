@@ -84,6 +84,21 @@ const MACROS: &[Macro] = &[
         "NULL::text",
     ),
     define(&["pg_relation_is_publishable", "pg_is_other_temp_schema"], &[Oid], 1, "false"),
+    // Rows are not stored in files of their relation. `tidemark.nodes` shows the memory in use.
+    define(
+        &["pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"],
+        &[Oid],
+        1,
+        "NULL::int8",
+    ),
+    define(&["pg_database_size"], &[Text], 1, "NULL::int8"),
+    define(&["pg_get_function_result", "pg_get_function_arguments"], &[Oid], 1, "NULL::text"),
+    define(
+        &["has_database_privilege"],
+        &[Text, Text],
+        2,
+        "upper($2) = 'CONNECT' OR (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user)",
+    ),
     define(&["pg_is_in_recovery"], &[], 0, "false"),
     define(&["pg_my_temp_schema"], &[], 0, "0::oid"),
 ];

@@ -139,7 +139,7 @@ fn explain_missing_function(name: &str) -> Option<SqlError> {
         "set_config" | "pg_cancel_backend" | "pg_terminate_backend" => {
             Some(SqlError::unsupported(format_args!("{name} other than as a whole item of the outermost select list")))
         }
-        "current_time" | "clock_timestamp" | "nextval" | "currval" | "pg_sleep" => Some(SqlError::unsupported(name)),
+        "current_time" | "nextval" | "currval" | "pg_sleep" => Some(SqlError::unsupported(name)),
         _ => None,
     }
 }

@@ -207,7 +207,9 @@ impl Binder<'_> {
         let (mut node, columns) = self.bind_subquery(query)?.into_relation();
         let mut values: Vec<_> = columns.iter().map(ScopeColumn::to_value).collect();
         columns.iter().for_each(|column| self.columns[column.id].is_nullable = true);
-        if node.find_key(&[]).is_none() {
+        if let Some((grouped, results)) = self.split_aggregate_subquery(&mut node, &values) {
+            (node, values) = (grouped, results);
+        } else if node.find_key(&[]).is_none() {
             // The error is part of the expression, so it is not raised in a branch of CASE that is not taken.
             let row_count = self.allocate_column(true);
             let mut aggregates = vec![(row_count, build_aggregate(AggregateKind::Count.into(), Vec::new()))];
@@ -220,6 +222,36 @@ impl Binder<'_> {
         }
         self.get_frame().steps.push(Step::Subquery(node));
         Ok(values)
+    }
+
+    /// If `node` is a correlated aggregation without `GROUP BY`, returns one that has no row for an empty input, and
+    /// `values` in terms of its aggregates. The left join that adds the subquery then supplies the missing rows,
+    /// which saves a second join.
+    fn split_aggregate_subquery(&mut self, node: &mut Node, values: &[Typed]) -> Option<(Node, Vec<Typed>)> {
+        let Node::Unary { input, operator: Operator::Map(outputs) } = node else { return None };
+        let is_correlated = input.is_correlated();
+        let Node::Unary { operator: Operator::Reduce { keys, aggregates }, .. } = &mut **input else { return None };
+        let output_ids: ColumnSet = outputs.iter().map(|(id, _)| *id).collect();
+        if !is_correlated
+            || !keys.is_empty()
+            || outputs.iter().any(|(_, output)| reads_any(output, &output_ids) || output.is_volatile())
+        {
+            return None;
+        }
+        let is_count =
+            |id| aggregates.iter().any(|(other, call)| *other == id && call.function.kind == AggregateKind::Count);
+        let mut results = Vec::new();
+        for value in values {
+            let (_, output) = outputs.iter().find(|(id, _)| value.expression.as_column() == Some(*id))?;
+            let mut result = output.clone();
+            result.replace_columns(|id| match ScalarExpr::Column(id) {
+                count if is_count(id) => ScalarExpr::Coalesce(vec![count, ScalarExpr::new_literal(0i64)]),
+                other => other,
+            });
+            results.push(Typed::new(result, value.scalar_type));
+        }
+        keys.push((self.allocate_column(true), ScalarExpr::new_literal(true)));
+        Some((std::mem::replace(input, Node::new_unit()), results))
     }
 
     pub(super) fn bind_array_subquery(&mut self, query: &Query) -> SqlResult<Typed> {

@@ -10,6 +10,7 @@ use super::function::refuse_aggregate_clauses;
 use super::scope::{Clause, Step, attach_steps};
 use super::{Binder, Typed, list_types};
 use crate::ast::{Expr, FunctionCall, WindowSpec};
+use crate::catalog::check_column_count;
 use crate::logical::{ColumnId, ColumnSet, Node, Operator, Window};
 
 pub(super) const WHOLE_FRAME: WindowFrame = WindowFrame { start: FrameBound::Unbounded, end: FrameBound::Unbounded };
@@ -59,6 +60,7 @@ impl Binder<'_> {
                     return Ok(Typed::new(ScalarExpr::Column(*existing), scalar_type));
                 }
                 last.functions.push((id, function));
+                check_column_count(last.functions.len())?;
             }
             _ => {
                 self.count_relation()?;

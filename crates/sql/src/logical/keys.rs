@@ -120,7 +120,10 @@ fn derive_facts(node: &Node) -> Facts {
 fn derive_unary_facts(input: &Node, operator: &Operator) -> Facts {
     let columns = operator.list_own_columns();
     match operator {
-        Operator::Reduce { keys, .. } => return Facts::new(Some(columns[..keys.len()].to_vec()), columns),
+        Operator::Reduce { keys, .. } => {
+            let varying = keys.iter().filter(|(_, key)| key.as_literal().is_none());
+            return Facts::new(Some(varying.map(|(id, _)| *id).collect()), columns);
+        }
         Operator::Distinct(_) => return Facts::new(Some(columns), Vec::new()),
         Operator::TopK(top_k) if has_limit_one(top_k) => return Facts::new(Some(top_k.group_key.clone()), columns),
         Operator::FlatMap { .. } | Operator::Negate | Operator::Threshold => return Facts::default(),

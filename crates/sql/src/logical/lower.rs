@@ -391,6 +391,9 @@ fn lower_reduce(
     domain: Option<&Domain>,
 ) -> SqlResult<Lowered> {
     let is_scalar = keys.is_empty();
+    // With a domain the group key is never empty, so constants in it are computed afterwards.
+    let (constants, keys): (Vec<_>, Vec<_>) =
+        keys.into_iter().partition(|(_, key)| domain.is_some() && key.as_literal().is_some());
     let counts: Vec<_> =
         aggregates.iter().filter(|(_, call)| call.function.kind == AggregateKind::Count).map(|(id, _)| *id).collect();
     let domain_keys = prepend_domain(domain, &[]).into_iter().map(|id| (id, ScalarExpr::Column(id)));
@@ -399,7 +402,9 @@ fn lower_reduce(
     columns.extend(aggregate_ids);
     input.resolve(aggregates.iter_mut().flat_map(AggregateExpr::list_scalars_mut).chain(&mut group_key))?;
     let reduced = Lowered::new(RelationExpr::Reduce { input: Box::new(input.plan), group_key, aggregates }, &columns);
-    let Some(domain) = domain.filter(|_| is_scalar) else { return Ok(reduced) };
+    let Some(domain) = domain.filter(|_| is_scalar) else {
+        return lower_operator(reduced, Operator::Map(constants), domain);
+    };
     // A domain row without input rows still has one result: zero for a count and NULL otherwise.
     let mut padded = domain.build_get().join(JoinKind::Left, reduced, &domain.columns, Vec::new())?;
     for id in counts {

@@ -9,6 +9,7 @@ use crate::catalog::DATABASE_NAME;
 pub(super) const HEAP_OID: u32 = 2;
 pub(super) const BTREE_OID: u32 = 403;
 const DATABASE_OID: u32 = 5;
+const TABLESPACE_OID: u32 = 1663;
 const DEFAULT_COLLATION_OID: u32 = 100;
 const PG_CATALOG_OID: u32 = SCHEMA_OIDS[0].1;
 const UTF8_ENCODING: i32 = 6;
@@ -50,7 +51,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         |_, rows| {
             push_row!(rows, {
                 oid: DATABASE_OID, datname: DATABASE_NAME, datdba: SUPERUSER_OID, encoding: UTF8_ENCODING, datlocprovider: "c",
-                datallowconn: true, datconnlimit: -1, datcollate: "C", datctype: "C",
+                datallowconn: true, datconnlimit: -1, dattablespace: TABLESPACE_OID, datcollate: "C", datctype: "C",
             });
         },
     ),
@@ -106,7 +107,13 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "pg_catalog.pg_sequence",
         "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool",
     ),
-    define_empty("pg_catalog.pg_tablespace", "oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]"),
+    define(
+        "pg_catalog.pg_tablespace",
+        "oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]",
+        |_, rows| {
+            push_row!(rows, { oid: TABLESPACE_OID, spcname: "pg_default", spcowner: SUPERUSER_OID });
+        },
+    ),
     define_empty(
         "pg_catalog.pg_rewrite",
         "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, ev_action text",

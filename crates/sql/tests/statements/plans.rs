@@ -38,6 +38,13 @@ fn subqueries_with_correlated_filters_are_single_keyed_joins() {
 }
 
 #[test]
+fn a_correlated_aggregate_needs_one_outer_join() {
+    let (joins, _) =
+        describe_joins("SELECT (SELECT count(*) + max(id) FROM shipments WHERE carrier = c.id) FROM carriers c");
+    assert_eq!(joins, [(JoinKind::Left, 1)]);
+}
+
+#[test]
 fn not_in_over_a_nullable_column_keeps_its_join_key() {
     let (joins, _) = describe_joins("SELECT id FROM carriers WHERE id NOT IN (SELECT shipment FROM notes)");
     assert_eq!(joins, [(JoinKind::Anti, 1), (JoinKind::Anti, 0)]);

@@ -37,6 +37,8 @@ SELECT id FROM a WHERE NOT (y >= ALL (SELECT y FROM b));
 SELECT id, 'p' LIKE ALL (SELECT t FROM b WHERE b.id <= a.id) FROM a;
 SELECT id, EXISTS (SELECT 1 FROM b WHERE b.x IS NOT DISTINCT FROM a.x) FROM a;
 SELECT id, (SELECT count(*) FROM b WHERE b.x = a.x), (SELECT count(t) + 1 FROM b WHERE b.y < a.y) FROM a;
+SELECT x, (SELECT coalesce(max(y), a.x) + count(*) FROM b WHERE b.x = a.x), (SELECT 'k' FROM b WHERE b.x = a.x GROUP BY ()) FROM a GROUP BY x;
+SELECT id, (SELECT count(*) FROM b WHERE b.x = a.x GROUP BY true::bool), 0 NOT IN (SELECT (SELECT min(y) FROM b WHERE b.x = a.x)) FROM a;
 SELECT id, (SELECT sum(y) FROM b WHERE b.x = a.x HAVING count(*) < 2) FROM a;
 SELECT id, (SELECT count(*) FROM b WHERE b.x = a.x GROUP BY b.x) FROM a;
 SELECT id, (SELECT coalesce(t, 'none') FROM b WHERE b.id = a.id), (SELECT 1 FROM b WHERE b.id = a.x) FROM a;
