@@ -86,3 +86,44 @@ async fn any_other_read_waits_and_its_timeout_names_the_view() {
     let (rows, ()) = tokio::join!(query_rows(&client, "SELECT sum(total) FROM dock_load"), resume);
     assert_eq!(rows, ["4950"]);
 }
+
+/// Definitions for which SQL allows several answers. The first column is the key.
+const AMBIGUOUS_VIEWS: [&str; 9] = [
+    "SELECT DISTINCT ON (dock) dock, note, id FROM loads ORDER BY dock, rank",
+    "SELECT dock, id FROM (SELECT *, row_number() OVER (PARTITION BY dock ORDER BY rank) AS n FROM loads) l WHERE n <= 3",
+    "SELECT dock, id, lag(note) OVER (PARTITION BY dock ORDER BY rank) FROM loads",
+    "SELECT dock, string_agg(note, ','), array_agg(id), sum(1 / id::float8), min(amount), max(amount) FROM loads GROUP BY dock",
+    "SELECT dock, amount, count(*) FROM loads GROUP BY dock, amount",
+    "SELECT dock, amount FROM loads WHERE rank = 0 UNION SELECT dock, amount FROM loads WHERE rank = 1",
+    "SELECT d.id AS dock, l.note FROM loads d, LATERAL (SELECT * FROM loads WHERE dock = d.id ORDER BY rank LIMIT 2) l",
+    "SELECT l.dock, count(o.id) FROM loads l LEFT JOIN loads o ON o.id = l.id * 3 AND o.rank = 1 GROUP BY l.dock",
+    "SELECT dock, count(*) FROM loads WHERE mz_now() < TIMESTAMPTZ '2200-01-01' - id * INTERVAL '5 years' GROUP BY dock",
+];
+
+#[tokio::test]
+async fn a_recomputed_answer_equals_the_view_also_where_sql_allows_several() {
+    let (cluster, client) = start_cluster(&["--workers-per-cluster=1"]).await;
+    query_rows(&client, "CREATE TABLE loads (id int PRIMARY KEY, dock int, rank int, amount numeric, note text)").await;
+    query_rows(&client, "CREATE INDEX ON loads (dock)").await;
+    for (index, definition) in AMBIGUOUS_VIEWS.iter().enumerate() {
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW v{index} IN CLUSTER cluster_0 AS {definition}")).await;
+        query_rows(&client, &format!("SELECT * FROM v{index}")).await;
+        query_rows(&client, &format!("CREATE INDEX ON v{index} (dock)")).await;
+    }
+    let worker = pause_first_replica(&cluster, &client, "v0").await;
+    let insert = "INSERT INTO loads SELECT n, n % 3, n % 2, round(1, n % 5), 'note ' || n * 7 % 11 FROM generate_series(1, 90) n";
+    query_rows(&client, insert).await;
+    let mut recomputed = Vec::new();
+    for index in 0..AMBIGUOUS_VIEWS.len() {
+        recomputed.push(query_rows(&client, &format!("SELECT * FROM v{index} WHERE dock = 1")).await);
+    }
+    worker.send_signal(libc::SIGCONT);
+    for (index, mut actual) in recomputed.into_iter().enumerate() {
+        // The expression makes this a scan, which only the view can answer.
+        let mut expected = query_rows(&client, &format!("SELECT * FROM v{index} WHERE dock + 0 = 1")).await;
+        expected.sort();
+        actual.sort();
+        assert!(!expected.is_empty());
+        assert_eq!(actual, expected, "{}", AMBIGUOUS_VIEWS[index]);
+    }
+}

@@ -17,6 +17,12 @@ impl Generator {
         let statement = match self.draw_below(10) {
             0..=3 => self.generate_insert(table),
             4..=7 => self.generate_update(table),
+            8 if table.name != "lanes" && self.draw_chance(40) => {
+                let (name, id) = (table.name, self.draw_below(5));
+                return format!(
+                    "DELETE FROM {name} USING lanes WHERE {name}.a = lanes.b AND lanes.id = {id} RETURNING {name}.*"
+                );
+            }
             _ => format!("DELETE FROM {} WHERE {}", table.name, self.generate_selection(table, 80)),
         };
         statement + self.choose_item(&["", "", " RETURNING *"])

@@ -19,7 +19,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use self::query::Query;
-use self::schema::{Relation, TABLES};
+use self::schema::{Column, Relation, TABLES, Type};
 use crate::pair::{Answer, Pair, classify_error, execute_statement, fetch_answer, sort_answer};
 use crate::{Endpoints, Report};
 
@@ -123,7 +123,10 @@ async fn run_round(endpoints: &Endpoints, seed: u64) -> anyhow::Result<Report> {
     for index in 0..VIEWS_PER_SEED {
         round.create_view(index).await?;
     }
-    for _ in 0..STEPS_PER_SEED {
+    for step in 0..STEPS_PER_SEED {
+        if step == STEPS_PER_SEED / 2 {
+            round.add_column().await?;
+        }
         round.run_step().await?;
         if round.has_diverged {
             break;
@@ -178,6 +181,18 @@ impl Round {
     async fn create_indexes(&mut self, relation: &Relation) -> anyhow::Result<()> {
         for definition in self.generator.generate_indexes(relation) {
             execute_statement(&self.pair.tidemark, &definition).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds a column to a table that has rows and views, so that its stored rows differ in length.
+    async fn add_column(&mut self) -> anyhow::Result<()> {
+        let (index, default) =
+            (self.generator.draw_below(TABLES.len() as u32), self.generator.choose_item(&["NULL", "2"]));
+        let relation = &mut self.generator.relations[index as usize];
+        relation.columns.insert(0, Column { sql: "added".to_owned(), column_type: Type::Integer });
+        for statement in ["ALTER TABLE ? ADD COLUMN added int DEFAULT $", "CREATE INDEX ON ? (added)"] {
+            self.pair.execute_on_both(&statement.replace('?', &relation.name).replace('$', default)).await?;
         }
         Ok(())
     }

@@ -181,6 +181,8 @@ impl Generator {
     fn generate_item(&mut self, outer: Scope<'_>) -> Source {
         let relation = if outer.query_depth > 0 && self.draw_chance(25) {
             self.generate_derived_table(outer)
+        } else if self.draw_chance(6) {
+            self.generate_using_join()
         } else if self.draw_chance(4) {
             let row_count = 1 + self.draw_below(2);
             let rows: Vec<String> =
@@ -192,6 +194,14 @@ impl Generator {
             self.relations[index as usize].clone()
         };
         self.alias_relation("", &relation)
+    }
+
+    /// Returns a join whose first column merges the `id` of both inputs.
+    fn generate_using_join(&mut self) -> Relation {
+        let kind = self.choose_item(&["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN", "FULL JOIN"]);
+        let (left, right) = (self.choose_item(&["loads", "stops"]), self.choose_item(&["loads", "lanes"]));
+        let name = format!("(SELECT id AS c0, x.a AS c1, y.s AS c2 FROM {left} AS x {kind} {right} AS y USING (id))");
+        Relation::new_derived(name, &[Type::Integer, Type::Integer, Type::Text], 60)
     }
 
     fn generate_lateral_item(&mut self, outer: Scope<'_>) -> Source {

@@ -2,26 +2,60 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use tidemark_dataflow::Limits;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// The number of rows that one round may process on the calling task, some hundred microseconds of work.
-const INLINE_ROW_COUNT: usize = 4096;
+pub(super) const INLINE_ROW_COUNT: usize = 4096;
+/// How long a step on the pool runs before it lets a waiting one run.
+const TIME_SLICE: Duration = Duration::from_millis(5);
+/// How many steps may have started for each one that runs. Each has a thread and holds memory.
+const STARTED_PER_RUNNING: usize = 8;
 
-/// One permit per pool thread. The pool takes a quarter of the cores, so small queries keep the rest.
-static POOL_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((core_count / 4).max(2))
+/// The pool takes a quarter of the cores, so small queries keep the rest. Its steps take turns, so an
+/// endless query slows the other large ones and does not stop them.
+struct Pool {
+    started_permits: Semaphore,
+    running_permits: Semaphore,
+}
+
+static POOL: LazyLock<Pool> = LazyLock::new(|| {
+    let running_count = (std::thread::available_parallelism().map_or(1, usize::from) / 4).max(1);
+    Pool {
+        started_permits: Semaphore::new(STARTED_PER_RUNNING * running_count),
+        running_permits: Semaphore::new(running_count),
+    }
 });
+
+/// The state of a step on the pool.
+struct PoolTurn {
+    is_canceled: Arc<AtomicBool>,
+    permit: Option<SemaphorePermit<'static>>,
+    started_at: Instant,
+}
+
+impl PoolTurn {
+    /// Returns when the step may continue, and whether its caller still waits for it.
+    fn wait_for_turn(&mut self) -> bool {
+        if self.permit.is_none() || self.started_at.elapsed() >= TIME_SLICE {
+            // The semaphore is fair, so the released permit goes to the step that has waited longest.
+            self.permit = None;
+            self.permit = futures::executor::block_on(POOL.running_permits.acquire()).ok();
+            self.started_at = Instant::now();
+        }
+        !self.is_canceled.load(Ordering::Relaxed)
+    }
+}
 
 /// What the running step may still consume.
 pub(super) struct Budget {
     /// The rows left until the next check.
     remaining_row_count: usize,
-    /// Set on the pool, where it tells whether the caller has dropped the query.
-    is_canceled: Option<Arc<AtomicBool>>,
+    /// `None` on the calling task.
+    turn: Option<PoolTurn>,
     is_exhausted: bool,
 }
 
@@ -41,12 +75,15 @@ impl Budget {
     /// Returns the limits for a dataflow operator that may use what `memory` has left.
     pub(super) fn build_limits(&self, memory: MemoryAccount) -> Limits {
         let memory_limit_bytes = memory.limit_bytes - memory.used_bytes;
-        Limits { memory_limit_bytes, is_cancelled: self.is_canceled.clone().unwrap_or_default() }
+        Limits {
+            memory_limit_bytes,
+            is_cancelled: self.turn.as_ref().map(|turn| turn.is_canceled.clone()).unwrap_or_default(),
+        }
     }
 
     #[cold]
     fn renew_rows(&mut self) -> SqlResult<()> {
-        if self.is_canceled.as_ref().is_some_and(|is_canceled| !is_canceled.load(Ordering::Relaxed)) {
+        if self.turn.as_mut().is_some_and(PoolTurn::wait_for_turn) {
             self.remaining_row_count = INLINE_ROW_COUNT;
             return Ok(());
         }
@@ -88,7 +125,7 @@ fn report_memory_limit(limit_bytes: usize) -> SqlError {
 
 /// Runs `work` on the calling task. Returns `None` if it is too large for that.
 pub(super) fn run_inline(work: impl FnOnce(&mut Budget) -> SqlResult<()>) -> Option<SqlResult<()>> {
-    let mut budget = Budget { remaining_row_count: INLINE_ROW_COUNT, is_canceled: None, is_exhausted: false };
+    let mut budget = Budget { remaining_row_count: INLINE_ROW_COUNT, turn: None, is_exhausted: false };
     let result = work(&mut budget);
     (!budget.is_exhausted).then_some(result)
 }
@@ -106,11 +143,13 @@ pub(super) async fn run_on_pool<T: Send + 'static>(
     work: impl FnOnce(&mut Budget) -> SqlResult<T> + Send + 'static,
 ) -> SqlResult<T> {
     let report = |error: &dyn std::fmt::Display| SqlError::internal(format!("query execution failed: {error}"));
-    let permit = POOL_PERMITS.acquire().await.map_err(|error| report(&error))?;
+    let permit = POOL.started_permits.acquire().await.map_err(|error| report(&error))?;
     let guard = CancelOnDrop(Arc::default());
-    let mut budget = Budget { remaining_row_count: 0, is_canceled: Some(guard.0.clone()), is_exhausted: false };
+    let turn = PoolTurn { is_canceled: guard.0.clone(), permit: None, started_at: Instant::now() };
     let task = tokio::task::spawn_blocking(move || {
         let _permit = permit;
+        let mut budget = Budget { remaining_row_count: 0, turn: Some(turn), is_exhausted: false };
+        budget.renew_rows()?;
         work(&mut budget)
     });
     task.await.map_err(|error| report(&error))?

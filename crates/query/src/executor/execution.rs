@@ -21,7 +21,7 @@ use crate::scalar::is_unbound;
 const OPERATOR_COST_FACTOR: usize = 4;
 
 /// The state of one execution. It borrows nothing, so that it can move to the pool.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Execution {
     /// The statement parameters followed by the context values.
     pub(super) parameters: Row,

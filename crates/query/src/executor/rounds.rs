@@ -5,9 +5,10 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tidemark_dataplane::Peek;
 use tidemark_repr::{Datum, Row, SqlError, SqlResult};
 
-use super::budget::{Budget, run_inline, run_on_pool};
+use super::budget::{Budget, INLINE_ROW_COUNT, run_inline, run_on_pool};
 use super::execution::{ContextCache, Execution, unpack_parameters};
 use super::fetch::{Fetch, concatenate_batches};
 use super::program::Program;
@@ -23,6 +24,17 @@ struct Job<'a> {
 impl<'a> Job<'a> {
     fn list_fetches(&self, round_index: usize) -> &'a [Fetch] {
         self.program.rounds.get(round_index).map_or(&[], |round| &round.fetches)
+    }
+
+    /// Builds the peeks of a fetch with many keys, which must be encoded and sorted.
+    async fn build_peeks_on_pool(&self, round_index: usize, fetch_index: usize) -> SqlResult<Vec<Peek>> {
+        let (program, execution) = (self.program.clone(), self.execution.clone());
+        run_on_pool(move |_| {
+            let (parameters, mut peeks) = (unpack_parameters(&execution.parameters), Vec::new());
+            let fetch = &program.rounds[round_index].fetches[fetch_index];
+            fetch.build_peeks(&parameters, &execution.slots, execution.memory.limit_bytes, &mut peeks).map(|()| peeks)
+        })
+        .await
     }
 
     async fn run_on_pool(&mut self) -> SqlResult<()> {
@@ -152,9 +164,13 @@ async fn run_fetches(
     let mut overlays = Vec::new();
     for (job_index, job) in jobs.iter().enumerate() {
         let parameters = unpack_parameters(&job.execution.parameters);
-        for fetch in job.list_fetches(round_index) {
+        for (fetch_index, fetch) in job.list_fetches(round_index).iter().enumerate() {
             let start = peeks.len();
-            fetch.build_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks)?;
+            if fetch.key_slot.is_some_and(|slot| job.execution.slots[slot].len() > INLINE_ROW_COUNT) {
+                peeks.extend(Box::pin(job.build_peeks_on_pool(round_index, fetch_index)).await?);
+            } else {
+                fetch.build_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks)?;
+            }
             peek_counts.push((peeks.len() - start) as u32);
             if is_recording {
                 transaction.record_fetch(fetch, &parameters, &peeks[start..], context.timestamp);
