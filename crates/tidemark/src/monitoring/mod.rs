@@ -77,6 +77,10 @@ impl Monitor {
             advanced_at: Mutex::new(Instant::now()),
             is_stopping: AtomicBool::new(false),
         });
+        if config.role == Role::Ingest {
+            // An alert on the increase of a counter misses its first event unless the series starts at 0.
+            metrics::counter!("tidemark_log_checkpoint_failures_total").increment(0);
+        }
         let listener =
             tokio::net::TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
         tracing::info!(address = %listener.local_addr()?, "serving HTTP");

@@ -50,7 +50,7 @@ pub struct NodeOptions {
     #[arg(long)]
     pub certificates_dir: Option<PathBuf>,
     /// The cluster of a compute worker. It is created if it does not exist.
-    #[arg(long, default_value = "default")]
+    #[arg(long, default_value = "main")]
     pub cluster: String,
     /// The replication factor of a cluster that this worker creates.
     #[arg(long, default_value_t = 1)]
