@@ -17,7 +17,9 @@ use crate::supervisor::supervise_replica;
 use crate::transport::{Envelope, Reply, Transport};
 use crate::{Error, Group, GroupConfig, GroupId, Result};
 
-const WORKER_THREAD_COUNT: usize = 2;
+/// One commit passes through about ten small tasks. With a second thread, most hops between them wake
+/// that thread, which costs more than the task (journal/log-throughput.md).
+const WORKER_THREAD_COUNT: usize = 1;
 
 /// Returns the current RPC address of a node. It is called for every request, so it must be cheap.
 pub type AddressResolver = Arc<dyn Fn(NodeId) -> Option<String> + Send + Sync>;

@@ -17,7 +17,7 @@ mod replica;
 mod tables;
 mod worker;
 
-use tidemark_rpc::NodeContext;
+use tidemark_rpc::{NodeContext, ThreadPriority};
 
 /// The settings of an ingest worker.
 #[derive(Clone, Debug, clap::Args)]
@@ -33,6 +33,9 @@ pub struct Config {
     /// Writes are refused while this many bytes wait for one log.
     #[arg(long, env = "TIDEMARK_MAX_QUEUED_WRITE_BYTES", default_value_t = 128 << 20)]
     pub max_queued_write_bytes: usize,
+    /// The priority of the threads that validate writes and apply cuts: normal, batch, batch+N or idle.
+    #[arg(long, default_value = "normal")]
+    pub log_thread_priority: ThreadPriority,
     /// The settings of the tables' indexes and history.
     #[command(flatten)]
     pub host: tidemark_dataplane::HostConfig,

@@ -76,6 +76,8 @@ fn build_config(cluster_name: String, options: &GroupOptions) -> openraft::Confi
         election_timeout_min: unit_ms,
         election_timeout_max: 2 * unit_ms,
         heartbeat_interval: unit_ms / 3,
+        // A follower that has just acknowledged entries needs no heartbeat.
+        heartbeat_min_interval: Some(unit_ms / 3),
         // Without it, a leader that can send but not receive blocks elections indefinitely.
         quorum_loss_probe_interval: Some(5 * unit_ms),
         enable_pre_vote: Some(true),

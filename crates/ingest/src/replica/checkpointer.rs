@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use tidemark_rpc::ThreadPriority;
 use tokio::task::JoinSet;
 
 use super::ReplicaContext;
@@ -119,13 +120,24 @@ async fn save_checkpoint(context: &ReplicaContext, checkpoint: PinnedCheckpoint)
         checkpoint.write_to(BufWriter::with_capacity(256 << 10, output))?;
         anyhow::Ok(file)
     };
-    let file = tokio::task::spawn_blocking(write_file).await??;
+    let file = run_in_background(write_file).await??;
     let file_bytes = file.as_file().metadata()?.len();
     context.group.register_snapshot(position, file).await?;
     context.checkpoint_timestamp.send_modify(|latest| *latest = timestamp.max(*latest));
     tracing::info!(log = %context.log, timestamp, file_bytes, elapsed = ?start.elapsed(), "wrote a checkpoint");
     metrics::gauge!("tidemark_log_checkpoint_bytes", "log" => context.log.to_string()).set(file_bytes as f64);
     Ok(file_bytes)
+}
+
+/// Runs `task` on a new thread that never preempts another. A lower share of the processor would stall
+/// the replica whenever the thread is descheduled while it holds a table's read lock.
+async fn run_in_background<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> anyhow::Result<T> {
+    let (sender, result) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
+        ThreadPriority::Batch(0).apply_to_current_thread();
+        sender.send(task()).ok();
+    })?;
+    Ok(result.await?)
 }
 
 struct SyncingWriter<'a> {

@@ -69,6 +69,7 @@ impl ReplicaHandle {
         let (stop_guard, stopped) = oneshot::channel();
         let (runtime, thread_context) = (tokio::runtime::Handle::current(), context.clone());
         let run_thread = move || {
+            thread_context.worker.config.log_thread_priority.apply_to_current_thread();
             let failures = thread_context.worker.failures.clone();
             let run = || runtime.block_on(Replica::new(thread_context, created_at).run(request_receiver));
             let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run));
