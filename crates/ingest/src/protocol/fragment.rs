@@ -73,7 +73,7 @@ mod tests {
 
     fn encode_transaction(batch_id: u32) -> Vec<Bytes> {
         let id = TransactionId { deadline: batch_id.into(), nonce: u128::MAX };
-        encode_batch(&[Record { id, prepared_reads: None, writes: Vec::new() }], batch_id, 8).unwrap()
+        encode_batch(&[Record::new_abort(id)], batch_id, 8).unwrap()
     }
 
     #[test]

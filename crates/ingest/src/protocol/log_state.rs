@@ -12,7 +12,7 @@ use tidemark_repr::{LogPosition, PartitionId, Timestamp};
 use tidemark_rpc::TransactionId;
 use tidemark_rpc::write::PartitionWrites;
 
-use super::Record;
+use super::record::{Record, RecordKind};
 
 /// How long after its deadline the commit timestamp of a transaction is kept for retries.
 const OUTCOME_RETENTION_MS: u64 = 10_000;
@@ -22,7 +22,7 @@ const OUTCOME_RETENTION_MS: u64 = 10_000;
 pub enum Outcome {
     /// It committed at this timestamp.
     Committed(Timestamp),
-    /// Its deadline passed without a commit.
+    /// Its deadline passed without a commit, or its client aborted it.
     Aborted,
     /// Its deadline passed more than the retention period ago.
     Forgotten,
@@ -108,14 +108,15 @@ impl LogState {
         self.timestamp = timestamp;
         self.position = head.or(self.position);
         for record in records {
-            if self.committed.contains_key(&record.id) {
-                continue;
-            } else if record.id.deadline < timestamp {
-                effects.outcomes.push((record.id, Outcome::Aborted));
-            } else if record.prepared_reads.is_some() {
-                self.prepared.insert(record.id, record);
-            } else {
-                self.commit_record(record, &mut effects);
+            let is_live = timestamp <= record.id.deadline;
+            match record.kind {
+                _ if self.committed.contains_key(&record.id) => {}
+                RecordKind::Commit if is_live => self.commit_record(record, &mut effects),
+                RecordKind::Prepare(_) if is_live => drop(self.prepared.insert(record.id, record)),
+                _ => {
+                    self.prepared.remove(&record.id);
+                    effects.outcomes.push((record.id, Outcome::Aborted));
+                }
             }
         }
         for id in decisions {

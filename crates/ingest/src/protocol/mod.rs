@@ -24,6 +24,8 @@ mod record;
 mod sequencer;
 #[cfg(test)]
 mod simulation;
+#[cfg(test)]
+mod tests;
 mod validation;
 
 pub use fragment::{BatchDecoder, encode_batch};

@@ -10,10 +10,21 @@ use tidemark_rpc::write::{PartitionReads, PartitionWrites, Submission, Submissio
 pub struct Record {
     /// The transaction.
     pub id: TransactionId,
-    /// `None` for a single-log transaction. For a prepare, the reads that later leaders protect.
-    pub prepared_reads: Option<Vec<StoredReads>>,
+    /// What the record does to it.
+    pub kind: RecordKind,
     /// The upserts and deletes.
     pub writes: Vec<PartitionWrites>,
+}
+
+/// The kinds of [`Record`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecordKind {
+    /// A single-log transaction.
+    Commit,
+    /// A part of a cross-log transaction, with the reads that later leaders protect.
+    Prepare(Vec<StoredReads>),
+    /// Releases a prepare before its deadline, so that a later leader does not protect it again.
+    Abort,
 }
 
 /// A read set without expressions, which keeps their encoding out of the on-disk format.
@@ -36,6 +47,11 @@ impl StoredReads {
 }
 
 impl Record {
+    /// Builds the record that aborts the prepare `id`.
+    pub fn new_abort(id: TransactionId) -> Self {
+        Self { id, kind: RecordKind::Abort, writes: Vec::new() }
+    }
+
     /// Builds the record of a submission that passed validation.
     pub fn from_submission(submission: &Submission) -> Self {
         let store_reads = |reads: &PartitionReads| StoredReads {
@@ -43,12 +59,11 @@ impl Record {
             keys: (!reads.is_whole && reads.filters.is_empty()).then(|| reads.keys.clone()),
         };
         let request = &submission.request;
-        let is_prepare = submission.kind != SubmissionKind::Commit;
-        Self {
-            id: submission.id,
-            prepared_reads: is_prepare.then(|| request.reads.iter().map(store_reads).collect()),
-            writes: request.writes.clone(),
-        }
+        let kind = match submission.kind {
+            SubmissionKind::Commit => RecordKind::Commit,
+            SubmissionKind::Prepare { .. } => RecordKind::Prepare(request.reads.iter().map(store_reads).collect()),
+        };
+        Self { id: submission.id, kind, writes: request.writes.clone() }
     }
 
     /// Returns the size of the written rows.

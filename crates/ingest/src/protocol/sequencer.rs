@@ -18,6 +18,7 @@ use tidemark_rpc::TransactionId;
 use tidemark_rpc::write::{Submission, SubmissionKind, WriteResponse};
 
 use super::pending::PendingIndex;
+use super::record::{RecordKind, StoredReads};
 use super::validation::has_applied_conflict;
 use super::{LogState, Outcome, Record, TableReader};
 
@@ -45,6 +46,8 @@ enum Phase {
     Appended,
     /// A prepare that is committed at or before this position.
     Prepared(LogPosition),
+    /// A prepare that is released, and whose abort record no applied cut covers.
+    Aborting,
 }
 
 struct Transaction<Responder> {
@@ -52,6 +55,15 @@ struct Transaction<Responder> {
     is_prepare: bool,
     byte_size: usize,
     responders: SmallVec<[Responder; 1]>,
+}
+
+impl<Responder> Transaction<Responder> {
+    fn add_responder(&mut self, responder: Responder, responses: &mut Vec<(Responder, WriteResponse)>) {
+        if self.responders.len() == MAX_RESPONDERS {
+            responses.push((self.responders.remove(0), WriteResponse::Interrupted));
+        }
+        self.responders.push(responder);
+    }
 }
 
 enum Verdict {
@@ -69,6 +81,8 @@ pub struct Sequencer<Responder> {
     ready: VecDeque<Submission>,
     /// Queued submissions that wait for a cut or an abort.
     blocked: Vec<Submission>,
+    /// The aborted prepares whose abort record goes into the next batch.
+    aborts: Vec<TransactionId>,
     /// The size of the transactions in [`Phase::Queued`].
     queued_bytes: usize,
     /// The size of the transactions in [`Phase::Appended`].
@@ -93,6 +107,7 @@ impl<Responder> Sequencer<Responder> {
             pending: PendingIndex::default(),
             ready: VecDeque::new(),
             blocked: Vec::new(),
+            aborts: Vec::new(),
             queued_bytes: 0,
             appended_bytes: 0,
             throttle_error: None,
@@ -107,10 +122,12 @@ impl<Responder> Sequencer<Responder> {
     }
 
     fn inherit_record(&mut self, record: &Record, last_position: LogPosition) {
-        let stored_reads = record.prepared_reads.iter().flatten();
-        let reads: Vec<_> = stored_reads.map(|reads| reads.to_reads()).collect();
+        let (reads, is_prepare) = match &record.kind {
+            RecordKind::Commit => (Vec::new(), false),
+            RecordKind::Prepare(reads) => (reads.iter().map(StoredReads::to_reads).collect(), true),
+            RecordKind::Abort => return self.finish_transaction(record.id, &WriteResponse::Aborted),
+        };
         self.pending.insert_transaction(record.id, &reads, &record.writes);
-        let is_prepare = record.prepared_reads.is_some();
         let transaction = Transaction {
             phase: if is_prepare { Phase::Prepared(last_position) } else { Phase::Appended },
             is_prepare,
@@ -129,10 +146,7 @@ impl<Responder> Sequencer<Responder> {
             if let Phase::Prepared(position) = transaction.phase {
                 return self.responses.push((responder, WriteResponse::Prepared(position)));
             }
-            if transaction.responders.len() == MAX_RESPONDERS {
-                self.responses.push((transaction.responders.remove(0), WriteResponse::Interrupted));
-            }
-            return transaction.responders.push(responder);
+            return transaction.add_responder(responder, &mut self.responses);
         }
         if self.queued_bytes >= self.limits.queued_bytes {
             return self.responses.push((responder, self.build_overload_response()));
@@ -157,22 +171,31 @@ impl<Responder> Sequencer<Responder> {
         WriteResponse::Refused(error.with_hint("Retry later, or partition the table."))
     }
 
-    /// Releases the prepare `id`. Its record stays in the log and expires at its deadline.
-    pub fn abort_prepare(&mut self, id: TransactionId) {
-        let Some(transaction) = self.transactions.get(&id).filter(|found| found.is_prepare) else {
-            return;
+    /// Releases the prepare `id` at once. `responder` is answered when later leaders would release it too.
+    pub fn abort_prepare(&mut self, id: TransactionId, responder: Responder) {
+        let Some(transaction) = self.transactions.get_mut(&id).filter(|found| found.is_prepare) else {
+            return self.responses.push((responder, WriteResponse::Aborted));
         };
-        if transaction.phase == Phase::Queued {
-            self.ready.retain(|submission| submission.id != id);
-            self.blocked.retain(|submission| submission.id != id);
+        transaction.add_responder(responder, &mut self.responses);
+        match transaction.phase {
+            Phase::Aborting => return,
+            Phase::Queued => {
+                self.ready.retain(|submission| submission.id != id);
+                self.blocked.retain(|submission| submission.id != id);
+                self.finish_transaction(id, &WriteResponse::Aborted);
+            }
+            Phase::Appended | Phase::Prepared(_) => {
+                self.set_phase(id, Phase::Aborting);
+                self.pending.remove_transaction(id);
+                self.aborts.push(id);
+            }
         }
-        self.finish_transaction(id, &WriteResponse::Aborted);
         self.unblock_submissions();
     }
 
     /// Validates queued submissions and returns the records of the next batch, if any.
     pub fn take_batch(&mut self, state: &LogState, tables: &impl TableReader) -> Vec<Record> {
-        let mut records = Vec::new();
+        let mut records: Vec<_> = self.aborts.drain(..).map(Record::new_abort).collect();
         let mut batch_bytes = 0;
         while self.appended_bytes < self.limits.uncut_bytes
             && let Some(submission) = self.ready.pop_front()
@@ -260,8 +283,8 @@ impl<Responder> Sequencer<Responder> {
     pub fn record_refusal(&mut self, ids: &[TransactionId], error: SqlError) {
         let response = WriteResponse::Refused(error);
         for &id in ids {
-            // A prepare that was aborted and submitted again may be in the queue or in the log.
-            if self.transactions.get(&id).is_some_and(|found| found.phase == Phase::Appended) {
+            // A late copy of an aborted prepare may have been queued since.
+            if self.transactions.get(&id).is_some_and(|found| found.phase != Phase::Queued) {
                 self.finish_transaction(id, &response);
             }
         }
@@ -295,7 +318,7 @@ impl<Responder> Sequencer<Responder> {
         for transaction in self.transactions.into_values() {
             let response = match transaction.phase {
                 Phase::Queued => WriteResponse::NotLeader,
-                Phase::Appended | Phase::Prepared(_) => WriteResponse::Interrupted,
+                _ => WriteResponse::Interrupted,
             };
             let responders = transaction.responders.into_iter();
             self.responses.extend(responders.map(|responder| (responder, response.clone())));
@@ -325,7 +348,7 @@ impl<Responder> Sequencer<Responder> {
             Phase::Queued => self.queued_bytes -= byte_size,
             Phase::Appended => self.appended_bytes -= byte_size,
             // Counting these would let prepares in two logs wait for each other.
-            Phase::Prepared(_) => {}
+            Phase::Prepared(_) | Phase::Aborting => {}
         }
     }
 

@@ -165,17 +165,13 @@ impl Leadership {
     }
 
     pub fn handle_operation(&mut self, operation: WriteOperation, responder: Responder, state: &LogState) {
-        let response = match (&mut self.phase, operation) {
+        match (&mut self.phase, operation) {
             (Phase::Leading(active), WriteOperation::Submit { term, submission }) if term == active.term.to_u64() => {
-                return active.sequencer.submit(submission, responder, state);
+                active.sequencer.submit(submission, responder, state);
             }
-            (Phase::Leading(active), WriteOperation::Abort(id)) => {
-                active.sequencer.abort_prepare(id);
-                WriteResponse::Aborted
-            }
-            _ => WriteResponse::NotLeader,
-        };
-        responder.send(response).ok();
+            (Phase::Leading(active), WriteOperation::Abort(id)) => active.sequencer.abort_prepare(id, responder),
+            _ => drop(responder.send(WriteResponse::NotLeader)),
+        }
     }
 
     /// Records the `outcomes` of a cut that has been applied to the tables.

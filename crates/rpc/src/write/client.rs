@@ -131,7 +131,7 @@ impl WriteClient {
 
 async fn commit_in_one_log(part: &Part, id: TransactionId, expiry: Instant) -> Result<Timestamp, AttemptError> {
     let submission = Submission { id, kind: SubmissionKind::Commit, request: part.request.clone() };
-    match part.route.deliver(&submission, expiry).await {
+    match part.route.deliver_submission(&submission, expiry).await {
         Delivery::Answered(WriteResponse::Committed(timestamp)) => Ok(timestamp),
         Delivery::Unknown => {
             Err(AttemptError::Failed(CommitError::Unknown(format!("the leader of log {} did not answer", part.log))))
@@ -148,7 +148,7 @@ async fn prepare_part(
     expiry: Instant,
 ) -> Result<(LogId, LogPosition), AttemptError> {
     let submission = Submission { id, kind: SubmissionKind::Prepare { is_blind }, request: part.request.clone() };
-    match part.route.deliver(&submission, expiry).await {
+    match part.route.deliver_submission(&submission, expiry).await {
         Delivery::Answered(WriteResponse::Prepared(position)) => Ok((part.log, position)),
         Delivery::Unknown => Err(AttemptError::Expired),
         delivery => Err(build_attempt_error(delivery, part.log)),

@@ -66,7 +66,7 @@ pub enum WriteOperation {
         submission: Submission,
     },
     /// Releases a prepared transaction that the coordinator will never be asked to commit. The
-    /// response is `Aborted` or `NotLeader`.
+    /// response is `Aborted` once later leaders would release it too.
     Abort(TransactionId),
 }
 

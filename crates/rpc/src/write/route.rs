@@ -67,7 +67,7 @@ impl UnansweredCopies {
     }
 }
 
-/// The result of [`LogRoute::deliver`].
+/// The result of [`LogRoute::deliver_submission`].
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Delivery {
     /// A response that holds for every copy that was sent.
@@ -105,7 +105,11 @@ impl LogRoute {
     }
 
     /// Sends `submission` to each successive leader until one answers or `expiry` passes.
-    pub async fn deliver(&self, submission: &Submission, expiry: Instant) -> Delivery {
+    pub async fn deliver_submission(&self, submission: &Submission, expiry: Instant) -> Delivery {
+        self.deliver_operation(|term| WriteOperation::Submit { term, submission: submission.clone() }, expiry).await
+    }
+
+    async fn deliver_operation(&self, build_operation: impl Fn(u64) -> WriteOperation, expiry: Instant) -> Delivery {
         let state = &self.state;
         let mut unanswered = UnansweredCopies::default();
         while Instant::now() < expiry {
@@ -114,10 +118,9 @@ impl LogRoute {
                 timeout(SEARCH_INTERVAL, state.leader.subscribe().wait_for(Option::is_some)).await.ok();
                 continue;
             };
-            let operation = WriteOperation::Submit { term: leader.term, submission: submission.clone() };
             let result = tokio::select! {
                 biased;
-                result = state.call_node(leader.node, operation) => Some(result),
+                result = state.call_node(leader.node, build_operation(leader.term)) => Some(result),
                 () = state.wait_for_successor(leader, expiry) => None,
             };
             match result {
@@ -133,14 +136,10 @@ impl LogRoute {
         unanswered.latest_term.map_or(Delivery::Undelivered, |_| Delivery::Unknown)
     }
 
-    /// Tells the leader to release the prepare `id`. If that fails, the prepare's deadline does it.
-    pub fn abort_prepare(&self, id: TransactionId) {
-        let state = self.state.clone();
-        if let Some(leader) = *self.state.leader.borrow() {
-            tokio::spawn(async move {
-                timeout(CALL_TIMEOUT, state.call_node(leader.node, WriteOperation::Abort(id))).await.ok();
-            });
-        }
+    /// Releases the prepare `id` in the background. If that fails, the prepare's deadline does it.
+    pub fn abort_prepare(self: &Arc<Self>, id: TransactionId) {
+        let (route, expiry) = (self.clone(), Instant::now() + CALL_TIMEOUT);
+        tokio::spawn(async move { route.deliver_operation(|_| WriteOperation::Abort(id), expiry).await });
     }
 }
 

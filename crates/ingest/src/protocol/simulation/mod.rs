@@ -212,7 +212,7 @@ impl Simulation {
                 let responder = (submission.id, term);
                 sequencer.submit(submission, responder, &replicas[*replica].state);
             }
-            WriteOperation::Abort(id) => sequencer.abort_prepare(id),
+            WriteOperation::Abort(id) => sequencer.abort_prepare(id, (id, *current_term)),
             _ => {}
         }
     }

@@ -1,0 +1,123 @@
+//! Progress and admission, which the simulation's safety checks do not cover.
+
+use std::sync::Arc;
+
+use tidemark_repr::{CollectionId, Datum, Key, LogPosition, PartitionId, Row, SqlState};
+use tidemark_rpc::TransactionId;
+use tidemark_rpc::write::{
+    CommitRequest, PartitionReads, PartitionWrites, Submission, SubmissionKind, UPSERT, WriteResponse,
+};
+
+use super::{AdmissionLimits, LogState, Record, Sequencer};
+use crate::tables::Tables;
+
+const PARTITION: PartitionId = PartitionId { collection: CollectionId(1), index: 0 };
+const DEADLINE: u64 = 1_000;
+const PREPARE: SubmissionKind = SubmissionKind::Prepare { is_blind: false };
+/// Two small transactions fit in the log's uncut part, and three in the queue.
+const LIMITS: AdmissionLimits = AdmissionLimits { batch_bytes: 1 << 20, uncut_bytes: 1_000, queued_bytes: 1_500 };
+
+fn build_id(number: u128) -> TransactionId {
+    TransactionId { deadline: DEADLINE, nonce: number }
+}
+
+/// A leader whose responders are the numbers of the transactions.
+struct Leader {
+    state: LogState,
+    tables: Tables,
+    sequencer: Sequencer<u128>,
+    uncut_records: Vec<Record>,
+}
+
+impl Leader {
+    fn new() -> Self {
+        let state = LogState::new(10);
+        let sequencer = Sequencer::new(LIMITS, &state, &[], LogPosition::default());
+        Self { state, tables: Tables::default(), sequencer, uncut_records: Vec::new() }
+    }
+
+    fn submit(&mut self, number: u128, kind: SubmissionKind, read_key: Option<i64>, written_key: i64) {
+        let read_set =
+            |key| PartitionReads { keys: vec![Key::pack([Datum::Int(key)])], ..PartitionReads::new(PARTITION) };
+        let changes = [(Row::pack([Datum::Int(written_key)]), UPSERT)].into_iter().collect();
+        let writes = vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes }];
+        let request = CommitRequest { read_timestamp: 11, reads: read_key.map(read_set).into_iter().collect(), writes };
+        self.sequencer.submit(
+            Submission { id: build_id(number), kind, request: Arc::new(request) },
+            number,
+            &self.state,
+        );
+    }
+
+    /// Returns the numbers of the appended transactions.
+    fn append_batch(&mut self) -> Vec<u128> {
+        let records = self.sequencer.take_batch(&self.state, &self.tables);
+        self.uncut_records.extend(records.clone());
+        records.iter().map(|record| record.id.nonce).collect()
+    }
+
+    fn apply_cut(&mut self, timestamp: u64) {
+        let effects = self.state.apply_cut(timestamp, None, std::mem::take(&mut self.uncut_records), []);
+        self.sequencer.record_cut(&effects.outcomes);
+    }
+
+    fn start_new_term(&mut self) {
+        self.sequencer = Sequencer::new(LIMITS, &self.state, &self.uncut_records, LogPosition::default());
+    }
+
+    fn take_responses(&mut self) -> Vec<(u128, WriteResponse)> {
+        self.sequencer.drain_responses().collect()
+    }
+}
+
+#[test]
+fn a_blind_write_waits_for_a_protected_read_and_later_readers_conflict_with_it() {
+    let mut leader = Leader::new();
+    leader.submit(1, PREPARE, Some(7), 8);
+    assert_eq!(leader.append_batch(), [1]);
+    leader.start_new_term();
+    leader.submit(2, SubmissionKind::Commit, None, 7);
+    leader.submit(3, SubmissionKind::Commit, None, 9);
+    leader.submit(4, PREPARE, Some(7), 10);
+    assert_eq!(leader.append_batch(), [3]);
+    assert_eq!(leader.take_responses(), [(4, WriteResponse::Conflict)]);
+    leader.apply_cut(DEADLINE);
+    assert_eq!(leader.append_batch(), []);
+    leader.apply_cut(DEADLINE + 2);
+    leader.append_batch();
+    assert_eq!(leader.take_responses(), [(3, WriteResponse::Committed(DEADLINE)), (2, WriteResponse::Aborted)]);
+}
+
+#[test]
+fn an_aborted_prepare_does_not_block_writes_under_a_later_leader() {
+    for is_abort_cut in [false, true] {
+        let mut leader = Leader::new();
+        leader.submit(1, PREPARE, Some(7), 8);
+        leader.append_batch();
+        leader.apply_cut(20);
+        leader.sequencer.abort_prepare(build_id(1), 1);
+        leader.append_batch();
+        assert_eq!(leader.take_responses(), []);
+        if is_abort_cut {
+            leader.apply_cut(30);
+            assert_eq!(leader.take_responses(), [(1, WriteResponse::Aborted), (1, WriteResponse::Aborted)]);
+        }
+        leader.start_new_term();
+        leader.submit(2, SubmissionKind::Commit, Some(8), 7);
+        assert_eq!(leader.append_batch(), [2]);
+    }
+}
+
+#[test]
+fn overload_delays_writers_first_and_then_refuses_them() {
+    let mut leader = Leader::new();
+    for number in 1..=6 {
+        leader.submit(number, SubmissionKind::Commit, None, 0);
+        assert_eq!(leader.append_batch().is_empty(), number > 2);
+    }
+    let responses = leader.take_responses();
+    let [(6, WriteResponse::Refused(error))] = &responses[..] else { panic!("{responses:?}") };
+    assert_eq!(error.state, SqlState::INSUFFICIENT_RESOURCES);
+    leader.apply_cut(20);
+    assert_eq!(leader.append_batch(), [3, 4]);
+}
