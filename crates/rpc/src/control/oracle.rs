@@ -1,11 +1,13 @@
 //! The client of the timestamp oracle.
 //!
-//! One round is in flight at a time and serves every caller that arrived before it was sent. Later
-//! callers wait for the next round, so no answer is older than its request. Every request carries the
-//! highest value that this client knows, which makes a publication and a read the same operation.
+//! A round serves only callers that arrived before it was sent, so no answer is older than its request.
+//! Rounds overlap, so that a caller waits for one round trip and not for two, and a completed round also
+//! answers the callers of earlier ones. Every request carries the highest value that this client knows,
+//! which makes a publication and a read the same operation.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,9 @@ use crate::{Network, RpcError, Sender, Service};
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// A round that is incomplete after one to two of these intervals is sent again.
 const RESEND_INTERVAL: Duration = Duration::from_millis(10);
+/// With two or more rounds in flight, the next one starts no sooner than this after the latest.
+const MIN_ROUND_SPACING: Duration = Duration::from_micros(200);
+const MAX_ROUNDS_IN_FLIGHT: usize = 16;
 /// A register with this many unsent bytes is skipped.
 const MAX_BACKLOG_BYTES: usize = 1 << 16;
 
@@ -30,6 +35,8 @@ pub struct OracleMessage {
 }
 
 struct Round {
+    number: u64,
+    started_at: Instant,
     quorum: QuorumRound,
     callers: Vec<oneshot::Sender<OracleValue>>,
 }
@@ -39,22 +46,30 @@ struct OracleState {
     /// The highest value seen. It names a committed cut.
     highest: OracleValue,
     round_number: u64,
-    round: Option<Round>,
+    /// The rounds in flight, oldest first.
+    rounds: VecDeque<Round>,
     waiting: Vec<oneshot::Sender<OracleValue>>,
 }
 
 impl OracleState {
     fn start_round(&mut self) {
-        if self.round.is_none() && !self.waiting.is_empty() {
+        let is_spaced = || self.rounds.back().is_none_or(|latest| latest.started_at.elapsed() >= MIN_ROUND_SPACING);
+        if !self.waiting.is_empty()
+            && (self.rounds.len() < 2 || self.rounds.len() < MAX_ROUNDS_IN_FLIGHT && is_spaced())
+        {
             self.round_number += 1;
-            let quorum = QuorumRound::new(self.registers.len());
-            self.round = Some(Round { quorum, callers: std::mem::take(&mut self.waiting) });
-            self.send_requests();
+            self.rounds.push_back(Round {
+                number: self.round_number,
+                started_at: Instant::now(),
+                quorum: QuorumRound::new(self.registers.len()),
+                callers: std::mem::take(&mut self.waiting),
+            });
+            self.send_requests(self.round_number);
         }
     }
 
-    fn send_requests(&self) {
-        let request = OracleMessage { round: self.round_number, value: self.highest };
+    fn send_requests(&self, round: u64) {
+        let request = OracleMessage { round, value: self.highest };
         for register in self.registers.iter().flatten() {
             if register.get_queued_bytes() < MAX_BACKLOG_BYTES {
                 register.send(&request).ok();
@@ -64,16 +79,25 @@ impl OracleState {
 
     fn record_reply(&mut self, index: usize, reply: OracleMessage) {
         self.highest = self.highest.max(reply.value);
-        let Some(round) = self.round.as_mut().filter(|_| reply.round == self.round_number) else { return };
-        match round.quorum.record_reply(index, reply.value) {
+        let Some(position) = self.rounds.iter().position(|round| round.number == reply.round) else { return };
+        match self.rounds[position].quorum.record_reply(index, reply.value) {
             QuorumStep::Wait => {}
-            QuorumStep::WriteBack(_) => self.send_requests(),
+            QuorumStep::WriteBack(_) => self.send_requests(reply.round),
             QuorumStep::Done(value) => {
-                for caller in self.round.take().into_iter().flat_map(|round| round.callers) {
+                for caller in self.rounds.drain(..=position).flat_map(|round| round.callers) {
                     caller.send(value).ok();
                 }
-                self.start_round();
             }
+        }
+        self.start_round();
+    }
+
+    /// Repeats the latest round if the oldest is overdue, and forgets cancelled callers.
+    fn resend_stalled_round(&mut self) {
+        if self.rounds.front().is_some_and(|oldest| oldest.started_at.elapsed() >= RESEND_INTERVAL) {
+            self.rounds.iter_mut().for_each(|round| round.callers.retain(|caller| !caller.is_closed()));
+            self.waiting.retain(|caller| !caller.is_closed());
+            self.send_requests(self.round_number);
         }
     }
 }
@@ -89,7 +113,7 @@ impl OracleClient {
             registers: vec![None; coordinator_addresses.len()],
             highest: OracleValue::default(),
             round_number: 0,
-            round: None,
+            rounds: VecDeque::new(),
             waiting: Vec::new(),
         })));
         for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
@@ -132,16 +156,46 @@ impl OracleClient {
 
     /// Repeats a request that a connection lost or a recovering register ignored.
     async fn resend_stalled_rounds(self) {
-        let mut observed_round = 0;
         loop {
             tokio::time::sleep(RESEND_INTERVAL).await;
-            let state = &mut *self.0.lock();
-            if let Some(round) = state.round.as_mut().filter(|_| state.round_number == observed_round) {
-                round.callers.retain(|caller| !caller.is_closed());
-                state.waiting.retain(|caller| !caller.is_closed());
-                state.send_requests();
-            }
-            observed_round = state.round_number;
+            self.0.lock().resend_stalled_round();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_reply(round: u64, timestamp: u64) -> OracleMessage {
+        OracleMessage { round, value: OracleValue { timestamp, metadata_version: 1 } }
+    }
+
+    #[test]
+    fn a_round_answers_earlier_callers_and_never_later_ones() {
+        let mut state = OracleState {
+            registers: vec![None; 3],
+            highest: OracleValue::default(),
+            round_number: 0,
+            rounds: VecDeque::new(),
+            waiting: Vec::new(),
+        };
+        let add_caller = |state: &mut OracleState| {
+            let (caller, result) = oneshot::channel();
+            state.waiting.push(caller);
+            state.start_round();
+            result
+        };
+        let [mut first, mut second] = [(); 2].map(|()| add_caller(&mut state));
+        (0..2).for_each(|register| state.record_reply(register, build_reply(1, 10)));
+        assert_eq!(first.try_recv().unwrap().timestamp, 10);
+        assert!(second.try_recv().is_err());
+
+        let mut third = add_caller(&mut state);
+        state.record_reply(0, build_reply(3, 30));
+        state.record_reply(1, build_reply(3, 20));
+        assert!(second.try_recv().is_err(), "30 is not on a majority yet");
+        state.record_reply(1, build_reply(3, 30));
+        assert_eq!([second.try_recv(), third.try_recv()].map(|value| value.unwrap().timestamp), [30, 30]);
     }
 }
