@@ -24,6 +24,8 @@ pub(super) fn check_size(byte_count: usize, max_bytes: usize) -> SqlResult<()> {
 pub(super) struct PlanEvaluator {
     mfp: Option<MfpEvaluator>,
     reducer: Reducer,
+    /// The input column that a top-k sorts by first, if it is stored in every row.
+    sort_column: Option<usize>,
     max_bytes: usize,
 }
 
@@ -36,10 +38,19 @@ enum ReducerState {
     Aggregate(Box<Aggregation>),
 }
 
+/// A row that this column excludes is not evaluated, so the plan must have no error to raise for it.
+fn find_stored_sort_column(PeekPlan { mfp, reduction }: &PeekPlan) -> Option<usize> {
+    let Reduction::TopK { order, .. } = reduction else { return None };
+    let column = *mfp.projection.get(order.first()?.column)?;
+    (column + mfp.padding.count_columns() < mfp.input_arity && !mfp.list_scalars().any(ScalarExpr::can_fail))
+        .then_some(column)
+}
+
 impl PlanEvaluator {
     pub fn new(plan: Option<PeekPlan>, max_bytes: usize) -> Self {
+        let sort_column = plan.as_ref().and_then(find_stored_sort_column);
         let (mfp, reduction) = plan.map(|plan| (MfpEvaluator::new(plan.mfp), plan.reduction)).unzip();
-        Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), max_bytes }
+        Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), sort_column, max_bytes }
     }
 
     /// Returns how many more rows the result can take, if that is limited.
@@ -55,6 +66,11 @@ impl PlanEvaluator {
         for (mut row, count) in input {
             if self.get_remaining_count() == Some(0) {
                 break;
+            }
+            if let (Some(column), ReducerState::TopK(top)) = (self.sort_column, &self.reducer.0)
+                && top.is_excluded(row.get_datum(column))
+            {
+                continue;
             }
             if let Some(mfp) = &mut self.mfp {
                 let Some(output) = mfp.evaluate(row)? else { continue };
@@ -132,19 +148,35 @@ struct TopK {
     order: Vec<ColumnOrder>,
     limit: usize,
     candidates: Vec<(Key, Row, Diff)>,
-    /// Rows with a greater key cannot be in the result.
-    threshold: Option<Key>,
+    /// Rows with a greater key cannot be in the result. The row has the first sort column alone.
+    threshold: Option<(Key, Row)>,
     byte_count: usize,
     sort_key: KeyPacker,
 }
 
 impl TopK {
+    /// Returns whether a row whose first sort column is `value` cannot be in the result. That decides
+    /// most rows without encoding their key.
+    #[inline]
+    fn is_excluded(&self, value: Datum<'_>) -> bool {
+        let (Some((_, threshold)), Some(order)) = (&self.threshold, self.order.first()) else { return false };
+        match (value, threshold.get_datum(0)) {
+            (Datum::Null, threshold) => !order.nulls_first && !threshold.is_null(),
+            (_, Datum::Null) => order.nulls_first,
+            (value, threshold) if order.descending => value < threshold,
+            (value, threshold) => value > threshold,
+        }
+    }
+
     fn push_row(&mut self, row: &RowRef, count: Diff) -> usize {
+        if count == 0 || self.order.first().is_some_and(|order| self.is_excluded(row.get_datum(order.column))) {
+            return self.byte_count;
+        }
         self.sort_key.clear();
         for order in &self.order {
             self.sort_key.push_ordered(row.get_datum(order.column), order.descending, order.nulls_first);
         }
-        if self.threshold.as_ref().is_none_or(|threshold| self.sort_key.as_bytes() <= threshold.as_bytes()) {
+        if self.threshold.as_ref().is_none_or(|(threshold, _)| self.sort_key.as_bytes() <= threshold.as_bytes()) {
             let candidate = (self.sort_key.finish(), row.to_row(), count);
             self.byte_count += measure_candidate(&candidate);
             self.candidates.push(candidate);
@@ -155,20 +187,22 @@ impl TopK {
         self.byte_count
     }
 
+    /// Keeps the first `limit` candidates, which suffice because each counts at least once.
     fn prune_candidates(&mut self) {
-        self.candidates.sort_unstable();
-        let mut remaining = self.limit;
-        self.candidates.retain_mut(|(_, _, count)| {
-            *count = take_count(&mut remaining, *count);
-            *count > 0
-        });
-        self.threshold = self.candidates.last().filter(|_| remaining == 0).map(|(key, ..)| key.clone());
+        if let Some(last) = self.limit.checked_sub(1) {
+            let (_, (key, row, _), _) = self.candidates.select_nth_unstable(last);
+            let first_value = self.order.first().map(|order| row.get_datum(order.column));
+            self.threshold = Some((key.clone(), Row::pack(first_value)));
+        }
+        self.candidates.truncate(self.limit);
         self.byte_count = self.candidates.iter().map(measure_candidate).sum();
     }
 
     fn finish(&mut self) -> RowBatch {
-        self.prune_candidates();
-        self.candidates.iter().map(|(_, row, count)| (&**row, *count)).collect()
+        self.candidates.sort_unstable();
+        let mut remaining = self.limit;
+        let rows = self.candidates.iter().map(|(_, row, count)| (&**row, take_count(&mut remaining, *count)));
+        rows.take_while(|(_, count)| *count > 0).collect()
     }
 }
 
@@ -256,4 +290,61 @@ fn evaluate_all<'a>(
         output.push(expression.evaluate(columns, arena)?);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use tidemark_expr::Mfp;
+
+    use super::*;
+
+    #[test]
+    fn top_k_equals_a_full_sort() {
+        for seed in 0..200 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let order =
+                [1, 0].map(|column| ColumnOrder { column, descending: random.random(), nulls_first: random.random() });
+            let (limit, value_limit) = (random.random_range(0..90), random.random_range(2..50));
+            let draw_update = |_| {
+                let values = [(); 2].map(|()| Some(random.random_range(0..value_limit)).filter(|value| *value > 0));
+                (values, random.random_range(1..4))
+            };
+            let updates: Vec<([Option<i64>; 2], Diff)> = (0..400).map(draw_update).collect();
+            let pack_row =
+                |values: [Option<i64>; 2]| Row::pack(values.map(|value| value.map_or(Datum::Null, Datum::Int)));
+
+            let plan = PeekPlan {
+                mfp: Mfp::new(2).project([1, 0]),
+                reduction: Reduction::TopK { order: order.into(), limit },
+            };
+            let mut evaluator = PlanEvaluator::new(Some(plan), usize::MAX);
+            evaluator.push_rows(&updates.iter().map(|([a, b], count)| (pack_row([*b, *a]), *count)).collect()).unwrap();
+            let result = evaluator.finish().unwrap();
+            let actual = result.iter().flat_map(|(row, count)| std::iter::repeat_n(row.to_row(), count as usize));
+
+            let mut expected: Vec<_> =
+                updates.iter().flat_map(|(values, count)| std::iter::repeat_n(*values, *count as usize)).collect();
+            expected.sort_by_key(|values| {
+                order.map(|order| match values[order.column] {
+                    None => {
+                        if order.nulls_first {
+                            i64::MIN
+                        } else {
+                            i64::MAX
+                        }
+                    }
+                    Some(value) => {
+                        if order.descending {
+                            -value
+                        } else {
+                            value
+                        }
+                    }
+                })
+            });
+            assert!(actual.eq(expected.into_iter().take(limit).map(pack_row)), "seed {seed}");
+        }
+    }
 }
