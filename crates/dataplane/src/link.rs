@@ -216,7 +216,9 @@ impl<R: Route> LinkPool<R> {
         timestamp: Timestamp,
     ) -> impl Iterator<Item = (ReplicaRank, NodeId)> + 'a {
         let replicas = metadata.get_replicas(partition);
-        let offset = partition.collection.0 as usize + partition.index as usize + self.node_id.0 as usize;
+        // A client reads all tables of a log from one replica, which then sends it one packet per cut.
+        let group = metadata.get_log(partition).map_or(partition.collection.0, |log| log.0);
+        let offset = group as usize + self.node_id.0 as usize;
         replicas.iter().enumerate().map(move |(position, &node)| {
             let upper = summary.get_lagging_upper(partition, node).unwrap_or(Timestamp::MAX);
             let rank = ReplicaRank {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use tidemark_repr::{CollectionId, Timestamp};
+use tidemark_rpc::ThreadPriority;
 use tidemark_sql::catalog::Catalog;
 use tidemark_store::Retention;
 use tidemark_timeline::Compaction;
@@ -22,6 +23,7 @@ const CONTRACT_MARGIN_MS: u64 = 1_000;
 
 pub(super) fn start_thread(host: Weak<HostState>) -> std::io::Result<()> {
     let run_rounds = move || {
+        ThreadPriority::Batch(0).apply_to_current_thread();
         let mut maintenance = Maintenance::default();
         while let Some(host) = host.upgrade() {
             let deadline = Instant::now() + ROUND_INTERVAL;
@@ -93,12 +95,13 @@ impl Maintenance {
     fn compact_replicas(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
         let compaction = host.cluster.compaction.borrow().clone();
         let published = host.cluster.get_published_timestamp();
+        let oldest_read = host.old_reads.update_window(&compaction, published);
         let (mut live_bytes, mut history_bytes, mut oldest_hold) = (0, 0, Timestamp::MAX);
         for replica in replicas {
             replica.remove_cancelled_waiters();
             let contract_ms = self.contracts_ms.get(&replica.id.collection);
             let contract_since = contract_ms.map_or(Timestamp::MAX, |duration| published.saturating_sub(*duration));
-            let retention = self.build_retention(replica, &compaction, contract_since);
+            let retention = self.build_retention(replica, &compaction, contract_since, oldest_read);
             replica.store.compact(&retention);
             let stats = replica.store.get_stats();
             live_bytes += stats.live_bytes;
@@ -115,11 +118,17 @@ impl Maintenance {
         self.enforce_budget(host, history_bytes, oldest_hold, published);
     }
 
-    fn build_retention(&self, replica: &Replica, compaction: &Compaction, contract_since: Timestamp) -> Retention {
+    fn build_retention(
+        &self,
+        replica: &Replica,
+        compaction: &Compaction,
+        contract_since: Timestamp,
+        oldest_read: Timestamp,
+    ) -> Retention {
         let since = compaction.get_since(replica.id.collection);
         let mut retention = Retention {
             since: since.min(replica.find_oldest_stream_hold().unwrap_or(since)),
-            index_since: compaction.index_since,
+            index_since: compaction.index_since.min(oldest_read.max(since)),
             snapshots: compaction.snapshots.clone(),
         };
         self.budget.apply_revocations(&mut retention, contract_since);

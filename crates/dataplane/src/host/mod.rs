@@ -2,6 +2,7 @@
 
 mod budget;
 mod maintenance;
+mod old_reads;
 mod replica;
 mod scan_pool;
 
@@ -12,14 +13,15 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
-use tidemark_rpc::{Connection, Listener, Message, Service, serve_requests};
+use tidemark_rpc::{Connection, Listener, Message, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Partition};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 
 pub(crate) use replica::{Refusal, Replica, StreamHold};
-pub(crate) use scan_pool::ScanPool;
+pub(crate) use scan_pool::{ScanPool, Urgency};
 
+use self::old_reads::OldReads;
 use crate::{ClusterView, PartitionStatus, peek, stream};
 
 /// A request for an unknown partition waits this long for it, because a client can learn of a
@@ -54,6 +56,7 @@ pub(crate) struct HostState {
     pub replicas: ArcSwap<HashMap<PartitionId, Arc<Replica>>>,
     pub scan_pool: ScanPool,
     pub parking_slots: Arc<Semaphore>,
+    pub old_reads: OldReads,
     has_registered: Notify,
     is_over_budget: AtomicBool,
 }
@@ -94,8 +97,9 @@ impl PartitionHost {
         let state = Arc::new(HostState {
             cluster: cluster.into(),
             replicas: ArcSwap::default(),
-            scan_pool: ScanPool::new(config.scan_threads),
+            scan_pool: ScanPool::start(config.scan_threads)?,
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
+            old_reads: OldReads::default(),
             has_registered: Notify::new(),
             is_over_budget: AtomicBool::new(false),
             config,
@@ -199,10 +203,11 @@ impl HostedPartition {
         self.replica.store.apply_upserts(timestamp, changes);
     }
 
-    /// Declares the times below `upper` complete, wakes the parked peeks, and evaluates and queues the
-    /// new updates for every stream on the calling thread.
+    /// Declares the times below `upper` complete, wakes the parked peeks, and evaluates and sends the
+    /// new updates for every stream on the calling thread. Advance several partitions inside one
+    /// [`batch_writes`] to share the system calls.
     pub fn advance_upper(&self, upper: Timestamp) {
-        self.replica.advance_upper(upper);
+        batch_writes(|| self.replica.advance_upper(upper));
     }
 
     /// While set, a request below the since is retried by its client instead of failing, because

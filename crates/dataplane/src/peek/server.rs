@@ -16,12 +16,14 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::evaluate::{PlanEvaluator, check_size};
 use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse};
-use crate::host::{HostState, Refusal, Replica};
+use crate::host::{HostState, Refusal, Replica, Urgency};
 
 /// The most index entries that one peek reads at a time, and on a network thread.
 const CHUNK_ENTRY_COUNT: usize = 512;
 /// A peek with a limit reads at least this many entries at a time.
 const MIN_CHUNK_ENTRY_COUNT: usize = 8;
+/// A scan that needs more time slices than this continues in the background.
+const INTERACTIVE_SLICE_COUNT: usize = 2;
 const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(25);
 /// No request is read while the client leaves this much of its responses unread.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -86,6 +88,7 @@ fn serve_request(
     timestamp: Timestamp,
     peeks: Vec<(u32, Peek)>,
 ) -> Option<impl Future<Output = u64> + use<>> {
+    host.old_reads.record_read(timestamp);
     let replicas = host.replicas.load();
     let (mut outcomes, mut deferred) = (Vec::with_capacity(peeks.len()), Vec::new());
     for (index, peek) in peeks {
@@ -182,7 +185,7 @@ async fn finish_peek(
     mut progress: Progress,
     report_progress: impl Fn(),
 ) -> Result<Outcome, Refusal> {
-    let mut reported_at = Instant::now();
+    let (mut reported_at, mut slice_count) = (Instant::now(), 0);
     loop {
         progress = match progress {
             Progress::Finished(outcome) => return Ok(outcome),
@@ -192,7 +195,10 @@ async fn finish_peek(
                 start_peek(&replica, timestamp, peek)
             }
             Progress::Scanning(job) => {
-                let mut job = host.scan_pool.run_slice(job, |job| job.run_step()).await;
+                slice_count += 1;
+                let urgency =
+                    if slice_count <= INTERACTIVE_SLICE_COUNT { Urgency::Interactive } else { Urgency::Background };
+                let mut job = host.scan_pool.run_slice(urgency, job, |job| job.run_step()).await;
                 if reported_at.elapsed() >= PROGRESS_REPORT_INTERVAL {
                     reported_at = Instant::now();
                     report_progress();

@@ -28,6 +28,7 @@ struct ClientState {
 impl ClientState {
     fn check_consumers(&self, consumers: &[Arc<Consumer>]) {
         let context = CheckContext {
+            node_id: self.cluster.node_id,
             links: &self.links,
             next_stream_id: &self.next_stream_id,
             metadata: self.cluster.get_metadata(),

@@ -7,7 +7,7 @@ use std::task::Waker;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_repr::{NodeId, Timestamp};
-use tidemark_rpc::control::Metadata;
+use tidemark_rpc::control::{Metadata, Role};
 use tidemark_timeline::FrontierSummary;
 
 use super::merger::Merger;
@@ -30,6 +30,7 @@ const SWITCH_LAG_MS: u64 = 200;
 
 /// What the checks of all consumers share in one round.
 pub(super) struct CheckContext<'a> {
+    pub node_id: NodeId,
     pub links: &'a LinkPool<StreamRoute>,
     pub next_stream_id: &'a AtomicU64,
     pub metadata: Arc<Metadata>,
@@ -219,6 +220,9 @@ impl ConsumerState {
         self.merger.discard_partial_snapshot(index);
         let (source, start) = (self.sources[index].description.clone(), self.merger.get_resume_point(index));
         let route = StreamRoute { consumer: consumer.clone(), index };
+        if context.metadata.get_node(context.node_id).is_some_and(|node| node.role == Role::Frontend) {
+            link.send(&StreamRequest::AllowDelay);
+        }
         let is_open = link.open_route(id, route, &StreamRequest::Open { id, source, start, credit_bytes }).is_ok();
         self.sources[index].attempt =
             Some(Attempt { id, link, credit_bytes, silent_check_count: 0, link_response_count: 0 });

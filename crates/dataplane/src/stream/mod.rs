@@ -124,6 +124,8 @@ pub(crate) enum StreamRequest {
         start: StreamStart,
         credit_bytes: i64,
     },
+    /// The consumers of this connection can deliver nothing before it is published, so writes may wait.
+    AllowDelay,
     Grant {
         id: u64,
         credit_bytes: i64,

@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
@@ -19,12 +20,15 @@ use tokio::task::AbortHandle;
 use super::fanout::{LiveStream, OpenStream};
 use super::transformer::BatchTransformer;
 use super::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
-use crate::host::{HostState, Refusal, Replica, StreamHold};
+use crate::host::{HostState, Refusal, Replica, StreamHold, Urgency};
 
 /// The target size of a snapshot chunk, and of the changelog that one catch-up message covers.
 const CHUNK_BYTES: usize = 256 << 10;
 /// Less input than this is transformed on the network thread.
 const INLINE_BYTES: usize = 32 << 10;
+
+/// The views of a worker finish a cut at different times; this delay gathers their messages.
+const SUBSCRIBER_WRITE_DELAY: Duration = Duration::from_millis(4);
 
 /// Ends a stream when it is dropped.
 struct StreamGuard {
@@ -63,6 +67,7 @@ pub(crate) async fn serve_connection(
                 });
                 streams.insert(id, StreamGuard { stream, task: task.abort_handle() });
             }
+            StreamRequest::AllowDelay => sender.set_write_delay(SUBSCRIBER_WRITE_DELAY),
             StreamRequest::Grant { id, credit_bytes } => {
                 if let Some(StreamGuard { stream, .. }) = streams.get(&id) {
                     stream.credit_bytes.fetch_add(credit_bytes, Ordering::AcqRel);
@@ -147,7 +152,7 @@ impl StreamTask<'_> {
         while !job.scan.is_exhausted() {
             self.wait_for_credit().await;
             self.hold.renew(as_of);
-            job = self.host.scan_pool.run_slice(job, |job| job.run_step()).await;
+            job = self.host.scan_pool.run_slice(Urgency::Background, job, |job| job.run_step()).await;
             let batch =
                 UpdateBatch { timestamp: as_of, rows: job.rows.finish(), errors: std::mem::take(&mut job.errors) };
             self.stream.consume_credit(measure_credit_bytes(std::slice::from_ref(&batch)));
@@ -169,7 +174,7 @@ impl StreamTask<'_> {
             if is_inline {
                 job.run_step();
             } else {
-                job = self.host.scan_pool.run_slice(job, |job| job.run_step()).await;
+                job = self.host.scan_pool.run_slice(Urgency::Background, job, |job| job.run_step()).await;
             }
         }
         self.send_advance(job.outputs, changes.upper);

@@ -87,9 +87,11 @@ impl Socket {
         Ok(postcard::from_bytes(&body)?)
     }
 
-    fn into_connection<Out: Message, In: Message>(self) -> Connection<Out, In> {
-        let outbox = Arc::new(Outbox::default());
-        (Sender::spawn(outbox.clone(), self.writer), Receiver::new(outbox, self.reader))
+    fn into_connection<Out: Message, In: Message>(self, service: Service) -> Connection<Out, In> {
+        let labels = [("service", format!("{service:?}"))];
+        let outbox = Arc::new(Outbox::new(self.writer, metrics::counter!("tidemark_rpc_sent_bytes_total", &labels)));
+        let received_bytes = metrics::counter!("tidemark_rpc_received_bytes_total", &labels);
+        (Sender::spawn(outbox.clone()), Receiver::new(outbox, self.reader, received_bytes))
     }
 }
 
@@ -139,7 +141,7 @@ impl Network {
     pub fn listen<Out: Message, In: Message>(&self, service: Service) -> Listener<Out, In> {
         let (sender, sockets) = mpsc::channel(ACCEPT_BACKLOG);
         self.0.services.lock().insert(service, sender);
-        Listener { sockets, message_types: PhantomData }
+        Listener { service, sockets, message_types: PhantomData }
     }
 
     /// Opens a connection to `service` at `address`, within 2 s.
@@ -149,7 +151,7 @@ impl Network {
         service: Service,
     ) -> Result<Connection<Out, In>, RpcError> {
         match tokio::time::timeout(HANDSHAKE_TIMEOUT, self.dial(address, service)).await {
-            Ok(Ok(socket)) => Ok(socket.into_connection()),
+            Ok(Ok(socket)) => Ok(socket.into_connection(service)),
             Ok(Err(error)) => Err(RpcError::NotSent(format!("{address}: {error:#}"))),
             Err(_) => Err(RpcError::NotSent(format!("{address}: no handshake within {HANDSHAKE_TIMEOUT:?}"))),
         }
@@ -251,6 +253,7 @@ async fn accept_connections(listener: TcpListener, state: Weak<NetworkState>) {
 
 /// The incoming connections of one service.
 pub struct Listener<Out, In> {
+    service: Service,
     sockets: mpsc::Receiver<Socket>,
     message_types: PhantomData<fn(Out) -> In>,
 }
@@ -258,6 +261,6 @@ pub struct Listener<Out, In> {
 impl<Out: Message, In: Message> Listener<Out, In> {
     /// Waits for a connection. Returns `None` once the network is dropped. Cancel safe.
     pub async fn accept(&mut self) -> Option<Connection<Out, In>> {
-        self.sockets.recv().await.map(Socket::into_connection)
+        self.sockets.recv().await.map(|socket| socket.into_connection(self.service))
     }
 }

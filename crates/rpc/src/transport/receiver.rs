@@ -24,6 +24,7 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 pub struct Receiver<T> {
     stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
     buffer: BytesMut,
+    received_bytes: metrics::Counter,
     outbox: Arc<Outbox>,
     closed: Pin<Box<dyn Future<Output = ()> + Send + Sync>>,
     failure: Option<RpcError>,
@@ -33,13 +34,18 @@ pub struct Receiver<T> {
 }
 
 impl<T: DeserializeOwned> Receiver<T> {
-    pub(super) fn new(outbox: Arc<Outbox>, stream: Box<dyn AsyncRead + Unpin + Send + Sync>) -> Self {
+    pub(super) fn new(
+        outbox: Arc<Outbox>,
+        stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
+        received_bytes: metrics::Counter,
+    ) -> Self {
         let mut silence_check = tokio::time::interval(SILENCE_CHECK_INTERVAL);
         silence_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let watched = outbox.clone();
         Self {
             stream,
             buffer: BytesMut::new(),
+            received_bytes,
             outbox,
             closed: Box::pin(async move { watched.wait_until_closed().await }),
             failure: None,
@@ -60,7 +66,8 @@ impl<T: DeserializeOwned> Receiver<T> {
                 biased;
                 result = self.stream.read_buf(&mut self.buffer) => match result {
                     Ok(0) => "closed by the peer".to_owned(),
-                    Ok(_) => {
+                    Ok(byte_count) => {
+                        self.received_bytes.increment(byte_count as u64);
                         self.silent_check_count = 0;
                         continue;
                     }

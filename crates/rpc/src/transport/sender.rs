@@ -1,7 +1,14 @@
 //! The sending half of a connection.
+//!
+//! Frames are appended to a buffer. Whoever takes the [`Writer`] out of the queue writes them: usually
+//! the connection's task, or the sending thread itself at the end of [`batch_writes`]. There is one
+//! writer, so bytes leave in order.
 
+use std::cell::RefCell;
 use std::marker::PhantomData;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,29 +24,103 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A write buffer above this capacity is freed when its connection is idle.
 const RETAINED_BUFFER_BYTES: usize = 1 << 18;
 
+/// This much queued data is written without waiting for [`Sender::set_write_delay`].
+const MAX_DELAYED_BYTES: usize = 1 << 16;
+
+struct Writer {
+    stream: Box<dyn AsyncWrite + Unpin + Send + Sync>,
+    /// Bytes that precede the queue's buffer.
+    buffer: Vec<u8>,
+    /// Whether `stream` may hold back bytes, as TLS does.
+    needs_flush: bool,
+}
+
+impl Writer {
+    /// Writes as much as the socket takes at once. An error is left for the task to encounter.
+    fn write_without_waiting(&mut self) {
+        let context = &mut Context::from_waker(Waker::noop());
+        if let Poll::Ready(Ok(byte_count)) = Pin::new(&mut self.stream).poll_write(context, &self.buffer) {
+            self.buffer.drain(..byte_count);
+        }
+        self.needs_flush =
+            !self.buffer.is_empty() || !matches!(Pin::new(&mut self.stream).poll_flush(context), Poll::Ready(Ok(())));
+    }
+}
+
 #[derive(Default)]
 struct Queue {
     buffer: Vec<u8>,
+    /// `None` while someone writes, and after the connection has ended.
+    writer: Option<Writer>,
     writing_bytes: usize,
+    write_delay: Duration,
+    /// Whether the task has been told of `buffer`, or is writing and will see it.
+    is_task_notified: bool,
+    /// Whether the end of some [`batch_writes`] will write `buffer`.
+    is_batched: bool,
+    has_sent_since_heartbeat: bool,
     is_closed: bool,
     is_finished: bool,
 }
 
+impl Queue {
+    /// Takes the writer with the next bytes, if it is free and there is work for it.
+    fn take_writer(&mut self) -> Option<Writer> {
+        let mut writer = self.writer.take_if(|writer| writer.needs_flush || !self.buffer.is_empty())?;
+        if writer.buffer.is_empty() {
+            std::mem::swap(&mut self.buffer, &mut writer.buffer);
+        }
+        self.writing_bytes = writer.buffer.len();
+        self.has_sent_since_heartbeat = true;
+        Some(writer)
+    }
+
+    /// Returns whether work is left.
+    fn return_writer(&mut self, writer: Writer) -> bool {
+        let has_work = writer.needs_flush || !self.buffer.is_empty() || self.is_finished;
+        self.writing_bytes = writer.buffer.len();
+        self.writer = Some(writer).filter(|_| !self.is_closed);
+        has_work
+    }
+
+    fn queue_heartbeat_if_idle(&mut self) {
+        if !std::mem::take(&mut self.has_sent_since_heartbeat)
+            && let Some(writer) = &mut self.writer
+        {
+            writer.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+            self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+            self.buffer.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
+        }
+    }
+}
+
 /// State shared by the senders, the writer task and the receiver of one connection.
-#[derive(Default)]
 pub(super) struct Outbox {
     queue: Mutex<Queue>,
+    sent_bytes: metrics::Counter,
     has_data: Notify,
     has_drained: Notify,
     has_closed: Notify,
 }
 
 impl Outbox {
+    pub(super) fn new(stream: Box<dyn AsyncWrite + Unpin + Send + Sync>, sent_bytes: metrics::Counter) -> Self {
+        let writer = Some(Writer { stream, buffer: Vec::new(), needs_flush: false });
+        Self {
+            queue: Mutex::new(Queue { writer, has_sent_since_heartbeat: true, ..Queue::default() }),
+            sent_bytes,
+            has_data: Notify::new(),
+            has_drained: Notify::new(),
+            has_closed: Notify::new(),
+        }
+    }
+
     pub(super) fn close(&self) {
         let mut queue = self.queue.lock();
         queue.is_closed = true;
         queue.buffer = Vec::new();
-        drop(queue);
+        let writer = queue.writer.take();
+        drop((queue, writer));
         self.has_drained.notify_waiters();
         self.has_closed.notify_waiters();
     }
@@ -51,41 +132,89 @@ impl Outbox {
         }
     }
 
-    async fn write_frames(&self, stream: &mut (impl AsyncWrite + Unpin)) -> std::io::Result<()> {
-        let mut buffer = Vec::new();
+    async fn write_frames(&self) -> std::io::Result<()> {
         let mut heartbeat = tokio::time::interval(HEARTBEAT_INTERVAL);
         heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut has_written = true;
         loop {
-            let is_finished = {
+            let (writer, is_finished) = {
                 let mut queue = self.queue.lock();
-                std::mem::swap(&mut queue.buffer, &mut buffer);
-                queue.writing_bytes = buffer.len();
-                queue.is_finished
+                let writer = queue.take_writer();
+                queue.is_task_notified = writer.is_some();
+                let is_finished = writer.is_none() && queue.is_finished;
+                (if is_finished { queue.writer.take() } else { writer }, is_finished)
             };
-            self.has_drained.notify_waiters();
-            if !buffer.is_empty() {
-                stream.write_all(&buffer).await?;
-                stream.flush().await?;
-                buffer.clear();
-                has_written = true;
-                continue;
-            }
-            if is_finished {
-                return stream.shutdown().await;
-            }
-            tokio::select! {
-                biased;
-                () = self.has_data.notified() => {}
-                _ = heartbeat.tick() => if !std::mem::take(&mut has_written) {
-                    buffer.shrink_to(RETAINED_BUFFER_BYTES);
-                    let mut queue = self.queue.lock();
-                    queue.buffer.shrink_to(RETAINED_BUFFER_BYTES);
-                    queue.buffer.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
+            match writer {
+                Some(mut writer) if is_finished => return writer.stream.shutdown().await,
+                Some(writer) => self.write_buffer(writer).await?,
+                None => tokio::select! {
+                    biased;
+                    () = self.has_data.notified() => self.wait_for_write_delay().await,
+                    _ = heartbeat.tick() => self.queue.lock().queue_heartbeat_if_idle(),
                 },
             }
         }
     }
+
+    async fn wait_for_write_delay(&self) {
+        let delay = Some(self.queue.lock())
+            .filter(|queue| queue.buffer.len() < MAX_DELAYED_BYTES)
+            .map(|queue| queue.write_delay);
+        if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    async fn write_buffer(&self, mut writer: Writer) -> std::io::Result<()> {
+        writer.stream.write_all(&writer.buffer).await?;
+        writer.stream.flush().await?;
+        self.sent_bytes.increment(writer.buffer.len() as u64);
+        writer.buffer.clear();
+        writer.needs_flush = false;
+        self.queue.lock().return_writer(writer);
+        self.has_drained.notify_waiters();
+        Ok(())
+    }
+
+    /// Writes the queued frames on the calling thread, and leaves to the task what would block.
+    fn write_batch(&self) {
+        let mut queue = self.queue.lock();
+        queue.is_batched = false;
+        // A busy writer is returned by someone who then checks the buffer.
+        let Some(mut writer) = queue.take_writer() else { return };
+        drop(queue);
+        let byte_count = writer.buffer.len();
+        writer.write_without_waiting();
+        self.sent_bytes.increment((byte_count - writer.buffer.len()) as u64);
+        if self.queue.lock().return_writer(writer) {
+            self.has_data.notify_one();
+        }
+        self.has_drained.notify_waiters();
+    }
+}
+
+thread_local! {
+    /// The connections that the current [`batch_writes`] has sent to; `None` outside of it.
+    static BATCH: RefCell<Option<Vec<Arc<Outbox>>>> = const { RefCell::new(None) };
+}
+
+/// Runs `send_messages`, and then writes what it sent with one system call per connection, on the
+/// calling thread. That saves waking the runtime from a thread outside it. Calls may nest.
+pub fn batch_writes<T>(send_messages: impl FnOnce() -> T) -> T {
+    struct WriteOnDrop;
+
+    impl Drop for WriteOnDrop {
+        fn drop(&mut self) {
+            BATCH.take().into_iter().flatten().for_each(|outbox| outbox.write_batch());
+        }
+    }
+
+    let _outermost = BATCH.with_borrow_mut(|batch| {
+        batch.is_none().then(|| {
+            *batch = Some(Vec::new());
+            WriteOnDrop
+        })
+    });
+    send_messages()
 }
 
 /// Ends the connection, after the queued frames, when the last sender is dropped.
@@ -95,6 +224,22 @@ impl Drop for FinishOnDrop {
     fn drop(&mut self) {
         self.0.queue.lock().is_finished = true;
         self.0.has_data.notify_one();
+    }
+}
+
+/// Closes the connection if its task fails or is dropped with the runtime.
+struct CloseOnDrop(Option<Arc<Outbox>>);
+
+impl CloseOnDrop {
+    /// Leaves the receiving half open, after the sending half has finished.
+    fn keep_open(&mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|outbox| outbox.close());
     }
 }
 
@@ -141,17 +286,17 @@ impl<T> Clone for Sender<T> {
 }
 
 impl<T: Serialize> Sender<T> {
-    pub(super) fn spawn(outbox: Arc<Outbox>, mut stream: impl AsyncWrite + Unpin + Send + 'static) -> Self {
+    pub(super) fn spawn(outbox: Arc<Outbox>) -> Self {
         let sender = Self(Arc::new(FinishOnDrop(outbox.clone())), PhantomData);
+        let mut task = CloseOnDrop(Some(outbox.clone()));
         tokio::spawn(async move {
-            let result = tokio::select! {
+            tokio::select! {
                 biased;
-                result = outbox.write_frames(&mut stream) => result,
-                () = outbox.wait_until_closed() => Ok(()),
-            };
-            if let Err(error) = result {
-                tracing::debug!(%error, "write failed");
-                outbox.close();
+                result = outbox.write_frames() => match result {
+                    Ok(()) => task.keep_open(),
+                    Err(error) => tracing::debug!(%error, "write failed"),
+                },
+                () = outbox.wait_until_closed() => {}
             }
         });
         sender
@@ -176,7 +321,6 @@ impl<T: Serialize> Sender<T> {
         if queue.is_closed {
             return Err(RpcError::NotSent("the connection is closed".into()));
         }
-        let is_writer_idle = queue.buffer.is_empty() && queue.writing_bytes == 0;
         append(&mut queue.buffer)?;
         let queued_bytes = queue.buffer.len();
         if queued_bytes > MAX_FRAME_BYTES {
@@ -186,11 +330,21 @@ impl<T: Serialize> Sender<T> {
             outbox.close();
             return Err(RpcError::NotSent(format!("{queued_bytes} bytes are queued; the limit is {MAX_FRAME_BYTES}")));
         }
-        drop(queue);
-        if is_writer_idle {
+        if queue.write_delay.is_zero() && BATCH.with_borrow(Option::is_some) {
+            if !std::mem::replace(&mut queue.is_batched, true) {
+                BATCH.with_borrow_mut(|batch| batch.iter_mut().for_each(|batch| batch.push(outbox.clone())));
+            }
+        } else if !std::mem::replace(&mut queue.is_task_notified, true) {
+            drop(queue);
             outbox.has_data.notify_one();
         }
         Ok(())
+    }
+
+    /// Makes an idle connection wait for `delay` before it writes, so that more messages share a system
+    /// call. It suits messages that are not urgent.
+    pub fn set_write_delay(&self, delay: Duration) {
+        self.0.0.queue.lock().write_delay = delay;
     }
 
     /// Returns the number of bytes that the socket has not accepted yet.

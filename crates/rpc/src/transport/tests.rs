@@ -21,6 +21,35 @@ async fn messages_arrive_in_order_and_queued_ones_precede_the_close() {
     assert!(matches!(receiver.receive().await, Err(RpcError::Disconnected(_))));
 }
 
+/// Large messages fill the socket, so writes alternate between the threads and the connection's task.
+#[tokio::test]
+async fn batched_and_unbatched_sends_from_several_threads_keep_their_order() {
+    const MESSAGE_COUNT: usize = 3000;
+    let (server, client) = (bind_network("a", "d").await, bind_network("b", "d").await);
+    let mut listener = server.listen::<(), (usize, usize, String)>(Service::Stream);
+    let (sender, _receiver) = client.connect::<_, ()>(server.get_address(), Service::Stream).await.unwrap();
+    for thread in 0..3usize {
+        let sender = sender.clone();
+        let send_message = move |index: usize| {
+            sender.send(&(thread, index, "x".repeat(if index % 500 == 7 { 3 << 20 } else { 10 }))).unwrap();
+        };
+        std::thread::spawn(move || {
+            for index in (0..MESSAGE_COUNT).step_by(3) {
+                let send_messages = || (index..index + 3).for_each(&send_message);
+                if thread == 0 { send_messages() } else { batch_writes(|| batch_writes(send_messages)) }
+            }
+        });
+    }
+    drop(sender);
+    let (_sender, mut receiver) = listener.accept().await.unwrap();
+    let mut received_counts = [0; 3];
+    while let Ok((thread, index, _)) = receiver.receive().await {
+        assert_eq!(index, received_counts[thread]);
+        received_counts[thread] += 1;
+    }
+    assert_eq!(received_counts, [MESSAGE_COUNT; 3]);
+}
+
 #[tokio::test]
 async fn another_deployment_is_refused_by_name() {
     let (server, client) = (bind_network("a", "blue").await, bind_network("b", "green").await);
