@@ -52,7 +52,6 @@ impl Declared {
             "anynonarray" => Self::NonArray,
             "anyelement" => Self::Element,
             "anyarray" => Self::Array,
-            "mz_timestamp" => Self::Exact(ScalarType::MzTimestamp),
             _ => Self::Exact(ScalarType::from_name(name)?),
         })
     }
@@ -160,7 +159,12 @@ pub(crate) fn select_overload<'a, T>(
     arguments: &[ScalarType],
     is_operator: bool,
 ) -> Result<Candidate<'a, T>, Mismatch> {
-    let arguments: Vec<ScalarType> = arguments.iter().map(|argument| argument.without_modifier()).collect();
+    // Outside comparisons, `mz_now()` is a `bigint`.
+    let normalize = |argument: &ScalarType| match argument {
+        ScalarType::MzTimestamp => ScalarType::Int8,
+        other => other.without_modifier(),
+    };
+    let arguments: Vec<ScalarType> = arguments.iter().map(normalize).collect();
     let mut candidates: Vec<Candidate<'a, T>> = (overloads.into_iter())
         .filter_map(|(signature, payload)| Some((signature, payload, signature.instantiate(&arguments)?)))
         .collect();

@@ -114,7 +114,7 @@ pub(crate) enum Show {
 #[derive(Clone, Debug)]
 pub(crate) enum Ddl {
     CreateTable(CreateTable),
-    CreateView(CreateView),
+    CreateView(Box<CreateView>),
     CreateIndex {
         name: Option<String>,
         on: ObjectName,

@@ -99,7 +99,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply_operator(&mut self, operator: &str, operands: Vec<Typed>) -> SqlResult<Typed> {
-        let resolution = resolve_operator(operator, &list_types(&operands), self.context.time_zone)?;
+        let types = list_types(&operands);
+        let resolution =
+            resolve_operator(operator, &types, self.context.time_zone).map_err(|error| match types[..] {
+                [ScalarType::MzTimestamp, ScalarType::Interval] => error.with_hint(
+                    "Add the interval to the other operand, as in mz_now() < scanned_at + INTERVAL '15 minutes'.",
+                ),
+                _ => error,
+            })?;
         self.apply_resolution(resolution, operands)
     }
 

@@ -138,7 +138,7 @@ impl Parser<'_> {
         if !(is_materialized && self.accept_all(&["with", "data"])) && self.accept("with") {
             return Err(self.build_unsupported_error("CREATE VIEW ... WITH"));
         }
-        Ok(Ddl::CreateView(CreateView {
+        Ok(Ddl::CreateView(Box::new(CreateView {
             name,
             columns,
             is_materialized,
@@ -148,7 +148,7 @@ impl Parser<'_> {
             retain_history_ms,
             query: *query,
             query_sql: query_sql.to_owned(),
-        }))
+        })))
     }
 
     fn parse_create_index(&mut self, if_not_exists: bool) -> SqlResult<Ddl> {

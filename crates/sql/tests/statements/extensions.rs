@@ -143,6 +143,16 @@ fn now_in_a_materialized_view_is_refused_with_a_hint() {
 }
 
 #[test]
+fn arithmetic_treats_mz_now_as_a_bigint() {
+    let mut session = Session::new();
+    let columns =
+        session.bind_statement("SELECT mz_now(), mz_now() - 1000, abs(mz_now()), max(mz_now())").columns.unwrap();
+    assert!(columns.iter().all(|column| column.scalar_type == ScalarType::Int8), "{columns:?}");
+    let error = session.assert_error("SELECT mz_now() - INTERVAL '1h'", "42883", "bigint - interval");
+    assert!(error.hint.as_ref().unwrap().contains("other operand"));
+}
+
+#[test]
 fn unsupported_sql_names_the_construct() {
     let mut session = Session::new();
     for (text, construct) in [
