@@ -20,6 +20,10 @@ pub struct Config {
     /// A file with the password of the role `postgres`. It applies until ALTER ROLE sets one.
     #[arg(long)]
     pub superuser_password_file: Option<PathBuf>,
+    /// The threads that serve short reads. By default there are as many as --threads, whose threads
+    /// serve writes, subscriptions and large results.
+    #[arg(long)]
+    pub session_threads: Option<std::num::NonZeroUsize>,
     /// The largest number of sessions. Superusers may open 8 more.
     #[arg(long, default_value_t = 20_000)]
     pub max_connections: usize,

@@ -16,6 +16,7 @@ use crate::security::scram::{Exchange, MECHANISM, Verifier};
 use crate::server::Frontend;
 use crate::session::Session;
 use crate::settings::Values;
+use crate::threads::SessionThread;
 
 /// Each of the two phases, encryption and authentication, must finish within this time.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -27,7 +28,12 @@ const RESERVED_CONNECTION_COUNT: usize = 8;
 const EXTENSION_PREFIX: &str = "_pq_.";
 
 /// Performs the handshake. Returns `None` after a cancel request or a refusal.
-pub async fn open_session(frontend: Arc<Frontend>, stream: TcpStream, peer: SocketAddr) -> Option<Box<Session>> {
+pub async fn open_session(
+    frontend: Arc<Frontend>,
+    thread: Arc<SessionThread>,
+    stream: TcpStream,
+    peer: SocketAddr,
+) -> Option<Box<Session>> {
     let negotiation = timeout(HANDSHAKE_TIMEOUT, negotiate_encryption(&frontend, Socket::new(stream))).await;
     let (socket, is_encrypted, request) = negotiation.ok()?.ok()?;
     let mut handshake = Handshake { frontend: &frontend, socket, output: Output::default(), peer, is_encrypted };
@@ -48,7 +54,7 @@ pub async fn open_session(frontend: Arc<Frontend>, stream: TcpStream, peer: Sock
     match result {
         Ok((registration, values, floor)) => {
             socket.set_max_frame_bytes(frontend.config.max_copy_bytes.max(frontend.config.max_statement_bytes));
-            Some(Box::new(Session::new(frontend, Connection::new(socket, output, registration), values, floor)))
+            Some(Box::new(Session::new(frontend, thread, Connection::new(socket, output, registration), values, floor)))
         }
         Err(error) => {
             if error.state != SqlState::CONNECTION_FAILURE {

@@ -21,25 +21,13 @@ mod settings;
 mod statement;
 mod subscribe;
 mod template;
+mod threads;
 
 pub use config::Config;
 pub use handle::FrontendHandle;
 pub use security::tls::load_acceptor;
-pub use server::{run, start};
+pub use server::start;
 use tidemark_repr::{SqlError, SqlState};
-
-/// Work on more input than this would delay the other sessions of its runtime thread.
-const MAX_INLINE_WORK_BYTES: usize = 128 << 10;
-
-/// Runs `work` on `input_bytes` of input. For a large input, other tasks first move off this thread.
-fn run_computation<T>(input_bytes: usize, work: impl FnOnce() -> T) -> T {
-    use tokio::runtime::{Handle, RuntimeFlavor};
-    if input_bytes > MAX_INLINE_WORK_BYTES && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
-        tokio::task::block_in_place(work)
-    } else {
-        work()
-    }
-}
 
 /// Returns the 54000 error for a `subject` that exceeds `limit_name`.
 fn build_limit_error(subject: &str, limit_name: &str, limit: usize) -> SqlError {

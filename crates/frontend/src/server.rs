@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::activity::SessionRegistry;
 use crate::security::Security;
 use crate::statement::StatementCache;
+use crate::threads::{SessionThread, spawn_movable};
 use crate::{Config, FrontendHandle, handshake};
 
 /// The connections that may be in their handshake at once. Others wait in the listen backlog.
@@ -36,6 +37,7 @@ pub struct Frontend {
     pub sessions: Arc<SessionRegistry>,
     pub statements: StatementCache,
     pub reads: ReadCoordinator,
+    /// Serves sessions while they run on the shared runtime.
     pub source: ClusterSource,
     pub streams: StreamClient,
     pub workers: IntrospectionClient,
@@ -44,12 +46,6 @@ pub struct Frontend {
     pub read_seconds: metrics::Histogram,
     /// The time from sending a commit to its publication.
     pub commit_seconds: metrics::Histogram,
-}
-
-/// Serves SQL until the runtime stops.
-pub async fn run(node: NodeContext, config: Config) -> anyhow::Result<()> {
-    start(node, config).await?;
-    std::future::pending().await
 }
 
 /// Starts serving SQL on the current runtime, and returns once the listener is bound.
@@ -72,21 +68,24 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         node,
     });
     tracing::info!(address = %listener.local_addr()?, "serving SQL");
-    let listener_task = tokio::spawn(accept_clients(frontend.clone(), listener)).abort_handle();
+    let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+    let thread_count = frontend.config.session_threads.map_or(worker_count, usize::from);
+    let threads = (0..thread_count).map(|_| SessionThread::start(&frontend).map(Arc::new));
+    let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;
+    let listener_task = tokio::spawn(accept_clients(frontend.clone(), threads, listener)).abort_handle();
     Ok(FrontendHandle { frontend, listener_task })
 }
 
-async fn accept_clients(frontend: Arc<Frontend>, listener: TcpListener) {
+async fn accept_clients(frontend: Arc<Frontend>, threads: Vec<Arc<SessionThread>>, listener: TcpListener) {
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
-        match listener.accept().await {
+        // Each session owns one reference to its thread.
+        let Some(thread) = threads.iter().min_by_key(|thread| Arc::strong_count(thread)) else { return };
+        match accept_client(&listener, thread).await {
             Ok((stream, peer)) => {
-                if let Err(error) = configure_stream(&stream) {
-                    tracing::debug!(%peer, %error, "cannot set the socket options of a client");
-                }
-                let frontend = frontend.clone();
-                tokio::spawn(async move {
-                    let session = Box::pin(handshake::open_session(frontend, stream, peer)).await;
+                let handshake = Box::pin(handshake::open_session(frontend.clone(), thread.clone(), stream, peer));
+                spawn_movable(async move {
+                    let session = handshake.await;
                     drop(permit);
                     if let Some(session) = session {
                         session.run().await;
@@ -99,6 +98,14 @@ async fn accept_clients(frontend: Arc<Frontend>, listener: TcpListener) {
             }
         }
     }
+}
+
+async fn accept_client(listener: &TcpListener, thread: &SessionThread) -> std::io::Result<(TcpStream, SocketAddr)> {
+    let (stream, peer) = listener.accept().await?;
+    if let Err(error) = configure_stream(&stream) {
+        tracing::debug!(%peer, %error, "cannot set the socket options of a client");
+    }
+    Ok((thread.register_stream(stream)?, peer))
 }
 
 fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {

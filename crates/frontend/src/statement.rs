@@ -15,8 +15,8 @@ use tidemark_sql::plan::{
 };
 use tidemark_sql::{BindContext, BoundStatement, Catalog, CatalogOp, ItemKind, Plan, Statement};
 
-use crate::run_computation;
 use crate::security::hash_passwords;
+use crate::threads::run_computation;
 
 /// The total size of the cached SQL strings. Their plans take about a hundred times as much memory.
 const CACHE_TEXT_BYTES: u64 = 4 << 20;

@@ -190,6 +190,8 @@ async fn stale_modes_read_a_lagging_view_without_going_below_the_floor() {
         "CREATE MATERIALIZED VIEW total_load IN CLUSTER cluster_1 AS SELECT sum(pallets) AS pallets FROM site_load";
     query_rows(&writer, &format!("{SCHEMA}; {view}; INSERT INTO docks VALUES (1, 'north', 1)")).await;
     let floor = query_integer(&reader, "SELECT mz_now() FROM total_load").await;
+    let upper_sql = format!("SELECT upper > {floor} FROM tidemark.frontiers WHERE name = 'total_load'");
+    wait_until_rows(&reader, &upper_sql, &["t"]).await;
     cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
     query_rows(&writer, "UPDATE docks SET pallets = 2").await;
     wait_until_rows(

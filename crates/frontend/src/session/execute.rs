@@ -71,6 +71,9 @@ impl Session {
             (portal.prepared, portal.parameters) = self.bind_arguments(name, arguments, &portal.parameters)?;
         }
         let (prepared, parameters) = (portal.prepared.as_ref(), &portal.parameters);
+        if !matches!(&prepared.compiled.action, Action::Select(select) if select.is_deferrable()) {
+            self.thread.move_to_shared_runtime().await;
+        }
         match &prepared.compiled.action {
             Action::Empty => self.connection.output.write_signal(Signal::EmptyQuery),
             Action::Select(_) | Action::Subscribe(_) => return self.open_rows(prepared, parameters).await.map(Some),

@@ -31,10 +31,12 @@ use crate::protocol::{Frame, Request, Severity, TransactionStatus};
 use crate::server::Frontend;
 use crate::settings::{Settings, Values};
 use crate::statement::Compiled;
+use crate::threads::SessionThread;
 
 /// The state of one connection.
 pub struct Session {
     frontend: Arc<Frontend>,
+    thread: Arc<SessionThread>,
     connection: Connection,
     settings: Settings,
     timeline: SessionTimeline,
@@ -51,9 +53,16 @@ pub struct Session {
 
 impl Session {
     /// Creates the session of a client that connected at `read_timestamp`.
-    pub fn new(frontend: Arc<Frontend>, connection: Connection, values: Values, read_timestamp: Timestamp) -> Self {
+    pub fn new(
+        frontend: Arc<Frontend>,
+        thread: Arc<SessionThread>,
+        connection: Connection,
+        values: Values,
+        read_timestamp: Timestamp,
+    ) -> Self {
         Self {
             frontend,
+            thread,
             connection,
             timeline: SessionTimeline::new(read_timestamp, values.min_timestamp),
             settings: Settings::new(values),
@@ -80,6 +89,7 @@ impl Session {
         self.send_ready().await?;
         loop {
             let frame = self.receive_frame().await?;
+            self.thread.prepare_computation(frame.body.len()).await;
             self.connection.restart_timeout(self.settings.statement_timeout);
             match frame.tag {
                 b'X' => return Ok(()),
@@ -163,7 +173,11 @@ impl Session {
         }
         self.connection.output.write_ready(status);
         self.update_idle_timeout();
-        self.connection.flush().await
+        self.connection.flush().await?;
+        if status == TransactionStatus::Idle {
+            self.thread.move_to_session_thread().await;
+        }
+        Ok(())
     }
 
     /// Sends `error` and fails the transaction. Returns the error if it ends the session.

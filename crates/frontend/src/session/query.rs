@@ -19,6 +19,9 @@ use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
 use crate::subscribe::{Subscription, SubscriptionRequest};
 
+/// Estimates the size of a result from its row count.
+const TYPICAL_ROW_BYTES: usize = 64;
+
 /// The rows of the system relations that a statement reads, by name.
 pub type SystemRows = Vec<(String, Vec<Row>)>;
 
@@ -68,8 +71,12 @@ impl Session {
             })
             .collect();
         let context = build_statement_context(&self.frontend, snapshot, &[], &values, system_rows, &report);
-        let outcome = self.connection.wait_for(work.execute_queries(&queries, &context, &self.frontend.source)).await;
-        outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, &report))])
+        let source = if self.thread.is_current() { &self.thread.source } else { &self.frontend.source };
+        let outcome = self.connection.wait_for(work.execute_queries(&queries, &context, source)).await;
+        let results = outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, &report))]);
+        let row_count: usize = results.iter().flatten().map(Vec::len).sum();
+        self.thread.prepare_computation(row_count * TYPICAL_ROW_BYTES).await;
+        results
     }
 
     /// Starts the query or the subscription of `prepared`, which may be inside `COPY TO` or `DECLARE`.

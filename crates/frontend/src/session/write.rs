@@ -17,10 +17,11 @@ use super::portal::{CommandTag, RowSource};
 use super::prepare::Prepared;
 use super::query::{add_wait_cause, build_statement_context};
 use super::transaction::Block;
+use crate::build_limit_error;
 use crate::copy::{CopyInput, decode_rows, get_wire_format, resolve_encoding};
 use crate::protocol::{Request, build_violation};
 use crate::statement::Action;
-use crate::{build_limit_error, run_computation};
+use crate::threads::run_computation;
 
 /// An autocommit statement that still conflicts after this time fails with 40001.
 const MAX_RETRY_TIME: Duration = Duration::from_secs(60);

@@ -21,8 +21,8 @@ use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
 use self::envelope::Envelope;
 use self::sequencer::Sequencer;
-use crate::run_computation;
 use crate::server::Frontend;
+use crate::threads::run_computation;
 
 /// The values that a subscription starts from.
 pub struct SubscriptionRequest<'a> {

@@ -69,6 +69,12 @@ impl ReadCoordinator {
         coordinator
     }
 
+    /// Returns a coordinator that shares the holds, and asks the oracle over connections of its own,
+    /// which run on the current runtime.
+    pub fn clone_with_own_oracle(&self, network: &Network) -> Self {
+        Self { oracle: OracleClient::start(network, self.control.get_coordinator_addresses()), ..self.clone() }
+    }
+
     /// Returns the oracle's read timestamp, as strict reads require: it reflects every write that was
     /// acknowledged before this call. Concurrent calls share a round trip. It waits for as long as no
     /// majority of the coordinators answers; cancel it by dropping the future.

@@ -1,0 +1,159 @@
+//! The threads on which sessions run.
+//!
+//! A session belongs to one [`SessionThread`]: a single-threaded runtime with its own connections to
+//! the oracle and the workers. A short read therefore stays on one core from its request to its
+//! response, and wakes no other thread of this process.
+//!
+//! Nothing may compute for long there. Before a session does bulk work it calls
+//! [`move_to_shared_runtime`], and its task continues on the node's multi-threaded runtime until the
+//! transaction ends. Its socket stays registered where it was, which is valid because every poll
+//! replaces the waker. `journal/session-threads.md` has the measurements.
+
+use std::cell::Cell;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use futures::future::BoxFuture;
+use tidemark_dataplane::PeekClient;
+use tidemark_query::ClusterSource;
+use tidemark_rpc::ReadCoordinator;
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Handle, RuntimeFlavor};
+use tokio::sync::oneshot;
+
+use crate::server::Frontend;
+
+/// The binder's nesting limit is sized for this stack.
+const THREAD_STACK_BYTES: usize = 32 << 20;
+/// Work on more input than this would delay the other sessions of a session thread.
+const MAX_SESSION_THREAD_WORK_BYTES: usize = 32 << 10;
+/// Work on more input than this would delay the other tasks of a thread of the shared runtime.
+const MAX_SHARED_THREAD_WORK_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// The runtime to which the task that is being polled asks to move.
+    static DESTINATION: Cell<Option<Handle>> = const { Cell::new(None) };
+}
+
+/// One thread for sessions, which stops when this is dropped.
+pub struct SessionThread {
+    pub reads: ReadCoordinator,
+    pub source: ClusterSource,
+    runtime: Handle,
+    shared_runtime: Handle,
+    _stop: oneshot::Sender<()>,
+}
+
+impl SessionThread {
+    /// Starts a thread. The current runtime becomes its shared runtime.
+    pub fn start(frontend: &Frontend) -> std::io::Result<Self> {
+        let shared_runtime = Handle::current();
+        let runtime = Builder::new_current_thread().enable_all().thread_stack_size(THREAD_STACK_BYTES).build()?;
+        let (stop, stopped) = oneshot::channel();
+        let handle = runtime.handle().clone();
+        let thread = std::thread::Builder::new().name("session".into()).stack_size(THREAD_STACK_BYTES);
+        thread.spawn(move || runtime.block_on(stopped))?;
+        let _context = handle.enter();
+        Ok(Self {
+            reads: frontend.reads.clone_with_own_oracle(&frontend.node.network),
+            source: frontend.source.clone_with_peek_client(PeekClient::new(&frontend.node)),
+            runtime: handle.clone(),
+            shared_runtime,
+            _stop: stop,
+        })
+    }
+
+    /// Makes this thread watch `stream` for readiness.
+    pub fn register_stream(&self, stream: TcpStream) -> std::io::Result<TcpStream> {
+        let stream = stream.into_std()?;
+        let _context = self.runtime.enter();
+        TcpStream::from_std(stream)
+    }
+
+    /// Returns whether the caller runs on this thread.
+    pub fn is_current(&self) -> bool {
+        Handle::current().id() == self.runtime.id()
+    }
+
+    /// Continues the calling session on the shared runtime.
+    pub async fn move_to_shared_runtime(&self) {
+        move_task(&self.shared_runtime).await;
+    }
+
+    /// Continues the calling session on the shared runtime if it is about to process a large input.
+    pub async fn prepare_computation(&self, input_bytes: usize) {
+        if input_bytes > MAX_SESSION_THREAD_WORK_BYTES {
+            self.move_to_shared_runtime().await;
+        }
+    }
+
+    /// Continues the calling session on this thread.
+    pub async fn move_to_session_thread(&self) {
+        move_task(&self.runtime).await;
+    }
+}
+
+/// Runs `work` on `input_bytes` of input. For a very large input, the other tasks of a thread of the
+/// shared runtime first move off it.
+pub fn run_computation<T>(input_bytes: usize, work: impl FnOnce() -> T) -> T {
+    if input_bytes > MAX_SHARED_THREAD_WORK_BYTES && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+        tokio::task::block_in_place(work)
+    } else {
+        work()
+    }
+}
+
+/// Spawns `future` on the current runtime as a task that can move to another.
+pub fn spawn_movable(future: impl Future<Output = ()> + Send + 'static) {
+    tokio::spawn(MovableTask(Some(Box::pin(future))));
+}
+
+/// Returns on `destination`. Only a task of [`spawn_movable`] may call it.
+async fn move_task(destination: &Handle) {
+    let mut is_requested = false;
+    std::future::poll_fn(|_| {
+        if std::mem::replace(&mut is_requested, true) || Handle::current().id() == destination.id() {
+            return Poll::Ready(());
+        }
+        DESTINATION.set(Some(destination.clone()));
+        Poll::Pending
+    })
+    .await;
+}
+
+/// A future that is spawned again wherever it asks to move.
+struct MovableTask(Option<BoxFuture<'static, ()>>);
+
+impl Future for MovableTask {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        if self.0.as_mut().is_none_or(|future| future.as_mut().poll(context).is_ready()) {
+            return Poll::Ready(());
+        }
+        let Some(destination) = DESTINATION.take() else { return Poll::Pending };
+        destination.spawn(Self(self.0.take()));
+        Poll::Ready(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn task_continues_on_each_destination() {
+        let runtimes = ["first", "second"]
+            .map(|name| Builder::new_multi_thread().worker_threads(1).thread_name(name).build().unwrap());
+        let handles = runtimes.each_ref().map(|runtime| runtime.handle().clone());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let _context = runtimes[0].enter();
+        spawn_movable(async move {
+            for index in [0, 1, 1, 0] {
+                move_task(&handles[index]).await;
+                sender.send(std::thread::current().name().unwrap().to_owned()).unwrap();
+            }
+        });
+        assert_eq!(receiver.iter().collect::<Vec<_>>(), ["first", "second", "second", "first"]);
+    }
+}
