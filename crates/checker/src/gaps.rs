@@ -13,6 +13,8 @@ pub enum Probe {
     UnreplicatedViewRead,
     /// Blind writes, with one session for each log.
     Write,
+    /// The session of [`Self::Write`] with the shortest gap. It shows whether all logs stalled.
+    LeastAffectedWrite,
     /// Progress rows of a table.
     TableProgress,
     /// Progress rows of a view on the replicated cluster.
@@ -23,11 +25,12 @@ pub enum Probe {
 
 impl Probe {
     /// All probes, in the order of [`Gaps`].
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::TableRead,
         Self::ReplicatedViewRead,
         Self::UnreplicatedViewRead,
         Self::Write,
+        Self::LeastAffectedWrite,
         Self::TableProgress,
         Self::ReplicatedViewProgress,
         Self::UnreplicatedViewProgress,
@@ -48,8 +51,8 @@ pub fn find_longest_gap(successes: &[Duration], start: Duration, end: Duration) 
 /// Formats a Markdown table in milliseconds, with one row for each label.
 pub fn format_gap_table(title: &str, rows: impl IntoIterator<Item = (String, Gaps)>) -> String {
     let mut table = format!(
-        "| {title} | Read table | Read RF 2 view | Read RF 1 view | Write | Progress, table | Progress, RF 2 \
-         | Progress, RF 1 |\n|---|{}\n",
+        "| {title} | Read table | Read RF 2 view | Read RF 1 view | Write, worst log | Write, best log \
+         | Progress, table | Progress, RF 2 | Progress, RF 1 |\n|---|{}\n",
         "--:|".repeat(Probe::ALL.len())
     );
     for (label, gaps) in rows {

@@ -19,17 +19,20 @@ pub enum Table {
     Partitioned,
     /// In the default log.
     Unpartitioned,
+    /// In the default log, and seldom written.
+    Quiet,
 }
 
 impl Table {
-    /// Both tables.
-    pub const ALL: [Self; 2] = [Self::Partitioned, Self::Unpartitioned];
+    /// All tables.
+    pub const ALL: [Self; 3] = [Self::Partitioned, Self::Unpartitioned, Self::Quiet];
 
     /// Returns the SQL name.
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Partitioned => "partitioned",
             Self::Unpartitioned => "unpartitioned",
+            Self::Quiet => "quiet",
         }
     }
 }
@@ -52,23 +55,26 @@ pub enum Relation {
     Table(Table),
     /// An aggregate of the partitioned table, on the replicated cluster.
     Totals,
-    /// A join of both tables, on the unreplicated cluster.
+    /// A join of the partitioned and the unpartitioned table, on the unreplicated cluster.
     Pairs,
     /// The three largest [`Self::Totals`]: a view on a view of another cluster.
     Leaders,
     /// An aggregate of a large constant table, on the unreplicated cluster. It makes hydration slow.
     Backlog,
+    /// A copy of the quiet table, on the unreplicated cluster. While it lags, it is often still current.
+    QuietCopy,
 }
 
 impl Relation {
-    /// All relations, each after its inputs.
-    pub const ALL: [Self; 6] = [
+    /// All relations that sessions read, each after its inputs.
+    pub const ALL: [Self; 7] = [
         Self::Table(Table::Partitioned),
         Self::Table(Table::Unpartitioned),
         Self::Totals,
         Self::Pairs,
         Self::Leaders,
         Self::Backlog,
+        Self::QuietCopy,
     ];
 
     /// Returns the SQL name.
@@ -79,6 +85,7 @@ impl Relation {
             Self::Pairs => "pairs",
             Self::Leaders => "leaders",
             Self::Backlog => "backlog",
+            Self::QuietCopy => "quiet_copy",
         }
     }
 
@@ -94,6 +101,7 @@ impl Relation {
                 "SELECT p.bucket, p.id, p.version + u.version AS version, p.amount - u.amount AS amount \
                  FROM partitioned p JOIN unpartitioned u ON p.bucket = u.bucket AND p.id = u.id"
             }
+            Self::QuietCopy => "SELECT * FROM quiet",
             Self::Leaders => "SELECT * FROM totals ORDER BY amount DESC, bucket LIMIT 3",
             Self::Backlog => {
                 "SELECT bucket, count(*) AS row_count, min(id) AS first_id, max(id) AS last_id \
@@ -189,6 +197,9 @@ impl Model {
                 let mut totals = self.evaluate_query(&Query::for_relation(Relation::Totals), timestamp);
                 totals.sort_by_key(|row| (-row[3], row[0]));
                 totals.into_iter().take(3).filter(|row| buckets.contains(&row[0])).collect()
+            }
+            Relation::QuietCopy => {
+                buckets.flat_map(|bucket| self.scan_bucket(Table::Quiet, bucket, timestamp)).collect()
             }
             Relation::Backlog => buckets.filter_map(|bucket| self.compute_backlog(bucket)).collect(),
         };

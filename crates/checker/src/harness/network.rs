@@ -63,7 +63,7 @@ impl Network {
         for node in 0..node_count {
             let listener = TcpListener::bind(network.get_address(node, PROXY_PORT)).await?;
             let target = network.get_address(node, NODE_PORT);
-            network.proxies.spawn(serve_proxy(listener, node, target, network.conditions.subscribe()));
+            network.proxies.spawn(serve_proxy(listener, subnet, node, target, network.conditions.subscribe()));
         }
         Ok(network)
     }
@@ -85,10 +85,21 @@ impl Network {
     }
 }
 
-async fn serve_proxy(listener: TcpListener, node: usize, target: SocketAddr, conditions: Conditions) {
+async fn serve_proxy(
+    listener: TcpListener,
+    own_subnet: [u8; 2],
+    node: usize,
+    target: SocketAddr,
+    conditions: Conditions,
+) {
     let mut connections = JoinSet::new();
     while let Ok((stream, SocketAddr::V4(source))) = listener.accept().await {
-        let dialer = usize::from(source.ip().octets()[3].wrapping_sub(1));
+        // A connection from outside the subnet would be attributed to the wrong node, so it is closed.
+        let [_, subnet @ .., host] = source.ip().octets();
+        if subnet != own_subnet {
+            continue;
+        }
+        let dialer = usize::from(host.wrapping_sub(1));
         connections.spawn(forward_connection(stream, (dialer, node), target, conditions.clone()));
         while connections.try_join_next().is_some() {}
     }

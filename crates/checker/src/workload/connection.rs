@@ -4,11 +4,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::SinkExt;
+use futures::{SinkExt, TryStreamExt};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::task::AbortHandle;
 use tokio_postgres::config::SslMode;
-use tokio_postgres::{Client, SimpleQueryMessage};
+use tokio_postgres::{Client, SimpleQueryMessage, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -140,6 +140,22 @@ impl Connection {
     /// Runs `sql` and discards its rows.
     pub async fn execute_sql(&self, sql: &str) -> Result<(), Failure> {
         await_response(self.timeout, self.client.batch_execute(sql)).await
+    }
+
+    /// Prepares `sql` in the extended protocol.
+    pub async fn prepare_sql(&self, sql: &str) -> Result<Statement, Failure> {
+        await_response(self.timeout, self.client.prepare(sql)).await
+    }
+
+    /// Runs `statement`, which returns `N` columns of `bigint`. Concurrent calls form a pipeline.
+    pub async fn query_prepared<const N: usize>(
+        &self,
+        statement: &Statement,
+        parameters: &[i64],
+    ) -> Result<Vec<[i64; N]>, Failure> {
+        let request = async { self.client.query_raw(statement, parameters).await?.try_collect::<Vec<_>>().await };
+        let rows = await_response(self.timeout, request).await?;
+        Ok(rows.iter().map(|row| std::array::from_fn(|index| row.get(index))).collect())
     }
 
     /// Runs a `COPY FROM STDIN` statement with `input`.

@@ -126,9 +126,13 @@ impl Workload {
     pub fn measure_gaps(&self, start: Duration) -> Gaps {
         let successes = self.recorder.successes.lock();
         let (end, activities) = (self.get_elapsed(), list_activities());
-        Probe::ALL.map(|probe| {
-            let sessions = activities.iter().zip(successes.iter()).filter(|(item, _)| item.1 == Some(probe));
-            sessions.map(|(_, times)| find_longest_gap(times, start, end)).max().unwrap_or_default()
+        let list_gaps = |probe| {
+            let sessions = activities.iter().zip(successes.iter()).filter(move |(item, _)| item.1 == Some(probe));
+            sessions.map(|(_, times)| find_longest_gap(times, start, end))
+        };
+        Probe::ALL.map(|probe| match probe {
+            Probe::LeastAffectedWrite => list_gaps(Probe::Write).min().unwrap_or_default(),
+            _ => list_gaps(probe).max().unwrap_or_default(),
         })
     }
 

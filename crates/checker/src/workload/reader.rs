@@ -9,6 +9,7 @@ use super::session::Session;
 use crate::history::{Promise, ReadMode, Snapshot};
 use crate::model::{BUCKET_COUNT, Query, Relation, Row, Table};
 
+const PIPELINES_PER_PREPARATION: usize = 20;
 pub const UNDEFINED_TABLE: &str = "42P01";
 
 async fn query_sorted_rows(connection: &Connection, sql: &str) -> Result<Vec<Row>, Failure> {
@@ -47,13 +48,19 @@ impl Session {
 
     pub async fn probe_relations(&mut self, connection: &Connection, relations: &[Relation]) -> Result<(), Failure> {
         let relation = relations[self.operation_count % relations.len()];
-        self.read_in_autocommit(connection, relation, relation.get_name()).await?;
+        self.read_in_autocommit(connection, relation, relation.get_name(), ReadMode::Strict).await?;
         self.record_success();
         Ok(())
     }
 
     /// Reads the rows of `name`, which is defined as `relation`, and the timestamp in one statement.
-    async fn read_in_autocommit(&self, connection: &Connection, relation: Relation, name: &str) -> Result<(), Failure> {
+    async fn read_in_autocommit(
+        &self,
+        connection: &Connection,
+        relation: Relation,
+        name: &str,
+        mode: ReadMode,
+    ) -> Result<(), Failure> {
         let sql = format!("SELECT mz_now()::bigint, * FROM {name} UNION ALL SELECT mz_now()::bigint, -1, 0, 0, 0");
         let (span, rows) = self.measure_span(connection.query_integers::<5>(&sql)).await;
         let mut rows = rows?;
@@ -66,7 +73,7 @@ impl Session {
         }
         let rows = rows[1..].iter().map(|&[_, row @ ..]| row).collect();
         let results = vec![(Query::for_relation(relation), rows)];
-        self.record_snapshot(Snapshot { span, mode: ReadMode::Strict, timestamp, results });
+        self.record_snapshot(Snapshot { span, mode, timestamp, results });
         Ok(())
     }
 
@@ -78,6 +85,10 @@ impl Session {
     ) -> Result<(), Failure> {
         let mode = if level == "strict serializable" { ReadMode::Strict } else { ReadMode::Stale };
         connection.execute_sql(&format!("SET transaction_isolation = '{level}'")).await?;
+        if self.random.random_bool(0.3) {
+            let relation = self.choose_query().relation;
+            self.read_in_autocommit(connection, relation, relation.get_name(), mode).await?;
+        }
         let mut snapshot = self.begin_snapshot(connection, "BEGIN READ ONLY", mode).await?;
         let result = async {
             for _ in 0..4 {
@@ -96,6 +107,42 @@ impl Session {
         }
         self.record_success();
         self.should_reconnect = self.random.random_bool(0.05);
+        Ok(())
+    }
+
+    /// Sends whole transactions of prepared lookups by bucket, each as one pipeline.
+    pub async fn read_pipelines(&mut self, connection: &Connection, relations: &[Relation]) -> Result<(), Failure> {
+        let begin = connection.prepare_sql("BEGIN READ ONLY").await?;
+        let commit = connection.prepare_sql("COMMIT").await?;
+        let read_timestamp = connection.prepare_sql("SELECT mz_now()::bigint").await?;
+        let mut lookups = Vec::new();
+        for relation in relations {
+            lookups.push(
+                connection.prepare_sql(&format!("SELECT * FROM {} WHERE bucket = $1", relation.get_name())).await?,
+            );
+        }
+        for _ in 0..PIPELINES_PER_PREPARATION {
+            let bucket = [self.random.random_range(0..BUCKET_COUNT)];
+            let pipeline = futures::future::try_join4(
+                connection.query_prepared::<0>(&begin, &[]),
+                futures::future::try_join_all(lookups.iter().map(|lookup| connection.query_prepared(lookup, &bucket))),
+                connection.query_prepared(&read_timestamp, &[]),
+                connection.query_prepared::<0>(&commit, &[]),
+            );
+            let (span, result) = self.measure_span(pipeline).await;
+            let (_, mut results, timestamps, _) = result?;
+            let [[timestamp]] = timestamps[..] else { return Err(Failure::from_malformed(timestamps)) };
+            results.iter_mut().for_each(|rows| rows.sort_unstable());
+            let queries = relations.iter().map(|&relation| Query { relation, bucket: Some(bucket[0]), id: None });
+            self.record_snapshot(Snapshot {
+                span,
+                mode: ReadMode::Strict,
+                timestamp,
+                results: queries.zip(results).collect(),
+            });
+            self.record_success();
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
         Ok(())
     }
 
@@ -126,10 +173,10 @@ impl Session {
         connection
             .execute_sql(&format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster} AS {definition}"))
             .await?;
-        self.read_in_autocommit(&other, relation, &name).await?;
+        self.read_in_autocommit(&other, relation, &name, ReadMode::Strict).await?;
         connection.execute_sql(&format!("CREATE INDEX {name}_index ON {table} (bucket)")).await?;
         tokio::time::sleep(Duration::from_millis(self.random.random_range(0..100))).await;
-        self.read_in_autocommit(&other, relation, &name).await?;
+        self.read_in_autocommit(&other, relation, &name, ReadMode::Strict).await?;
         other.execute_sql(&format!("DROP INDEX {name}_index")).await?;
         connection.execute_sql(&format!("DROP MATERIALIZED VIEW {name}")).await?;
         match other.execute_sql(&format!("SELECT * FROM {name}")).await {

@@ -9,11 +9,11 @@ use crate::model::{BUCKET_COUNT, PARTITION_COUNT, Query, Relation, Table, Timest
 
 const BACKLOG_BATCH_ROW_COUNT: i64 = 50_000;
 
-/// Returns the replicated and the unreplicated cluster: the first and the last one with workers.
+/// Returns the quoted names of the replicated and the unreplicated cluster: the first and the last one with workers.
 pub async fn choose_clusters(connection: &Connection) -> anyhow::Result<[String; 2]> {
     let rows = connection.query_text("SELECT cluster FROM tidemark.nodes WHERE role = 'compute' ORDER BY 1").await?;
     let (first, last) = rows.first().zip(rows.last()).context("no compute worker has registered")?;
-    Ok([first.concat(), last.concat()])
+    Ok([first, last].map(|row| format!("\"{}\"", row.concat().replace('"', "\"\""))))
 }
 
 /// Creates `schema`, and returns a timestamp at which all relations exist and no session has written.
@@ -34,7 +34,7 @@ pub async fn create_schema(
             Table::Partitioned => {
                 format!("PRIMARY KEY (bucket, id)) PARTITION BY HASH (bucket) PARTITIONS {PARTITION_COUNT}")
             }
-            Table::Unpartitioned => "PRIMARY KEY (bucket, id))".into(),
+            Table::Unpartitioned | Table::Quiet => "PRIMARY KEY (bucket, id))".into(),
         };
         let name = table.get_name();
         statements.extend([

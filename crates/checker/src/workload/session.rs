@@ -25,6 +25,8 @@ pub enum Activity {
     ReadProbe(&'static [Relation]),
     /// Read-only transactions at this isolation level.
     Reader(&'static str),
+    /// Pipelined transactions that look one bucket up in each of these relations.
+    PipelineReader(&'static [Relation]),
     /// Read-only transactions that stay open for seconds.
     LongReader,
     /// `AS OF` reads on both sides of the since.
@@ -70,7 +72,14 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     let readers = ["strict serializable", "strict serializable", "serializable", "bounded staleness 5s"].map(Reader);
     let subscribers = [UNPARTITIONED, Relation::Totals, Relation::Leaders].map(|relation| Subscriber(relation, 20));
     let others = [LongReader, HistoricalReader, SchemaChanger, Incrementer, Incrementer];
-    let others = readers.into_iter().chain(subscribers).chain(others).chain([Transactor; 5]);
+    // These keep running while views lag, on the paths that avoid waiting for them.
+    let lag_tolerant = [
+        PipelineReader(&[Relation::Totals, Relation::Pairs, PARTITIONED, UNPARTITIONED]),
+        PipelineReader(&[Relation::Pairs, Relation::QuietCopy]),
+        ReadProbe(&[Relation::QuietCopy]),
+        Feed(Table::Quiet, 0),
+    ];
+    let others = readers.into_iter().chain(lag_tolerant).chain(subscribers).chain(others).chain([Transactor; 5]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -134,6 +143,7 @@ impl Session {
         match activity {
             Activity::ReadProbe(relations) => self.probe_relations(connection, relations).await,
             Activity::Reader(isolation) => self.read_snapshot(connection, isolation, Duration::ZERO).await,
+            Activity::PipelineReader(relations) => self.read_pipelines(connection, relations).await,
             Activity::LongReader => {
                 let pause = Duration::from_millis(self.random.random_range(0..400));
                 self.read_snapshot(connection, "strict serializable", pause).await

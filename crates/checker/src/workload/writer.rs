@@ -5,6 +5,7 @@
 //! unknown outcome.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rand::RngExt;
 
@@ -43,6 +44,9 @@ fn format_receipts(id: i64, writes: &[Write]) -> String {
 
 impl Session {
     pub async fn write_blindly(&mut self, connection: &Connection, table: Table, bucket: i64) -> Result<(), Failure> {
+        if table == Table::Quiet {
+            tokio::time::sleep(Duration::from_millis(self.random.random_range(0..1000))).await;
+        }
         let id = self.allocate_id();
         let first_id = *self.first_feed_id.get_or_insert(id * ID_COUNT);
         let key = Key { table, bucket, id: first_id + self.random.random_range(0..ID_COUNT) };
