@@ -68,7 +68,8 @@ def read_cpu_seconds(root_pid):
 
 
 @contextlib.contextmanager
-def run_server(command, is_ready, **options):
+def run_server(command, is_ready, cpus, **options):
+    options["preexec_fn"] = lambda: os.sched_setaffinity(0, cpus)
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **options)
     try:
         while not is_ready():
@@ -81,17 +82,17 @@ def run_server(command, is_ready, **options):
         process.wait()
 
 
-def start_tidemark(stack, binary, flags):
+def start_tidemark(stack, binary, flags, cpus):
     directory = stack.enter_context(tempfile.TemporaryDirectory())
     manifest_path = f"{directory}/cluster.json"
     command = [binary, "up", "--port=0", "--frontends=1", f"--data-dir={directory}", *flags]
-    pid = stack.enter_context(run_server(command, lambda: os.path.exists(manifest_path)))
+    pid = stack.enter_context(run_server(command, lambda: os.path.exists(manifest_path), cpus))
     with open(manifest_path) as file:
         address = next(node["sql_address"] for node in json.load(file)["nodes"] if node["role"] == "frontend")
     return pid, f"postgres://postgres@{address}/postgres"
 
 
-def start_postgres(stack, program_directory, client_count):
+def start_postgres(stack, program_directory, client_count, cpus):
     directory = stack.enter_context(tempfile.TemporaryDirectory())
     options = {"cwd": directory}
     if os.geteuid() == 0:  # PostgreSQL does not run as root.
@@ -105,7 +106,7 @@ def start_postgres(stack, program_directory, client_count):
     # With a generic plan, PostgreSQL plans a prepared statement once instead of at least six times.
     command += ["-c", "shared_buffers=512MB", "-c", "plan_cache_mode=force_generic_plan"]
     is_ready = lambda: subprocess.run(["pg_isready", "-q", "-d", url]).returncode == 0
-    return stack.enter_context(run_server(command, is_ready, **options)), url
+    return stack.enter_context(run_server(command, is_ready, cpus, **options)), url
 
 
 def measure_script(pid, url, name, arguments):
@@ -113,7 +114,7 @@ def measure_script(pid, url, name, arguments):
     protocol, statements = SCRIPTS[name]
     script = "\n".join([f"\\set id random(0, {KEY_COUNT - 1})", *statements, ""])
     command = ["pgbench", url, "-n", "-f", "-", "-M", protocol, "-T", str(arguments.seconds)]
-    command += ["-c", str(arguments.clients), "-j", str(min(arguments.clients, 4))]
+    command += ["-c", str(arguments.clients), "-j", str(min(arguments.clients, 8))]
     start_seconds = read_cpu_seconds(pid)
     report = subprocess.run(command, input=script, text=True, check=True, stdout=subprocess.PIPE).stdout
     transaction_count = int(re.search(r"actually processed: (\d+)", report)[1])
@@ -124,15 +125,19 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("binaries", nargs="+", help="one or more tidemark binaries")
     parser.add_argument("--clients", type=int, default=64)
+    parser.add_argument("--server-cpus", type=int, help="confine each system to this many CPUs, and pgbench to the others")
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--scripts", nargs="+", choices=SCRIPTS, default=list(SCRIPTS))
     parser.add_argument("--up-flag", action="append", default=[], help="a further flag of tidemark up")
     parser.add_argument("--postgres-programs", default=max(glob.glob("/usr/lib/postgresql/*/bin"), default="/usr/bin"))
     arguments = parser.parse_args()
+    cpus = sorted(os.sched_getaffinity(0))
+    server_cpus = cpus[: arguments.server_cpus]
+    os.sched_setaffinity(0, cpus[len(server_cpus) :] or cpus)
     with contextlib.ExitStack() as stack:
-        systems = {"PostgreSQL": start_postgres(stack, arguments.postgres_programs, arguments.clients)}
-        systems |= {binary: start_tidemark(stack, binary, arguments.up_flag) for binary in arguments.binaries}
+        systems = {"PostgreSQL": start_postgres(stack, arguments.postgres_programs, arguments.clients, server_cpus)}
+        systems |= {binary: start_tidemark(stack, binary, arguments.up_flag, server_cpus) for binary in arguments.binaries}
         for system, (_, url) in systems.items():
             install_schema(url, system != "PostgreSQL")
         check_sql = "\n".join([JOIN, *LOOKUPS]).replace(":id", "4242")

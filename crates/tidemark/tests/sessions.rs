@@ -188,7 +188,11 @@ async fn stale_modes_read_a_lagging_view_without_going_below_the_floor() {
     // This view lags on a live worker while the worker of its input is paused.
     let view =
         "CREATE MATERIALIZED VIEW total_load IN CLUSTER cluster_1 AS SELECT sum(pallets) AS pallets FROM site_load";
-    query_rows(&writer, &format!("{SCHEMA}; {view}; INSERT INTO docks VALUES (1, 'north', 1)")).await;
+    query_rows(
+        &writer,
+        &format!("SET cluster = cluster_0; {SCHEMA}; {view}; INSERT INTO docks VALUES (1, 'north', 1)"),
+    )
+    .await;
     let floor = query_integer(&reader, "SELECT mz_now() FROM total_load").await;
     let upper_sql = format!("SELECT upper > {floor} FROM tidemark.frontiers WHERE name = 'total_load'");
     wait_until_rows(&reader, &upper_sql, &["t"]).await;
