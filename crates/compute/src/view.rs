@@ -98,7 +98,9 @@ impl View {
                     COMPACTED_RETRY_DELAY
                 }
                 // The view is dropped with its input, so its cancellation follows.
-                PipelineError::Input(StreamError::Dropped { .. }) => RETRY_DELAYS.0,
+                PipelineError::Input(StreamError::Dropped { .. } | StreamError::SnapshotTooLarge { .. }) => {
+                    RETRY_DELAYS.0
+                }
                 PipelineError::Evaluation(_) => {
                     tracing::error!(view = %name, %error, ?retry_delay, "the view has stopped");
                     let next_delay = RETRY_DELAYS.1.min(2 * retry_delay);

@@ -76,7 +76,17 @@ impl StreamClient {
     /// Follows `sources` from `start`; callable from any thread. Their collections must be known to
     /// this node's metadata. A stream without sources advances once, to `Timestamp::MAX`.
     pub fn open(&self, sources: Vec<StreamSource>, start: StreamStart) -> UpdateStream {
-        let consumer = Arc::new(Mutex::new(ConsumerState::new(sources, start)));
+        self.open_with_snapshot_limit(sources, start, usize::MAX)
+    }
+
+    /// Like [`StreamClient::open`], but fails once the snapshots of all sources exceed `limit_bytes`.
+    pub fn open_with_snapshot_limit(
+        &self,
+        sources: Vec<StreamSource>,
+        start: StreamStart,
+        limit_bytes: usize,
+    ) -> UpdateStream {
+        let consumer = Arc::new(Mutex::new(ConsumerState::new(sources, start, limit_bytes)));
         self.0.check_consumers(std::slice::from_ref(&consumer));
         self.0.consumers.lock().push(Arc::downgrade(&consumer));
         UpdateStream { consumer, _client: self.0.clone() }

@@ -6,7 +6,7 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tidemark_repr::{NodeId, Timestamp};
+use tidemark_repr::{NodeId, Timestamp, UpdateBatch};
 use tidemark_rpc::control::{Metadata, Role};
 use tidemark_timeline::FrontierSummary;
 
@@ -68,6 +68,7 @@ struct Source {
 pub(super) struct ConsumerState {
     merger: Merger,
     sources: Vec<Source>,
+    snapshot_limit_bytes: usize,
     failure: Option<StreamError>,
     pub waker: Option<Waker>,
 }
@@ -75,7 +76,7 @@ pub(super) struct ConsumerState {
 pub(super) type Consumer = Mutex<ConsumerState>;
 
 impl ConsumerState {
-    pub fn new(sources: Vec<StreamSource>, start: StreamStart) -> Self {
+    pub fn new(sources: Vec<StreamSource>, start: StreamStart, snapshot_limit_bytes: usize) -> Self {
         let create_source = |description| Source {
             description,
             attempt: None,
@@ -85,6 +86,7 @@ impl ConsumerState {
         Self {
             merger: Merger::new(sources.len(), start),
             sources: sources.into_iter().map(create_source).collect(),
+            snapshot_limit_bytes,
             failure: None,
             waker: None,
         }
@@ -128,6 +130,15 @@ impl ConsumerState {
         source.stall_check_limit = MIN_STALL_CHECKS;
         source.refusals.clear();
         true
+    }
+
+    fn push_snapshot_chunk(&mut self, index: usize, batch: UpdateBatch) {
+        self.merger.push_snapshot_chunk(index, batch);
+        if self.merger.get_snapshot_bytes() > self.snapshot_limit_bytes {
+            self.failure = Some(StreamError::SnapshotTooLarge { limit_bytes: self.snapshot_limit_bytes });
+            self.close_sources();
+        }
+        self.grant_credit(index);
     }
 
     fn record_refusal(&mut self, index: usize, id: u64, refusal: Refusal) {
@@ -259,8 +270,7 @@ impl Route for StreamRoute {
         match response {
             StreamResponse::SnapshotChunk { id, batch } => Self::update_consumer(link, id, |state, index| {
                 if state.accept_message(index, id, measure_credit_bytes(std::slice::from_ref(&batch))) {
-                    state.merger.push_snapshot_chunk(index, batch);
-                    state.grant_credit(index);
+                    state.push_snapshot_chunk(index, batch);
                 }
             }),
             StreamResponse::Advance { upper, groups } => {

@@ -15,6 +15,8 @@ struct Source {
     buffered_bytes: usize,
     /// The chunks of a snapshot that is not complete yet.
     partial_snapshot: Vec<UpdateBatch>,
+    /// The size of the rows of the snapshot, complete or not.
+    snapshot_bytes: usize,
 }
 
 pub(super) struct Merger {
@@ -56,11 +58,18 @@ impl Merger {
         !self.sources[source].partial_snapshot.is_empty()
     }
 
+    pub fn get_snapshot_bytes(&self) -> usize {
+        self.sources.iter().map(|source| source.snapshot_bytes).sum()
+    }
+
     pub fn discard_partial_snapshot(&mut self, source: usize) {
-        self.sources[source].partial_snapshot = Vec::new();
+        let source = &mut self.sources[source];
+        let chunks = std::mem::take(&mut source.partial_snapshot);
+        source.snapshot_bytes -= chunks.iter().map(|chunk| chunk.rows.get_byte_size()).sum::<usize>();
     }
 
     pub fn push_snapshot_chunk(&mut self, source: usize, batch: UpdateBatch) {
+        self.sources[source].snapshot_bytes += batch.rows.get_byte_size();
         let chunks = &mut self.sources[source].partial_snapshot;
         // The first chunk is kept even if it is empty, as the sign that the snapshot has begun.
         if chunks.is_empty() || !batch.is_empty() {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
-use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch};
+use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlState, Timestamp, UpdateBatch};
 use tidemark_sql::catalog::Catalog;
 
 pub use client::{StreamClient, UpdateStream};
@@ -96,6 +96,12 @@ pub enum StreamError {
         /// The least since among the replicas.
         since: Timestamp,
     },
+    /// The snapshot exceeds the limit of [`StreamClient::open_with_snapshot_limit`].
+    #[error("the snapshot of the subscription exceeds the memory limit of {limit_bytes} bytes")]
+    SnapshotTooLarge {
+        /// The limit.
+        limit_bytes: usize,
+    },
     /// The collection no longer exists.
     #[error("collection {collection} was dropped")]
     Dropped {
@@ -111,6 +117,8 @@ impl StreamError {
             Self::Compacted { collection, timestamp, since } => {
                 build_compacted_error(catalog, collection, timestamp, since)
             }
+            Self::SnapshotTooLarge { .. } => SqlError::new(SqlState::OUT_OF_MEMORY, self.to_string())
+                .with_hint("Add a filter, use WITH (SNAPSHOT = false), or raise --max-result-bytes."),
             Self::Dropped { collection } => build_dropped_error(catalog, collection),
         }
     }

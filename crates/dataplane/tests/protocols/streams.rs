@@ -126,6 +126,22 @@ async fn a_snapshot_that_is_cut_off_restarts_on_another_replica() {
 }
 
 #[tokio::test]
+async fn the_snapshot_limit_covers_all_sources() {
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let _hosted = load_partition(&worker, partition, 1000);
+    let client = StreamClient::new(deployment.client_view.clone());
+    for (source_count, expected) in
+        [(1, Ok(AS_OF + 1)), (3, Err(StreamError::SnapshotTooLarge { limit_bytes: 10_000 }))]
+    {
+        let sources = vec![StreamSource { partition, mfp: None }; source_count];
+        let mut stream = client.open_with_snapshot_limit(sources, StreamStart::Snapshot { as_of: AS_OF }, 10_000);
+        assert_eq!(run_with_timeout(stream.recv()).await.map(|advance| advance.upper), expected);
+    }
+}
+
+#[tokio::test]
 async fn a_stream_leaves_a_replica_that_advances_but_lags() {
     let deployment = Deployment::start().await;
     let workers = [deployment.start_worker(1).await, deployment.start_worker(2).await];

@@ -87,7 +87,7 @@ impl Subscription {
         Ok(Self {
             control: frontend.node.control.clone(),
             catalog,
-            stream: frontend.streams.open(sources, start),
+            stream: frontend.streams.open_with_snapshot_limit(sources, start, frontend.config.max_result_bytes),
             source_indexes,
             dataflow,
             snapshot_hold: Some(snapshot_hold),
