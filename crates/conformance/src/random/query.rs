@@ -33,6 +33,9 @@ impl Generator {
         self.alias_count = 0;
         self.parameters = has_parameters.then(Vec::new);
         let scope = Scope { columns: &[], query_depth: self.choose_item(&[0, 0, 1, 1, 1, 2]) };
+        if self.draw_chance(30) {
+            return self.generate_lookup();
+        }
         let types = self.choose_types();
         if !self.draw_chance(10) {
             return self.generate_query(scope, types);
@@ -45,6 +48,51 @@ impl Generator {
         let query = self.generate_query(scope, types);
         self.relations.truncate(relation_count);
         Query { sql: format!("WITH shared AS ({}) {}", shared.sql, query.sql), ..query }
+    }
+
+    /// Returns a query of plain columns and constants, which reaches index lookups, ranges and pushed limits.
+    fn generate_lookup(&mut self) -> Query {
+        let scope = Scope { columns: &[], query_depth: 0 };
+        let mut source = self.generate_item(scope);
+        let mut selected: Vec<Column> =
+            (0..self.choose_item(&[1, 1, 2])).map(|_| self.choose_item(&source.columns)).collect();
+        let mut conjuncts = vec!["true".to_owned()];
+        conjuncts.extend((0..self.choose_item(&[0, 0, 1, 1, 2])).map(|_| self.generate_constraint(&source.columns)));
+        let mut joined_columns = source.columns.clone();
+        for _ in 0..self.choose_item(&[0, 0, 1, 1, 2, 2]) {
+            let right = self.generate_item(scope);
+            let mut condition =
+                self.generate_equality(&joined_columns, &right.columns).unwrap_or_else(|| "false".to_owned());
+            if self.draw_chance(30) {
+                condition = condition.replace('=', "IS NOT DISTINCT FROM");
+            }
+            if self.draw_chance(40) {
+                condition = format!("{condition} AND {}", self.generate_constraint(&right.columns));
+            }
+            source.sql +=
+                &format!(" {} {} ON {condition}", self.choose_item(&["JOIN", "LEFT JOIN", "LEFT JOIN"]), right.sql);
+            selected.extend(self.draw_chance(50).then(|| self.choose_item(&right.columns)));
+            joined_columns = right.columns;
+        }
+        let list = format_select_list(&selected.iter().map(|column| column.sql.clone()).collect::<Vec<_>>());
+        let order = self.generate_order((1..=selected.len()).map(|position| position.to_string()));
+        let row_count = self.choose_item(&[1, 2, 3, 5, 100]);
+        let sql = format!(
+            "SELECT {list} FROM {} WHERE {} ORDER BY {order} LIMIT {row_count}",
+            source.sql,
+            conjuncts.join(" AND ")
+        );
+        Query { sql, types: selected.iter().map(|column| column.column_type).collect(), row_count, is_ordered: true }
+    }
+
+    /// Returns a comparison of one of `columns` with constants.
+    fn generate_constraint(&mut self, columns: &[Column]) -> String {
+        let column = self.choose_item(columns);
+        let value = self.generate_constant(column.column_type);
+        match self.choose_item(&["=", "=", "<", "<=", ">", ">=", "IN"]) {
+            "IN" => format!("{} IN ({value}, {})", column.sql, self.generate_constant(column.column_type)),
+            operator => format!("{} {operator} {value}", column.sql),
+        }
     }
 
     fn choose_types(&mut self) -> Vec<Type> {
