@@ -3,7 +3,7 @@
 use tidemark_expr::{CastContext, Function, Resolution, ScalarExpr, find_common_type, resolve_operator};
 use tidemark_repr::{Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState};
 
-use super::scope::{Clause, Frame, Scope};
+use super::scope::{Clause, Frame, Scope, Step};
 use super::{Binder, Typed, build_syntax_error, list_types};
 use crate::ast::{Expr, QueryBody};
 
@@ -136,14 +136,30 @@ impl Binder<'_> {
         Ok(Typed::new_bool(ScalarExpr::new_call(function, vec![self.bind_condition(operand, keyword)?])))
     }
 
+    /// Binds the operand of a `CASE`, which every branch reads.
+    fn bind_case_operand(&mut self, operand: &Expr) -> SqlResult<Typed> {
+        let value = self.bind_expression(operand)?;
+        let value = self.resolve_unknown(value)?;
+        if !value.expression.is_volatile() {
+            return Ok(value);
+        }
+        let clause = self.get_frame().clause;
+        if !clause.allows_subqueries {
+            return Err(SqlError::unsupported(format_args!("a volatile operand of CASE in {}", clause.name)));
+        }
+        self.count_relation()?;
+        let id = self.allocate_column(true);
+        self.get_frame().steps.push(Step::Value(id, value.expression));
+        Ok(Typed::new(ScalarExpr::Column(id), value.scalar_type))
+    }
+
     fn bind_case(
         &mut self,
         operand: Option<&Expr>,
         branches: &[(Expr, Expr)],
         otherwise: Option<&Expr>,
     ) -> SqlResult<Typed> {
-        let operand = operand.map(|operand| self.bind_expression(operand)).transpose()?;
-        let operand = operand.map(|operand| self.resolve_unknown(operand)).transpose()?;
+        let operand = operand.map(|operand| self.bind_case_operand(operand)).transpose()?;
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for (condition, result) in branches {
             let mut condition = self.bind_expression(condition)?;

@@ -278,7 +278,9 @@ fn build_join(operator: JoinOperator, left: Node, right: Node, condition: Condit
     };
     // A subquery in the condition is computed by the input that it reads. If it reads both, the right input does.
     for step in condition.steps {
-        let Step::Subquery(subquery) = &step else { continue };
+        let Step::Subquery(subquery) = &step else {
+            return Err(SqlError::unsupported("a volatile operand of CASE in the condition of an outer join"));
+        };
         let free = subquery.list_free_columns();
         let reads = |input: &Node| !free.is_disjoint(&ColumnSet::from_iter(input.list_columns()));
         match (reads(&left), reads(&right)) {

@@ -127,6 +127,7 @@ impl Grouping<'_> {
         let mut scalars = Vec::new();
         match step {
             Step::Subquery(node) => node.collect_scalars_mut(&mut scalars),
+            Step::Value(_, expression) => scalars.push(expression),
             Step::Window(window) => {
                 scalars.extend(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key));
                 scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()));

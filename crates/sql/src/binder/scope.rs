@@ -144,6 +144,8 @@ impl Clause {
 pub(super) enum Step {
     /// A subquery that has at most one row for each input row.
     Subquery(Node),
+    /// A volatile expression that is read several times but must be evaluated once.
+    Value(ColumnId, ScalarExpr),
     Window(Window),
     TableFunction(TableCall),
 }
@@ -152,6 +154,7 @@ impl Step {
     pub fn attach(self, input: Node) -> Node {
         match self {
             Self::Subquery(subquery) => input.join(JoinKind::Left, subquery, Vec::new()),
+            Self::Value(id, expression) => input.map(vec![(id, expression)]),
             Self::Window(window) => input.apply(Operator::Window(window)),
             Self::TableFunction(call) => call.attach(input),
         }

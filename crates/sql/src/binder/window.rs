@@ -11,7 +11,7 @@ use super::scope::{Clause, Step, attach_steps};
 use super::{Binder, Typed, list_types};
 use crate::ast::{Expr, FunctionCall, WindowSpec};
 use crate::catalog::check_column_count;
-use crate::logical::{ColumnId, ColumnSet, Node, Operator, Window};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, Window, reads_any};
 
 pub(super) const WHOLE_FRAME: WindowFrame = WindowFrame { start: FrameBound::Unbounded, end: FrameBound::Unbounded };
 const DEFAULT_FRAME: WindowFrame = WindowFrame { start: FrameBound::Unbounded, end: FrameBound::Peers };
@@ -168,6 +168,10 @@ impl Binder<'_> {
                 }
                 Step::Subquery(ref subquery) if !subquery.list_free_columns().is_disjoint(&late_columns) => {
                     late_columns.extend(subquery.list_columns());
+                    late_steps.push(step);
+                }
+                Step::Value(id, ref expression) if reads_any(expression, &late_columns) => {
+                    late_columns.insert(id);
                     late_steps.push(step);
                 }
                 _ => node = step.attach(node),

@@ -41,6 +41,13 @@ SELECT CASE WHEN i THEN 1 END FROM t;
 SELECT i = ANY (i) FROM t;
 SELECT (1, 2) = (1, 2, 3);
 SELECT pg_typeof(i + b), pg_typeof(n * f), pg_typeof(coalesce(v, s)), pg_typeof(NULL), pg_typeof(CASE WHEN true THEN v ELSE v END) FROM t;
+-- Volatile expressions are evaluated once for each row.
+SELECT count(z), count(DISTINCT z) FROM (SELECT CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN 'b' END z FROM generate_series(1, 200)) s;
+SELECT count(*), count(DISTINCT r) FROM (SELECT random() r FROM generate_series(1, 200)) s WHERE r = r;
+SELECT count(DISTINCT r), count(DISTINCT (SELECT random())) FROM (SELECT generate_series(1, 200), random() r) s;
+WITH w AS (SELECT random() r FROM generate_series(1, 200)) SELECT count(*) FROM w JOIN w z USING (r);
+SELECT count(DISTINCT r) FROM generate_series(1, 200) g, LATERAL (SELECT g + random() r) z;
+SELECT count(*) BETWEEN 1 AND 199 FROM generate_series(1, 200), (SELECT 1) z WHERE random() < 0.5;
 -- Parameter types.
 SELECT i FROM t WHERE i = $1 AND s = $2 AND n > $3 AND b = ANY ($4) AND ts BETWEEN $5 AND $6 AND v = $7 LIMIT $8 OFFSET $9;
 SELECT $1, $2::int + $3, coalesce($4, f), i IN ($5, $6), s LIKE $7, CASE WHEN $8 THEN $9 ELSE n END, ts + $10 FROM t;

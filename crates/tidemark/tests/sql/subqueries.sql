@@ -68,6 +68,15 @@ SELECT a.id, b.id FROM a LEFT JOIN b ON EXISTS (SELECT 1 FROM c WHERE c.x = a.x 
 SELECT a.id, b.id FROM a FULL JOIN b ON a.id = b.id AND b.x IN (SELECT x FROM c);
 SELECT a.id, b.id FROM a JOIN b ON a.id = b.id AND a.x + b.x IN (SELECT x FROM c);
 SELECT n, (SELECT c.n + count(*) FROM b), (SELECT (SELECT c.n::text FROM b LIMIT 1) FROM a LIMIT 1) FROM c;
+WITH w0 AS (SELECT id, y FROM a), w1 AS (SELECT p.id, q.y FROM w0 p LEFT JOIN w0 q ON q.id = p.id % 5 + 1)
+  , w2 AS (SELECT p.id, q.y FROM w1 p LEFT JOIN w1 q ON q.id = p.id % 5 + 1)
+  , w3 AS (SELECT p.id, q.y FROM w2 p LEFT JOIN w2 q ON q.id = p.id % 5 + 1)
+  , w4 AS (SELECT p.id, q.y FROM w3 p LEFT JOIN w3 q ON q.id = p.id % 5 + 1)
+  , w5 AS (SELECT p.id, q.y FROM w4 p LEFT JOIN w4 q ON q.id = p.id % 5 + 1)
+  , w6 AS (SELECT p.id, q.y FROM w5 p LEFT JOIN w5 q ON q.id = p.id % 5 + 1)
+  , w7 AS (SELECT p.id, q.y FROM w6 p LEFT JOIN w6 q ON q.id = p.id % 5 + 1)
+  , w8 AS (SELECT p.id, q.y FROM w7 p LEFT JOIN w7 q ON q.id = p.id % 5 + 1)
+  TABLE w8;
 INSERT INTO c VALUES (3, 1.50), (3, 3.000);
 DELETE FROM b WHERE x IS NULL;
 UPDATE a SET x = 1 WHERE id IN (3, 4);
