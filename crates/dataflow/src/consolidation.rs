@@ -13,7 +13,10 @@ use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, RowRef};
 /// Empties `updates`, none of which has a zero diff. Returns one entry per row whose diffs do not
 /// sum to zero, in the order of first occurrence.
 pub(crate) fn take_consolidated(updates: &mut RowBatchBuilder) -> RowBatch {
-    if updates.len() <= 1 {
+    if updates.is_empty() {
+        return RowBatch::default();
+    }
+    if updates.len() == 1 {
         return updates.finish();
     }
     let hasher = RandomState::default();

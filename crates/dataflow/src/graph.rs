@@ -58,6 +58,12 @@ pub(crate) trait Operator: Send {
         Ok(())
     }
 
+    /// Returns whether the output can have many more updates than net changes, given whether an
+    /// input can.
+    fn has_redundant_output(&self, has_redundant_input: bool) -> bool {
+        has_redundant_input
+    }
+
     /// Returns the next timestamp at which the output changes without any input.
     fn get_next_wakeup(&self) -> Option<Timestamp> {
         None

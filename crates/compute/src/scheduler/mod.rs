@@ -39,7 +39,7 @@ impl Default for SchedulerConfig {
     fn default() -> Self {
         Self {
             view_stall_threshold: Duration::from_micros(500).into(),
-            view_priority: ThreadPriority::Normal,
+            view_priority: ThreadPriority::Batch(0),
             expensive_step_threshold: Duration::from_millis(20).into(),
             expensive_view_priority: ThreadPriority::Batch(10),
         }

@@ -109,6 +109,7 @@ impl GraphBuilder {
         }
         let arities = [sides[0].get_arity(), sides[1].get_arity()];
         let arity = arities[0] + usize::from(kind.has_right_columns()) * arities[1];
+        let sides = sides.map(|side| self.consolidate_if_redundant(side));
         let joined = self.add_node(Keyed::new(Join::new(kind, arities, keys, residual)), sides, arity);
         self.add_filter(joined, filters)
     }

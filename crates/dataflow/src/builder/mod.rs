@@ -2,6 +2,9 @@
 //!
 //! Consecutive maps, filters and projections become one [`Mfp`]. One that sits directly on a
 //! collection becomes part of the [`Source`], so that it runs before the network.
+//!
+//! Joins and unions emit updates that cancel or repeat each other. Those are consolidated before
+//! they reach another join or several readers. Otherwise each level of a plan would multiply them.
 
 mod join;
 
@@ -11,8 +14,8 @@ use tidemark_repr::{CollectionId, SqlError, SqlResult};
 use crate::Source;
 use crate::graph::{Edge, Node, Operator};
 use crate::operator::{
-    FlatMap, Keyed, Reduce, Scale, TemporalFilter, Threshold, TopK, Transform, Values, Window, report_misplaced_mz_now,
-    uses_mz_now,
+    Consolidate, FlatMap, Keyed, Reduce, Scale, TemporalFilter, Threshold, TopK, Transform, Values, Window,
+    report_misplaced_mz_now, uses_mz_now,
 };
 
 #[derive(Clone, Copy)]
@@ -52,6 +55,8 @@ pub(crate) struct GraphBuilder {
     pub sources: Vec<Source>,
     pub inputs: Vec<Vec<Edge>>,
     pub nodes: Vec<Node>,
+    /// For each node, whether it can emit many more updates than net changes.
+    is_redundant: Vec<bool>,
     /// The enclosing `Let` bindings, innermost last.
     bindings: Vec<(LocalId, Stream)>,
     /// Whether the graph runs once, on insertions only.
@@ -93,6 +98,7 @@ impl GraphBuilder {
             }
             RelationExpr::Let { id, value, body } => {
                 let value = self.add_plan(value)?;
+                let value = self.consolidate_if_redundant(value);
                 let arity = value.get_arity();
                 let shared = Stream::new(self.materialize_stream(value), arity);
                 self.bindings.push((*id, shared));
@@ -200,12 +206,26 @@ impl GraphBuilder {
     ) -> Stream {
         // The nodes of the inputs come first, which keeps the order topological.
         let producers: Vec<Producer> = (inputs.into_iter()).map(|input| self.materialize_stream(input)).collect();
+        let has_redundant_input = producers.iter().any(|producer| self.is_producer_redundant(*producer));
+        self.is_redundant.push(operator.has_redundant_output(has_redundant_input));
         let node_index = self.nodes.len();
         for (port, producer) in producers.into_iter().enumerate() {
             self.add_edge(producer, Edge::Node { node_index, port });
         }
         self.nodes.push(Node::new(operator));
         Stream::new(Producer::Node(node_index), arity)
+    }
+
+    fn is_producer_redundant(&self, producer: Producer) -> bool {
+        matches!(producer, Producer::Node(index) if self.is_redundant[index])
+    }
+
+    fn consolidate_if_redundant(&mut self, stream: Stream) -> Stream {
+        if !self.is_producer_redundant(stream.producer) {
+            return stream;
+        }
+        let arity = stream.get_arity();
+        self.add_node(Consolidate::default(), [stream], arity)
     }
 
     /// Returns the source or node whose rows are exactly those of `stream`.

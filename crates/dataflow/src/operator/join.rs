@@ -154,6 +154,8 @@ impl Join {
 impl KeyedOperator for Join {
     type State = [RowMultiset; 2];
 
+    const HAS_REDUNDANT_OUTPUT: bool = true;
+
     #[inline]
     fn encode_key(&mut self, update: Update, key: &mut KeyPacker, output: &mut Output) -> SqlResult<bool> {
         let Update { port: side, row, diff } = update;

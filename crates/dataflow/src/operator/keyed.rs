@@ -24,6 +24,9 @@ pub(crate) struct Update<'a> {
 pub(crate) trait KeyedOperator: Send {
     type State: Default + Send;
 
+    /// See [`Operator::has_redundant_output`]. Most keyed operators emit net changes.
+    const HAS_REDUNDANT_OUTPUT: bool = false;
+
     /// Replaces the contents of `key` with the key of `update`. Returns `false` if the update has no
     /// key, after emitting whatever it causes.
     fn encode_key(&mut self, update: Update, key: &mut KeyPacker, output: &mut Output) -> SqlResult<bool>;
@@ -136,6 +139,10 @@ impl<O: KeyedOperator> Operator for Keyed<O> {
         self.operator.flush_step(&mut self.table, output)?;
         self.table.compact_if_sparse();
         Ok(())
+    }
+
+    fn has_redundant_output(&self, _: bool) -> bool {
+        O::HAS_REDUNDANT_OUTPUT
     }
 
     fn get_state_bytes(&self) -> usize {

@@ -14,7 +14,7 @@ mod window_function;
 pub(crate) use join::Join;
 pub(crate) use keyed::Keyed;
 pub(crate) use reduce::Reduce;
-pub(crate) use stateless::{FlatMap, Scale, Transform, Values};
+pub(crate) use stateless::{Consolidate, FlatMap, Scale, Transform, Values};
 pub(crate) use temporal_filter::{TemporalFilter, report_misplaced_mz_now, uses_mz_now};
 pub(crate) use threshold::Threshold;
 pub(crate) use top_k::TopK;

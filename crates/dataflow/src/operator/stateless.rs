@@ -1,9 +1,10 @@
-//! Operators without state.
+//! Operators that keep no state between steps.
 
 use tidemark_expr::{Mfp, MfpEvaluator, ScalarExpr, TableFunction};
-use tidemark_repr::{Arena, Datum, Diff, RowPacker, RowRef, SqlResult};
+use tidemark_repr::{Arena, Datum, Diff, RowBatchBuilder, RowPacker, RowRef, SqlResult};
 
 use super::decoder::RowDecoder;
+use crate::consolidation::take_consolidated;
 use crate::graph::{Operator, Output};
 
 /// Emits constant rows in the first step.
@@ -46,6 +47,35 @@ pub(crate) struct Scale {
 impl Operator for Scale {
     fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
         output.emit_row(row, diff * self.factor)
+    }
+
+    fn has_redundant_output(&self, _: bool) -> bool {
+        true
+    }
+}
+
+/// Emits the net change of each row at the end of the step.
+#[derive(Default)]
+pub(crate) struct Consolidate {
+    updates: RowBatchBuilder,
+}
+
+impl Operator for Consolidate {
+    fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, _: &mut Output) -> SqlResult<()> {
+        self.updates.push(row, diff);
+        Ok(())
+    }
+
+    fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
+        take_consolidated(&mut self.updates).iter().try_for_each(|(row, diff)| output.emit_row(row, diff))
+    }
+
+    fn has_redundant_output(&self, _: bool) -> bool {
+        false
+    }
+
+    fn get_state_bytes(&self) -> usize {
+        self.updates.get_byte_size()
     }
 }
 

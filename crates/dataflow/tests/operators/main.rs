@@ -71,6 +71,21 @@ fn multiway_joins_match_recomputation() {
     }
 }
 
+/// Without consolidation between the levels, the number of transient updates squares at each one.
+#[test]
+fn deep_chains_of_self_joins_stay_small() {
+    let previous = RelationExpr::LocalGet { id: LocalId(0), arity: ARITY };
+    for kind in [JoinKind::Inner, JoinKind::Left, JoinKind::Full] {
+        let mut plan = create_top_k(get_table(0), &[KEY], create_order(VALUE, true, false), None, Some(1));
+        for _ in 0..30 {
+            let join = create_join(kind, [previous.clone(), previous.clone()], vec![create_key(KEY, true)], vec![]);
+            let body = join.project(vec![KEY, ARITY + VALUE, NUMERIC, TEXT]);
+            plan = RelationExpr::Let { id: LocalId(0), value: Box::new(plan), body: Box::new(body) };
+        }
+        run_plan(&plan, 6, 0, &mut Coverage::default());
+    }
+}
+
 fn list_aggregates() -> Vec<AggregateExpr> {
     let aggregate_value = |kind| create_aggregate(kind, Some(Column(VALUE)));
     let filter = Some(compare_columns(Comparison::Lt, VALUE, KEY));
