@@ -21,9 +21,12 @@ pub struct Config {
     #[arg(long)]
     pub superuser_password_file: Option<PathBuf>,
     /// The threads that serve short reads. By default there are as many as --threads, whose threads
-    /// serve writes, subscriptions and large results.
+    /// serve writes.
     #[arg(long)]
     pub session_threads: Option<std::num::NonZeroUsize>,
+    /// The priority of the threads that serve subscriptions and large results: normal, batch[+NICE] or idle.
+    #[arg(long, default_value = "batch")]
+    pub subscription_priority: tidemark_rpc::ThreadPriority,
     /// The largest number of sessions. Superusers may open 8 more.
     #[arg(long, default_value_t = 20_000)]
     pub max_connections: usize,

@@ -11,12 +11,13 @@ use tidemark_query::ClusterSource;
 use tidemark_rpc::write::WriteClient;
 use tidemark_rpc::{NodeContext, ReadCoordinator};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::activity::SessionRegistry;
 use crate::security::Security;
 use crate::statement::StatementCache;
-use crate::threads::{SessionThread, spawn_movable};
+use crate::threads::{OwnedRuntime, SessionThread, spawn_movable};
 use crate::{Config, FrontendHandle, handshake};
 
 /// The connections that may be in their handshake at once. Others wait in the listen backlog.
@@ -33,11 +34,13 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Frontend {
     pub config: Config,
     pub node: NodeContext,
+    pub node_runtime: Handle,
+    pub background_runtime: OwnedRuntime,
     pub security: Security,
     pub sessions: Arc<SessionRegistry>,
     pub statements: StatementCache,
     pub reads: ReadCoordinator,
-    /// Serves sessions while they run on the shared runtime.
+    /// Serves sessions while they are away from their thread.
     pub source: ClusterSource,
     pub streams: StreamClient,
     pub workers: IntrospectionClient,
@@ -53,13 +56,22 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
     let security = Security::load(&config, &node.control.get_metadata().catalog)?;
     let listener =
         bind_listener(config.sql_listen).with_context(|| format!("cannot listen on {}", config.sql_listen))?;
+    let node_runtime = Handle::current();
+    let worker_count = node_runtime.metrics().num_workers();
+    let background_runtime = OwnedRuntime::start_background(worker_count, config.subscription_priority)?;
+    let streams = {
+        let _context = background_runtime.handle.enter();
+        StreamClient::new(&node)
+    };
     let frontend = Arc::new(Frontend {
+        node_runtime,
+        background_runtime,
         security,
         sessions: SessionRegistry::start(&node),
         statements: StatementCache::default(),
         reads: ReadCoordinator::start(&node.network, &node.control),
         source: ClusterSource::new(PeekClient::new(&node), node.control.clone()),
-        streams: StreamClient::new(&node),
+        streams,
         workers: IntrospectionClient::new(&node),
         writes: WriteClient::new(node.network.clone(), node.control.clone()),
         read_seconds: metrics::histogram!("tidemark_sql_read_seconds"),
@@ -68,7 +80,6 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         node,
     });
     tracing::info!(address = %listener.local_addr()?, "serving SQL");
-    let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
     let thread_count = frontend.config.session_threads.map_or(worker_count, usize::from);
     let threads = (0..thread_count).map(|_| SessionThread::start(&frontend).map(Arc::new));
     let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;

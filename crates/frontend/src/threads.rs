@@ -1,13 +1,16 @@
-//! The threads on which sessions run.
+//! The runtimes on which sessions run.
 //!
-//! A session belongs to one [`SessionThread`]: a single-threaded runtime with its own connections to
-//! the oracle and the workers. A short read therefore stays on one core from its request to its
-//! response, and wakes no other thread of this process.
+//! | Runtime | Work |
+//! |---|---|
+//! | One [`SessionThread`] per session | Reading requests, and queries with small results |
+//! | The node's runtime | Handshakes, writes, DDL, introspection and large requests |
+//! | The background runtime, at a lower priority | Subscriptions and large results |
 //!
-//! Nothing may compute for long there. Before a session does bulk work it calls
-//! [`move_to_shared_runtime`], and its task continues on the node's multi-threaded runtime until the
-//! transaction ends. Its socket stays registered where it was, which is valid because every poll
-//! replaces the waker. `journal/session-threads.md` has the measurements.
+//! A session thread has its own connections to the oracle and the workers, so a short read stays on
+//! one core from its request to its response. Nothing may compute for long there: before other work,
+//! a session [moves](move_task) its task, and it returns when its transaction ends. Its socket stays
+//! registered with its thread, which is valid because every poll replaces the waker.
+//! `journal/session-threads.md` has the measurements.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -16,7 +19,7 @@ use std::task::{Context, Poll};
 use futures::future::BoxFuture;
 use tidemark_dataplane::PeekClient;
 use tidemark_query::ClusterSource;
-use tidemark_rpc::ReadCoordinator;
+use tidemark_rpc::{ReadCoordinator, ThreadPriority};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
@@ -26,8 +29,8 @@ use crate::server::Frontend;
 /// The binder's nesting limit is sized for this stack.
 const THREAD_STACK_BYTES: usize = 32 << 20;
 /// Work on more input than this would delay the other sessions of a session thread.
-const MAX_SESSION_THREAD_WORK_BYTES: usize = 32 << 10;
-/// Work on more input than this would delay the other tasks of a thread of the shared runtime.
+pub const MAX_SESSION_THREAD_WORK_BYTES: usize = 32 << 10;
+/// Work on more input than this would delay the other tasks of a thread of a multi-threaded runtime.
 const MAX_SHARED_THREAD_WORK_BYTES: usize = 256 << 10;
 
 thread_local! {
@@ -35,66 +38,65 @@ thread_local! {
     static DESTINATION: Cell<Option<Handle>> = const { Cell::new(None) };
 }
 
-/// One thread for sessions, which stops when this is dropped.
-pub struct SessionThread {
-    pub reads: ReadCoordinator,
-    pub source: ClusterSource,
-    runtime: Handle,
-    shared_runtime: Handle,
+/// A runtime that stops when this is dropped, which may happen inside a task.
+pub struct OwnedRuntime {
+    pub handle: Handle,
     _stop: oneshot::Sender<()>,
 }
 
-impl SessionThread {
-    /// Starts a thread. The current runtime becomes its shared runtime.
-    pub fn start(frontend: &Frontend) -> std::io::Result<Self> {
-        let shared_runtime = Handle::current();
-        let runtime = Builder::new_current_thread().enable_all().thread_stack_size(THREAD_STACK_BYTES).build()?;
+impl OwnedRuntime {
+    /// Starts `thread_count` threads with `priority`.
+    pub fn start_background(thread_count: usize, priority: ThreadPriority) -> std::io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(thread_count).on_thread_start(move || priority.apply_to_current_thread());
+        Self::start(builder, "background")
+    }
+
+    fn start(mut builder: Builder, name: &str) -> std::io::Result<Self> {
+        let runtime = builder.enable_all().thread_name(name).thread_stack_size(THREAD_STACK_BYTES).build()?;
         let (stop, stopped) = oneshot::channel();
         let handle = runtime.handle().clone();
-        let thread = std::thread::Builder::new().name("session".into()).stack_size(THREAD_STACK_BYTES);
+        let thread = std::thread::Builder::new().name(name.into()).stack_size(THREAD_STACK_BYTES);
         thread.spawn(move || runtime.block_on(stopped))?;
+        Ok(Self { handle, _stop: stop })
+    }
+}
+
+/// A single-threaded runtime with the connections that its sessions read through.
+pub struct SessionThread {
+    pub reads: ReadCoordinator,
+    pub source: ClusterSource,
+    pub runtime: OwnedRuntime,
+}
+
+impl SessionThread {
+    /// Starts the thread.
+    pub fn start(frontend: &Frontend) -> std::io::Result<Self> {
+        let runtime = OwnedRuntime::start(Builder::new_current_thread(), "session")?;
+        let handle = runtime.handle.clone();
         let _context = handle.enter();
         Ok(Self {
             reads: frontend.reads.clone_with_own_oracle(&frontend.node.network),
             source: frontend.source.clone_with_peek_client(PeekClient::new(&frontend.node)),
-            runtime: handle.clone(),
-            shared_runtime,
-            _stop: stop,
+            runtime,
         })
     }
 
     /// Makes this thread watch `stream` for readiness.
     pub fn register_stream(&self, stream: TcpStream) -> std::io::Result<TcpStream> {
         let stream = stream.into_std()?;
-        let _context = self.runtime.enter();
+        let _context = self.runtime.handle.enter();
         TcpStream::from_std(stream)
     }
 
     /// Returns whether the caller runs on this thread.
     pub fn is_current(&self) -> bool {
-        Handle::current().id() == self.runtime.id()
-    }
-
-    /// Continues the calling session on the shared runtime.
-    pub async fn move_to_shared_runtime(&self) {
-        move_task(&self.shared_runtime).await;
-    }
-
-    /// Continues the calling session on the shared runtime if it is about to process a large input.
-    pub async fn prepare_computation(&self, input_bytes: usize) {
-        if input_bytes > MAX_SESSION_THREAD_WORK_BYTES {
-            self.move_to_shared_runtime().await;
-        }
-    }
-
-    /// Continues the calling session on this thread.
-    pub async fn move_to_session_thread(&self) {
-        move_task(&self.runtime).await;
+        Handle::current().id() == self.runtime.handle.id()
     }
 }
 
-/// Runs `work` on `input_bytes` of input. For a very large input, the other tasks of a thread of the
-/// shared runtime first move off it.
+/// Runs `work` on `input_bytes` of input. For a very large input, the other tasks of a thread of a
+/// multi-threaded runtime first move off it.
 pub fn run_computation<T>(input_bytes: usize, work: impl FnOnce() -> T) -> T {
     if input_bytes > MAX_SHARED_THREAD_WORK_BYTES && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
         tokio::task::block_in_place(work)
@@ -109,7 +111,7 @@ pub fn spawn_movable(future: impl Future<Output = ()> + Send + 'static) {
 }
 
 /// Returns on `destination`. Only a task of [`spawn_movable`] may call it.
-async fn move_task(destination: &Handle) {
+pub async fn move_task(destination: &Handle) {
     let mut is_requested = false;
     std::future::poll_fn(|_| {
         if std::mem::replace(&mut is_requested, true) || Handle::current().id() == destination.id() {

@@ -11,6 +11,7 @@ use super::prepare::Prepared;
 use super::query::build_text_rows;
 use crate::protocol::{Formats, Signal};
 use crate::statement::{Action, Compiled};
+use crate::threads::move_task;
 use tidemark_sql::plan::SessionCommand;
 
 /// Where a statement stands in the client's input. That decides whether it ends an implicit transaction.
@@ -72,7 +73,7 @@ impl Session {
         }
         let (prepared, parameters) = (portal.prepared.as_ref(), &portal.parameters);
         if !matches!(&prepared.compiled.action, Action::Select(select) if select.is_deferrable()) {
-            self.thread.move_to_shared_runtime().await;
+            move_task(&self.frontend.node_runtime).await;
         }
         match &prepared.compiled.action {
             Action::Empty => self.connection.output.write_signal(Signal::EmptyQuery),

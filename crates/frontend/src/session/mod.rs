@@ -31,7 +31,7 @@ use crate::protocol::{Frame, Request, Severity, TransactionStatus};
 use crate::server::Frontend;
 use crate::settings::{Settings, Values};
 use crate::statement::Compiled;
-use crate::threads::SessionThread;
+use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, SessionThread, move_task};
 
 /// The state of one connection.
 pub struct Session {
@@ -89,7 +89,9 @@ impl Session {
         self.send_ready().await?;
         loop {
             let frame = self.receive_frame().await?;
-            self.thread.prepare_computation(frame.body.len()).await;
+            if frame.body.len() > MAX_SESSION_THREAD_WORK_BYTES {
+                move_task(&self.frontend.node_runtime).await;
+            }
             self.connection.restart_timeout(self.settings.statement_timeout);
             match frame.tag {
                 b'X' => return Ok(()),
@@ -175,7 +177,7 @@ impl Session {
         self.update_idle_timeout();
         self.connection.flush().await?;
         if status == TransactionStatus::Idle {
-            self.thread.move_to_session_thread().await;
+            move_task(&self.thread.runtime.handle).await;
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ use crate::build_limit_error;
 use crate::copy::CopyEncoder;
 use crate::protocol::{Formats, RowEncoding, Signal};
 use crate::subscribe::Subscription;
+use crate::threads::move_task;
 
 /// The largest number of named portals and cursors of a session.
 const MAX_PORTAL_COUNT: usize = 1000;
@@ -224,6 +225,7 @@ impl Session {
         row_count: usize,
         timeout: Option<Duration>,
     ) -> SqlResult<RowSource> {
+        move_task(&self.frontend.background_runtime.handle).await;
         let mut portal = self.portals.take_portal(name)?;
         let result = self.fetch_from_portal(&mut portal, row_count, timeout).await;
         let columns = portal.prepared.compiled.columns.clone();

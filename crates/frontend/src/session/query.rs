@@ -18,6 +18,7 @@ use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
 use crate::subscribe::{Subscription, SubscriptionRequest};
+use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
 /// Estimates the size of a result from its row count.
 const TYPICAL_ROW_BYTES: usize = 64;
@@ -75,7 +76,9 @@ impl Session {
         let outcome = self.connection.wait_for(work.execute_queries(&queries, &context, source)).await;
         let results = outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, &report))]);
         let row_count: usize = results.iter().flatten().map(Vec::len).sum();
-        self.thread.prepare_computation(row_count * TYPICAL_ROW_BYTES).await;
+        if row_count * TYPICAL_ROW_BYTES > MAX_SESSION_THREAD_WORK_BYTES {
+            move_task(&self.frontend.background_runtime.handle).await;
+        }
         results
     }
 
@@ -158,6 +161,7 @@ impl Session {
         let Action::Subscribe(plan) = &compiled.get_row_source().action else {
             return Err(SqlError::internal("SUBSCRIBE was compiled to another statement"));
         };
+        move_task(&self.frontend.background_runtime.handle).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
         let request = SubscriptionRequest { plan, catalog, as_of: hold, up_to, parameters, context };
         Subscription::start(&self.frontend, request).map(Box::new)

@@ -19,6 +19,7 @@ use super::prepare::Prepared;
 use crate::protocol::Severity;
 use crate::settings::SettingsSnapshot;
 use crate::statement::Action;
+use crate::threads::move_task;
 
 /// The kind of a session's current transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -153,6 +154,7 @@ impl Session {
 
     /// Commits the changes so far and releases the snapshot. Settings and portals stay.
     pub(super) async fn commit_changes(&mut self) -> SqlResult<()> {
+        move_task(&self.frontend.node_runtime).await;
         let (work, pending_ddl) = (self.transaction.work.take(), self.transaction.pending_ddl.take());
         // The hold lasts until the logs have validated the reads.
         let snapshot = self.transaction.snapshot.take();
