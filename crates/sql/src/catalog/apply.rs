@@ -232,6 +232,9 @@ impl Catalog {
             }
             CatalogOp::SetMembership { role, member, is_granted } => self.set_membership(role, member, *is_granted)?,
         }
+        if let CatalogOp::AddColumn { table: id, .. } | CatalogOp::SetRetainHistory { id, .. } = operation {
+            self.modify_item(*id)?.create_sql = format::format_create_sql(self, self.require_item(*id)?);
+        }
         self.version += 1;
         Ok(())
     }

@@ -35,7 +35,7 @@ pub struct Item {
     pub owner: String,
     /// The privileges of other roles.
     pub grants: Grants,
-    /// The statement that created the item.
+    /// The statement that created the item, or after an `ALTER` one that creates it in its current state.
     pub create_sql: String,
     /// The items that the definition names directly.
     pub dependencies: BTreeSet<CollectionId>,

@@ -5,6 +5,7 @@
 //! within a schema, and identifiers are never reused.
 
 mod apply;
+mod format;
 mod item;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -173,9 +173,7 @@ pub(super) struct ConstraintEntry<'a> {
 
 impl IndexEntry<'_> {
     fn format_columns(&self) -> String {
-        let names: Vec<_> =
-            self.columns.iter().map(|index| quote_identifier(&self.on.get_columns()[*index].name)).collect();
-        names.join(", ")
+        self.on.format_columns(self.columns.iter().copied())
     }
 
     pub fn format_definition(&self) -> String {

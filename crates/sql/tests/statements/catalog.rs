@@ -1,7 +1,7 @@
 //! The catalog as a replicated state machine.
 
-use tidemark_repr::SqlState;
-use tidemark_sql::{Catalog, CatalogOp, Plan, build_system_rows, get_system_columns};
+use tidemark_repr::{Row, SqlState};
+use tidemark_sql::{Catalog, CatalogOp, ItemKind, Plan, build_system_rows, get_system_columns};
 
 use crate::Session;
 
@@ -86,4 +86,24 @@ fn every_system_relation_has_rows_of_its_own_arity() {
         }
     }
     assert!(relation_count > 40);
+}
+
+#[test]
+fn the_create_statement_of_an_altered_item_recreates_it() {
+    let mut session = Session::new();
+    let text =
+        "CREATE TABLE \"Scans\" (id int, \"order\" numeric(5,2), at timestamptz DEFAULT now() CHECK (at IS NOT NULL),
+            PRIMARY KEY (id, at)) PARTITION BY HASH (id) PARTITIONS 2;
+        ALTER TABLE \"Scans\" ADD note varchar(9) NOT NULL DEFAULT 'a' || 'b', SET (RETAIN HISTORY FOR '1500ms');
+        CREATE MATERIALIZED VIEW names (label) IN CLUSTER second AS SELECT name FROM carriers;
+        ALTER MATERIALIZED VIEW names SET (RETAIN HISTORY FOR '24h')";
+    session.execute(text).unwrap();
+    for name in ["Scans", "names"] {
+        let (mut altered, mut copy) = (session.get_item(name).clone(), Session::new());
+        copy.execute(&altered.create_sql).unwrap();
+        if let ItemKind::Table(table) = &mut altered.kind {
+            table.padding = Row::default();
+        }
+        assert_eq!(copy.get_item(name).kind, altered.kind);
+    }
 }
