@@ -76,8 +76,10 @@ impl View {
     }
 
     fn advance_upper(&self, partition: &HostedPartition, upper: Timestamp) {
-        partition.advance_upper(upper);
-        self.update_frontiers(|frontiers, id| frontiers.advance_partition(id, upper));
+        tidemark_rpc::batch_writes(|| {
+            partition.advance_upper(upper);
+            self.update_frontiers(|frontiers, id| frontiers.advance_partition(id, upper));
+        });
     }
 
     /// Builds the view, and rebuilds it after each failure. Returns once the view is cancelled.
