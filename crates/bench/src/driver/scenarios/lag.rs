@@ -136,7 +136,8 @@ impl LagReader {
         let measure = if is_stale { Measure::LaggingStale } else { Measure::LaggingKeyed };
         let mut random = SmallRng::seed_from_u64(index.into());
         let mut scheduled_at = Instant::now() + READ_INTERVAL * (index + 4 * READER_COUNT) / (2 * READER_COUNT);
-        let mut last_timestamp = run.get_observed_timestamp();
+        // A floor at the current time would be ahead of a view that already lags, and force a strict read.
+        let mut last_timestamp = 1;
         for frontend in index as usize / 2.. {
             let stale_options = format!("-c transaction_isolation=serializable -c min_timestamp={last_timestamp}");
             let mut connection = self.connect(frontend, if is_stale { &stale_options } else { "" }).await?;

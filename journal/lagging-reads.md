@@ -1,0 +1,54 @@
+# Strict reads of a lagging view
+
+## Problem
+
+A strict read at `t` waits for every view that it reads. With a paused worker that wait has no bound: in
+`tests/lagging_reads.rs`, a read that no step covers runs until its timeout.
+
+## Decisions
+
+**Recomputation races the peek instead of replacing it.** Taking strictly the first step that applies fails for a
+paused worker. Step 1 applies when the base tables are idle, but the worker answers nothing. The summary also reports
+the worker only after three missed publications, and reads sent before that would wait for the whole pause. So the
+peek is always sent, and step 3 starts at once for known laggards and after 20 ms for the rest.
+
+**Not for small lags.** The first version recomputed every view that the summary listed. In a profile of a healthy
+cluster on a CPU-starved machine, `mark_unchanged` and `find_program` appeared: views that were a few ticks late
+were planned for recomputation, which adds load exactly when CPU is short. Immediate recomputation now needs a lag
+of 100 ms. The gain of this was not measured separately.
+
+**Stale reads need it too.** A stale read chooses a time below the view's upper, so the first version sent a plain
+peek. A paused worker cannot answer that either, and every read paid the 20 ms delay: p50 24.2 ms. Treating a
+worker that is far behind as a whole as unable to answer brought it to 2.6 ms.
+
+**Keys travel beside the peek.** Encoded keys cannot be decoded, and the definition needs values. Carrying values in
+every peek would tax the normal path, so the executor passes a closure that rebuilds the round with them.
+
+**Ties.** A recomputed answer must equal what the view later holds, also where SQL allows several answers. Recomputation
+selects all columns of the view, so each top-k sees the same columns as in the dataflow, and it pushes no limit. A test
+compares nine such definitions while the worker is paused and after it resumes.
+
+The end-to-end test found one bug: with step 1, a replica that was still hydrating read at `upper - 1`, below its
+since, and returned 72000 right after `CREATE MATERIALIZED VIEW`. Such a peek now stays parked.
+
+## Measurements
+
+`tidemark demo --scenario NAME --clusters 3 --view-clusters 2 --workers-per-cluster 1 --coordinators 1
+--ingest-workers 1 --seconds 20`: the `demo` load, one run each, on a shared 32-core machine at a load average of 60 to
+80. Milliseconds, p50 / p99. No answer was wrong and none of these reads failed.
+
+| Scenario | Strict dashboard with the view | Stale dashboard with the view | Other dashboards | `SELECT 1` |
+|---|---|---|---|---|
+| `lag-pause` | 2.7 / 9.4 | 2.6 / 8.6 | 1.5 / 7.3 | 0.6 / 3.6 |
+| `lag-five-seconds` | 3.1 / 25.1 | 3.2 / 24.6 | 2.2 / 10.4 | 0.8 / 4.9 |
+| `lag-query` | 10.0 / 25.9 | 9.7 / 28.5 | 1.6 / 11.7 | 0.6 / 6.3 |
+
+Strict reads meet their 50 ms. The worst run, of an earlier commit at a load average of 120, had p99 93 ms in `lag-query`. Reads of the whole view
+returned within 5,046 ms of a 5 s pause, or timed out with the view's name.
+
+Stale reads miss their 10 ms in two scenarios. In `lag-five-seconds` a pause starts every 6 s, and the reads before it is
+detected pay the 20 ms delay. In `lag-query` the view falls more than 10 s behind, beyond the history of the other
+views, so the read moves to a newer time and recomputes the key, which generates 60,000 rows.
+
+Wrong guess: the `lag-query` latency was first blamed on undoing changes in the store, which was a quarter of the
+workers' profile. Keeping versions for those times did not change it.
