@@ -44,7 +44,7 @@ Large statements over the wire, on the dev profile:
 | Join of 990 tables | 0.15 s one-shot, 0.30 s as a view |
 | `IN` list of 200,000 values | 0.33 s |
 | 20,000 distinct aggregates | 12.8 s: removing duplicates is quadratic. Now refused above 1,600. |
-| 20,000 conjuncts `a <> n` | 3.5 s one-shot, 8.4 s as a view. Not fixed, and not profiled. |
+| 20,000 conjuncts `a <> n` | 3.5 s one-shot, 8.4 s as a view. A profile shows pairwise comparison of expressions. Now refused above 5,000. |
 
 ## What testing against PostgreSQL found
 

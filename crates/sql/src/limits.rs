@@ -15,6 +15,8 @@ pub const MAX_PLAN_DEPTH: usize = 400;
 pub const MAX_COPIED_NODE_COUNT: usize = 200_000;
 /// The largest number of relations and subqueries in one statement.
 pub const MAX_RELATION_COUNT: usize = 1000;
+/// The largest number of conjuncts in the filters and joins of a plan. The optimizer compares them pairwise.
+pub const MAX_CONJUNCT_COUNT: usize = 5000;
 /// The largest number of grouping sets of one `GROUP BY`.
 pub const MAX_GROUPING_SET_COUNT: usize = 256;
 /// The largest parameter number.

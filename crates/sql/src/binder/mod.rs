@@ -18,6 +18,7 @@ mod rewrite;
 mod roles;
 mod scope;
 mod select;
+mod size;
 mod statement;
 mod subquery;
 mod table;
@@ -29,10 +30,11 @@ mod write;
 use std::collections::{BTreeMap, BTreeSet};
 
 use scope::{Frame, ScopeColumn};
+use size::{check_expression_height, check_plan_size, count_nodes, count_plan_nodes};
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 
-use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_PLAN_DEPTH, MAX_RELATION_COUNT, build_limit_error};
+use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_RELATION_COUNT, build_limit_error};
 use crate::logical::{ColumnId, Lowering, Node};
 use crate::{BindContext, BoundStatement, Catalog, Statement};
 
@@ -260,28 +262,8 @@ impl Binder<'_> {
     fn finish_plan(&mut self, node: Node, columns: &[ColumnId]) -> SqlResult<RelationExpr> {
         let plan = self.lowering.lower(node, columns)?;
         let plan = self.attach_shared_plans(plan);
-        check_plan_height(&plan, MAX_PLAN_DEPTH).map(|()| plan)
+        check_plan_size(&plan).map(|()| plan)
     }
-}
-
-fn build_height_error() -> SqlError {
-    build_limit_error(SqlState::STATEMENT_TOO_COMPLEX, MAX_PLAN_DEPTH, "levels of nesting in its plan")
-}
-
-/// Fails if `plan` is higher than `max_height`, or one of its expressions is higher than [`MAX_PLAN_DEPTH`].
-fn check_plan_height(plan: &RelationExpr, max_height: usize) -> SqlResult<()> {
-    let max_input_height = max_height.checked_sub(1).ok_or_else(build_height_error)?;
-    plan.list_scalars().into_iter().try_for_each(check_expression_height)?;
-    plan.list_inputs().into_iter().try_for_each(|input| check_plan_height(input, max_input_height))
-}
-
-fn check_expression_height(expression: &ScalarExpr) -> SqlResult<()> {
-    fn fits(expression: &ScalarExpr, max_height: usize) -> bool {
-        let mut is_within = max_height > 0;
-        expression.visit_children(|child| is_within = is_within && fits(child, max_height - 1));
-        is_within
-    }
-    if fits(expression, MAX_PLAN_DEPTH) { Ok(()) } else { Err(build_height_error()) }
 }
 
 fn collect_local_ids(plan: &RelationExpr, ids: &mut BTreeSet<LocalId>) {
@@ -290,24 +272,6 @@ fn collect_local_ids(plan: &RelationExpr, ids: &mut BTreeSet<LocalId>) {
             ids.insert(*id);
         }
     });
-}
-
-/// Returns the size of `expressions`. A long literal counts as one node for every 64 bytes.
-fn count_nodes<'a>(expressions: impl IntoIterator<Item = &'a ScalarExpr>) -> usize {
-    let mut node_count = 0;
-    for expression in expressions {
-        expression.visit(&mut |node| match node {
-            ScalarExpr::Literal(row) => node_count += 1 + row.as_bytes().len() / 64,
-            _ => node_count += 1,
-        });
-    }
-    node_count
-}
-
-fn count_plan_nodes(plan: &RelationExpr) -> usize {
-    let mut node_count = 0;
-    plan.visit(&mut |operator| node_count += 1 + count_nodes(operator.list_scalars()));
-    node_count
 }
 
 fn build_syntax_error(message: impl Into<String>) -> SqlError {

@@ -104,6 +104,8 @@ fn large_statements_are_refused() {
     session.assert_error(&"+".repeat(MAX_TOKEN_COUNT + 1), "54000", "tokens");
     let aggregates: String = (0..2000).map(|index| format!(" OR max({index}) > 0")).collect();
     session.assert_error(&format!("SELECT 1 HAVING false{aggregates}"), "54000", "1600 columns");
+    let conjuncts = " AND id <> 1".repeat(MAX_CONJUNCT_COUNT);
+    session.assert_error(&format!("SELECT FROM carriers WHERE id > 0{conjuncts}"), "54001", "conditions");
     session.assert_error("SELECT $65536", "54000", "65535 parameters");
     session.assert_error(&format!("SELECT 1{}", ", 1".repeat(1600)), "54000", "1600 columns");
     session.assert_error(

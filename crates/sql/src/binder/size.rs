@@ -1,0 +1,61 @@
+//! The size and height of plans and expressions, and the limits on them.
+
+use tidemark_expr::{RelationExpr, ScalarExpr};
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use crate::limits::{MAX_CONJUNCT_COUNT, MAX_PLAN_DEPTH, build_limit_error};
+
+/// Fails if the complete `plan` of a statement is too high or has too many conditions.
+pub(super) fn check_plan_size(plan: &RelationExpr) -> SqlResult<()> {
+    check_plan_height(plan, MAX_PLAN_DEPTH)?;
+    let mut conjunct_count = 0;
+    plan.visit(&mut |operator| {
+        if let RelationExpr::Filter { .. } | RelationExpr::BinaryJoin { .. } = operator {
+            for predicate in operator.list_scalars() {
+                conjunct_count += if let ScalarExpr::And(operands) = predicate { operands.len() } else { 1 };
+            }
+        }
+    });
+    if conjunct_count > MAX_CONJUNCT_COUNT {
+        return Err(build_limit_error(SqlState::STATEMENT_TOO_COMPLEX, MAX_CONJUNCT_COUNT, "conditions joined by AND"));
+    }
+    Ok(())
+}
+
+/// Returns the size of `expressions`. A long literal counts as one node for every 64 bytes.
+pub(super) fn count_nodes<'a>(expressions: impl IntoIterator<Item = &'a ScalarExpr>) -> usize {
+    let mut node_count = 0;
+    for expression in expressions {
+        expression.visit(&mut |node| match node {
+            ScalarExpr::Literal(row) => node_count += 1 + row.as_bytes().len() / 64,
+            _ => node_count += 1,
+        });
+    }
+    node_count
+}
+
+pub(super) fn count_plan_nodes(plan: &RelationExpr) -> usize {
+    let mut node_count = 0;
+    plan.visit(&mut |operator| node_count += 1 + count_nodes(operator.list_scalars()));
+    node_count
+}
+
+fn build_height_error() -> SqlError {
+    build_limit_error(SqlState::STATEMENT_TOO_COMPLEX, MAX_PLAN_DEPTH, "levels of nesting in its plan")
+}
+
+/// Fails if `plan` is higher than `max_height`, or one of its expressions is higher than [`MAX_PLAN_DEPTH`].
+fn check_plan_height(plan: &RelationExpr, max_height: usize) -> SqlResult<()> {
+    let max_input_height = max_height.checked_sub(1).ok_or_else(build_height_error)?;
+    plan.list_scalars().into_iter().try_for_each(check_expression_height)?;
+    plan.list_inputs().into_iter().try_for_each(|input| check_plan_height(input, max_input_height))
+}
+
+pub(super) fn check_expression_height(expression: &ScalarExpr) -> SqlResult<()> {
+    fn fits(expression: &ScalarExpr, max_height: usize) -> bool {
+        let mut is_within = max_height > 0;
+        expression.visit_children(|child| is_within = is_within && fits(child, max_height - 1));
+        is_within
+    }
+    if fits(expression, MAX_PLAN_DEPTH) { Ok(()) } else { Err(build_height_error()) }
+}
