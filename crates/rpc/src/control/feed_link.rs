@@ -62,6 +62,8 @@ struct LinkState {
     leader: Option<(u64, NodeId)>,
     /// When the relay last delivered, while it is in use.
     relay_heard_at: Option<Instant>,
+    /// Whether any source has delivered since the last heartbeat.
+    has_heard_feed: bool,
     /// Reports that wait to be forwarded, and whether other nodes have sent any.
     relayed_reports: Vec<NodeReport>,
     is_relay: bool,
@@ -186,7 +188,10 @@ impl FeedLink {
                     _ => true,
                 });
                 state.latest_reports.insert(ReportKey::Heartbeat, heartbeat);
-                state.resend_reports();
+                // A node that can send but not receive is of no use, and must time out like a dead one.
+                if std::mem::take(&mut state.has_heard_feed) {
+                    state.resend_reports();
+                }
             }
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
@@ -275,6 +280,7 @@ impl FeedLink {
 
     fn record_delivery(&self, source: Source, message: &FeedMessage) {
         let mut state = self.state.lock();
+        state.has_heard_feed = true;
         let origin = Some((message.term, message.leader));
         if origin > state.leader {
             state.leader = origin;
