@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Parser;
 use futures::StreamExt;
-use tidemark_checker::gaps::{Gaps, format_gap_table};
+use tidemark_checker::gaps::{Gaps, Probe, format_gap_table};
 use tidemark_checker::harness::planted::PLANTED_BUGS;
 use tidemark_checker::harness::saturation::run_saturated;
 use tidemark_checker::harness::schedule::{Fault, FaultKind, Step, Target, generate_schedule, list_fault_types};
@@ -24,7 +24,7 @@ enum Command {
     Check(CheckOptions),
     /// Run seeded schedules of faults on local clusters.
     Faults(SuiteOptions),
-    /// Measure the longest client-visible gap for each role and fault.
+    /// Measure the longest client-visible gap for each role and fault, and compare it with its target.
     Gaps(GapOptions),
     /// Show that each planted bug is detected, and absent from the ordinary build.
     Planted {
@@ -209,7 +209,16 @@ async fn measure_gaps(options: GapOptions) -> anyhow::Result<bool> {
     };
     let result = run_schedule(&run_options, &schedule).await?;
     print!("{}\n{result}", format_longest_gaps(&result.steps));
-    Ok(result.report.violations.is_empty())
+    let mut has_passed = result.report.violations.is_empty();
+    for (Fault { kind, target, .. }, gaps) in result.steps.iter().map(|(step, gaps)| (step[0], gaps)) {
+        for (probe, gap) in Probe::ALL.iter().zip(gaps) {
+            if let Some(limit) = target.get_gap_limit(*probe).filter(|limit| gap > limit) {
+                println!("MISSED: {target:?}, {kind:?}: {probe:?} stalled for {gap:.0?}, limit {limit:?}");
+                has_passed = false;
+            }
+        }
+    }
+    Ok(has_passed)
 }
 
 async fn detect_planted_bugs(

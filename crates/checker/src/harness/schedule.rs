@@ -6,6 +6,8 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use crate::gaps::Probe;
+
 /// What a fault does to its node. Each is undone after its duration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum FaultKind {
@@ -95,6 +97,24 @@ impl Target {
         Self::UnreplicatedCompute,
         Self::Frontend,
     ];
+
+    /// Returns the longest acceptable gap of `probe` when this node is killed, paused or partitioned.
+    /// Probes that should not notice the fault get 250 ms. A frontend's clients choose their own timeouts.
+    pub fn get_gap_limit(self, probe: Probe) -> Option<Duration> {
+        use Probe::*;
+        let limit_ms = match (self, probe) {
+            (Self::Frontend, _) => return None,
+            (
+                Self::CoordinatorLeader | Self::CoordinatorFollower,
+                TableRead | ReplicatedViewRead | UnreplicatedViewRead,
+            ) => 50,
+            (Self::CoordinatorLeader | Self::CoordinatorFollower, _) => 1000,
+            (Self::Ingest, Write | LeastAffectedWrite) => 1000,
+            (Self::UnreplicatedCompute, UnreplicatedViewRead | UnreplicatedViewProgress) => 5000,
+            _ => 250,
+        };
+        Some(Duration::from_millis(limit_ms))
+    }
 }
 
 /// One fault.

@@ -27,6 +27,10 @@ pub async fn create_schema(
         format!("CREATE SCHEMA {schema}"),
         "CREATE TABLE counter (id bigint PRIMARY KEY, value bigint)".into(),
         "INSERT INTO counter VALUES (0, 0)".into(),
+        format!(
+            "CREATE TABLE padding (bucket bigint PRIMARY KEY, payload text) \
+             PARTITION BY HASH (bucket) PARTITIONS {PARTITION_COUNT}"
+        ),
         "CREATE TABLE backlog_rows (id bigint PRIMARY KEY, bucket bigint)".into(),
     ];
     for table in Table::ALL {

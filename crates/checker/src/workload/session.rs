@@ -16,6 +16,7 @@ use crate::history::{Promise, Span};
 use crate::model::{BUCKET_COUNT, PARTITION_COUNT, Relation, Table};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_PADDING_BYTES: usize = 3 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The operation that a session repeats.
@@ -33,6 +34,9 @@ pub enum Activity {
     HistoricalReader,
     /// Blind writes to one bucket.
     Feed(Table, i64),
+    /// Blind writes of megabytes to one log. They span log entries, and make the log discard old entries,
+    /// so that a replica that is far behind needs a checkpoint.
+    BulkFeed,
     /// Read-write transactions.
     Transactor,
     /// Autocommit increments.
@@ -71,7 +75,7 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     probes.extend(list_feed_buckets().map(|bucket| (Feed(Table::Partitioned, bucket), Probe::Write)));
     let readers = ["strict serializable", "strict serializable", "serializable", "bounded staleness 5s"].map(Reader);
     let subscribers = [UNPARTITIONED, Relation::Totals, Relation::Leaders].map(|relation| Subscriber(relation, 20));
-    let others = [LongReader, HistoricalReader, SchemaChanger, Incrementer, Incrementer];
+    let others = [BulkFeed, LongReader, HistoricalReader, SchemaChanger, Incrementer, Incrementer];
     // These keep running while views lag, on the paths that avoid waiting for them.
     let lag_tolerant = [
         PipelineReader(&[Relation::Totals, Relation::Pairs, PARTITIONED, UNPARTITIONED]),
@@ -149,12 +153,26 @@ impl Session {
                 self.read_snapshot(connection, "strict serializable", pause).await
             }
             Activity::HistoricalReader => self.read_history(connection).await,
-            Activity::Feed(table, bucket) => self.write_blindly(connection, table, bucket).await,
+            Activity::Feed(table, bucket) => {
+                if table == Table::Quiet {
+                    self.pause_randomly().await;
+                }
+                self.write_blindly(connection, table, bucket, 0).await
+            }
+            Activity::BulkFeed => {
+                self.pause_randomly().await;
+                let padding_bytes = self.random.random_range(1..MAX_PADDING_BYTES);
+                self.write_blindly(connection, Table::Partitioned, BUCKET_COUNT - 1, padding_bytes).await
+            }
             Activity::Transactor => self.run_transaction(connection).await,
             Activity::Incrementer => self.increment_counter(connection).await,
             Activity::Subscriber(relation, fetch_limit) => self.subscribe_to(connection, relation, fetch_limit).await,
             Activity::SchemaChanger => self.change_schema(connection).await,
         }
+    }
+
+    async fn pause_randomly(&mut self) {
+        tokio::time::sleep(Duration::from_millis(self.random.random_range(0..1000))).await;
     }
 
     async fn handle_failure(&self, failure: Failure) {

@@ -5,7 +5,6 @@
 //! unknown outcome.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use rand::RngExt;
 
@@ -43,16 +42,23 @@ fn format_receipts(id: i64, writes: &[Write]) -> String {
 }
 
 impl Session {
-    pub async fn write_blindly(&mut self, connection: &Connection, table: Table, bucket: i64) -> Result<(), Failure> {
-        if table == Table::Quiet {
-            tokio::time::sleep(Duration::from_millis(self.random.random_range(0..1000))).await;
-        }
+    pub async fn write_blindly(
+        &mut self,
+        connection: &Connection,
+        table: Table,
+        bucket: i64,
+        padding_bytes: usize,
+    ) -> Result<(), Failure> {
         let id = self.allocate_id();
         let first_id = *self.first_feed_id.get_or_insert(id * ID_COUNT);
         let key = Key { table, bucket, id: first_id + self.random.random_range(0..ID_COUNT) };
         let amount = self.random.random_bool(0.7).then(|| self.random.random_range(0..1000));
         let writes = vec![(key, amount)];
         connection.execute_sql(&format!("BEGIN; {}", format_receipts(id, &writes))).await?;
+        if padding_bytes > 0 {
+            let row = format!("U\t{bucket}\t{}\n", "x".repeat(padding_bytes));
+            connection.copy_text("COPY padding FROM STDIN WITH (CHANGES)", row).await?;
+        }
         let copy = format!("COPY {} FROM STDIN WITH (CHANGES)", table.get_name());
         match amount {
             Some(amount) if self.random.random() => connection.execute_sql(&format_upsert(id, key, amount)).await?,
