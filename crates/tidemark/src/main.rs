@@ -27,7 +27,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "tidemark", version)]
 enum Command {
     /// Start a temporary cluster, run the freight workload, check the answers and print the latencies.
-    Demo(bench::DemoOptions),
+    Demo(Box<bench::DemoOptions>),
     /// Start or restart a local cluster, one process per node, and stay in the foreground.
     Up(up::UpOptions),
     /// Run one node. `tidemark node --role ROLE --help` lists the options of a role.
@@ -65,7 +65,7 @@ fn run_async(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<(
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Demo(options) => run_async(bench::run_demo(options)),
+        Command::Demo(options) => run_async(bench::run_demo(*options)),
         Command::Bench(command) => run_async(bench::run_bench(*command)),
         Command::Up(options) => run_async(up::run_cluster(options)),
         Command::Node { arguments } => node::run_node(arguments),

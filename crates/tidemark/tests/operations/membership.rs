@@ -63,6 +63,11 @@ async fn nodes_join_drain_and_are_replaced() {
         start = finish_step(&workload, &format!("replication factor {factor}"), start).await;
     }
 
+    deployment.destroy_node("compute-3").await;
+    expect_success(deployment.run_tool(&["drain", "compute-3"]).await);
+    wait_until_count(&connection, "tidemark.nodes WHERE name = 'compute-3'", 0).await;
+    start = finish_step(&workload, "remove the lost compute-3", start).await;
+
     // After the last replacement, no disk of the original group is left.
     for name in ["coordinator-0", "coordinator-1", "coordinator-2"] {
         deployment.destroy_node(name).await;
