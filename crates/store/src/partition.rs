@@ -161,6 +161,13 @@ impl Partition {
         state
     }
 
+    /// The initial contents are no change, so they stay out of the changelog.
+    fn record_batch(&self, state: &mut State, batch: UpdateBatch) {
+        if batch.timestamp > self.as_of && !batch.is_empty() {
+            state.changelog.push_back(Arc::new(batch));
+        }
+    }
+
     /// Adds the diffs of `batch`. Several batches may have the same timestamp.
     ///
     /// # Panics
@@ -177,7 +184,7 @@ impl Partition {
         });
         seal_changes(&mut state, |_, _| {});
         state.errors.append(batch.timestamp, &batch.errors);
-        state.record_batch(batch);
+        self.record_batch(&mut state, batch);
     }
 
     /// Applies `changes` in order, and records their net diffs. A partition takes either upserts or
@@ -206,7 +213,7 @@ impl Partition {
         let mut diffs = RowBatchBuilder::with_capacity(diff_bytes);
         seal_changes(&mut state, |row, diff| diffs.push(row, diff));
         let rows = RwLockWriteGuard::unlocked(&mut state, || diffs.finish());
-        state.record_batch(UpdateBatch { timestamp, rows, errors: Vec::new() });
+        self.record_batch(&mut state, UpdateBatch { timestamp, rows, errors: Vec::new() });
     }
 
     /// Declares the times below `upper` complete. A lower value than the current one has no effect.
@@ -357,14 +364,6 @@ impl Partition {
             RwLockWriteGuard::bump(&mut state);
         }
         state.table.indexes.iter().all(OrderedIndex::is_complete)
-    }
-}
-
-impl State {
-    fn record_batch(&mut self, batch: UpdateBatch) {
-        if batch.timestamp > self.retention.since && !batch.is_empty() {
-            self.changelog.push_back(Arc::new(batch));
-        }
     }
 }
 
