@@ -24,6 +24,11 @@ impl RowDecoder {
         }
     }
 
+    /// Returns the number of columns of a decoded row.
+    pub fn get_column_count(&self) -> usize {
+        self.is_read.len()
+    }
+
     /// Decodes `row`. Columns that no expression reads are NULL.
     #[inline]
     pub fn decode_row<'a>(&'a mut self, row: &'a RowRef) -> DecodedRow<'a> {

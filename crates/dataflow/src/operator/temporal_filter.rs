@@ -1,17 +1,20 @@
 //! Filters that compare `mz_now()` with a function of the row.
 //!
-//! The predicates hold for each row during one interval of timestamps. The row is emitted at the
-//! interval's start and retracted at its end. Future updates wait in a schedule, where a
-//! retraction cancels its insertion, so the state is bounded by the live rows.
+//! For one row, each such comparison changes its value at no more than two timestamps. Between those
+//! breakpoints the whole predicate is constant, however it combines the comparisons. It is evaluated
+//! once per segment, and the row is inserted or retracted wherever the result changes.
+//!
+//! Future updates wait in a schedule, where a retraction cancels its insertion, so the state is
+//! bounded by the live rows.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::Range;
 
+use smallvec::SmallVec;
 use tidemark_expr::{Comparison, ContextValue, Function, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Diff, Row, RowRef, ScalarType, SqlError, SqlResult, Timestamp};
 
-use super::decoder::RowDecoder;
+use super::decoder::{DecodedRow, RowDecoder};
 use crate::graph::{Operator, Output};
 use crate::state::ELEMENT_OVERHEAD_BYTES;
 
@@ -29,10 +32,8 @@ pub(crate) fn uses_mz_now(expression: &ScalarExpr) -> bool {
 
 /// Creates the error for a use of `mz_now()` that is not a temporal filter.
 pub(crate) fn report_misplaced_mz_now() -> SqlError {
-    SqlError::unsupported("this use of mz_now() in a materialized view or subscription").with_hint(
-        "Compare mz_now() by <, <=, =, >= or > with an expression of the row, in a condition of \
-         WHERE or HAVING that is combined with others only by AND.",
-    )
+    SqlError::unsupported("this use of mz_now() in a materialized view or subscription")
+        .with_hint("Compare mz_now() with an expression of the row, in a condition of WHERE or HAVING.")
 }
 
 /// Returns whether `expression` is a non-decreasing function of `mz_now()` alone.
@@ -57,7 +58,18 @@ fn is_clock(expression: &ScalarExpr) -> bool {
     }
 }
 
-/// The predicate `clock comparison bound`.
+/// Returns `expression` with the column `column` in place of `mz_now()`.
+fn replace_mz_now(expression: &ScalarExpr, column: usize) -> ScalarExpr {
+    let mut expression = expression.clone();
+    expression.visit_mut(&mut |node| {
+        if is_mz_now(node) {
+            *node = ScalarExpr::Column(column);
+        }
+    });
+    expression
+}
+
+/// The comparison `clock comparison bound`.
 struct Condition {
     /// A non-decreasing function of column 0, which is the timestamp.
     clock: ScalarExpr,
@@ -66,150 +78,159 @@ struct Condition {
 }
 
 impl Condition {
-    fn new(predicate: &ScalarExpr) -> Option<Self> {
-        let (comparison, clock, bound) = match predicate {
-            ScalarExpr::Call { function: Function::Not, arguments } => {
-                let (comparison, left, right) = arguments.first()?.as_comparison()?;
-                (comparison.negate(), left, right)
+    /// Adds the conditions within `expression`. Returns `false` if it has another use of `mz_now()`.
+    fn collect_conditions(expression: &ScalarExpr, conditions: &mut Vec<Self>) -> bool {
+        if let Some((comparison, left, right)) = expression.as_comparison() {
+            for (comparison, clock, bound) in [(comparison, left, right), (comparison.commute(), right, left)] {
+                if is_clock(clock) && !uses_mz_now(bound) {
+                    conditions.push(Self { clock: replace_mz_now(clock, 0), comparison, bound: bound.clone() });
+                    return true;
+                }
             }
-            _ => predicate.as_comparison()?,
-        };
-        let (comparison, clock, bound) = match uses_mz_now(bound) {
-            true => (comparison.commute(), bound, clock),
-            false => (comparison, clock, bound),
-        };
-        if comparison == Comparison::NotEq || !is_clock(clock) || uses_mz_now(bound) {
-            return None;
         }
-        let mut clock = clock.clone();
-        clock.visit_mut(&mut |expression| {
-            if is_mz_now(expression) {
-                *expression = ScalarExpr::Column(0);
-            }
-        });
-        Some(Self { clock, comparison, bound: bound.clone() })
+        let mut is_supported = !is_mz_now(expression);
+        expression.visit_children(|child| is_supported &= Self::collect_conditions(child, conditions));
+        is_supported
     }
 
     /// Returns the first timestamp at which the clock reaches `bound`, or exceeds it if `is_strict`.
-    fn find_crossing(&self, bound: Datum, is_strict: bool, arena: &Arena) -> SqlResult<Timestamp> {
+    fn find_crossing(&self, bound: Datum, is_strict: bool, arena: &Arena) -> Timestamp {
         if let (ScalarExpr::Column(_), Datum::Int(bound)) = (&self.clock, bound) {
-            let crossing = bound.saturating_add(is_strict.into());
-            return Ok(crossing.clamp(0, END_OF_TIME as i64) as Timestamp);
+            return bound.saturating_add(is_strict.into()).clamp(0, END_OF_TIME as i64) as Timestamp;
         }
         let (mut low, mut high) = (0, END_OF_TIME);
         while low < high {
             let middle = low.midpoint(high);
-            let clock = self.clock.evaluate(&[Datum::Int(middle as i64)], arena)?;
-            if clock > bound || (clock == bound && !is_strict) {
-                high = middle;
-            } else {
-                low = middle + 1;
+            match self.clock.evaluate(&[Datum::Int(middle as i64)], arena) {
+                Ok(clock) if clock < bound || (clock == bound && is_strict) => low = middle + 1,
+                // A clock fails by overflow, which counts as exceeding the bound.
+                _ => high = middle,
             }
         }
-        Ok(low)
+        low
     }
 
-    /// Returns the timestamps at which the condition holds for the value `bound`.
-    fn find_interval(&self, bound: Datum, arena: &Arena) -> SqlResult<Range<Timestamp>> {
-        let find_crossing = |is_strict| self.find_crossing(bound, is_strict, arena);
-        Ok(match self.comparison {
-            _ if bound.is_null() => 0..0,
-            Comparison::Lt => 0..find_crossing(false)?,
-            Comparison::LtEq => 0..find_crossing(true)?,
-            Comparison::Gt => find_crossing(true)?..END_OF_TIME,
-            Comparison::GtEq => find_crossing(false)?..END_OF_TIME,
-            Comparison::Eq | Comparison::NotEq => find_crossing(false)?..find_crossing(true)?,
-        })
+    /// Adds the timestamps at which the value of the comparison changes for `row`.
+    fn add_breakpoints<'a>(&'a self, row: &DecodedRow<'a>, breakpoints: &mut Breakpoints) {
+        // A bound that is NULL or fails gives the same result at every timestamp.
+        let Some(bound) = row.evaluate(&self.bound).ok().filter(|bound| !bound.is_null()) else {
+            return;
+        };
+        let strictness: &[bool] = match self.comparison {
+            Comparison::Lt | Comparison::GtEq => &[false],
+            Comparison::LtEq | Comparison::Gt => &[true],
+            Comparison::Eq | Comparison::NotEq => &[false, true],
+        };
+        let crossings = strictness.iter().map(|is_strict| self.find_crossing(bound, *is_strict, row.arena));
+        breakpoints.extend(crossings.filter(|crossing| *crossing < END_OF_TIME));
     }
 }
 
-/// A conjunction of comparisons with `mz_now()`.
+type Breakpoints = SmallVec<[Timestamp; 4]>;
+
+/// Future updates of rows and errors.
+#[derive(Default)]
+struct Schedule {
+    updates: BTreeMap<(Timestamp, SqlResult<Row>), Diff>,
+    byte_size: usize,
+}
+
+fn measure_result(result: &SqlResult<Row>) -> usize {
+    result.as_ref().map_or(0, Row::get_heap_size) + ELEMENT_OVERHEAD_BYTES
+}
+
+impl Schedule {
+    /// Emits the update if `timestamp` has been reached, and keeps it otherwise.
+    fn add_update(
+        &mut self,
+        timestamp: Timestamp,
+        result: &SqlResult<Row>,
+        diff: Diff,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        if timestamp <= output.get_timestamp() {
+            return output.emit_result(result, diff);
+        }
+        match self.updates.entry((timestamp, result.clone())) {
+            Entry::Vacant(entry) => {
+                entry.insert(diff);
+                self.byte_size += measure_result(result);
+            }
+            Entry::Occupied(entry) if *entry.get() == -diff => {
+                entry.remove();
+                self.byte_size -= measure_result(result);
+            }
+            Entry::Occupied(entry) => *entry.into_mut() += diff,
+        }
+        Ok(())
+    }
+}
+
+/// A filter whose predicate compares `mz_now()`.
 pub(crate) struct TemporalFilter {
+    /// It reads the timestamp from the column after the decoded ones.
+    predicate: ScalarExpr,
     conditions: Vec<Condition>,
     decoder: RowDecoder,
-    schedule: BTreeMap<(Timestamp, Row), Diff>,
-    schedule_bytes: usize,
+    schedule: Schedule,
 }
 
 impl TemporalFilter {
     pub fn new(predicates: &[ScalarExpr]) -> SqlResult<Self> {
-        let conditions: Option<Vec<_>> = predicates.iter().map(Condition::new).collect();
-        Ok(Self {
-            conditions: conditions.ok_or_else(report_misplaced_mz_now)?,
-            decoder: RowDecoder::new(predicates),
-            schedule: BTreeMap::new(),
-            schedule_bytes: 0,
-        })
-    }
-
-    /// Returns the timestamps at which all conditions hold for `row`.
-    fn find_interval(&mut self, row: &RowRef) -> SqlResult<Range<Timestamp>> {
-        let decoded = self.decoder.decode_row(row);
-        let mut interval = 0..END_OF_TIME;
-        for condition in &self.conditions {
-            let bound = decoded.evaluate(&condition.bound)?;
-            let other = condition.find_interval(bound, decoded.arena)?;
-            interval = interval.start.max(other.start)..interval.end.min(other.end);
+        let predicate = ScalarExpr::And(predicates.to_vec());
+        let mut conditions = Vec::new();
+        if !Condition::collect_conditions(&predicate, &mut conditions) {
+            return Err(report_misplaced_mz_now());
         }
-        Ok(interval)
+        let decoder = RowDecoder::new(predicates);
+        let predicate = replace_mz_now(&predicate, decoder.get_column_count());
+        Ok(Self { predicate, conditions, decoder, schedule: Schedule::default() })
     }
-
-    fn schedule_update(&mut self, timestamp: Timestamp, row: &RowRef, diff: Diff) {
-        match self.schedule.entry((timestamp, row.to_row())) {
-            Entry::Vacant(entry) => {
-                entry.insert(diff);
-                self.schedule_bytes += measure_row(row);
-            }
-            Entry::Occupied(entry) if *entry.get() == -diff => {
-                entry.remove();
-                self.schedule_bytes -= measure_row(row);
-            }
-            Entry::Occupied(entry) => *entry.into_mut() += diff,
-        }
-    }
-}
-
-fn measure_row(row: &RowRef) -> usize {
-    row.as_bytes().len() + ELEMENT_OVERHEAD_BYTES
 }
 
 impl Operator for TemporalFilter {
     fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
-        let now = output.get_timestamp();
-        let Range { start, end } = match self.find_interval(row) {
-            Ok(interval) => interval,
-            Err(error) => return output.emit_error(error, diff),
-        };
-        if end <= start.max(now) {
-            return Ok(());
+        let mut decoded = self.decoder.decode_row(row);
+        let mut breakpoints = Breakpoints::from_slice(&[0]);
+        self.conditions.iter().for_each(|condition| condition.add_breakpoints(&decoded, &mut breakpoints));
+        breakpoints.sort_unstable();
+        breakpoints.dedup();
+        let current_index = breakpoints.partition_point(|start| *start <= output.get_timestamp()) - 1;
+        let mut previous = None;
+        for &start in &breakpoints[current_index..] {
+            decoded.columns.push(Datum::Int(start as i64));
+            let is_accepted = decoded.evaluate(&self.predicate).map(|datum| datum.is_true());
+            decoded.columns.pop();
+            let current = is_accepted.map(|is_accepted| is_accepted.then(|| row.to_row())).transpose();
+            if current != previous {
+                for (result, diff) in [(&previous, -diff), (&current, diff)] {
+                    if let Some(result) = result {
+                        self.schedule.add_update(start, result, diff, output)?;
+                    }
+                }
+            }
+            previous = current;
         }
-        if end < END_OF_TIME {
-            self.schedule_update(end, row, -diff);
-        }
-        if start <= now {
-            return output.emit_row(row, diff);
-        }
-        self.schedule_update(start, row, diff);
         Ok(())
     }
 
     fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
-        while let Some(entry) = self.schedule.first_entry()
+        while let Some(entry) = self.schedule.updates.first_entry()
             && entry.key().0 <= output.get_timestamp()
         {
-            let ((_, row), diff) = entry.remove_entry();
-            self.schedule_bytes -= measure_row(&row);
-            output.emit_row(&row, diff)?;
+            let ((_, result), diff) = entry.remove_entry();
+            self.schedule.byte_size -= measure_result(&result);
+            output.emit_result(&result, diff)?;
         }
         Ok(())
     }
 
     fn get_next_wakeup(&self) -> Option<Timestamp> {
-        let ((timestamp, _), _) = self.schedule.first_key_value()?;
+        let ((timestamp, _), _) = self.schedule.updates.first_key_value()?;
         Some(*timestamp)
     }
 
     fn get_state_bytes(&self) -> usize {
-        self.schedule_bytes
+        self.schedule.byte_size
     }
 }

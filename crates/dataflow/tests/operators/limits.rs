@@ -26,9 +26,9 @@ fn plans_that_cannot_be_maintained_are_refused() {
         get_table(0).map(vec![MZ_NOW]),
         get_table(0).map(vec![ScalarExpr::Context(ContextValue::Now)]),
         get_table(0).map(vec![ScalarExpr::Parameter(0)]),
-        get_table(0).filter(vec![apply_operator("<>", MZ_NOW, Column(VALUE))]),
+        get_table(0).filter(vec![apply_operator("<", MZ_NOW, apply_operator("+", MZ_NOW, Column(VALUE)))]),
         get_table(0).filter(vec![apply_operator("<", apply_operator("%", MZ_NOW, create_integer(7)), Column(KEY))]),
-        get_table(0).filter(vec![ScalarExpr::Or(vec![expiry.clone(), ScalarExpr::new_is_null(Column(VALUE))])]),
+        get_table(0).filter(vec![ScalarExpr::Or(vec![expiry.clone(), ScalarExpr::new_is_null(MZ_NOW)])]),
         create_join(JoinKind::Left, [get_table(0), get_table(1)], vec![], vec![expiry]),
         RelationExpr::System { name: "tidemark.nodes".to_owned(), arity: 1 },
     ] {

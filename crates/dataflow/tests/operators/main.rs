@@ -164,12 +164,14 @@ fn temporal_filters_match_recomputation() {
     let convert_to_numeric = |operand: ScalarExpr| {
         operand.cast(ScalarType::Int8, ScalarType::Numeric(None), CastContext::Implicit, TimeZone::UTC).unwrap()
     };
-    for comparison in [Comparison::Lt, Comparison::LtEq, Comparison::Eq, Comparison::GtEq, Comparison::Gt] {
+    for comparison in ["<", "<=", "=", "<>", ">=", ">"].map(|symbol| Comparison::from_symbol(symbol).unwrap()) {
         let compare = |left, right| ScalarExpr::new_comparison(comparison, left, right);
         let expiry = apply_operator("<", MZ_NOW, apply_operator("+", Column(VALUE), Column(KEY)));
         for predicates in [
             vec![compare(MZ_NOW, Column(VALUE))],
-            vec![compare(Column(VALUE), MZ_NOW), expiry],
+            vec![compare(Column(VALUE), MZ_NOW), expiry.clone()],
+            vec![ScalarExpr::Or(vec![ScalarExpr::new_is_null(Column(VALUE)), compare(MZ_NOW, Column(VALUE))])],
+            vec![ScalarExpr::new_if(compare(MZ_NOW, Column(KEY)), expiry.clone(), ScalarExpr::new_not(expiry))],
             vec![compare(apply_operator("-", MZ_NOW, create_integer(5)), Column(VALUE))],
             vec![compare(convert_to_numeric(MZ_NOW), convert_to_numeric(Column(VALUE)))],
         ] {
@@ -209,6 +211,10 @@ fn errors_are_retracted_with_their_rows() {
             vec![WindowExpr::Aggregate(failing_sum, frame)],
         ),
         get_table(0).filter(vec![apply_operator("<", MZ_NOW, divide_by(KEY))]),
+        get_table(0).filter(vec![ScalarExpr::Or(vec![
+            apply_operator("<", MZ_NOW, Column(VALUE)),
+            apply_operator("<", divide_by(KEY), Column(VALUE)),
+        ])]),
     ] {
         assert!(check_plan(&plan, 12).error_count > 0, "{plan:?} never fails");
     }
