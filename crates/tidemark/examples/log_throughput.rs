@@ -3,6 +3,7 @@
 //! Start `tidemark up`, then run `cargo run --release --example log_throughput`. With `--rate` the load
 //! is open loop, and latency counts from each batch's scheduled start.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::pin::pin;
 use std::sync::Arc;
@@ -59,12 +60,12 @@ fn generate_batch(options: &Options) -> Bytes {
     text.into()
 }
 
-/// Returns the latency of each acknowledged batch, and the number of failed ones.
+/// Returns the latency and the second of each acknowledged batch, and the number of failed ones.
 async fn run_session(
     options: Options,
     start: Instant,
     next_batch: Arc<AtomicU64>,
-) -> anyhow::Result<(Vec<Duration>, u64)> {
+) -> anyhow::Result<(Vec<(Duration, u64)>, u64)> {
     let client = connect_client(&options.url).await?;
     let statement = client.prepare("COPY log_throughput FROM STDIN WITH (CHANGES)").await?;
     let (mut latencies, mut failure_count) = (Vec::new(), 0);
@@ -80,7 +81,7 @@ async fn run_session(
             sink.finish().await
         };
         match copy.await {
-            Ok(_) => latencies.push(scheduled.elapsed()),
+            Ok(_) => latencies.push((scheduled.elapsed(), start.elapsed().as_secs())),
             Err(error) if client.is_closed() => return Err(error.into()),
             Err(_) => failure_count += 1,
         }
@@ -107,9 +108,12 @@ async fn main() -> anyhow::Result<()> {
     latencies.sort_unstable();
     let rate = (latencies.len() as u64 * options.batch_size) as f64 / start.elapsed().as_secs_f64();
     let [p50, p99, p999, max] =
-        [500, 990, 999, 1000].map(|permille| latencies[(latencies.len() - 1) * permille / 1000]);
+        [500, 990, 999, 1000].map(|permille| latencies[(latencies.len() - 1) * permille / 1000].0);
     println!(
         "{rate:.0} changes/s, p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, max {max:.1?}, {failure_count} failed batches"
     );
+    let maximums: BTreeMap<u64, u128> =
+        latencies.iter().map(|(latency, second)| (*second, latency.as_millis())).collect();
+    println!("maximum latency of each second in ms: {:?}", maximums.values());
     Ok(())
 }

@@ -58,14 +58,14 @@ impl ServedTables {
         if is_latest {
             self.follow_catalog();
         }
-        // A registered store must advance through its registration, which feeds the streams.
         tidemark_rpc::batch_writes(|| {
-            self.registrations.values().for_each(|registration| registration.advance_upper(upper))
+            // A registered store must advance through its registration, which feeds the streams.
+            self.registrations.values().for_each(|registration| registration.advance_upper(upper));
+            self.tables.advance_upper(upper);
+            if is_latest {
+                self.context.worker.frontiers.advance_log(self.context.log, upper);
+            }
         });
-        self.tables.advance_upper(upper);
-        if is_latest {
-            self.context.worker.frontiers.advance_log(self.context.log, upper);
-        }
     }
 
     fn follow_catalog(&mut self) {
