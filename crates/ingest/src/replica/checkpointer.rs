@@ -23,6 +23,9 @@ use crate::tables::Tables;
 const MAX_ADVANCE_COUNT: u64 = 20_000;
 /// The file is synced after every so many bytes. One large sync would stall the log's own syncs.
 const SYNC_INTERVAL_BYTES: usize = 2 << 20;
+/// After each sync the writer pauses this many times as long, which leaves most disk time to the logs.
+const PAUSE_PER_SYNC_TIME: u32 = 3;
+const MAX_COUNTED_SYNC_TIME: Duration = Duration::from_millis(20);
 /// The pause after a failed checkpoint.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -148,7 +151,9 @@ struct SyncingWriter<'a> {
 impl Write for SyncingWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
         if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
+            let start = Instant::now();
             self.file.sync_data()?;
+            std::thread::sleep(PAUSE_PER_SYNC_TIME * start.elapsed().min(MAX_COUNTED_SYNC_TIME));
             self.unsynced_bytes = 0;
         }
         let written_bytes = self.file.write(&bytes[..bytes.len().min(SYNC_INTERVAL_BYTES)])?;
