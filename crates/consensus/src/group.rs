@@ -13,7 +13,6 @@ use tidemark_repr::{LogPosition, NodeId};
 use tokio::sync::watch;
 
 use crate::proposal::ProposalQueue;
-use crate::raft::{RaftMetrics, to_position};
 use crate::replica::{Replica, run_blocking};
 use crate::snapshot::StagedSnapshot;
 use crate::transport::{Request, Response};
@@ -207,24 +206,14 @@ impl Group {
     /// Asks the leader, which must be this replica, to hand leadership to `target`. It fails without
     /// interrupting appends unless `target` soon fsyncs everything that was committed before the call.
     pub async fn transfer_leadership(&self, target: NodeId) -> Result<()> {
-        let status = self.get_status();
-        if status.leading_term.is_none() {
-            return Err(Error::NotLeader { leader: status.leader });
-        }
-        if !status.voters.contains(&target) {
-            return Err(Error::Unavailable(format!("node {target} is not a voter of {}", self.replica.id)));
-        }
-        let raft = self.replica.get_raft().await?;
-        let committed = self.get_committed();
-        let has_caught_up = |metrics: &RaftMetrics| {
-            let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&target)?);
-            matched.map(to_position) >= committed
-        };
-        let wait = raft.wait(Some(self.replica.options.election_timeout));
-        wait.metrics(has_caught_up, "the successor holds the committed entries").await.map_err(|_| {
-            Error::Unavailable(format!("node {target} has not fsynced the committed entries of {}", self.replica.id))
-        })?;
-        raft.trigger().transfer_leader(target).await.map_err(|_| Error::Closed)
+        self.replica.transfer_leadership(target).await
+    }
+
+    /// Asks the last known leader to run [`Group::transfer_leadership`] with this replica as the target.
+    pub async fn request_leadership(&self) -> Result<()> {
+        let leader = self.replica.status.borrow().leader.ok_or(Error::NotLeader { leader: None })?;
+        let (replica, request) = (self.replica.clone(), Request::YieldLeadership { target: self.replica.node_id });
+        self.run_on_host(async move { replica.call_peer(leader, request).await.map(drop) }).await
     }
 
     /// Stops waiting for [`GroupStatus::awaited_peers`]. This is an operator override: if the local

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidemark_repr::{LogPosition, NodeId};
 use tokio::sync::{SetOnce, watch};
 
-use crate::raft::{Raft, SnapshotData, Types, to_position, to_snapshot};
+use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot};
 use crate::rejoin::Report;
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
 use crate::transport::{Envelope, Request, Response, Transport};
@@ -187,6 +187,10 @@ impl Replica {
             Request::ReadChunk { id, offset } => {
                 Response::Chunk(run_blocking(move || self.snapshots.read_chunk(id, offset)).await?)
             }
+            Request::YieldLeadership { target } => {
+                self.transfer_leadership(target).await?;
+                Response::Yielded
+            }
             Request::GetReport => Response::Report(self.build_report()),
             Request::ConfirmCommitted => Response::Committed(self.confirm_as_leader().await?),
         })
@@ -202,6 +206,28 @@ impl Replica {
             Err(_) => format!("no quorum within {:?}", self.options.election_timeout),
         };
         Err(Error::Unavailable(format!("cannot confirm the leadership of {}: {cause}", self.id)))
+    }
+
+    /// See [`Group::transfer_leadership`](crate::Group::transfer_leadership).
+    pub async fn transfer_leadership(&self, target: NodeId) -> Result<()> {
+        let status = self.status.borrow().clone();
+        if status.leading_term.is_none() {
+            return Err(Error::NotLeader { leader: status.leader });
+        }
+        if !status.voters.contains(&target) {
+            return Err(Error::Unavailable(format!("node {target} is not a voter of {}", self.id)));
+        }
+        let raft = self.get_raft().await?;
+        let committed = *self.committed.borrow();
+        let has_caught_up = |metrics: &RaftMetrics| {
+            let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&target)?);
+            matched.map(to_position) >= committed
+        };
+        let wait = raft.wait(Some(self.options.election_timeout));
+        wait.metrics(has_caught_up, "the successor holds the committed entries").await.map_err(|_| {
+            Error::Unavailable(format!("node {target} has not fsynced the committed entries of {}", self.id))
+        })?;
+        raft.trigger().transfer_leader(target).await.map_err(|_| Error::Closed)
     }
 
     async fn install_snapshot(

@@ -43,6 +43,9 @@ pub enum Request {
     },
     GetReport,
     ConfirmCommitted,
+    YieldLeadership {
+        target: NodeId,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +58,7 @@ pub enum Response {
     Chunk(Bytes),
     Report(Report),
     Committed(LogPosition),
+    Yielded,
 }
 
 impl Response {

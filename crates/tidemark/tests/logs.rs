@@ -14,6 +14,9 @@ use tokio_postgres::error::SqlState;
 
 const WRITER_COUNT: u64 = 4;
 
+/// Damages a node's log directory.
+type DiskFault<'a> = &'a dyn Fn(&Path);
+
 /// Starts a cluster whose logs take a checkpoint after a few kilobytes.
 fn start_cluster(extra_flags: &[&str]) -> TestCluster {
     let flags = ["--coordinators=1", "--frontends=1", "--clusters=1", "--workers-per-cluster=1"];
@@ -166,7 +169,7 @@ async fn each_replica_in_turn_recovers_from_a_bad_disk() {
     let workload = Workload::start(&cluster).await;
     let old_disk = cluster.get_directory().join("old-disk");
     restart_node(&cluster, "ingest-1", |logs| copy_directory(logs, &old_disk)).await;
-    let faults: [(&str, &dyn Fn(&Path)); 4] = [
+    let faults: [(&str, DiskFault); 4] = [
         ("ingest-0", &|logs| std::fs::remove_dir_all(logs).unwrap()),
         ("ingest-1", &|logs| copy_directory(&old_disk, logs)),
         ("ingest-2", &|logs| corrupt_files(logs, "snapshot")),

@@ -113,6 +113,25 @@ async fn leadership_is_transferred_to_the_target() {
 }
 
 #[tokio::test]
+async fn leadership_goes_only_to_a_follower_that_holds_the_committed_entries() {
+    let cluster = Cluster::start(3).await;
+    cluster.assert_replicated(&cluster.commit_entries(5).await).await;
+    let [isolated, connected] = cluster.get_followers(cluster.wait_for_leader().await);
+    cluster.isolate_node(isolated);
+    cluster.commit_entries(1).await;
+    let leader = cluster.wait_for_leader().await.leader.0;
+    assert!(cluster.groups[&leader].transfer_leadership(NodeId(isolated)).await.is_err());
+
+    let requesting = async {
+        while cluster.wait_for_leader().await.leader.0 != connected {
+            cluster.groups[&connected].request_leadership().await.ok();
+            sleep_briefly().await;
+        }
+    };
+    run_with_timeout("the requested transfer", requesting).await;
+}
+
+#[tokio::test]
 async fn dead_member_is_replaced() {
     let mut cluster = Cluster::start(3).await;
     let mut committed = cluster.commit_entries(30).await;

@@ -1,6 +1,7 @@
 //! Keeps a log's Raft group in line with its descriptor, and reports the replica's status.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidemark_consensus::GroupStatus;
@@ -26,6 +27,7 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
     let mut checkpoints = context.checkpoint_timestamp.subscribe();
     let mut handover = Handover { candidate: None, delay: MIN_HANDOVER_DELAY };
     let (mut members, mut reported) = (Vec::new(), None);
+    let mut applied_timestamp = 0;
     loop {
         let metadata = metadata_updates.borrow_and_update().clone();
         let status = status_updates.borrow_and_update().clone();
@@ -46,9 +48,24 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
             Ok(()) = metadata_updates.changed() => {}
             Ok(()) = status_updates.changed() => {}
             Ok(()) = checkpoints.changed() => {}
-            () = tokio::time::sleep(CHECK_INTERVAL) => {}
+            () = tokio::time::sleep(CHECK_INTERVAL) => {
+                let previous = std::mem::replace(&mut applied_timestamp, context.applied_timestamp.load(Ordering::Relaxed));
+                // Without new cuts, the metadata of this replica may be the stale one.
+                if applied_timestamp > previous && should_replace_leader(&metadata, &members, &status, control.get_node_id()) {
+                    let result = context.group.request_leadership().await;
+                    tracing::info!(log = %context.log, ?result, "taking over from a leader that the coordinator cannot reach");
+                }
+            }
         }
     }
+}
+
+/// Returns whether `node` is the first live member of a log whose leader is down for the coordinator.
+/// Such a leader may still reach its followers, so Raft keeps it, but no cut ever covers its entries.
+fn should_replace_leader(metadata: &Metadata, members: &[NodeId], status: &GroupStatus, node: NodeId) -> bool {
+    let is_up = |node: &NodeId| metadata.get_node(*node).is_some_and(|node| node.status == NodeStatus::Up);
+    let successor = members.iter().find(|member| is_up(member) && status.voters.contains(member));
+    status.leader.is_some_and(|leader| !is_up(&leader)) && successor == Some(&node)
 }
 
 /// Returns the most preferred member that is fit to lead, if this replica leads and is less preferred.
