@@ -28,7 +28,8 @@ every peek would tax the normal path, so the executor passes a closure that rebu
 selects all columns of the view, so each top-k sees the same columns as in the dataflow, and it pushes no limit. A test
 compares nine such definitions while the worker is paused and after it resumes.
 
-The end-to-end test found one bug: with step 1, a replica that was still hydrating read at `upper - 1`, below its
+The end-to-end test of step 1 found two bugs. A read that was sent before the summary listed its view never took the
+step and waited for the whole pause; a delayed call now checks again, at doubling intervals. And a replica that was still hydrating read at `upper - 1`, below its
 since, and returned 72000 right after `CREATE MATERIALIZED VIEW`. Such a peek now stays parked.
 
 ## Measurements

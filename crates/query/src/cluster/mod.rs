@@ -16,11 +16,13 @@ mod recompute;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tidemark_dataplane::{Peek, PeekCall, PeekClient};
 use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
+use tidemark_rpc::control::Metadata;
 use tidemark_rpc::{ControlClient, Cut};
 use tidemark_sql::Catalog;
 use tidemark_timeline::FrontierSummary;
@@ -34,6 +36,9 @@ use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 /// A view that is closer to the timestamp is about to catch up. Recomputing it at once would only add load
 /// to a system that is probably short of CPU.
 const MIN_RECOMPUTED_LAG_MS: u64 = 100;
+/// A delayed call checks this many times whether step 1 has come to apply, at doubling intervals.
+const MAX_CHECK_COUNT: u32 = 8;
+const FIRST_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// Bounds the cache of base tables. A full one is cleared.
 const MAX_CACHED_VIEW_COUNT: usize = 16_384;
 /// A wait report names at most this many collections.
@@ -52,6 +57,33 @@ struct SourceState {
     /// The base tables of views that have lagged, or `None` for those with a temporal filter.
     base_tables: Mutex<HashMap<CollectionId, Option<Arc<[CollectionId]>>>>,
     recomputer: Recomputer,
+}
+
+/// The replicas that the frontier summary lists as behind.
+struct LaggingReplicas {
+    summary: Arc<FrontierSummary>,
+    metadata: Arc<Metadata>,
+    /// [`MIN_RECOMPUTED_LAG_MS`] before the published timestamp.
+    recent_time: Timestamp,
+}
+
+impl LaggingReplicas {
+    /// Returns whether a replica of `partition` is expected to answer at `time` without waiting.
+    fn can_answer(&self, partition: PartitionId, time: Timestamp) -> bool {
+        self.metadata.get_replicas(partition).iter().any(|node| {
+            // A worker that is far behind as a whole may be paused. It then answers nothing, not even at an old time.
+            let is_silent = self.summary.lagging_nodes.get(node).is_some_and(|upper| *upper < self.recent_time);
+            !is_silent && self.summary.get_lagging_upper(partition, *node).is_none_or(|upper| upper > time)
+        })
+    }
+}
+
+/// The steps that apply to a read of a lagging partition.
+struct LaggingRead {
+    /// The argument of step 1.
+    unchanged_since: Option<Timestamp>,
+    /// Whether step 3 starts at once.
+    needs_recomputation: bool,
 }
 
 /// A call that describes its unanswered peeks in the statement's wait report when it is dropped.
@@ -102,50 +134,93 @@ impl ClusterSource {
         }
     }
 
-    /// Answers a round again, recomputing the peeks of `suspects`. Returns `None` if none of them can be.
-    fn recompute_round<'a>(
+    /// Answers a round again. The peeks of `suspects` are recomputed where possible, and those of `unchanged`
+    /// take step 1. Returns `None` if that changes nothing.
+    fn restart_round<'a>(
         &'a self,
         context: &'a StatementContext<'a>,
         suspects: &[PartitionId],
+        unchanged: &[PartitionId],
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> Option<BoxFuture<'a, SqlResult<Vec<RowBatch>>>> {
-        let (mut direct, mut recomputations, mut indexes) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, mut keyed) in rebuild_peeks()?.into_iter().enumerate() {
-            self.state.mark_unchanged(context, &mut keyed.peek);
+        if suspects.is_empty() && unchanged.is_empty() {
+            return None;
+        }
+        let (mut others, mut answers, mut indexes) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, keyed) in rebuild_peeks()?.into_iter().enumerate() {
             let is_suspect = suspects.contains(&keyed.peek.partition);
-            match is_suspect.then(|| self.state.recomputer.find_program(context, &keyed)).flatten() {
-                Some(program) => {
-                    recomputations.push(self.race_recomputation(context, keyed, program));
-                    indexes.push(index);
-                }
-                None => direct.push(keyed.peek),
+            let program = is_suspect.then(|| self.state.recomputer.find_program(context, &keyed)).flatten();
+            if program.is_some() || unchanged.contains(&keyed.peek.partition) {
+                answers.push(self.answer_lagging_peek(context, keyed, program));
+                indexes.push(index);
+            } else {
+                others.push(keyed);
             }
         }
         if indexes.is_empty() {
             return None;
         }
+        // The other peeks are a smaller round, in which further views can turn out to lag.
         Some(Box::pin(async move {
-            let mut call = self.send_peeks(context, direct);
-            let (mut batches, recomputed) = try_join(call.wait(), try_join_all(recomputations)).await?;
-            indexes.into_iter().zip(recomputed).for_each(|(index, batch)| batches.insert(index, batch));
+            let (peeks, rebuild_peeks) =
+                (others.iter().map(|keyed| keyed.peek.clone()).collect(), || Some(others.clone()));
+            let (mut batches, answers) =
+                try_join(self.peek_all(context, peeks, &rebuild_peeks), try_join_all(answers)).await?;
+            indexes.into_iter().zip(answers).for_each(|(index, batch)| batches.insert(index, batch));
             Ok(batches)
         }))
     }
 
-    /// Returns the first of the view's answer and its recomputation.
-    async fn race_recomputation(
+    /// Returns the first of the view's answer and its recomputation with `program`.
+    async fn answer_lagging_peek(
         &self,
         context: &StatementContext<'_>,
-        keyed: KeyedPeek,
-        program: Arc<Program>,
+        mut keyed: KeyedPeek,
+        program: Option<Arc<Program>>,
     ) -> SqlResult<RowBatch> {
+        keyed.peek.unchanged_since = self.state.find_unchanged_since(context, keyed.peek.partition);
         let mut call = self.send_peeks(context, vec![keyed.peek.clone()]);
+        let recomputation = async { self.state.recomputer.answer_peek(program.as_ref()?, &keyed, context, self).await };
         let result = tokio::select! {
             batches = call.wait() => batches.map(|mut batches| batches.pop().unwrap_or_default()),
-            Some(batch) = self.state.recomputer.answer_peek(&program, &keyed, context, self) => Ok(batch),
+            Some(batch) = recomputation => Ok(batch),
         };
         call.is_finished = true;
         result
+    }
+
+    /// Waits for a delayed `call`, and restarts its round if step 1 or 3 applies to a pending peek. The peeks
+    /// of `marked` took step 1 already. For the others it can apply later, once the summary or a cut arrives.
+    async fn wait_for_delayed_call(
+        &self,
+        context: &StatementContext<'_>,
+        mut call: ReportingCall<'_>,
+        marked: Vec<PartitionId>,
+        rebuild_peeks: RebuildPeeks<'_>,
+    ) -> SqlResult<Vec<RowBatch>> {
+        for attempt in 0..MAX_CHECK_COUNT {
+            let pending: Vec<PartitionId> =
+                call.call.get_pending().into_iter().map(|(partition, _)| partition).collect();
+            let lagging = self.state.load_lagging_replicas();
+            let is_unchanged = |partition: &PartitionId| {
+                let read = lagging.as_ref().and_then(|lagging| self.state.plan_read(lagging, context, *partition));
+                !marked.contains(partition) && read.is_some_and(|read| read.unchanged_since.is_some())
+            };
+            let unchanged: Vec<PartitionId> = pending.iter().copied().filter(is_unchanged).collect();
+            let suspects = if attempt == 0 { &pending[..] } else { &[] };
+            if let Some(round) = self.restart_round(context, suspects, &unchanged, rebuild_peeks) {
+                // The calls of `round` write the wait report.
+                call.is_finished = true;
+                return tokio::select! {
+                    result = call.wait() => result,
+                    result = round => result,
+                };
+            }
+            if let Ok(result) = tokio::time::timeout(FIRST_CHECK_INTERVAL * (1 << attempt), call.wait()).await {
+                return result;
+            }
+        }
+        call.wait().await
     }
 }
 
@@ -156,10 +231,16 @@ impl ReadSource for ClusterSource {
         mut peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        let suspects = self.state.find_suspects(context, &mut peeks);
-        if !suspects.is_empty()
-            && let Some(round) = self.recompute_round(context, &suspects, rebuild_peeks)
-        {
+        let (mut marked, mut suspects) = (Vec::new(), Vec::new());
+        if let Some(lagging) = self.state.load_lagging_replicas() {
+            for peek in &mut peeks {
+                let Some(read) = self.state.plan_read(&lagging, context, peek.partition) else { continue };
+                peek.unchanged_since = read.unchanged_since;
+                marked.extend(read.unchanged_since.map(|_| peek.partition));
+                suspects.extend(read.needs_recomputation.then_some(peek.partition));
+            }
+        }
+        if let Some(round) = self.restart_round(context, &suspects, &[], rebuild_peeks) {
             return round.await;
         }
         let mut call = self.send_peeks(context, peeks);
@@ -167,13 +248,7 @@ impl ReadSource for ClusterSource {
             call.is_finished = true;
             return result;
         }
-        let pending: Vec<PartitionId> = call.call.get_pending().into_iter().map(|(partition, _)| partition).collect();
-        let Some(round) = self.recompute_round(context, &pending, rebuild_peeks) else { return call.wait().await };
-        call.is_finished = true;
-        tokio::select! {
-            result = call.wait() => result,
-            result = round => result,
-        }
+        Box::pin(self.wait_for_delayed_call(context, call, marked, rebuild_peeks)).await
     }
 }
 
@@ -188,37 +263,31 @@ async fn follow_cuts(state: Weak<SourceState>, mut cuts: broadcast::Receiver<Arc
 }
 
 impl SourceState {
-    /// Applies step 1 to the peeks of lagging views, and returns those that step 3 should answer at once.
-    fn find_suspects(&self, context: &StatementContext<'_>, peeks: &mut [Peek]) -> Vec<PartitionId> {
-        let summary = self.control.get_summary();
-        if summary.is_empty() {
-            return Vec::new();
-        }
-        let metadata = self.control.get_metadata();
+    /// Returns what is known about lagging replicas, or `None` if there are none.
+    fn load_lagging_replicas(&self) -> Option<LaggingReplicas> {
+        let summary = Some(self.control.get_summary()).filter(|summary| !summary.is_empty())?;
         let recent_time = self.control.get_published().timestamp.saturating_sub(MIN_RECOMPUTED_LAG_MS);
-        let mut suspects = Vec::new();
-        for peek in peeks {
-            let (partition, replicas) = (peek.partition, metadata.get_replicas(peek.partition));
-            let has_passed =
-                |node: &NodeId, time| summary.get_lagging_upper(partition, *node).is_none_or(|upper| upper > time);
-            // A worker that is far behind as a whole may be paused. It then answers nothing, not even at an old time.
-            let is_silent = |node: &NodeId| summary.lagging_nodes.get(node).is_some_and(|upper| *upper < recent_time);
-            let is_live_at = |time| replicas.iter().any(|node| has_passed(node, time) && !is_silent(node));
-            if is_live_at(context.timestamp) {
-                continue;
-            }
-            self.mark_unchanged(context, peek);
-            if !is_live_at(peek.unchanged_since.unwrap_or(context.timestamp).min(recent_time)) {
-                suspects.push(partition);
-            }
-        }
-        suspects
+        Some(LaggingReplicas { summary, metadata: self.control.get_metadata(), recent_time })
     }
 
-    fn mark_unchanged(&self, context: &StatementContext<'_>, peek: &mut Peek) {
-        let tables = self.find_base_tables(context.catalog, peek.partition.collection);
-        peek.unchanged_since =
-            tables.and_then(|tables| self.changes.read().find_unchanged_since(&tables, context.timestamp));
+    /// Returns how to read `partition`, or `None` if a replica is expected to answer as usual.
+    fn plan_read(
+        &self,
+        lagging: &LaggingReplicas,
+        context: &StatementContext<'_>,
+        partition: PartitionId,
+    ) -> Option<LaggingRead> {
+        if lagging.can_answer(partition, context.timestamp) {
+            return None;
+        }
+        let unchanged_since = self.find_unchanged_since(context, partition);
+        let sufficient_time = unchanged_since.unwrap_or(context.timestamp).min(lagging.recent_time);
+        Some(LaggingRead { unchanged_since, needs_recomputation: !lagging.can_answer(partition, sufficient_time) })
+    }
+
+    fn find_unchanged_since(&self, context: &StatementContext<'_>, partition: PartitionId) -> Option<Timestamp> {
+        let tables = self.find_base_tables(context.catalog, partition.collection)?;
+        self.changes.read().find_unchanged_since(&tables, context.timestamp)
     }
 
     /// Returns the base tables of `collection` if it can change only when they do.
