@@ -154,6 +154,14 @@ impl Compiled {
         std::ptr::eq(self.catalog.as_ptr(), Arc::as_ptr(catalog)) && self.context == *context
     }
 
+    /// Returns the command if the statement concerns only the session.
+    pub fn as_session_command(&self) -> Option<&SessionCommand> {
+        match &self.action {
+            Action::Session(command) => Some(command),
+            _ => None,
+        }
+    }
+
     /// Returns the query of a statement that is known to be one.
     pub fn as_select(&self) -> SqlResult<&Select> {
         match &self.action {

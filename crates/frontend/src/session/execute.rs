@@ -19,8 +19,10 @@ use tidemark_sql::plan::SessionCommand;
 pub enum Position {
     /// Further statements follow in its simple query.
     InsideQuery,
-    /// It is the last statement of a simple query.
+    /// It is the last of several statements of a simple query.
     EndOfQuery,
+    /// It is the only statement of a simple query.
+    WholeQuery,
     /// It arrived in an `Execute` message.
     Extended,
 }
@@ -34,10 +36,7 @@ impl Session {
         position: Position,
     ) -> SqlResult<()> {
         let compiled = &portal.prepared.compiled;
-        let command = match &compiled.action {
-            Action::Session(command) => Some(command),
-            _ => None,
-        };
+        let command = compiled.as_session_command();
         self.check_transaction_usable(command)?;
         if let (PortalState::Unstarted, Action::Select(select)) = (&portal.state, &compiled.action)
             && row_limit == usize::MAX
@@ -88,7 +87,13 @@ impl Session {
                 return self.execute_explain(prepared, parameters).await.map(Some);
             }
             Action::Ddl(_) => self.execute_ddl(prepared).await?,
-            Action::Declare { name, source } => self.declare_cursor(name, source, prepared, parameters).await?,
+            Action::Declare { name, source } => {
+                // As in PostgreSQL, a simple query of several statements counts as a block.
+                if matches!(position, Position::WholeQuery | Position::Extended) {
+                    self.check_transaction_block("DECLARE CURSOR")?;
+                }
+                self.declare_cursor(name, source, prepared, parameters).await?;
+            }
             Action::Prepare { name, statement, parameter_types } => {
                 let hints: Vec<_> = parameter_types.iter().copied().map(Some).collect();
                 let prepared = self.prepare_statement(statement, &hints).await?;
@@ -134,7 +139,6 @@ impl Session {
         prepared: &Prepared,
         parameters: &Row,
     ) -> SqlResult<()> {
-        self.check_transaction_block("DECLARE CURSOR")?;
         let rows = self.open_rows(prepared, parameters).await?;
         let cursor = Portal {
             prepared: Arc::new(Prepared { parsed: None, compiled: source.clone() }),

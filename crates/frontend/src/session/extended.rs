@@ -11,7 +11,7 @@ use super::execute::Position;
 use super::portal::Portal;
 use super::prepare::Prepared;
 use crate::protocol::{Bind, Format, Formats, Signal, Target, build_violation};
-use crate::statement::{Action, Compiled};
+use crate::statement::Compiled;
 
 impl Session {
     pub(super) async fn handle_parse(&mut self, name: &str, text: &str, type_oids: &[u8]) -> SqlResult<()> {
@@ -39,6 +39,7 @@ impl Session {
 
     pub(super) fn handle_bind(&mut self, mut bind: Bind<'_>) -> SqlResult<()> {
         let prepared = self.statements.get_statement(bind.statement)?.clone();
+        self.check_transaction_usable(prepared.compiled.as_session_command())?;
         if let Some(columns) = &prepared.compiled.columns {
             bind.result_formats.check_count(columns.len(), "result columns")?;
         }
@@ -97,7 +98,7 @@ impl Session {
         let mut portal = self.portals.take_portal(name)?;
         self.execute_portal(&mut portal, row_limit, Position::Extended).await?;
         // A session command may have closed every portal, this one included.
-        if portal.has_rows_left() || !matches!(portal.prepared.compiled.action, Action::Session(_)) {
+        if portal.has_rows_left() || portal.prepared.compiled.as_session_command().is_none() {
             self.portals.restore_portal(name, portal);
         }
         Ok(())

@@ -42,7 +42,11 @@ impl Session {
             if let Some(columns) = self.find_result_columns(&portal.prepared.compiled) {
                 self.connection.output.write_row_description(&columns, &portal.formats);
             }
-            let position = if index + 1 == script.len() { Position::EndOfQuery } else { Position::InsideQuery };
+            let position = match script.len() {
+                1 => Position::WholeQuery,
+                count if index + 1 == count => Position::EndOfQuery,
+                _ => Position::InsideQuery,
+            };
             self.execute_portal(&mut portal, usize::MAX, position).await?;
         }
         Ok(())

@@ -127,8 +127,9 @@ impl Session {
     /// Records an error. Unless a savepoint can revive the transaction, its holds are released at once.
     pub(super) fn fail_transaction(&mut self) {
         let block = if self.transaction.block == Block::Implicit { Block::Implicit } else { Block::Failed };
-        if self.transaction.savepoints.is_empty() {
-            self.reset_transaction(false);
+        match self.transaction.savepoints.last() {
+            Some(savepoint) => self.settings.restore_snapshot(savepoint.settings.clone()),
+            None => self.reset_transaction(false),
         }
         self.transaction.block = block;
     }

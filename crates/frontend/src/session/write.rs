@@ -114,7 +114,7 @@ impl Session {
             && self.transaction.is_fresh()
             && match position {
                 Position::InsideQuery => false,
-                Position::EndOfQuery => true,
+                Position::EndOfQuery | Position::WholeQuery => true,
                 Position::Extended => self.connection.is_sync_next().await?,
             };
         if !is_autocommit {

@@ -1,0 +1,170 @@
+//! Raw protocol messages: random pipelines against PostgreSQL's responses, and corrupt input.
+
+mod common;
+
+use std::io::{BufReader, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::os::unix::net::UnixStream;
+
+use common::{TIMEOUT, TestCluster};
+use rand::prelude::*;
+use tidemark_conformance::ScratchPostgres;
+
+/// `$1` is replaced with a small integer in simple queries.
+const STATEMENTS: &[&str] = &[
+    "SELECT id, pallets FROM docks WHERE id <= $1 ORDER BY id",
+    "SELECT count(*) FROM docks WHERE id >= $1",
+    "SELECT 6 / pallets FROM docks WHERE id = $1",
+    "SELECT 1",
+    "SELECT missing FROM docks",
+    "INSERT INTO docks VALUES ($1, 0)",
+    "UPDATE docks SET pallets = pallets + 1 WHERE id = $1 RETURNING pallets",
+    "DELETE FROM docks WHERE id = $1",
+    "BEGIN",
+    "BEGIN",
+    "COMMIT",
+    "ROLLBACK",
+    "SAVEPOINT s",
+    "ROLLBACK TO s",
+    "SET application_name = 'a'",
+    "SET application_name = 'b'",
+    "SHOW application_name",
+    "DECLARE c CURSOR FOR SELECT id FROM docks ORDER BY id",
+    "FETCH 2 c",
+    "",
+];
+
+fn encode_message(tag: u8, parts: &[&[u8]]) -> Vec<u8> {
+    let body = parts.concat();
+    [&[tag], &(body.len() as u32 + 4).to_be_bytes()[..], &body].concat()
+}
+
+fn encode_query(sql: &str) -> Vec<u8> {
+    encode_message(b'Q', &[sql.as_bytes(), b"\0"])
+}
+
+/// Returns messages that end with exactly one `Sync` or simple query.
+fn generate_pipeline(random: &mut StdRng) -> Vec<u8> {
+    let statements =
+        (0..random.random_range(1..5)).map(|_| (*STATEMENTS.choose(random).unwrap(), random.random_range(0..4)));
+    let statements: Vec<(&str, u8)> = statements.collect();
+    if random.random_bool(0.4) {
+        let texts = statements.iter().map(|(sql, id)| sql.replace("$1", &id.to_string()));
+        return encode_query(&texts.collect::<Vec<_>>().join(";"));
+    }
+    let mut messages = Vec::new();
+    for (sql, id) in statements {
+        let name: &[u8] = if random.random_bool(0.2) { b"named\0" } else { b"\0" };
+        if name.len() > 1 && random.random_bool(0.8) {
+            messages.push(encode_message(b'C', &[b"S", name]));
+        }
+        messages.push(encode_message(b'P', &[name, sql.as_bytes(), b"\0\0\0"]));
+        if random.random_bool(0.2) {
+            messages.push(encode_message(b'D', &[b"S", name]));
+        }
+        let parameters = if sql.contains("$1") { vec![0, 1, 0, 0, 0, 1, b'0' + id] } else { vec![0, 0] };
+        let result_formats: &[u8] = if random.random() { &[0, 0] } else { &[0, 1, 0, 1] };
+        messages.push(encode_message(b'B', &[b"\0", name, &[0, 0], &parameters, result_formats]));
+        if random.random() {
+            messages.push(encode_message(b'D', &[b"P\0"]));
+        }
+        let is_limited = sql.starts_with("SELECT") && random.random_bool(0.3);
+        for _ in 0..=usize::from(is_limited) {
+            messages.push(encode_message(b'E', &[b"\0", &u32::from(is_limited).to_be_bytes()]));
+        }
+        if random.random_bool(0.1) {
+            messages.push(encode_message(b'H', &[]));
+        }
+    }
+    [messages.concat(), encode_message(b'S', &[])].concat()
+}
+
+struct RawClient<S>(BufReader<S>);
+
+impl<S: Read + Write> RawClient<S> {
+    fn start(stream: S) -> Self {
+        let mut client = Self(BufReader::new(stream));
+        client.exchange_messages(&encode_message(0, &[&[0, 3, 0, 0], b"user\0postgres\0\0"])[1..]);
+        client
+    }
+
+    /// Sends `request` and describes each response through `ReadyForQuery`.
+    fn exchange_messages(&mut self, request: &[u8]) -> Vec<String> {
+        self.0.get_mut().write_all(request).unwrap();
+        let mut responses = Vec::new();
+        loop {
+            let mut header = [0; 5];
+            self.0.read_exact(&mut header).unwrap();
+            let [tag, length @ ..] = header;
+            let mut body = vec![0; u32::from_be_bytes(length) as usize - 4];
+            self.0.read_exact(&mut body).unwrap();
+            let content = match tag {
+                b'E' | b'N' => body.split(|&byte| byte == 0).find(|field| field.starts_with(b"C")).unwrap(),
+                // The column count; PostgreSQL also reports each column's table.
+                b'T' => &body[..2],
+                _ => &body,
+            };
+            responses.push(format!("{} {}", char::from(tag), content.escape_ascii()));
+            if tag == b'Z' {
+                return responses;
+            }
+        }
+    }
+}
+
+fn connect_raw(cluster: &TestCluster) -> RawClient<TcpStream> {
+    let stream = TcpStream::connect(cluster.get_node("frontend-0").sql_address.unwrap()).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    RawClient::start(stream)
+}
+
+#[test]
+fn random_pipelines_get_the_responses_of_postgresql() {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let config: tokio_postgres::Config = postgres.get_url().parse().unwrap();
+    let tokio_postgres::config::Host::Unix(socket_directory) = &config.get_hosts()[0] else {
+        panic!("expected a socket")
+    };
+    let mut expected_client = RawClient::start(UnixStream::connect(socket_directory.join(".s.PGSQL.5432")).unwrap());
+    let mut client = connect_raw(&cluster);
+    let pipeline_count = std::env::var("PIPELINE_COUNT").map_or(1500, |count| count.parse().unwrap());
+    let mut random = StdRng::seed_from_u64(1);
+    let mut request = encode_query("CREATE TABLE docks (id int PRIMARY KEY, pallets int)");
+    let mut previous_request = Vec::new();
+    for index in 0..pipeline_count {
+        let (responses, expected) = (client.exchange_messages(&request), expected_client.exchange_messages(&request));
+        assert_eq!(
+            responses,
+            expected,
+            "pipeline {index}: {} after {}",
+            request.escape_ascii(),
+            previous_request.escape_ascii()
+        );
+        let is_reset = expected.last().unwrap() == "Z E" && random.random();
+        let next_request = if is_reset { encode_query("ROLLBACK") } else { generate_pipeline(&mut random) };
+        previous_request = std::mem::replace(&mut request, next_request);
+    }
+}
+
+#[test]
+fn corrupt_messages_cause_no_panic() {
+    let cluster = TestCluster::start_small();
+    let mut observer = connect_raw(&cluster);
+    observer.exchange_messages(&encode_query("CREATE TABLE docks (id int PRIMARY KEY, pallets int)"));
+    let mut random = StdRng::seed_from_u64(2);
+    for _ in 0..500 {
+        let mut request = [generate_pipeline(&mut random), generate_pipeline(&mut random)].concat();
+        for _ in 0..random.random_range(1..4) {
+            *request.choose_mut(&mut random).unwrap() = *b"\0\x01\x7f\xffQPBDECSHdcf'$;".choose(&mut random).unwrap();
+        }
+        let mut stream = connect_raw(&cluster).0.into_inner();
+        stream.write_all(&request).unwrap();
+        // The server may reset a connection whose input it stops reading.
+        let mut response = Vec::new();
+        stream.shutdown(Shutdown::Write).and_then(|()| stream.read_to_end(&mut response)).ok();
+        assert!(!response.windows(6).any(|field| field == b"CXX000"), "{}", request.escape_ascii());
+    }
+    assert_eq!(observer.exchange_messages(&encode_query("SELECT 1")).len(), 4);
+    let log = std::fs::read_to_string(cluster.get_directory().join("logs/frontend-0.log")).unwrap();
+    assert!(!log.contains("panic"), "{log}");
+}
