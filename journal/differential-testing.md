@@ -38,6 +38,8 @@ were hardly reached. Now 30 % of the queries are plain lookups and join chains.
 |---|---|---|
 | `random`, 80 seeds, before the lookup generator | 17,735 queries, 9,480 reads of 960 views, 3,955 changes | 1 |
 | `random`, 12 seeds | 2,694 queries, 1,440 reads of 144 views, 600 changes | 0 |
+| `random`, 480 seeds | 107,287 queries (95,928 with rows), 57,540 reads of 5,754 views, 24,000 changes | 0 |
+| `tpch`, scale factor 0.1, 5 timestamps | 110 queries (109 with rows), 220 reads of 22 views | 0 |
 | `tpch`, scale factor 0.01, 5 timestamps | 110 queries (109 with rows), 220 reads of 22 views | 0 |
 
 The one difference was an ill-typed statement from the generator, `lag(date, 2, 0)`. Both servers refused it, PostgreSQL
