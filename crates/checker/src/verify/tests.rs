@@ -152,7 +152,8 @@ fn subscriptions_must_deliver_each_change_once_and_in_order() {
 
 #[test]
 fn increments_must_take_effect_once() {
-    let cases: [(&[Promise], [Option<i64>; 2], i64); 6] = [
+    type Case = (&'static [Promise], [Option<i64>; 2], i64);
+    let cases: [Case; 6] = [
         (&[], [Some(1), None], 1),
         (&[], [None, Some(2)], 2),
         (&[Promise::Serializability], [Some(1), Some(1)], 2),
