@@ -60,7 +60,7 @@ impl Leader {
             clock: CutClock::new(state.last_cut, now_ms),
             schedule: CutSchedule::new(to_millis(config.tick)),
             pacer: Pacer::new(to_millis(config.pace_limit)),
-            frontiers: FrontierMerger::default(),
+            frontiers: FrontierMerger::new(to_millis(config.pace_limit)),
             cut_builder: CutBuilder::new(state),
             monitor: NodeMonitor::default(),
             history: HistoryPolicy::new(config, state, 0),
@@ -103,6 +103,7 @@ impl Leader {
             (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
             (Report::LogStatus(status), Some(record)) => drop(record.logs.insert(status.log, status)),
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
+            (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => self.history.record_holds(node, summary, self.active_ms),
         }
     }

@@ -15,7 +15,7 @@ use clap::Parser;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidemark_repr::{CollectionId, PartitionId, Timestamp};
-use tidemark_rpc::control::{ControlConfig, Registration};
+use tidemark_rpc::control::{ControlConfig, Registration, Report};
 use tidemark_rpc::{ControlClient, Network, NetworkConfig, ReadCoordinator, Role, Service};
 use tidemark_timeline::{FrontierException, FrontierReport, WorkerFrontiers};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -105,7 +105,12 @@ async fn run_worker(options: Options, control: ControlClient, advances: Advances
             Mode::Relayed | Mode::Direct => report,
         });
         advances.lock().insert(upper - 1, Instant::now());
-        report.into_iter().for_each(|report| control.report_frontiers(report));
+        match (report, options.mode) {
+            // `report_frontiers` would abbreviate the list.
+            (Some(report), Mode::PerView) => control.send_report(Report::Frontiers(report)),
+            (Some(report), _) => control.report_frontiers(report),
+            (None, _) => {}
+        }
     }
 }
 

@@ -12,6 +12,11 @@ use tidemark_repr::{NodeId, PartitionId, Timestamp};
 /// A worker is excluded from pacing after missing this many consecutive publications.
 pub(crate) const MAX_MISSED_PUBLICATIONS: u32 = 3;
 
+/// A partition that is at most this far behind the published timestamp has caught up.
+pub(crate) const RECOVERY_LAG_MS: u64 = 20;
+/// The most exceptions that a summary lists one by one.
+const MAX_SUMMARY_EXCEPTIONS: usize = 8192;
+
 /// A partition that is hydrating or lagging on one worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrontierException {
@@ -78,15 +83,19 @@ impl WorkerState {
 }
 
 /// The leader's view of all workers' frontiers.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct FrontierMerger {
+    /// A lagging worker within this distance of the published timestamp could keep the pace again.
+    recovery_lag_ms: u64,
     workers: BTreeMap<NodeId, WorkerState>,
     published: Timestamp,
 }
 
 impl FrontierMerger {
-    /// A worker that is at most this far behind the published timestamp has caught up.
-    pub const RECOVERY_LAG_MS: u64 = 20;
+    /// Creates a merger for a leader that waits at most `pace_limit_ms` for healthy workers.
+    pub fn new(pace_limit_ms: u64) -> Self {
+        Self { recovery_lag_ms: RECOVERY_LAG_MS.max(pace_limit_ms * 4 / 5), workers: BTreeMap::new(), published: 0 }
+    }
 
     /// Adds a worker that has not reported yet, as lagging. Only paced workers delay publication.
     pub fn add_worker(&mut self, node: NodeId, is_paced: bool) {
@@ -101,11 +110,19 @@ impl FrontierMerger {
 
     /// Replaces the frontiers of `node`.
     pub fn record_report(&mut self, node: NodeId, report: FrontierReport) {
+        self.record_upper(node, report.upper);
         if let Some(worker) = self.workers.get_mut(&node) {
-            if report.upper.saturating_add(Self::RECOVERY_LAG_MS) > self.published {
+            worker.report = report;
+        }
+    }
+
+    /// Replaces the upper of the healthy partitions of `node`, and keeps its exceptions.
+    pub fn record_upper(&mut self, node: NodeId, upper: Timestamp) {
+        if let Some(worker) = self.workers.get_mut(&node) {
+            if upper.saturating_add(self.recovery_lag_ms) > self.published {
                 worker.missed_count = 0;
             }
-            worker.report = report;
+            worker.report.upper = upper;
         }
     }
 
@@ -128,10 +145,17 @@ impl FrontierMerger {
         self.workers.get(&node).map(|worker| &worker.report)
     }
 
-    /// Lists everything that is not healthy.
+    /// Lists everything that is not healthy. If that is too much, each worker with exceptions is listed
+    /// as a whole, at its least upper.
     pub fn build_summary(&self) -> FrontierSummary {
         let mut summary = FrontierSummary::default();
+        let exception_count: usize = self.workers.values().map(|worker| worker.report.exceptions.len()).sum();
         for (&node, worker) in &self.workers {
+            let least_upper = || worker.report.exceptions.iter().map(|exception| exception.upper).min();
+            if let Some(upper) = (exception_count > MAX_SUMMARY_EXCEPTIONS).then(least_upper).flatten() {
+                summary.lagging_nodes.insert(node, upper.min(worker.report.upper));
+                continue;
+            }
             if worker.is_lagging() {
                 summary.lagging_nodes.insert(node, worker.report.upper.min(self.published));
             }
@@ -152,7 +176,7 @@ mod tests {
 
     #[test]
     fn a_silent_worker_stops_pacing_and_keeps_its_last_upper() {
-        let mut merger = FrontierMerger::default();
+        let mut merger = FrontierMerger::new(25);
         for node in [NodeId(1), NodeId(2)] {
             merger.add_worker(node, true);
             merger.record_report(node, build_report(102));

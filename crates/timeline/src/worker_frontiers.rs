@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tidemark_repr::{PartitionId, Timestamp};
 
-use crate::frontiers::MAX_MISSED_PUBLICATIONS;
-use crate::{FrontierException, FrontierMerger, FrontierReport};
+use crate::frontiers::{MAX_MISSED_PUBLICATIONS, RECOVERY_LAG_MS};
+use crate::{FrontierException, FrontierReport};
 
 /// The number of consecutive publications that an exception must keep up with.
 const RECOVERY_PUBLICATIONS: u32 = 20;
@@ -79,8 +79,11 @@ impl WorkerFrontiers {
             return;
         }
         self.published = timestamp;
+        // When no healthy partition has passed, the worker lags as a whole, which its one upper tells.
+        let is_worker_behind = self.healthy_counts.range(timestamp + 1..).next().is_none();
         for state in self.partitions.values_mut() {
-            let health = state.get_next_health(timestamp);
+            let health =
+                if is_worker_behind && state.is_healthy() { state.health } else { state.get_next_health(timestamp) };
             let is_exception = |health| !matches!(health, Health::Healthy { .. });
             self.have_exceptions_changed |= is_exception(health) || is_exception(state.health);
             if health != state.health {
@@ -129,7 +132,7 @@ impl PartitionState {
     }
 
     fn get_next_health(&self, published: Timestamp) -> Health {
-        let is_close = self.upper.saturating_add(FrontierMerger::RECOVERY_LAG_MS) > published;
+        let is_close = self.upper.saturating_add(RECOVERY_LAG_MS) > published;
         match self.health {
             Health::Hydrating => Health::Hydrating,
             Health::Healthy { .. } if self.upper > published => Health::Healthy { missed_count: 0 },
@@ -150,6 +153,18 @@ mod tests {
     use tidemark_repr::CollectionId;
 
     use super::*;
+
+    #[test]
+    fn a_stall_of_the_whole_worker_creates_no_exception() {
+        let partitions = [1, 2].map(|id| PartitionId { collection: CollectionId(id), index: 0 });
+        let mut frontiers = WorkerFrontiers::default();
+        for partition in partitions {
+            frontiers.insert_partition(partition, 0);
+            frontiers.advance_partition(partition, 102);
+        }
+        (101..1000).step_by(10).for_each(|published| frontiers.record_publication(published));
+        assert_eq!(frontiers.take_report().map(|report| (report.upper, report.exceptions)), Some((102, Vec::new())));
+    }
 
     #[test]
     fn a_stalled_partition_becomes_an_exception_and_recovers() {

@@ -51,7 +51,7 @@ struct Leader {
 
 impl Leader {
     fn new(last_cut: Timestamp, now_ms: u64) -> Self {
-        let mut merger = FrontierMerger::default();
+        let mut merger = FrontierMerger::new(25);
         merger.add_worker(WORKER, true);
         let leases = LeaseTable::new(5000, (1..CLIENT_COUNT as u32).map(NodeId), now_ms);
         Self { clock: CutClock::new(last_cut, now_ms), pacer: Pacer::new(25), merger, leases }

@@ -156,7 +156,7 @@ impl ControlClient {
     /// Reports this worker's frontiers. Like every report it is sent at once, from any thread, and
     /// repeated to later leaders.
     pub fn report_frontiers(&self, report: FrontierReport) {
-        self.send_report(Report::Frontiers(report));
+        self.state.link.send_report(Report::Frontiers(report), true);
     }
 
     /// Reports newly committed entries of a log that this node leads.
@@ -169,8 +169,9 @@ impl ControlClient {
         self.send_report(Report::LogStatus(status));
     }
 
-    pub(super) fn send_report(&self, report: Report) {
-        self.state.link.send_report(report);
+    /// Sends `report` unabbreviated.
+    pub fn send_report(&self, report: Report) {
+        self.state.link.send_report(report, false);
     }
 
     /// Returns the cuts of `log` after the cut at `after`, once the local metadata covers them.

@@ -22,6 +22,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 const RELAY_TIMEOUT: Duration = Duration::from_millis(80);
 /// A relay collects frontier reports for this long before it forwards them in one message.
 const RELAY_BATCH_WINDOW: Duration = Duration::from_micros(500);
+/// Each exception in a frontier report delays the next full report by this much.
+const INTERVAL_PER_EXCEPTION: Duration = Duration::from_millis(1);
 /// A missing metadata snapshot is requested again after this long.
 const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -44,7 +46,7 @@ impl ReportKey {
     fn from_report(report: &Report) -> Self {
         match report {
             Report::Heartbeat { .. } => Self::Heartbeat,
-            Report::Frontiers(_) => Self::Frontiers,
+            Report::Frontiers(_) | Report::Upper(_) => Self::Frontiers,
             Report::LogHead(head) => Self::LogHead(head.log),
             Report::LogStatus(status) => Self::LogStatus(status.log),
             Report::Holds(_) => Self::Holds,
@@ -64,6 +66,7 @@ struct LinkState {
     relay_heard_at: Option<Instant>,
     /// Whether any source has delivered since the last heartbeat.
     has_heard_feed: bool,
+    exceptions_sent_at: Option<Instant>,
     /// Reports that wait to be forwarded, and whether other nodes have sent any.
     relayed_reports: Vec<NodeReport>,
     is_relay: bool,
@@ -80,6 +83,19 @@ impl LinkState {
         for (_, sender) in self.senders.range(..Source::Relay) {
             sender.send(request).ok();
         }
+    }
+
+    /// Leaves out a long list of exceptions that was sent recently. When a stall makes every view lag at
+    /// once, per-view reports would otherwise overload the leader and prolong the stall.
+    fn abbreviate_report(&mut self, report: Report) -> Report {
+        if let Report::Frontiers(frontiers) = &report {
+            let interval = INTERVAL_PER_EXCEPTION * frontiers.exceptions.len() as u32;
+            if self.exceptions_sent_at.is_some_and(|sent_at| sent_at.elapsed() < interval) {
+                return Report::Upper(frontiers.upper);
+            }
+            self.exceptions_sent_at = Some(Instant::now());
+        }
+        report
     }
 
     fn stamp_report(&mut self, report: Report) -> Option<NodeReport> {
@@ -136,9 +152,10 @@ impl FeedLink {
         }
     }
 
-    pub(super) fn send_report(&self, report: Report) {
+    pub(super) fn send_report(&self, report: Report, may_abbreviate: bool) {
         let mut state = self.state.lock();
         state.latest_reports.insert(ReportKey::from_report(&report), report.clone());
+        let report = if may_abbreviate { state.abbreviate_report(report) } else { report };
         let Some(report) = state.stamp_report(report) else { return };
         if let Some(relay) = state.relay_heard_at.and(state.senders.get(&Source::Relay)) {
             relay.send(&FeedRequest::Reports(vec![report])).ok();

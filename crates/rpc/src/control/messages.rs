@@ -74,6 +74,8 @@ pub enum Report {
     },
     /// A worker's frontiers.
     Frontiers(FrontierReport),
+    /// A new upper of a worker's healthy partitions, between two `Frontiers` reports.
+    Upper(Timestamp),
     /// A log has committed entries.
     LogHead(LogHead),
     /// The state of a log replica.
