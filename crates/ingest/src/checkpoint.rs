@@ -118,12 +118,14 @@ impl<Input: Read> CheckpointReader<Input> {
             while let Some(batch) = self.frames.read_frame()? {
                 history.push(batch);
             }
+            let mut max_column_count = 0;
             while let Some(rows) = self.frames.read_frame::<Option<RowBatch>>()? {
+                max_column_count = rows.iter().map(|(row, _)| row.count_columns()).fold(max_column_count, Ord::max);
                 store.apply_upserts(upper - 1, rows.iter().map(|(row, _)| Change::Upsert(row)));
             }
             // Lowering the since any earlier would record the rows above as changes.
             store.restore_history(since, history);
-            tables.insert_table(partition, Table { store: Arc::new(store), key_columns, last_write });
+            tables.insert_table(partition, Table { store: Arc::new(store), key_columns, last_write, max_column_count });
         }
         tables.advance_upper(upper);
         Ok((self.header, tables))

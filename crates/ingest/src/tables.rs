@@ -5,14 +5,14 @@
 //! All partitions have the same upper, and a partition that is absent was either dropped or has been
 //! empty at all times. Writes carry their key columns, so applying them needs no catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
-use tidemark_rpc::write::{DELETE, PartitionWrites};
+use tidemark_rpc::write::{DELETE, PartitionWrites, UPSERT};
 use tidemark_store::{Change, Partition, Selection};
 
-use crate::protocol::TableReader;
+use crate::protocol::{TableReader, extract_keys};
 
 /// When the changelog no longer reaches a transaction's read timestamp, a partition with at most
 /// this many rows is compared with its held snapshot. A larger one reports a conflict.
@@ -27,9 +27,38 @@ pub struct Table {
     pub key_columns: Vec<usize>,
     /// The timestamp of the last cut that wrote to the partition.
     pub last_write: Timestamp,
+    /// No current row has more columns.
+    pub max_column_count: usize,
 }
 
 impl Table {
+    /// Returns `writes` as one batch in which each upsert keeps the trailing columns that it lacks from
+    /// the row that it replaces. Such an upsert was planned before an `ADD COLUMN`, and must not reset
+    /// what others have since written to the new column.
+    fn merge_short_rows(&self, writes: &[PartitionWrites]) -> PartitionWrites {
+        let mut changes = RowBatchBuilder::new();
+        let mut written_rows = HashMap::<Key, Row>::new();
+        for ((row, diff), key) in writes.iter().flat_map(|writes| writes.changes.iter().zip(extract_keys(writes))) {
+            if diff == DELETE {
+                changes.push(row, DELETE);
+                written_rows.insert(key, Row::EMPTY);
+                continue;
+            }
+            let old_row = written_rows.get(&key).cloned().or_else(|| self.read_current_row(&key)).unwrap_or_default();
+            let (_, trailing_columns) = old_row.split_at(row.count_columns());
+            let merged_row = RowRef::from_bytes(&[row.as_bytes(), trailing_columns.as_bytes()].concat()).to_row();
+            changes.push(&merged_row, UPSERT);
+            written_rows.insert(key, merged_row);
+        }
+        PartitionWrites { changes: changes.finish(), ..writes[0].clone() }
+    }
+
+    fn read_current_row(&self, key: &Key) -> Option<Row> {
+        let selection = Selection::for_key(&self.key_columns, key.clone());
+        // Compaction always keeps `upper - 1` readable.
+        self.read_rows(self.store.get_upper().checked_sub(1)?, &selection)?.pop()
+    }
+
     /// Returns the rows of `selection` at `timestamp`, sorted, or `None` if that time is unreadable.
     fn read_rows(&self, timestamp: Timestamp, selection: &Selection) -> Option<Vec<Row>> {
         let mut rows = Vec::new();
@@ -78,7 +107,7 @@ impl Tables {
         self.tables.entry(partition).or_insert_with(|| {
             let store = Partition::new(key_columns.to_vec(), 0);
             store.advance_upper(self.upper);
-            Table { store: Arc::new(store), key_columns: key_columns.to_vec(), last_write: 0 }
+            Table { store: Arc::new(store), key_columns: key_columns.to_vec(), last_write: 0, max_column_count: 0 }
         })
     }
 
@@ -93,6 +122,14 @@ impl Tables {
             return;
         };
         let table = self.ensure_table(partition, &first.key_columns);
+        let mut min_column_count = usize::MAX;
+        for (row, _) in writes.iter().flat_map(|writes| &writes.changes).filter(|(_, diff)| *diff != DELETE) {
+            let column_count = row.count_columns();
+            min_column_count = min_column_count.min(column_count);
+            table.max_column_count = table.max_column_count.max(column_count);
+        }
+        let merged_writes = (min_column_count < table.max_column_count).then(|| [table.merge_short_rows(writes)]);
+        let writes = merged_writes.as_ref().map_or(writes, |merged| merged);
         let entries = || writes.iter().flat_map(|writes| &writes.changes);
         let mut packer = KeyPacker::new();
         let deletes = entries().filter(|(_, diff)| *diff == DELETE);
@@ -117,19 +154,16 @@ impl Tables {
 
 impl TableReader for Tables {
     fn get_last_write(&self, partition: PartitionId) -> Timestamp {
-        self.tables.get(&partition).map_or(0, |table| table.last_write)
+        self.tables.get(&partition).map_or(Timestamp::MAX, |table| table.last_write)
     }
 
     fn get_current_row(&self, partition: PartitionId, key: &Key) -> Option<Row> {
-        let table = self.tables.get(&partition)?;
-        let selection = Selection::for_key(&table.key_columns, key.clone());
-        // Compaction always keeps `upper - 1` readable.
-        table.read_rows(self.upper.checked_sub(1)?, &selection)?.pop()
+        self.tables.get(&partition)?.read_current_row(key)
     }
 
     fn are_keys_unchanged(&self, partition: PartitionId, keys: &[Key], timestamp: Timestamp) -> bool {
         let Some(table) = self.tables.get(&partition).filter(|_| !keys.is_empty()) else {
-            return true;
+            return keys.is_empty();
         };
         let mut keys = keys.to_vec();
         keys.sort_unstable();
@@ -140,13 +174,55 @@ impl TableReader for Tables {
     }
 
     fn get_changes(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<Arc<UpdateBatch>>> {
-        let Some(table) = self.tables.get(&partition) else {
-            return Some(Vec::new());
-        };
+        let table = self.tables.get(&partition)?;
         match table.store.get_changes(timestamp, usize::MAX) {
             Ok(changes) => Some(changes.batches),
             Err(_) if table.store.get_stats().row_count > MAX_COMPARED_ROW_COUNT => None,
             Err(_) => Some(vec![Arc::new(table.compare_snapshots(timestamp, self.upper - 1)?)]),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_repr::{CollectionId, Datum};
+
+    use super::*;
+
+    const PARTITION: PartitionId = PartitionId { collection: CollectionId(1), index: 0 };
+
+    fn pack_row(values: &[i64]) -> Row {
+        values.iter().map(|&value| Datum::Int(value)).collect()
+    }
+
+    /// A row of one column is a delete.
+    fn apply_rows(tables: &mut Tables, timestamp: Timestamp, rows: &[&[i64]]) {
+        let changes = rows.iter().map(|row| (pack_row(row), if row.len() == 1 { DELETE } else { UPSERT })).collect();
+        tables.apply_writes(
+            PARTITION,
+            timestamp,
+            &[PartitionWrites { partition: PARTITION, key_columns: vec![0], changes }],
+        );
+        tables.advance_upper(timestamp + 2);
+    }
+
+    #[test]
+    fn an_upsert_from_before_an_added_column_keeps_that_column() {
+        let mut tables = Tables::default();
+        apply_rows(&mut tables, 10, &[&[1, 10, 100], &[2, 20, 200]]);
+        apply_rows(&mut tables, 20, &[&[1, 11], &[2], &[2, 21], &[3, 30, 300], &[3, 31], &[4, 40]]);
+        for expected in [&[1, 11, 100][..], &[2, 21], &[3, 31, 300], &[4, 40]] {
+            let key = Key::pack([Datum::Int(expected[0])]);
+            assert_eq!(tables.get_current_row(PARTITION, &key), Some(pack_row(expected)));
+        }
+    }
+
+    #[test]
+    fn the_changes_of_a_dropped_table_are_unknown() {
+        let mut tables = Tables::default();
+        apply_rows(&mut tables, 10, &[&[1, 10]]);
+        tables.retain_tables(|_| false);
+        assert!(tables.get_last_write(PARTITION) > 11 && tables.get_changes(PARTITION, 11).is_none());
+        assert!(!tables.are_keys_unchanged(PARTITION, &[Key::pack([Datum::Int(1)])], 11));
     }
 }

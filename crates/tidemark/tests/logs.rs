@@ -259,3 +259,32 @@ async fn retained_history_above_the_budget_throttles_writes_until_it_is_released
     query_rows(&client, "INSERT INTO notes VALUES (4, 'accepted')").await;
     wait_until_rows(&client, "SELECT id FROM notes WHERE id > 2", &["4"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blind_upsert_keeps_a_column_that_was_added_during_its_transaction() {
+    let cluster = TestCluster::start_small();
+    let (first, second) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&first, "CREATE TABLE items (id int PRIMARY KEY, weight int)").await;
+    query_rows(&first, "INSERT INTO items VALUES (1, 10)").await;
+    query_rows(&first, "BEGIN").await;
+    query_rows(&first, "INSERT INTO items VALUES (1, 11) ON CONFLICT (id) DO UPDATE SET weight = excluded.weight")
+        .await;
+    query_rows(&second, "ALTER TABLE items ADD COLUMN dock int").await;
+    query_rows(&second, "UPDATE items SET dock = 9").await;
+    query_rows(&first, "COMMIT").await;
+    assert_eq!(query_rows(&second, "SELECT * FROM items").await, ["1|11|9"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_read_a_dropped_table_does_not_commit() {
+    let cluster = TestCluster::start_small();
+    let (first, second) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&first, "CREATE TABLE source (id int PRIMARY KEY)").await;
+    query_rows(&first, "CREATE TABLE target (id int PRIMARY KEY)").await;
+    query_rows(&first, "BEGIN").await;
+    query_rows(&first, "INSERT INTO target SELECT count(*) FROM source").await;
+    query_rows(&second, "INSERT INTO source VALUES (1)").await;
+    query_rows(&second, "DROP TABLE source").await;
+    assert!(["40001", "42P01"].contains(&query_error(&first, "COMMIT").await.0.as_str()));
+    assert_eq!(query_rows(&second, "SELECT count(*) FROM target").await, ["0"]);
+}

@@ -32,4 +32,4 @@ pub use fragment::{BatchDecoder, encode_batch};
 pub use log_state::{LogState, Outcome};
 pub use record::Record;
 pub use sequencer::{AdmissionLimits, Sequencer};
-pub use validation::TableReader;
+pub use validation::{TableReader, extract_keys};

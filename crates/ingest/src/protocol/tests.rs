@@ -33,7 +33,9 @@ impl Leader {
     fn new() -> Self {
         let state = LogState::new(10);
         let sequencer = Sequencer::new(LIMITS, &state, &[], LogPosition::default());
-        Self { state, tables: Tables::default(), sequencer, uncut_records: Vec::new() }
+        let mut tables = Tables::default();
+        tables.ensure_table(PARTITION, &[0]);
+        Self { state, tables, sequencer, uncut_records: Vec::new() }
     }
 
     fn submit(&mut self, number: u128, kind: SubmissionKind, read_key: Option<i64>, written_key: i64) {

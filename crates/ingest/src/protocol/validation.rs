@@ -7,8 +7,8 @@ use tidemark_expr::{Mfp, MfpEvaluator};
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowRef, Timestamp, UpdateBatch};
 use tidemark_rpc::write::{DELETE, PartitionReads, PartitionWrites};
 
-/// Read access to the tables of a replica, as of its last applied cut. A partition that was never
-/// written is empty.
+/// Read access to the tables of a replica, as of its last applied cut. A partition that is absent
+/// has been dropped, so nothing is known about its changes.
 pub trait TableReader {
     /// Returns a timestamp at or after the last change to `partition`.
     fn get_last_write(&self, partition: PartitionId) -> Timestamp;
@@ -53,9 +53,11 @@ pub fn has_filter_conflict(filters: &[Mfp], writes: &PartitionWrites, tables: &i
         return false;
     }
     let mut matcher = RowMatcher::new(filters);
+    // A row from before an `ADD COLUMN` gets its last columns only when it is applied.
+    let column_count = filters.iter().map(|filter| filter.input_arity).max().unwrap_or(0);
     let mut changes = writes.changes.iter().zip(extract_keys(writes));
     changes.any(|((row, diff), key)| {
-        (diff != DELETE && matcher.is_match(row))
+        (diff != DELETE && (row.count_columns() < column_count || matcher.is_match(row)))
             || tables.get_current_row(writes.partition, &key).is_some_and(|old_row| matcher.is_match(&old_row))
     })
 }

@@ -55,7 +55,8 @@ impl ServedTables {
 
     /// Completes the times below `upper`. `is_latest` is false while cuts are replayed.
     pub fn advance_upper(&mut self, upper: Timestamp, is_latest: bool) {
-        if is_latest {
+        // Also during a replay: a dropped table, whose writes were skipped, must not advance.
+        if is_latest || self.is_served() {
             self.follow_catalog();
         }
         tidemark_rpc::batch_writes(|| {
