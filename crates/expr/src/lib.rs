@@ -12,6 +12,7 @@ pub mod relation;
 mod resolve;
 mod scalar;
 mod table_function;
+mod time_zone;
 
 pub use aggregate::{
     Accumulator, AggregateFunction, AggregateKind, OrderStatistic, SortDirection, is_aggregate, resolve_aggregate,

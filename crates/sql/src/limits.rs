@@ -17,6 +17,9 @@ pub const MAX_COPIED_NODE_COUNT: usize = 200_000;
 pub const MAX_RELATION_COUNT: usize = 1000;
 /// The largest number of conjuncts in the filters and joins of a plan. The optimizer compares them pairwise.
 pub const MAX_CONJUNCT_COUNT: usize = 5000;
+/// The largest size of the text and the plan of one DDL statement. Every node stores and replays them, and the
+/// timeline does not advance while the coordinators replicate them.
+pub const MAX_DEFINITION_BYTES: usize = 4 << 20;
 /// The largest number of grouping sets of one `GROUP BY`.
 pub const MAX_GROUPING_SET_COUNT: usize = 256;
 /// The largest parameter number.

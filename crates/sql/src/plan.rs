@@ -173,6 +173,8 @@ pub struct DeletePlan {
     pub selection: RelationExpr,
     /// The `RETURNING` list over the deleted row. Empty without the clause.
     pub returning: Vec<ScalarExpr>,
+    /// Whether the statement is spelled `TRUNCATE`, which differs only in its command tag.
+    pub is_truncate: bool,
 }
 
 /// A `COPY ... FROM STDIN`.

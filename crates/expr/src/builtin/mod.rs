@@ -95,7 +95,7 @@ pub struct Builtin {
     definition: &'static Definition,
     /// Empty unless the signature is polymorphic.
     argument_types: Box<[ScalarType]>,
-    zone: TimeZone,
+    pub(crate) zone: TimeZone,
 }
 
 fn strip_parameters(declaration: &str) -> &str {

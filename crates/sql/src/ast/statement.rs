@@ -52,6 +52,7 @@ pub(crate) enum WriteAction {
     Delete {
         using: Vec<TableRef>,
         filter: Option<Expr>,
+        is_truncate: bool,
     },
 }
 

@@ -28,7 +28,7 @@ impl Binder<'_> {
         }
         let names: Vec<_> = columns.iter().map(|index| destination.table.columns[*index].name.as_str()).collect();
         let options = resolve_options(options, &names, true)?;
-        Ok(Plan::CopyFrom(CopyFromPlan { table: Arc::clone(destination.item), columns, options, is_changes }))
+        Ok(Plan::CopyFrom(CopyFromPlan { table: destination.localize_item(), columns, options, is_changes }))
     }
 
     pub(super) fn bind_copy_to(&mut self, source: &StatementKind, options: &OptionList) -> SqlResult<Plan> {

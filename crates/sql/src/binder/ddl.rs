@@ -3,6 +3,7 @@
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
+use super::size::check_definition_size;
 use super::write::resolve_column_names;
 use crate::ast::{AlterAction, Ddl, ObjectName, ObjectType};
 use crate::catalog::{CatalogOp, Index, ItemKind, ItemType, QualifiedName};
@@ -80,6 +81,7 @@ impl Binder<'_> {
                 format!("{} cannot have parameters", get_tag(ddl)),
             ));
         }
+        check_definition_size(&operations, self.statement_text)?;
         Ok(DdlPlan { operations, tag: get_tag(ddl), notices })
     }
 
@@ -155,9 +157,9 @@ impl Binder<'_> {
         let item = self.resolve_item(on)?;
         if !item.is_collection() {
             let message = format!("cannot create an index on {} \"{on}\"", item.kind.get_type());
-            return Err(
-                SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint("Index a table or a materialized view.")
-            );
+            let hint = "Only tables and materialized views store rows. Index the tables that the view reads, \
+                        or create it with CREATE MATERIALIZED VIEW.";
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint(hint));
         }
         self.check_item_ownership(item)?;
         self.dependencies.insert(item.id);

@@ -100,6 +100,7 @@ impl Binder<'_> {
                 self.count_copies(count_plan_nodes(&view.plan))?;
                 let mut plan = view.plan.clone();
                 self.lowering.renumber_local_ids(&mut plan);
+                plan.set_time_zone(self.context.time_zone);
                 (plan, &view.key_columns[..])
             }
             _ => (item.build_get(), item.get_key_columns()),

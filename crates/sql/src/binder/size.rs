@@ -3,7 +3,11 @@
 use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
-use crate::limits::{MAX_CONJUNCT_COUNT, MAX_PLAN_DEPTH, build_limit_error};
+use crate::limits::{MAX_CONJUNCT_COUNT, MAX_DEFINITION_BYTES, MAX_PLAN_DEPTH, build_limit_error};
+use crate::{CatalogOp, ItemKind};
+
+/// The approximate size of one node of a plan or an expression.
+const NODE_BYTES: usize = 64;
 
 /// Fails if the complete `plan` of a statement is too high or has too many conditions.
 pub(super) fn check_plan_size(plan: &RelationExpr) -> SqlResult<()> {
@@ -22,12 +26,34 @@ pub(super) fn check_plan_size(plan: &RelationExpr) -> SqlResult<()> {
     Ok(())
 }
 
-/// Returns the size of `expressions`. A long literal counts as one node for every 64 bytes.
+/// Fails if `operations`, whose statement is `text`, add too much to the catalog. Constants count as folded.
+pub(super) fn check_definition_size(operations: &[CatalogOp], text: &str) -> SqlResult<()> {
+    let count_stored_nodes = |operation: &CatalogOp| match operation {
+        CatalogOp::CreateItem { kind, .. } => match &**kind {
+            ItemKind::Table(table) => {
+                let checks = table.checks.iter().map(|check| &check.predicate);
+                count_nodes(table.defaults.iter().flatten().chain(checks).map(|stored| &stored.expression))
+            }
+            ItemKind::MaterializedView(view) => count_plan_nodes(&view.plan),
+            ItemKind::View(view) => count_plan_nodes(&view.plan),
+            ItemKind::Index(_) => 0,
+        },
+        CatalogOp::AddColumn { default, .. } => count_nodes(default.iter().map(|stored| &stored.expression)),
+        _ => 0,
+    };
+    let node_count: usize = operations.iter().map(count_stored_nodes).sum();
+    if node_count * NODE_BYTES + text.len() > MAX_DEFINITION_BYTES {
+        return Err(build_limit_error(SqlState::PROGRAM_LIMIT_EXCEEDED, MAX_DEFINITION_BYTES, "bytes of definition"));
+    }
+    Ok(())
+}
+
+/// Returns the size of `expressions`. A long literal counts as one node for every [`NODE_BYTES`].
 pub(super) fn count_nodes<'a>(expressions: impl IntoIterator<Item = &'a ScalarExpr>) -> usize {
     let mut node_count = 0;
     for expression in expressions {
         expression.visit(&mut |node| match node {
-            ScalarExpr::Literal(row) => node_count += 1 + row.as_bytes().len() / 64,
+            ScalarExpr::Literal(row) => node_count += 1 + row.as_bytes().len() / NODE_BYTES,
             _ => node_count += 1,
         });
     }

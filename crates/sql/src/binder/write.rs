@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tidemark_expr::{CastContext, ScalarExpr};
-use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Column, SqlError, SqlResult, SqlState, TimeZone};
 
 use super::query::check_row_lengths;
 use super::scope::{Clause, Frame, Scope, attach_steps};
 use super::statement::{Described, to_stored_type};
 use super::{Binder, Typed, build_syntax_error, has_one_representation};
 use crate::ast::{Alias, Assignment, ConflictClause, Expr, ObjectName, Query, QueryBody, TableRef, Write, WriteAction};
-use crate::catalog::{Item, Privilege, Table};
+use crate::catalog::{Item, ItemKind, Privilege, Table};
 use crate::logical::{ColumnId, Node, Operator, TopK};
 use crate::plan::{DeletePlan, InsertPlan, OnConflict, Plan, UpdatePlan};
 
@@ -19,6 +19,8 @@ use crate::plan::{DeletePlan, InsertPlan, OnConflict, Plan, UpdatePlan};
 pub(super) struct Destination<'a> {
     pub item: &'a Arc<Item>,
     pub table: &'a Table,
+    /// The zone of the writing session, in which defaults are evaluated.
+    time_zone: TimeZone,
 }
 
 impl Destination<'_> {
@@ -31,7 +33,19 @@ impl Destination<'_> {
     }
 
     fn get_default(&self, index: usize) -> ScalarExpr {
-        self.table.defaults[index].as_ref().map_or_else(ScalarExpr::new_null, |default| default.expression.clone())
+        let default = self.table.defaults[index].as_ref();
+        let mut expression = default.map_or_else(ScalarExpr::new_null, |default| default.expression.clone());
+        expression.set_time_zone(self.time_zone);
+        expression
+    }
+
+    /// Returns a copy of the item whose defaults use the time zone of the writing session.
+    pub fn localize_item(&self) -> Arc<Item> {
+        let mut item = Item::clone(self.item);
+        if let ItemKind::Table(table) = &mut item.kind {
+            table.defaults.iter_mut().flatten().for_each(|default| default.expression.set_time_zone(self.time_zone));
+        }
+        Arc::new(item)
     }
 
     /// Returns the stored row that has `values` in the columns `indexes` and defaults in the others.
@@ -93,7 +107,7 @@ impl<'a> Binder<'a> {
         })?;
         privileges.iter().try_for_each(|privilege| self.check_item_privilege(item, *privilege))?;
         self.dependencies.insert(item.id);
-        Ok(Destination { item, table })
+        Ok(Destination { item, table, time_zone: self.context.time_zone })
     }
 
     pub(super) fn bind_write(&mut self, write: &Write) -> SqlResult<Described> {
@@ -119,9 +133,10 @@ impl<'a> Binder<'a> {
                 let (node, ids) = self.bind_selection(destination, alias, from, filter.as_ref(), assignments)?;
                 Plan::Update(UpdatePlan { table, selection: self.finish_plan(node, &ids)?, returning: Vec::new() })
             }
-            WriteAction::Delete { using, filter } => {
+            &WriteAction::Delete { ref using, ref filter, is_truncate } => {
                 let (node, ids) = self.bind_selection(destination, alias, using, filter.as_ref(), &[])?;
-                Plan::Delete(DeletePlan { table, selection: self.finish_plan(node, &ids)?, returning: Vec::new() })
+                let selection = self.finish_plan(node, &ids)?;
+                Plan::Delete(DeletePlan { table, selection, returning: Vec::new(), is_truncate })
             }
         };
         if write.returning.is_empty() {
@@ -335,7 +350,7 @@ fn list_privileges(write: &Write) -> Vec<Privilege> {
         }
         WriteAction::Insert { .. } => (vec![Privilege::Insert], false),
         WriteAction::Update { .. } => (vec![Privilege::Update], true),
-        WriteAction::Delete { using, filter } => (vec![Privilege::Delete], filter.is_some() || !using.is_empty()),
+        WriteAction::Delete { using, filter, .. } => (vec![Privilege::Delete], filter.is_some() || !using.is_empty()),
     };
     privileges.extend((reads_rows || !write.returning.is_empty()).then_some(Privilege::Select));
     privileges

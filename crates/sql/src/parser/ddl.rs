@@ -173,7 +173,11 @@ impl Parser<'_> {
 
     fn parse_create_table(&mut self, if_not_exists: bool) -> SqlResult<Ddl> {
         let name = self.parse_object_name()?;
-        self.refuse("CREATE TABLE ...", &["as", "of", "partition"])?;
+        if self.peek() == "as" {
+            let hint = "Use CREATE TABLE and then INSERT ... SELECT, or CREATE MATERIALIZED VIEW.";
+            return Err(self.build_unsupported_error("CREATE TABLE ...").with_hint(hint));
+        }
+        self.refuse("CREATE TABLE ...", &["of", "partition"])?;
         let (mut columns, mut constraints) = (Vec::new(), Vec::new());
         if !self.accept_all(&["(", ")"]) {
             self.parse_parenthesized_list(|parser| {

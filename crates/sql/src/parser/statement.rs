@@ -27,7 +27,6 @@ const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "refresh",
     "reindex",
     "security",
-    "truncate",
     "vacuum",
 ];
 
@@ -47,6 +46,7 @@ impl Parser<'_> {
                 return self.parse_ddl().map(|ddl| StatementKind::Ddl(Box::new(ddl)));
             }
             "copy" => Self::parse_copy,
+            "truncate" => Self::parse_truncate,
             "subscribe" => Self::parse_subscribe,
             "explain" => Self::parse_explain,
             "declare" => Self::parse_declare,

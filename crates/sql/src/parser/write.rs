@@ -27,10 +27,30 @@ impl Parser<'_> {
             _ => WriteAction::Delete {
                 using: self.parse_list_after(&["using"], Self::parse_table_ref)?,
                 filter: self.parse_write_filter()?,
+                is_truncate: false,
             },
         };
         let returning = self.parse_list_after(&["returning"], Self::parse_select_item)?;
         Ok(StatementKind::Write(Box::new(Write { with, table, alias, action, returning })))
+    }
+
+    /// Parses `TRUNCATE` as a `DELETE` of all rows.
+    pub(super) fn parse_truncate(&mut self) -> SqlResult<StatementKind> {
+        self.accept("table");
+        self.accept("only");
+        let table = self.parse_object_name()?;
+        if self.peek() == "," {
+            let hint = "Truncate them one by one in a transaction.";
+            return Err(SqlError::unsupported("TRUNCATE of several tables").with_hint(hint));
+        }
+        // There are no sequences and no foreign keys, so these options have nothing to act on.
+        if self.accept_any(&["restart", "continue"]) {
+            self.expect("identity")?;
+        }
+        self.accept_any(&["cascade", "restrict"]);
+        let action = WriteAction::Delete { using: Vec::new(), filter: None, is_truncate: true };
+        let write = Write { with: With::default(), table, alias: None, action, returning: Vec::new() };
+        Ok(StatementKind::Write(Box::new(write)))
     }
 
     fn parse_write_filter(&mut self) -> SqlResult<Option<Expr>> {

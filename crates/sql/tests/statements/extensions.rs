@@ -156,7 +156,7 @@ fn arithmetic_treats_mz_now_as_a_bigint() {
 fn unsupported_sql_names_the_construct() {
     let mut session = Session::new();
     for (text, construct) in [
-        ("TRUNCATE notes", "TRUNCATE"),
+        ("TRUNCATE notes, carriers", "TRUNCATE of several tables"),
         ("CREATE FUNCTION f()", "CREATE FUNCTION"),
         ("CREATE TEMPORARY TABLE e (a int)", "CREATE TEMPORARY"),
         ("CREATE TABLE e AS SELECT 1", "CREATE TABLE ... AS"),

@@ -114,3 +114,19 @@ fn large_statements_are_refused() {
         "relations",
     );
 }
+
+#[test]
+fn large_definitions_are_refused() {
+    let mut session = Session::new();
+    let constant = format!("repeat('x', {MAX_DEFINITION_BYTES})");
+    for statement in [
+        format!("CREATE VIEW v AS SELECT {constant}"),
+        format!("CREATE MATERIALIZED VIEW v AS SELECT {constant}"),
+        format!("CREATE TABLE t (a text DEFAULT {constant})"),
+        format!("CREATE TABLE t (a text CHECK (a <> {constant}))"),
+        format!("ALTER TABLE notes ADD COLUMN a text DEFAULT {constant}"),
+    ] {
+        session.assert_error(&statement, "54000", "bytes of definition");
+    }
+    session.execute("CREATE VIEW v AS SELECT repeat('x', 1000000)").unwrap();
+}
