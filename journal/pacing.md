@@ -1,0 +1,35 @@
+# Pacing the oracle
+
+## Problem
+
+With an eager oracle, a strict read asks for a timestamp that its views have not reached, and waits for the slowest
+of up to 30 of them. The baseline commit `6351605` is eager.
+
+## Measurement
+
+`host` profile, 20 s, a quiet 32-core machine, runs alternating. `72bac0d` is `6351605` with `--pace-limit 25ms` and the
+commits that landed in the four minutes between them.
+
+| | Eager | Paced |
+|---|---|---|
+| Dashboard p50 | 14.7, 10.4, 8.4 ms | 2.7, 2.7, 2.7 ms |
+| Dashboard p99 | 90.6, 54.0, 51.5 ms | 10.4, 9.5, 9.0 ms |
+| Single-view p99 | 64.8, 40.5, 37.4 ms | 8.5, 7.8, 7.7 ms |
+| Write acknowledgment p50 | 28.0, 23.8, 20.6 ms | 24.6, 24.2, 24.1 ms |
+| Write acknowledgment p99 | 243, 150, 82 ms | 50, 45, 46 ms |
+| Ingest cores | 5.4, 5.1, 5.0 | 2.9, 2.9, 2.9 |
+
+I expected pacing to cost writers about 10 ms at the median, and it cost nothing visible. The two commits also differ
+by a filter index in the stream fan-out, which explains the ingest cores and part of the write tail, so this table
+does not isolate pacing on the write side. `docs/benchmarks.md` has the comparison on one commit.
+
+## Details that matter
+
+- **Recovery is by distance, not by beating the publication.** The first rule on paper was "healthy again after
+  passing 20 publications in time". A view at depth 4 always finishes after the healthy views that set the pace, so it
+  would never recover. It recovers after staying within 20 ms of 20 publications.
+- **The distance must scale with the pace limit.** On machines 2 ms apart, a change needs 30 to 60 ms to pass four
+  levels of views. Once all workers were marked lagging, the oracle was eager, every worker was more than 20 ms behind,
+  and none could recover. A worker's distance is now 4/5 of the pace limit, and at least 20 ms.
+- **Early cuts only for a lone writer.** A cut costs work on every worker, so cutting every 2 ms under load would
+  multiply that by five. Concurrent writers are recognized by arriving before the previous write is published.
