@@ -8,7 +8,6 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tempfile::NamedTempFile;
 use tidemark_repr::{LogPosition, NodeId};
 use tokio::sync::watch;
 
@@ -17,7 +16,7 @@ use crate::replica::{Replica, run_blocking};
 use crate::snapshot::StagedSnapshot;
 use crate::transport::{Request, Response};
 use crate::wal::{Body, LogEntry, READ_BATCH_BYTES};
-use crate::{Error, GroupStatus, RaftHost, Result, Term};
+use crate::{Error, GroupStatus, RaftHost, Result, SnapshotWriter, Term};
 
 /// One entry of a log. The first entry has index 0 and never has a payload.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,14 +146,14 @@ impl Group {
     }
 
     /// Creates a temporary file for [`Group::register_snapshot`] in the replica's directory.
-    pub fn create_snapshot_file(&self) -> Result<NamedTempFile> {
-        Ok(self.replica.snapshots.create_temporary_file()?)
+    pub fn create_snapshot_file(&self) -> Result<SnapshotWriter> {
+        Ok(SnapshotWriter::new(self.replica.snapshots.create_temporary_file()?))
     }
 
-    /// Checksums and fsyncs `file`, makes it the snapshot of the log through the committed
+    /// Fsyncs `file`, makes it the snapshot of the log through the committed
     /// `position`, and compacts the log. It replaces a snapshot at the same position and is
     /// ignored if the current one is later.
-    pub async fn register_snapshot(&self, position: LogPosition, file: NamedTempFile) -> Result<()> {
+    pub async fn register_snapshot(&self, position: LogPosition, file: SnapshotWriter) -> Result<()> {
         let replica = self.replica.clone();
         let mut committed = self.watch_committed();
         replica

@@ -16,7 +16,7 @@ use crate::rejoin::Report;
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
 use crate::transport::{Envelope, Request, Response, Transport};
 use crate::wal::{FileIdentity, MembershipEntry, Wal, WalConfig, sync_directory};
-use crate::{Error, GroupConfig, GroupId, GroupOptions, GroupStatus, Result};
+use crate::{Error, GroupConfig, GroupId, GroupOptions, GroupStatus, Result, SnapshotWriter};
 
 pub struct Replica {
     pub id: GroupId,
@@ -251,7 +251,7 @@ impl Replica {
     ) -> Result<StagedSnapshot> {
         let SnapshotDescriptor { id, position, membership, length, checksum } = descriptor;
         let replica = self.clone();
-        let mut file = run_blocking(move || replica.snapshots.create_temporary_file()).await?;
+        let mut file = SnapshotWriter::new(run_blocking(move || replica.snapshots.create_temporary_file()).await?);
         let mut offset = 0;
         while offset < length {
             let chunk = match self.call_peer(peer, Request::ReadChunk { id, offset }).await? {

@@ -18,8 +18,8 @@ use tempfile::NamedTempFile;
 use tidemark_repr::LogPosition;
 use tokio::sync::watch;
 
-use crate::Snapshot;
 use crate::wal::{FileIdentity, MembershipEntry, WalConfig, decode_body, encode_frame, split_frame, sync_directory};
+use crate::{Snapshot, SnapshotWriter};
 
 const MANIFEST_NAME: &str = "snapshot.manifest";
 const DATA_EXTENSION: &str = "snapshot";
@@ -46,9 +46,9 @@ pub struct StagedSnapshot {
 }
 
 impl StagedSnapshot {
-    /// Checksums and fsyncs `file`. Blocks.
-    pub fn new(file: NamedTempFile, position: LogPosition, membership: MembershipEntry) -> io::Result<Self> {
-        let (length, checksum) = compute_checksum(file.as_file())?;
+    /// Fsyncs the file of `writer`. Blocks.
+    pub fn new(writer: SnapshotWriter, position: LogPosition, membership: MembershipEntry) -> io::Result<Self> {
+        let (length, checksum, file) = (writer.get_length(), writer.hasher.finalize(), writer.file);
         file.as_file().sync_all()?;
         let descriptor = SnapshotDescriptor { id: rand::random(), position, membership, length, checksum };
         Ok(Self { descriptor, file })

@@ -1,7 +1,8 @@
 //! The checkpoint file: a replica's state after one cut, with each table's retained history.
 //!
-//! The file is the format version followed by length-prefixed `postcard` frames. The consensus layer
-//! adds the checksum and the deployment identifier.
+//! The file is the format version followed by length-prefixed `postcard` frames: the header, each
+//! table's rows, and each table's since and history, in partition order. The consensus layer adds the
+//! checksum and the deployment identifier.
 
 use std::io::{BufReader, Read, Write};
 use std::sync::Arc;
@@ -33,7 +34,6 @@ struct TableHeader {
     partition: PartitionId,
     key_columns: Vec<usize>,
     last_write: Timestamp,
-    since: Timestamp,
 }
 
 /// A checkpoint that can be written on another thread while the replica applies later cuts.
@@ -61,14 +61,19 @@ impl PinnedCheckpoint {
         let mut writer = FrameWriter { output, buffer: Vec::new() };
         writer.output.write_all(&FORMAT_VERSION.to_le_bytes())?;
         writer.write_frame(&self.header)?;
-        for (partition, table, scan) in self.tables {
-            let (since, history) = read_history(&table.store, as_of);
-            let Table { key_columns, last_write, .. } = table;
-            writer.write_frame(&Some(TableHeader { partition, key_columns, last_write, since }))?;
-            writer.write_list(history)?;
+        // All rows precede all history, because a pin slows compaction until its scan ends.
+        let mut stores = Vec::new();
+        for (partition, Table { store, key_columns, last_write, .. }, scan) in self.tables {
+            writer.write_frame(&Some(TableHeader { partition, key_columns, last_write }))?;
             writer.write_list(scan.filter(|rows| !rows.is_empty()))?;
+            stores.push(store);
         }
         writer.write_frame(&None::<TableHeader>)?;
+        for store in stores {
+            let (since, history) = read_history(&store, as_of);
+            writer.write_frame(&since)?;
+            writer.write_list(history)?;
+        }
         Ok(writer.output.flush()?)
     }
 }
@@ -112,20 +117,21 @@ impl<Input: Read> CheckpointReader<Input> {
         let upper = self.header.state.get_upper();
         let mut tables = Tables::default();
         while let Some(header) = self.frames.read_frame::<Option<TableHeader>>()? {
-            let TableHeader { partition, key_columns, last_write, since } = header;
+            let TableHeader { partition, key_columns, last_write } = header;
             let store = Partition::new(key_columns.clone(), upper - 1);
-            let mut history = Vec::new();
-            while let Some(batch) = self.frames.read_frame()? {
-                history.push(batch);
-            }
             let mut max_column_count = 0;
             while let Some(rows) = self.frames.read_frame::<Option<RowBatch>>()? {
                 max_column_count = rows.iter().map(|(row, _)| row.count_columns()).fold(max_column_count, Ord::max);
                 store.apply_upserts(upper - 1, rows.iter().map(|(row, _)| Change::Upsert(row)));
             }
-            // Lowering the since any earlier would record the rows above as changes.
-            store.restore_history(since, history);
             tables.insert_table(partition, Table { store: Arc::new(store), key_columns, last_write, max_column_count });
+        }
+        for (_, table) in tables.iter() {
+            let (since, mut history) = (self.frames.read_frame()?, Vec::new());
+            while let Some(batch) = self.frames.read_frame()? {
+                history.push(batch);
+            }
+            table.store.restore_history(since, history);
         }
         tables.advance_upper(upper);
         Ok((self.header, tables))

@@ -15,6 +15,7 @@ use tidemark_repr::LogPosition;
 use super::record::{Record, SegmentHeader, Vote, encode_frame};
 use super::segment::{Location, Segment, get_segment_path, sync_directory};
 use super::{Batch, Wal};
+use crate::snapshot_writer::release_page_cache;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Small batches are written into a zero-filled region of this size, so that their `fdatasync`
@@ -22,6 +23,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const PADDING_BYTES: usize = 256 << 10;
 /// Larger batches are not padded, because padding writes every byte twice.
 const MAX_PADDED_BATCH_BYTES: usize = 16 << 10;
+/// The cached pages of a segment are released in steps of this size. Recent entries are read from memory.
+const PAGE_CACHE_WINDOW_BYTES: u64 = 1 << 20;
 /// The encoding buffer is shrunk to this capacity after a larger batch.
 const RETAINED_BUFFER_BYTES: usize = 8 << 20;
 
@@ -79,6 +82,9 @@ impl Writer {
         metrics::histogram!("tidemark_wal_write_seconds").record(start_time.elapsed());
         metrics::counter!("tidemark_wal_written_bytes_total").increment(byte_count as u64);
         self.padded_length = self.padded_length.max(self.length + self.buffer.len() as u64);
+        if end / PAGE_CACHE_WINDOW_BYTES > self.length / PAGE_CACHE_WINDOW_BYTES {
+            release_page_cache(&file, end - end % PAGE_CACHE_WINDOW_BYTES);
+        }
         self.length = end;
         self.wal.set_locations(locations);
         Ok(())

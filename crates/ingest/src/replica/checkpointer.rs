@@ -3,8 +3,7 @@
 //! A checkpoint is due once the log has grown by the size of the previous one, so checkpoints at most
 //! double the bytes written and a restart replays no more than it loads.
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::BufWriter;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,11 +20,8 @@ use crate::tables::Tables;
 /// A checkpoint is also due after this many cuts named the log, because the coordinator keeps them
 /// until then.
 const MAX_ADVANCE_COUNT: u64 = 20_000;
-/// The file is synced after every so many bytes. One large sync would stall the log's own syncs.
-const SYNC_INTERVAL_BYTES: usize = 2 << 20;
-/// After each sync the writer pauses this many times as long, which leaves most disk time to the logs.
-const PAUSE_PER_SYNC_TIME: u32 = 3;
-const MAX_COUNTED_SYNC_TIME: Duration = Duration::from_millis(20);
+/// The writer pauses this many times as long as it works, which leaves the disk and a core to the logs.
+const PAUSE_RATIO: u32 = 3;
 /// The pause after a failed checkpoint.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -117,14 +113,14 @@ async fn save_checkpoint(context: &ReplicaContext, checkpoint: PinnedCheckpoint)
     let start = Instant::now();
     let timestamp = checkpoint.header.state.get_timestamp();
     let position = checkpoint.header.state.get_position().context("no cut has named the log")?;
-    let file = context.group.create_snapshot_file()?;
+    let mut file = context.group.create_snapshot_file()?;
+    file.set_pause_ratio(PAUSE_RATIO);
     let write_file = move || {
-        let output = SyncingWriter { file: file.as_file(), unsynced_bytes: 0 };
-        checkpoint.write_to(BufWriter::with_capacity(256 << 10, output))?;
+        checkpoint.write_to(BufWriter::with_capacity(256 << 10, &mut file))?;
         anyhow::Ok(file)
     };
     let file = run_in_background(write_file).await??;
-    let file_bytes = file.as_file().metadata()?.len();
+    let file_bytes = file.get_length();
     context.group.register_snapshot(position, file).await?;
     context.checkpoint_timestamp.send_modify(|latest| *latest = timestamp.max(*latest));
     tracing::info!(log = %context.log, timestamp, file_bytes, elapsed = ?start.elapsed(), "wrote a checkpoint");
@@ -141,27 +137,4 @@ async fn run_in_background<T: Send + 'static>(task: impl FnOnce() -> T + Send + 
         sender.send(task()).ok();
     })?;
     Ok(result.await?)
-}
-
-struct SyncingWriter<'a> {
-    file: &'a File,
-    unsynced_bytes: usize,
-}
-
-impl Write for SyncingWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
-            let start = Instant::now();
-            self.file.sync_data()?;
-            std::thread::sleep(PAUSE_PER_SYNC_TIME * start.elapsed().min(MAX_COUNTED_SYNC_TIME));
-            self.unsynced_bytes = 0;
-        }
-        let written_bytes = self.file.write(&bytes[..bytes.len().min(SYNC_INTERVAL_BYTES)])?;
-        self.unsynced_bytes += written_bytes;
-        Ok(written_bytes)
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
 }
