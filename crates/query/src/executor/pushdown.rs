@@ -131,7 +131,9 @@ impl Lowering<'_> {
             return Ok(Some(apply_locally(self.add_fetch(fetch), mfp, is_view)));
         }
         let arity = mfp.get_output_arity();
-        if !mfp.is_identity() || hints.limit.is_some() {
+        // A view's stored plan has the arity that the table had before any later `ADD COLUMN`.
+        let has_extra_columns = mfp.input_arity != fetch.item.get_columns().len();
+        if !mfp.is_identity() || has_extra_columns || hints.limit.is_some() {
             fetch.set_plan(mfp, Reduction::None);
             fetch.limit = hints.limit;
         }

@@ -130,6 +130,16 @@ async fn an_index_on_an_added_column_does_not_hide_older_rows() {
 }
 
 #[tokio::test]
+async fn a_view_does_not_see_columns_that_were_added_later() {
+    let script = "CREATE TABLE t (id int PRIMARY KEY, a int); CREATE VIEW v AS SELECT * FROM t;
+                  ALTER TABLE t ADD COLUMN b int; INSERT INTO t VALUES (3, 30, 300)";
+    let mut database = Database::new(script).await;
+    assert_eq!(database.run_statement("SELECT *, row_number() OVER (ORDER BY id) FROM v").await, ["3|30|1"]);
+    assert_eq!(database.run_statement("SELECT * FROM v INTERSECT SELECT 3, 30").await, ["3|30"]);
+    assert_eq!(database.run_statement("SELECT * FROM v UNION SELECT 3, 30").await, ["3|30"]);
+}
+
+#[tokio::test]
 async fn the_queries_of_a_pipeline_share_their_round_trips() {
     let database = Database::new(SCHEMA).await;
     let lookup = "SELECT name FROM carriers WHERE id = $1";

@@ -1,0 +1,36 @@
+"""A temporary local cluster for the benchmark scripts."""
+
+import json
+import os
+import subprocess
+import time
+
+
+class LocalCluster:
+    """Runs `tidemark up` with `flags` in `directory` for the duration of a `with` block."""
+
+    def __init__(self, binary, directory, flags):
+        self.manifest_path = f"{directory}/cluster.json"
+        self.command = [binary, "up", "--port=0", f"--data-dir={directory}", *flags]
+        self.supervisor = None
+
+    def __enter__(self):
+        if os.path.exists(self.manifest_path):
+            os.remove(self.manifest_path)
+        self.supervisor = subprocess.Popen(self.command, stdout=subprocess.DEVNULL)
+        while not os.path.exists(self.manifest_path):
+            if self.supervisor.poll() is not None:
+                raise SystemExit(f"tidemark up exited with status {self.supervisor.returncode}")
+            time.sleep(0.01)
+        return self
+
+    def __exit__(self, *exception):
+        self.supervisor.terminate()
+        self.supervisor.wait()
+
+    def list_nodes(self, role):
+        with open(self.manifest_path) as file:
+            return [node for node in json.load(file)["nodes"] if node["role"] == role]
+
+    def list_sql_addresses(self):
+        return [node["sql_address"] for node in self.list_nodes("frontend")]

@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Installs the freight workload once, then runs each case on the same cluster and prints one line for it.
+
+A case is a string of `tidemark bench run` flags, which override those of --workload. `--drivers=N` in a case
+spreads its load over N driver processes. Latencies are p99 in milliseconds, and `role=cores/MiB`.
+
+    benchmarks/sweep.py --cluster=--clusters=7 -- target/release/tidemark '' --scenario=lag-pause
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+import time
+
+from local_cluster import LocalCluster
+
+DEFAULT_CLUSTER = "--clusters=6 --ingest-workers=4"
+DEFAULT_WORKLOAD = "--profile=host --seconds=20 --warmup-seconds=4"
+# The time that several driver processes get to open their sessions.
+CONNECT_SECONDS = 15
+LABELS = {
+    "Dashboard": "dashboard",
+    "SingleView": "single",
+    "RoundTripStatement": "statement",
+    "WriteAcknowledged": "write",
+    "WriteToProgress": "progress",
+    "NoiseFloor": "select1",
+    "LaggingKeyed": "keyed",
+    "LaggingScan": "whole",
+    "LaggingStale": "stale",
+    "Staleness": "staleness",
+    "Disturbance": "operation",
+}
+
+
+def merge_flags(*flag_strings):
+    """Returns the `--name=value` flags of all strings as a dictionary. A later value replaces an earlier one."""
+    return dict(flag.split("=", 1) for flags in flag_strings for flag in flags.split())
+
+
+def format_flags(flags):
+    return [f"{name}={value}" for name, value in flags.items()]
+
+
+def format_latency(latency_ms):
+    return "inf" if latency_ms is None else f"{latency_ms:.1f}" if latency_ms < 100 else f"{latency_ms:.0f}"
+
+
+def format_report(report):
+    latencies, seconds = report["latencies"], report["profile"]["seconds"]
+    fields = [f"reads={report['reads_per_second']:.0f}", f"changes={report['changes_per_second']:.0f}"]
+    fields += [f"{label}={format_latency(latencies[name]['p99_ms'])}" for name, label in LABELS.items() if name in latencies]
+    per_second = [quantiles["p99_ms"] or float("inf") for quantiles in report["timeline"].get("Dashboard", {}).values()]
+    fields.append(f"worst_second={format_latency(max(per_second, default=0))}")
+    fields += [f"{role}={usage['cpu_seconds'] / seconds:.1f}/{usage['resident_mib']}" for role, usage in report["usage"].items()]
+    fields.append(f"failed={sum(quantiles['failed_count'] for quantiles in latencies.values())}")
+    fields.append(f"wrong={sum(report['verification']['violations'].values())}")
+    return " ".join(fields)
+
+
+def run_case(binary, cluster, flags, directory, report_path):
+    """Returns the report of one case, or None if a driver failed."""
+    driver_count = int(flags.pop("--drivers", 1))
+    if driver_count > 1:
+        flags |= {"--process-count": driver_count, "--start-at": int(time.time()) + CONNECT_SECONDS}
+    records, drivers = [f"{directory}/record-{index}" for index in range(driver_count)], []
+    for index, record in enumerate(records):
+        command = [binary, "bench", "run", *format_flags(flags), f"--process-index={index}", f"--record={record}"]
+        command += [f"--cluster-json={cluster.manifest_path}"] if index == 0 else []
+        drivers.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+    messages = [driver.communicate()[1] for driver in drivers]
+    for driver, message in zip(drivers, messages):
+        if driver.returncode != 0:
+            print(f"a driver exited with status {driver.returncode}: {message[-300:]}")
+            return None
+    subprocess.run([binary, "bench", "report", *records, f"--json={report_path}"], stdout=subprocess.DEVNULL, check=False)
+    with open(report_path) as file:
+        return json.load(file)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary")
+    parser.add_argument("cases", nargs="+")
+    parser.add_argument("--cluster", default="", help=f"flags of `tidemark up`, added to {DEFAULT_CLUSTER}")
+    parser.add_argument("--workload", default="", help=f"flags of the workload, added to {DEFAULT_WORKLOAD}")
+    parser.add_argument("--output-directory", help="keeps the JSON report of each case")
+    options = parser.parse_args()
+    cluster_flags = format_flags(merge_flags(DEFAULT_CLUSTER, options.cluster))
+    with tempfile.TemporaryDirectory() as directory, LocalCluster(options.binary, f"{directory}/data", cluster_flags) as cluster:
+        workload = f"{DEFAULT_WORKLOAD} {options.workload} --addresses={','.join(cluster.list_sql_addresses())}"
+        subprocess.run([options.binary, "bench", "install", *format_flags(merge_flags(workload))], check=True)
+        output_directory = options.output_directory or directory
+        os.makedirs(output_directory, exist_ok=True)
+        for index, case in enumerate(options.cases):
+            flags = merge_flags(workload, case)
+            report = run_case(options.binary, cluster, flags, directory, f"{output_directory}/case-{index}.json")
+            summary = format_report(report) if report else "failed"
+            print(f"[{case}] {summary} load={os.getloadavg()[0]:.0f}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
