@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::model::{Key, Query, Relation, Row, Table, Timestamp};
+use crate::model::{Constants, Key, Query, Relation, Row, Table, Timestamp};
 
 /// When an operation ran, and in which session. A session outlives its connections.
 #[derive(Clone, Copy, Debug, Default)]
@@ -143,8 +143,8 @@ pub struct Violation {
 /// The record of one run.
 #[derive(Debug, Default)]
 pub struct History {
-    /// The number of rows under [`Relation::Backlog`].
-    pub backlog_row_count: i64,
+    /// What was written before the sessions started.
+    pub constants: Constants,
     /// Read-only transactions, including the completed reads of failed ones.
     pub snapshots: Vec<Snapshot>,
     /// Transactions that write.

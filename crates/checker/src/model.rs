@@ -1,6 +1,7 @@
 //! The schema of the workload, and a recomputation of each relation at any timestamp.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Milliseconds on the database's timeline.
 pub type Timestamp = i64;
@@ -11,6 +12,20 @@ pub type Row = [i64; 4];
 pub const BUCKET_COUNT: i64 = 12;
 /// The number of partitions, and so of logs, of [`Table::Partitioned`].
 pub const PARTITION_COUNT: u64 = 3;
+
+/// Alarm `id` starts at `id * ALARM_INTERVAL_MS`.
+pub const ALARM_INTERVAL_MS: i64 = 700;
+/// An alarm lasts this many intervals.
+pub const ALARM_LENGTH: i64 = 3;
+
+/// The contents of the tables that no session writes.
+#[derive(Clone, Debug, Default)]
+pub struct Constants {
+    /// The input of [`Relation::Backlog`] has the ids `0..backlog_row_count`.
+    pub backlog_row_count: i64,
+    /// The ids in the input of [`Relation::ActiveAlarms`].
+    pub alarm_ids: Range<i64>,
+}
 
 /// A table with the columns `(bucket, id, version, amount)`. `version` is the id of the last writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,11 +78,13 @@ pub enum Relation {
     Backlog,
     /// A copy of the quiet table, on the unreplicated cluster. While it lags, it is often still current.
     QuietCopy,
+    /// A temporal filter of a constant table, on the unreplicated cluster.
+    ActiveAlarms,
 }
 
 impl Relation {
     /// All relations that sessions read, each after its inputs.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Table(Table::Partitioned),
         Self::Table(Table::Unpartitioned),
         Self::Totals,
@@ -75,6 +92,7 @@ impl Relation {
         Self::Leaders,
         Self::Backlog,
         Self::QuietCopy,
+        Self::ActiveAlarms,
     ];
 
     /// Returns the SQL name.
@@ -86,6 +104,7 @@ impl Relation {
             Self::Leaders => "leaders",
             Self::Backlog => "backlog",
             Self::QuietCopy => "quiet_copy",
+            Self::ActiveAlarms => "active_alarms",
         }
     }
 
@@ -102,6 +121,7 @@ impl Relation {
                  FROM partitioned p JOIN unpartitioned u ON p.bucket = u.bucket AND p.id = u.id"
             }
             Self::QuietCopy => "SELECT * FROM quiet",
+            Self::ActiveAlarms => "SELECT * FROM alarms WHERE mz_now() >= starts_at AND mz_now() < ends_at",
             Self::Leaders => "SELECT * FROM totals ORDER BY amount DESC, bucket LIMIT 3",
             Self::Backlog => {
                 "SELECT bucket, count(*) AS row_count, min(id) AS first_id, max(id) AS last_id \
@@ -157,13 +177,13 @@ impl Query {
 pub struct Model {
     versions: BTreeMap<Key, Vec<(Timestamp, Option<Row>)>>,
     change_timestamps: Vec<Timestamp>,
-    backlog_row_count: i64,
+    constants: Constants,
 }
 
 impl Model {
-    /// Creates empty tables, and a constant table with the ids `0..backlog_row_count`.
-    pub fn new(backlog_row_count: i64) -> Self {
-        Self { backlog_row_count, ..Self::default() }
+    /// Creates a model whose written tables are empty.
+    pub fn new(constants: Constants) -> Self {
+        Self { constants, ..Self::default() }
     }
 
     /// Sets or deletes a row. Calls must be ordered by `timestamp`.
@@ -174,10 +194,14 @@ impl Model {
         }
     }
 
-    /// Returns the timestamps in `lower..upper` that have writes.
-    pub fn list_change_timestamps(&self, lower: Timestamp, upper: Timestamp) -> &[Timestamp] {
+    /// Returns the timestamps in `lower..upper` at which `relation` can change.
+    pub fn list_change_timestamps(&self, relation: Relation, lower: Timestamp, upper: Timestamp) -> Vec<Timestamp> {
+        if relation == Relation::ActiveAlarms {
+            let starts = (lower / ALARM_INTERVAL_MS..=upper / ALARM_INTERVAL_MS).map(|id| id * ALARM_INTERVAL_MS);
+            return starts.filter(|timestamp| (lower..upper).contains(timestamp)).collect();
+        }
         let find_index = |bound| self.change_timestamps.partition_point(|timestamp| *timestamp < bound);
-        &self.change_timestamps[find_index(lower)..find_index(upper.max(lower))]
+        self.change_timestamps[find_index(lower)..find_index(upper.max(lower))].to_vec()
     }
 
     /// Returns the row `key` at `timestamp`.
@@ -201,6 +225,7 @@ impl Model {
             Relation::QuietCopy => {
                 buckets.flat_map(|bucket| self.scan_bucket(Table::Quiet, bucket, timestamp)).collect()
             }
+            Relation::ActiveAlarms => self.list_alarms(timestamp).filter(|row| buckets.contains(&row[0])).collect(),
             Relation::Backlog => buckets.filter_map(|bucket| self.compute_backlog(bucket)).collect(),
         };
         rows.retain(|row| query.id.is_none_or(|id| id == row[1]));
@@ -226,8 +251,14 @@ impl Model {
         })
     }
 
+    fn list_alarms(&self, timestamp: Timestamp) -> impl Iterator<Item = Row> {
+        let ids = (0..ALARM_LENGTH).map(move |age| timestamp / ALARM_INTERVAL_MS - age);
+        let ids = ids.filter(|id| self.constants.alarm_ids.contains(id));
+        ids.map(|id| [id % BUCKET_COUNT, id, id * ALARM_INTERVAL_MS, (id + ALARM_LENGTH) * ALARM_INTERVAL_MS])
+    }
+
     fn compute_backlog(&self, bucket: i64) -> Option<Row> {
-        let row_count = (self.backlog_row_count - bucket + BUCKET_COUNT - 1) / BUCKET_COUNT;
+        let row_count = (self.constants.backlog_row_count - bucket + BUCKET_COUNT - 1) / BUCKET_COUNT;
         (row_count > 0).then_some([bucket, row_count, bucket, bucket + (row_count - 1) * BUCKET_COUNT])
     }
 }

@@ -27,7 +27,7 @@ impl Findings {
 pub fn verify_history(history: &History) -> Vec<Violation> {
     let mut findings = Findings(history.violations.clone());
     let commits = transactions::resolve_commits(history, &mut findings);
-    let model = transactions::replay_commits(history.backlog_row_count, &commits, &mut findings);
+    let model = transactions::replay_commits(history.constants.clone(), &commits, &mut findings);
     for snapshot in list_snapshots(history) {
         check_snapshot(snapshot, &model, &mut findings);
     }

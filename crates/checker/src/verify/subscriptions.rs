@@ -36,7 +36,7 @@ pub fn check_subscription(subscription: &Subscription, model: &Model) -> Result<
             *balance.entry((timestamp, row)).or_default() += diff;
             continue;
         }
-        for &change_timestamp in model.list_change_timestamps(progress.max(start + 1), timestamp) {
+        for change_timestamp in model.list_change_timestamps(query.relation, progress.max(start + 1), timestamp) {
             expect_rows(&mut balance, change_timestamp, change_timestamp, 1);
             expect_rows(&mut balance, change_timestamp, change_timestamp - 1, -1);
         }

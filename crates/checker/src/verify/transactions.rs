@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Findings, describe_difference};
 use crate::history::{History, Outcome, Promise, Receipt, Transaction};
-use crate::model::{Model, Timestamp};
+use crate::model::{Constants, Model, Timestamp};
 
 /// The committed transactions of each timestamp.
 pub type Commits<'a> = BTreeMap<Timestamp, Vec<&'a Transaction>>;
@@ -49,8 +49,8 @@ fn find_receipt_mismatch(transaction: &Transaction, receipts: &[Receipt]) -> Opt
 }
 
 /// Executes the commits serially, and checks that each would read there what it read in its snapshot.
-pub fn replay_commits(backlog_row_count: i64, commits: &Commits, findings: &mut Findings) -> Model {
-    let mut model = Model::new(backlog_row_count);
+pub fn replay_commits(constants: Constants, commits: &Commits, findings: &mut Findings) -> Model {
+    let mut model = Model::new(constants);
     for (&timestamp, transactions) in commits {
         for transaction in transactions {
             check_reads_are_current(transaction, timestamp, &model, findings);

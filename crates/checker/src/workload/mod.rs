@@ -21,13 +21,15 @@ use session::{Session, list_activities};
 
 use crate::gaps::{Gaps, Probe, find_longest_gap};
 use crate::history::{History, Outcome, Promise, ReadMode, Violation};
-use crate::model::Timestamp;
+use crate::model::{ALARM_INTERVAL_MS, Constants, Timestamp};
 use crate::verify::{verify_history, verify_incomplete_history};
 
 /// How long after the last fault a session may take to succeed. It bounds only a failing run.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A run fails if a session succeeded less often than once in this interval on average.
 const MAX_MEAN_SUCCESS_INTERVAL: Duration = Duration::from_secs(20);
+/// The alarms outlast a clock jump of an hour.
+const ALARM_COUNT: i64 = 8000;
 const PRINTED_VIOLATIONS_PER_PROMISE: usize = 3;
 
 /// The state that all sessions share.
@@ -71,7 +73,9 @@ impl Workload {
         let schema = format!("checker_{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
         let connection = frontends.connect(0, &schema, RECOVERY_TIMEOUT).await.context("cannot connect")?;
         let clusters = schema::choose_clusters(&connection).await?;
-        let start_timestamp = schema::create_schema(&connection, &schema, &clusters, backlog_row_count).await?;
+        let first_alarm_id = connection.query_integer("SELECT mz_now()").await? / ALARM_INTERVAL_MS;
+        let constants = Constants { backlog_row_count, alarm_ids: first_alarm_id..first_alarm_id + ALARM_COUNT };
+        let start_timestamp = schema::create_schema(&connection, &schema, &clusters, &constants).await?;
         let activities = list_activities();
         let recorder = Arc::new(Recorder {
             frontends,
@@ -80,7 +84,7 @@ impl Workload {
             started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
-            history: Mutex::new(History { backlog_row_count, ..History::default() }),
+            history: Mutex::new(History { constants, ..History::default() }),
             successes: Mutex::new(vec![Vec::new(); activities.len()]),
         });
         let sessions = activities.into_iter().enumerate();

@@ -5,7 +5,9 @@ use anyhow::{Context, ensure};
 use super::connection::Connection;
 use super::reader::extend_snapshot;
 use crate::history::{Receipt, Snapshot};
-use crate::model::{BUCKET_COUNT, PARTITION_COUNT, Query, Relation, Table, Timestamp};
+use crate::model::{
+    ALARM_INTERVAL_MS, ALARM_LENGTH, BUCKET_COUNT, Constants, PARTITION_COUNT, Query, Relation, Table, Timestamp,
+};
 
 const BACKLOG_BATCH_ROW_COUNT: i64 = 50_000;
 
@@ -21,8 +23,9 @@ pub async fn create_schema(
     connection: &Connection,
     schema: &str,
     clusters: &[String; 2],
-    backlog_row_count: i64,
+    constants: &Constants,
 ) -> anyhow::Result<Timestamp> {
+    let &Constants { backlog_row_count, ref alarm_ids } = constants;
     let mut statements = vec![
         format!("CREATE SCHEMA {schema}"),
         "CREATE TABLE counter (id bigint PRIMARY KEY, value bigint)".into(),
@@ -30,6 +33,13 @@ pub async fn create_schema(
         format!(
             "CREATE TABLE padding (bucket bigint PRIMARY KEY, payload text) \
              PARTITION BY HASH (bucket) PARTITIONS {PARTITION_COUNT}"
+        ),
+        "CREATE TABLE alarms (bucket bigint, id bigint PRIMARY KEY, starts_at bigint, ends_at bigint)".into(),
+        format!(
+            "INSERT INTO alarms SELECT id % {BUCKET_COUNT}, id, id * {ALARM_INTERVAL_MS}, \
+             (id + {ALARM_LENGTH}) * {ALARM_INTERVAL_MS} FROM generate_series({}, {}) id",
+            alarm_ids.start,
+            alarm_ids.end - 1
         ),
         "CREATE TABLE backlog_rows (id bigint PRIMARY KEY, bucket bigint)".into(),
     ];

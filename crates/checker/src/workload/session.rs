@@ -43,6 +43,8 @@ pub enum Activity {
     Incrementer,
     /// A subscription that resumes after errors, and after this many fetches.
     Subscriber(Relation, usize),
+    /// The same for the definition of a view, which the frontend maintains itself.
+    QuerySubscriber(Relation, usize),
     /// Creates, reads and drops views and indexes.
     SchemaChanger,
 }
@@ -75,12 +77,15 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     probes.extend(list_feed_buckets().map(|bucket| (Feed(Table::Partitioned, bucket), Probe::Write)));
     let readers = ["strict serializable", "strict serializable", "serializable", "bounded staleness 5s"].map(Reader);
     let subscribers = [UNPARTITIONED, Relation::Totals, Relation::Leaders].map(|relation| Subscriber(relation, 20));
+    let subscribers =
+        subscribers.into_iter().chain([Subscriber(Relation::ActiveAlarms, 100), QuerySubscriber(Relation::Pairs, 100)]);
     let others = [BulkFeed, LongReader, HistoricalReader, SchemaChanger, Incrementer, Incrementer];
     // These keep running while views lag, on the paths that avoid waiting for them.
     let lag_tolerant = [
         PipelineReader(&[Relation::Totals, Relation::Pairs, PARTITIONED, UNPARTITIONED]),
         PipelineReader(&[Relation::Pairs, Relation::QuietCopy]),
         ReadProbe(&[Relation::QuietCopy]),
+        ReadProbe(&[Relation::ActiveAlarms]),
         Feed(Table::Quiet, 0),
     ];
     let others = readers.into_iter().chain(lag_tolerant).chain(subscribers).chain(others).chain([Transactor; 5]);
@@ -166,7 +171,13 @@ impl Session {
             }
             Activity::Transactor => self.run_transaction(connection).await,
             Activity::Incrementer => self.increment_counter(connection).await,
-            Activity::Subscriber(relation, fetch_limit) => self.subscribe_to(connection, relation, fetch_limit).await,
+            Activity::Subscriber(relation, fetch_limit) => {
+                self.subscribe_to(connection, relation, relation.get_name(), fetch_limit).await
+            }
+            Activity::QuerySubscriber(relation, fetch_limit) => {
+                let query = format!("({})", relation.get_definition().unwrap_or_default());
+                self.subscribe_to(connection, relation, &query, fetch_limit).await
+            }
             Activity::SchemaChanger => self.change_schema(connection).await,
         }
     }

@@ -22,16 +22,18 @@ pub struct ResumePoint {
 }
 
 impl Session {
+    /// Subscribes to `source`, which is SQL for the rows of `relation`.
     pub async fn subscribe_to(
         &mut self,
         connection: &Connection,
         relation: Relation,
+        source: &str,
         fetch_limit: usize,
     ) -> Result<(), Failure> {
         let resumed_at =
             self.resume_point.map(|point| if self.random.random() { point.progress } else { point.previous_timestamp });
         let mut subscription = Subscription { session: self.index, relation, resumed_at, events: Vec::new() };
-        let result = self.fetch_events(connection, &mut subscription, fetch_limit).await;
+        let result = self.fetch_events(connection, &mut subscription, source, fetch_limit).await;
         self.recorder.history.lock().subscriptions.push(subscription);
         self.should_reconnect = true;
         match &result {
@@ -52,14 +54,14 @@ impl Session {
         &mut self,
         connection: &Connection,
         subscription: &mut Subscription,
+        source: &str,
         fetch_limit: usize,
     ) -> Result<(), Failure> {
         let options = match subscription.resumed_at {
             Some(progress) => format!("WITH (SNAPSHOT = false, PROGRESS) AS OF {progress} - 1"),
             None => "WITH (PROGRESS)".into(),
         };
-        let name = subscription.relation.get_name();
-        connection.execute_sql(&format!("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE {name} {options}")).await?;
+        connection.execute_sql(&format!("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE {source} {options}")).await?;
         for fetch_count in 1..=fetch_limit {
             if self.recorder.is_stopping() {
                 break;
