@@ -19,9 +19,8 @@ use crate::{Network, RpcError, Sender, Service};
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// A round that is incomplete after one to two of these intervals is sent again.
 const RESEND_INTERVAL: Duration = Duration::from_millis(10);
-/// With two or more rounds in flight, the next one starts no sooner than this after the latest.
-const MIN_ROUND_SPACING: Duration = Duration::from_micros(200);
-const MAX_ROUNDS_IN_FLIGHT: usize = 16;
+/// More rounds would shorten the wait a little, and cost six packets each.
+const MAX_ROUNDS_IN_FLIGHT: usize = 2;
 /// A register with this many unsent bytes is skipped.
 const MAX_BACKLOG_BYTES: usize = 1 << 16;
 
@@ -48,15 +47,15 @@ struct OracleState {
     round_number: u64,
     /// The rounds in flight, oldest first.
     rounds: VecDeque<Round>,
+    /// The duration of the latest completed round. The rounds in flight start half of it apart.
+    round_trip: Duration,
     waiting: Vec<oneshot::Sender<OracleValue>>,
 }
 
 impl OracleState {
     fn start_round(&mut self) {
-        let is_spaced = || self.rounds.back().is_none_or(|latest| latest.started_at.elapsed() >= MIN_ROUND_SPACING);
-        if !self.waiting.is_empty()
-            && (self.rounds.len() < 2 || self.rounds.len() < MAX_ROUNDS_IN_FLIGHT && is_spaced())
-        {
+        let is_spaced = || self.rounds.back().is_none_or(|latest| latest.started_at.elapsed() >= self.round_trip / 2);
+        if !self.waiting.is_empty() && self.rounds.len() < MAX_ROUNDS_IN_FLIGHT && is_spaced() {
             self.round_number += 1;
             self.rounds.push_back(Round {
                 number: self.round_number,
@@ -84,6 +83,7 @@ impl OracleState {
             QuorumStep::Wait => {}
             QuorumStep::WriteBack(_) => self.send_requests(reply.round),
             QuorumStep::Done(value) => {
+                self.round_trip = self.rounds[position].started_at.elapsed();
                 for caller in self.rounds.drain(..=position).flat_map(|round| round.callers) {
                     caller.send(value).ok();
                 }
@@ -114,6 +114,7 @@ impl OracleClient {
             highest: OracleValue::default(),
             round_number: 0,
             rounds: VecDeque::new(),
+            round_trip: Duration::ZERO,
             waiting: Vec::new(),
         })));
         for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
@@ -178,11 +179,13 @@ mod tests {
             highest: OracleValue::default(),
             round_number: 0,
             rounds: VecDeque::new(),
+            round_trip: Duration::ZERO,
             waiting: Vec::new(),
         };
         let add_caller = |state: &mut OracleState| {
             let (caller, result) = oneshot::channel();
             state.waiting.push(caller);
+            state.round_trip = Duration::ZERO;
             state.start_round();
             result
         };

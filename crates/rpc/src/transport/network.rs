@@ -170,7 +170,7 @@ impl Network {
             socket.bind(SocketAddr::new(own_ip, 0))?;
         }
         let stream = socket.connect(peer).await?;
-        stream.set_nodelay(true)?;
+        stream.set_nodelay(!service.coalesces_requests())?;
         let mut socket = match &config.credentials {
             Some(credentials) => {
                 let server_name = NodeCredentials::SERVER_NAME.try_into()?;
@@ -261,6 +261,8 @@ pub struct Listener<Out, In> {
 impl<Out: Message, In: Message> Listener<Out, In> {
     /// Waits for a connection. Returns `None` once the network is dropped. Cancel safe.
     pub async fn accept(&mut self) -> Option<Connection<Out, In>> {
-        self.sockets.recv().await.map(|socket| socket.into_connection(self.service))
+        let (sender, mut receiver) = self.sockets.recv().await?.into_connection(self.service);
+        receiver.answers_every_read = self.service.coalesces_requests();
+        Some((sender, receiver))
     }
 }
