@@ -11,10 +11,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use clap::Parser;
 use futures::future::BoxFuture;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use tidemark_compute::scheduler::{Priority, Scheduler, SchedulerConfig, read_thread_processor_time};
+use tidemark_rpc::ThreadPriority;
 use tokio::sync::mpsc;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -24,6 +26,12 @@ const WARM_UP_TICK_COUNT: u32 = 30;
 /// One view in three receives changes in a tick.
 const CHEAP_STEP: Duration = Duration::from_micros(30);
 const EXPENSIVE_STEP: Duration = Duration::from_millis(100);
+
+#[derive(Parser)]
+struct Options {
+    #[command(flatten)]
+    scheduler: SchedulerConfig,
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Design {
@@ -84,9 +92,10 @@ fn run_probe(is_stopped: &AtomicBool, latencies: &Latencies) {
 
 /// Starts `views` and returns their completions.
 fn spawn_views(design: Design, views: Vec<BoxFuture<'static, ()>>) -> Vec<BoxFuture<'static, ()>> {
-    let mut config = SchedulerConfig::default();
+    let mut config = Options::parse().scheduler;
     if matches!(design, Design::ElasticPool) {
         config.expensive_step_threshold = Duration::MAX.into();
+        config.view_priority = ThreadPriority::Normal;
     }
     let scheduler = Scheduler::new(&config, tokio::runtime::Handle::current());
     let spawn_view = |view| -> BoxFuture<'static, ()> {

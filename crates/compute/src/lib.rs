@@ -6,7 +6,7 @@
 //!
 //! **Invariant:** a view's upper passes `t` only after its exact changes at `t` are in its
 //! partition. A failure that is not a function of the inputs, such as a memory limit, therefore
-//! never becomes an update. The view is rebuilt instead, and its readers wait.
+//! never becomes an update. The replica refuses requests with that error until it is rebuilt.
 
 mod frontiers;
 mod history;

@@ -93,25 +93,35 @@ impl View {
                 return;
             }
             metrics::counter!("tidemark_view_rebuilds_total").increment(1);
-            let delay = match error {
+            let (delay, failure) = match error {
                 PipelineError::Input(StreamError::Compacted { since, .. }) => {
                     tracing::info!(view = %name, %error, "rebuilding the view from a newer snapshot");
                     min_as_of = since.max(min_as_of);
-                    COMPACTED_RETRY_DELAY
+                    (COMPACTED_RETRY_DELAY, None)
                 }
+                PipelineError::Input(StreamError::Failed(cause)) => (RETRY_DELAYS.0, Some(Arc::new(cause))),
                 // The view is dropped with its input, so its cancellation follows.
-                PipelineError::Input(StreamError::Dropped { .. } | StreamError::SnapshotTooLarge { .. }) => {
-                    RETRY_DELAYS.0
-                }
-                PipelineError::Evaluation(_) => {
-                    tracing::error!(view = %name, %error, ?retry_delay, "the view has stopped");
-                    let next_delay = RETRY_DELAYS.1.min(2 * retry_delay);
-                    std::mem::replace(&mut retry_delay, next_delay)
+                PipelineError::Input(_) => (RETRY_DELAYS.0, None),
+                PipelineError::Evaluation(cause) => {
+                    tracing::error!(view = %name, error = %cause, ?retry_delay, "the view has stopped");
+                    let delay = retry_delay;
+                    retry_delay = RETRY_DELAYS.1.min(2 * delay);
+                    (delay, Some(Arc::new(self.describe_failure(&cause, delay))))
                 }
             };
+            if let Some(failure) = &failure {
+                self.worker.host.record_failure(self.get_partition_id(), failure);
+            }
             self.report_hydrating(self.select_as_of(min_as_of));
             tokio::time::sleep(delay).await;
         }
+    }
+
+    fn describe_failure(&self, cause: &SqlError, retry_delay: Duration) -> SqlError {
+        let message = format!("materialized view \"{}\" has stopped: {}", self.item.name.item, cause.message);
+        SqlError::new(cause.state, message)
+            .with_detail(format!("It is rebuilt from its current inputs within {retry_delay:?}."))
+            .with_hint("Change the view or its inputs, or raise --view-memory-limit-bytes on the compute workers.")
     }
 
     /// Loads the snapshot at `as_of` and follows the inputs until something fails.

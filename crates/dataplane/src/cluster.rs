@@ -59,22 +59,20 @@ pub(crate) fn is_node_down(metadata: &Metadata, node: NodeId) -> bool {
     metadata.get_node(node).is_none_or(|node| node.status == NodeStatus::Down)
 }
 
-/// Returns the least since in `refusals` if every replica of `partition` that is not down has refused
-/// a request as compacted, so that retrying is pointless.
-pub(crate) fn find_final_since(
+/// Returns why retrying is pointless, if every replica of `partition` that is not down has refused a
+/// request as compacted or failed: the least since, or else the error.
+pub(crate) fn find_final_refusal<'a>(
     metadata: &Metadata,
     partition: PartitionId,
-    refusals: &[(NodeId, Refusal)],
-) -> Option<Timestamp> {
-    let find_since = |node: NodeId| {
-        refusals.iter().find_map(|(refuser, refusal)| match refusal {
-            Refusal::Compacted { since } if *refuser == node => Some(*since),
-            _ => None,
-        })
+    refusals: &'a [(NodeId, Refusal)],
+) -> Option<&'a Refusal> {
+    let find_refusal = |node: NodeId| {
+        let mut refusals = refusals.iter().filter(|(refuser, _)| *refuser == node).map(|(_, refusal)| refusal);
+        refusals.find(|refusal| **refusal != Refusal::Unavailable)
     };
     let replicas = metadata.get_replicas(partition).iter().copied();
-    let is_final = replicas.clone().all(|node| find_since(node).is_some() || is_node_down(metadata, node));
-    replicas.filter_map(find_since).min().filter(|_| is_final)
+    let is_final = replicas.clone().all(|node| find_refusal(node).is_some() || is_node_down(metadata, node));
+    replicas.filter_map(find_refusal).min().filter(|_| is_final)
 }
 
 fn describe_collection(catalog: &Catalog, collection: CollectionId) -> String {

@@ -206,20 +206,29 @@ async fn an_endless_step_blocks_neither_other_views_nor_its_own_drop() {
 }
 
 #[tokio::test]
-async fn a_view_over_the_memory_limit_waits_and_recovers() {
+async fn a_view_over_the_memory_limit_refuses_reads_and_recovers() {
     let flags = ["--clusters=1", "--set=compute.view-memory-limit-bytes=100000", "--set=compute.rebuild-lookback=0s"];
     let cluster = start_cluster(&flags);
     let client = cluster.connect(0).await;
     let statements = "
         CREATE TABLE items (id int PRIMARY KEY, value int);
         CREATE MATERIALIZED VIEW value_count AS SELECT count(DISTINCT value) FROM items;
-        INSERT INTO items SELECT i, i FROM generate_series(1, 20000) AS i;
-        SET statement_timeout = '500ms'";
+        CREATE MATERIALIZED VIEW doubled AS SELECT 2 * count FROM value_count;
+        INSERT INTO items SELECT i, i FROM generate_series(1, 20000) AS i";
     execute_statements(&client, statements).await;
-    let (state, message) = query_error(&client, "SELECT * FROM value_count").await;
-    assert!(["57014", "72000"].contains(&state.as_str()) && message.contains("value_count"), "{state}: {message}");
-    execute_statements(&client, "RESET statement_timeout; DELETE FROM items WHERE id > 3").await;
-    wait_until_rows(&client, "SELECT is_hydrated FROM tidemark.placements WHERE name LIKE '%value_count'", &["t"])
-        .await;
-    assert_eq!(query_rows(&client, "SELECT * FROM value_count").await, ["3"]);
+    for sql in ["SELECT * FROM value_count", "SELECT * FROM doubled"] {
+        let (state, message) = query_error(&client, sql).await;
+        assert!(
+            state == "53200" && message.contains("value_count") && message.contains("100000"),
+            "{state}: {message}"
+        );
+    }
+    query_rows(&client, "DELETE FROM items WHERE id > 3").await;
+    let wait_until_rebuilt = async {
+        while client.simple_query("SELECT * FROM doubled").await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(common::TIMEOUT, wait_until_rebuilt).await.expect("the views are not rebuilt");
+    assert_eq!(query_rows(&client, "SELECT * FROM doubled").await, ["6"]);
 }

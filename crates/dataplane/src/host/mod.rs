@@ -6,13 +6,14 @@ mod old_reads;
 mod replica;
 mod scan_pool;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
-use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
+use parking_lot::Mutex;
+use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch};
 use tidemark_rpc::{Connection, Listener, Message, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Partition};
 use tokio::sync::{Notify, Semaphore};
@@ -57,6 +58,8 @@ pub(crate) struct HostState {
     pub scan_pool: ScanPool,
     pub parking_slots: Arc<Semaphore>,
     pub old_reads: OldReads,
+    /// Why a partition that is placed here is not registered, for as long as the error is referenced.
+    failures: Mutex<HashMap<PartitionId, Weak<SqlError>>>,
     has_registered: Notify,
     is_over_budget: AtomicBool,
 }
@@ -67,12 +70,15 @@ impl HostState {
             loop {
                 let has_registered = self.has_registered.notified();
                 if let Some(replica) = self.replicas.load().get(&partition) {
-                    return replica.clone();
+                    return Ok(replica.clone());
+                }
+                if let Some(error) = self.failures.lock().get(&partition).and_then(Weak::upgrade) {
+                    return Err(Refusal::Failed(SqlError::clone(&error)));
                 }
                 has_registered.await;
             }
         };
-        tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await.map_err(|_| Refusal::Unavailable)
+        tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     fn list_statuses(&self) -> Vec<PartitionStatus> {
@@ -100,6 +106,7 @@ impl PartitionHost {
             scan_pool: ScanPool::start(config.scan_threads)?,
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
             old_reads: OldReads::default(),
+            failures: Mutex::default(),
             has_registered: Notify::new(),
             is_over_budget: AtomicBool::new(false),
             config,
@@ -155,6 +162,15 @@ impl PartitionHost {
         }
         self.state.has_registered.notify_waiters();
         HostedPartition { host: self.state.clone(), replica }
+    }
+
+    /// Refuses requests for the unregistered partition `id` with `error`, until `error` is dropped. A
+    /// client reports it once no other replica can serve the request.
+    pub fn record_failure(&self, id: PartitionId, error: &Arc<SqlError>) {
+        let mut failures = self.state.failures.lock();
+        failures.retain(|_, error| error.strong_count() > 0);
+        failures.insert(id, Arc::downgrade(error));
+        self.state.has_registered.notify_waiters();
     }
 
     /// Returns whether the history that cannot be revoked exceeds the budget, so that writes must slow.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_repr::{NodeId, PartitionId, SqlError, Timestamp};
 use tidemark_sql::catalog::Catalog;
 use tidemark_store::{Partition, ReadError, Scan, Selection};
 use tokio::sync::watch;
@@ -19,12 +19,14 @@ use crate::stream::{Fanout, LiveStream};
 const STREAM_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Why a replica does not serve a request. Another replica may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Refusal {
     /// The partition is not here, or not ready for this request.
     Unavailable,
     /// The requested time is below `since`.
     Compacted { since: Timestamp },
+    /// The worker cannot compute the partition until its next attempt.
+    Failed(SqlError),
 }
 
 /// The since of a hold, and when it was last renewed.

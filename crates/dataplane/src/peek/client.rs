@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::mailbox::{Delivery, Event, Mailbox, PeekRoute};
 use super::{Peek, PeekList, PeekRequest, Reduction};
 use crate::ClusterView;
-use crate::cluster::{build_compacted_error, build_dropped_error, find_final_since};
+use crate::cluster::{build_compacted_error, build_dropped_error, find_final_refusal};
 use crate::host::Refusal;
 use crate::link::{Link, LinkPool, Route};
 
@@ -269,7 +269,7 @@ impl PeekCall {
             let is_refused = refused_index.is_none_or(|refused| refused == *index);
             if is_refused {
                 let retry = &mut self.retries[*index as usize];
-                retry.refusals.push((request.link.node, refusal));
+                retry.refusals.push((request.link.node, refusal.clone()));
                 retry.due_at = now;
             }
             !is_refused
@@ -288,8 +288,7 @@ impl PeekCall {
         let (peek, retry) = (&self.peeks[index as usize], &self.retries[index as usize]);
         let is_waiting =
             |node| self.requests.iter().any(|request| request.link.node == node && request.indexes.contains(&index));
-        let find_refusal =
-            |node| retry.refusals.iter().find(|(refuser, _)| *refuser == node).map(|(_, refusal)| *refusal);
+        let find_refusal = |node| retry.refusals.iter().find(|(refuser, _)| *refuser == node);
         let node =
             self.choose_replica(metadata, summary, peek, |node| !is_waiting(node) && find_refusal(node).is_none());
         if node.is_none() {
@@ -298,8 +297,17 @@ impl PeekCall {
                 return Err(build_dropped_error(&metadata.catalog, collection));
             }
         }
-        if let Some(since) = find_final_since(metadata, peek.partition, &retry.refusals) {
-            return Err(build_compacted_error(&metadata.catalog, peek.partition.collection, self.timestamp, since));
+        match find_final_refusal(metadata, peek.partition, &retry.refusals) {
+            Some(Refusal::Compacted { since }) => {
+                return Err(build_compacted_error(
+                    &metadata.catalog,
+                    peek.partition.collection,
+                    self.timestamp,
+                    *since,
+                ));
+            }
+            Some(Refusal::Failed(error)) => return Err(error.clone()),
+            Some(Refusal::Unavailable) | None => {}
         }
         let retry = &mut self.retries[index as usize];
         if node.is_some() {

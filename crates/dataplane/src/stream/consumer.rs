@@ -14,7 +14,7 @@ use super::merger::Merger;
 use super::{
     StreamAdvance, StreamError, StreamRequest, StreamResponse, StreamSource, StreamStart, measure_credit_bytes,
 };
-use crate::cluster::find_final_since;
+use crate::cluster::find_final_refusal;
 use crate::host::Refusal;
 use crate::link::{Link, LinkPool, Route};
 
@@ -94,7 +94,7 @@ impl ConsumerState {
 
     /// Updates that were complete before a failure are returned before it.
     pub fn take_advance(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
-        let Some(advance) = self.merger.take_advance() else { return self.failure.map_or(Ok(None), Err) };
+        let Some(advance) = self.merger.take_advance() else { return self.failure.clone().map_or(Ok(None), Err) };
         advance.updates.iter().for_each(|update| self.grant_credit(update.source));
         Ok(Some(advance))
     }
@@ -177,9 +177,13 @@ impl ConsumerState {
             self.failure = Some(StreamError::Dropped { collection });
             return None;
         }
-        if let Some(since) = find_final_since(&context.metadata, *partition, refusals) {
+        if let Some(refusal) = find_final_refusal(&context.metadata, *partition, refusals) {
             let timestamp = self.merger.get_resume_point(index).get_since();
-            self.failure = Some(StreamError::Compacted { collection, timestamp, since });
+            self.failure = match refusal {
+                &Refusal::Compacted { since } => Some(StreamError::Compacted { collection, timestamp, since }),
+                Refusal::Failed(error) => Some(StreamError::Failed(error.clone())),
+                Refusal::Unavailable => None,
+            };
             return None;
         }
         let replicas = context.links.rank_replicas(&context.metadata, &context.summary, *partition, context.published);

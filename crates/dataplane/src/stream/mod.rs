@@ -84,7 +84,7 @@ pub struct StreamAdvance {
 }
 
 /// Why a stream cannot continue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StreamError {
     /// No replica has the history that the stream needs.
     #[error("collection {collection} is compacted to {since}, past timestamp {timestamp}")]
@@ -102,6 +102,9 @@ pub enum StreamError {
         /// The limit.
         limit_bytes: usize,
     },
+    /// No replica can compute the collection at present.
+    #[error(transparent)]
+    Failed(SqlError),
     /// The collection no longer exists.
     #[error("collection {collection} was dropped")]
     Dropped {
@@ -119,6 +122,7 @@ impl StreamError {
             }
             Self::SnapshotTooLarge { .. } => SqlError::new(SqlState::OUT_OF_MEMORY, self.to_string())
                 .with_hint("Add a filter, use WITH (SNAPSHOT = false), or raise --max-result-bytes."),
+            Self::Failed(error) => error,
             Self::Dropped { collection } => build_dropped_error(catalog, collection),
         }
     }
