@@ -321,6 +321,12 @@ impl Partition {
     /// Frees the history that `target` and the running scans do not need. The work is proportional to
     /// the number of changes that leave the retained history.
     pub fn compact(&self, target: &Retention) {
+        self.compact_with_pin_delay(target, 0);
+    }
+
+    /// Like [`Partition::compact`], but keeps all versions after a snapshot or a scan that is less than
+    /// `pin_delay_ms` below the index's since. That trades memory for time, and changes no answer.
+    pub fn compact_with_pin_delay(&self, target: &Retention, pin_delay_ms: u64) {
         let _exclusive = self.compaction_lock.lock();
         let mut state = self.state.write();
         state.retention.advance(target, self.get_upper());
@@ -329,7 +335,10 @@ impl Partition {
         snapshots.extend(self.pins.lock().iter());
         snapshots.sort_unstable();
         let truncated_batches = state.changelog.truncate(since);
-        let mut collection = state.table.start_collection(index_since, snapshots);
+        // Pinning copies nearly every expiring version, which is wasted on a snapshot that ends soon.
+        let young_snapshot = snapshots.iter().find(|time| time.saturating_add(pin_delay_ms) > index_since);
+        let expiry_time = young_snapshot.map_or(index_since, |time| index_since.min(*time));
+        let mut collection = state.table.start_collection(expiry_time, snapshots);
         while state.table.collect_garbage(&mut collection, 4 * WRITE_CHUNK_ENTRY_COUNT) {
             RwLockWriteGuard::bump(&mut state);
         }

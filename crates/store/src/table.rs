@@ -248,7 +248,7 @@ impl Table {
         let sequence = self.undo_log.get_live_range().start;
         let first = self.undo_log.get_record(sequence).filter(|_| sequence < self.first_unsealed);
         let Some((record, row)) = first.filter(|(record, _)| record.end <= collection.index_since) else {
-            self.expired_time = collection.index_since;
+            self.expired_time = self.expired_time.max(collection.index_since);
             return false;
         };
         let (slot, is_deletion) = (record.slot, record.is_deletion);

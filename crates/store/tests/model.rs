@@ -246,7 +246,7 @@ impl Simulation {
         let snapshots =
             (self.upper - 24..self.upper).filter(|time| time % 5 == 0 && self.random.random_bool(0.95)).collect();
         let target = Retention { since: self.draw_time() - 6, index_since: self.draw_time(), snapshots };
-        self.partition.compact(&target);
+        self.partition.compact_with_pin_delay(&target, self.random.random_range(0..3) * 4);
         let latest = self.upper - 1;
         self.since = self.since.max(target.since.min(latest));
         self.readable_times.retain(|time| *time >= target.index_since.min(latest) || target.snapshots.contains(time));

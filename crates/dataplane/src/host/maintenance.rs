@@ -17,6 +17,8 @@ use super::{HostState, Replica};
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Indexes are checked against the catalog at least this often, which drops those that were in use.
 const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Slow transactions and checkpoints mostly end within this time, and then pin no version.
+const PIN_DELAY_MS: u64 = 5_000;
 const INDEX_BUILD_ENTRY_COUNT: usize = 4096;
 /// A contract also covers this much more history per level of views, as the coordinator's holds do.
 const CONTRACT_MARGIN_MS: u64 = 1_000;
@@ -41,6 +43,8 @@ struct Maintenance {
     /// The history that `RETAIN HISTORY` requires of each collection, for itself or its consumers.
     contracts_ms: HashMap<CollectionId, u64>,
     indexes_checked_at: Option<Instant>,
+    /// The result of the previous round.
+    history_bytes: usize,
     budget: HistoryBudget,
 }
 
@@ -96,13 +100,14 @@ impl Maintenance {
         let compaction = host.cluster.compaction.borrow().clone();
         let published = host.cluster.get_published_timestamp();
         let oldest_read = host.old_reads.update_window(&compaction, published);
+        let pin_delay_ms = if self.history_bytes < host.config.history_budget_bytes { PIN_DELAY_MS } else { 0 };
         let (mut live_bytes, mut history_bytes, mut oldest_hold) = (0, 0, Timestamp::MAX);
         for replica in replicas {
             replica.remove_cancelled_waiters();
             let contract_ms = self.contracts_ms.get(&replica.id.collection);
             let contract_since = contract_ms.map_or(Timestamp::MAX, |duration| published.saturating_sub(*duration));
             let retention = self.build_retention(replica, &compaction, contract_since, oldest_read);
-            replica.store.compact(&retention);
+            replica.store.compact_with_pin_delay(&retention, pin_delay_ms);
             let stats = replica.store.get_stats();
             live_bytes += stats.live_bytes;
             history_bytes += stats.get_history_bytes();
@@ -115,6 +120,7 @@ impl Maintenance {
         metrics::gauge!("tidemark_live_bytes").set(live_bytes as f64);
         metrics::gauge!("tidemark_history_budget_bytes").set(host.config.history_budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set(history_bytes as f64);
+        self.history_bytes = history_bytes;
         self.enforce_budget(host, history_bytes, oldest_hold, published);
     }
 
