@@ -17,6 +17,7 @@ for mode in plain tls plain tls plain tls; do
     security_flags="--certificates-dir certificates --set frontend.superuser-password-file=password"
     export PGSSLROOTCERT=certificates/ca.crt PGPASSWORD=secret
   fi
+  # shellcheck disable=SC2086 # The variables hold several flags.
   "$binary" up --port 0 --data-dir data $up_flags $security_flags >/dev/null &
   until [ -f data/cluster.json ]; do kill -0 $! && sleep 0.1 || exit 1; done
   addresses=$(sed -n 's/.*"sql_address": "\(.*\)".*/\1/p' data/cluster.json | paste -sd,)

@@ -22,6 +22,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A request fails if no leader answers it within this time.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// The largest encoded catalog change. It delays the cut that carries it.
+const MAX_DDL_BYTES: usize = 16 << 20;
+
 /// The parameters of [`ControlClient::start`].
 #[derive(Clone, Debug)]
 pub struct ControlConfig {
@@ -197,6 +200,12 @@ impl ControlClient {
 
     /// Applies `operations` atomically, waits until they are published, and returns their timestamp.
     pub async fn execute_ddl(&self, operations: Vec<CatalogOp>) -> SqlResult<Timestamp> {
+        let byte_count = crate::Frame::encode(&operations).map_or(usize::MAX, |frame| frame.get_byte_count());
+        if byte_count > MAX_DDL_BYTES {
+            let message =
+                format!("the definitions of one transaction take {byte_count} bytes; the limit is {MAX_DDL_BYTES}");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
         self.change_metadata(ControlRequest::ExecuteDdl { request_id: rand::random(), operations }).await
     }
 

@@ -90,6 +90,13 @@ impl Feed {
         Ok(())
     }
 
+    /// Sends the published value to this relay's group again.
+    pub(super) fn repeat_published(&self, term: u64, leader: NodeId) {
+        let _cursor = self.cursor.lock();
+        let event = FeedEvent::Published(*self.published.borrow());
+        self.hub.broadcast(&FeedMessage { term, leader, sequence: 0, event }, &self.metadata.borrow());
+    }
+
     /// Records that a majority of the registers hold `value`.
     pub(super) fn record_published(&self, value: OracleValue) {
         if value > *self.published.borrow() {

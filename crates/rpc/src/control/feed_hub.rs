@@ -1,24 +1,43 @@
 //! The serving side of the feed, in the coordinator leader and in relays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use super::{FeedEvent, FeedMessage, FeedRequest, Metadata, NodeReport};
+use super::{FeedEvent, FeedMessage, FeedRequest, Metadata, MetadataUpdate, NodeReport};
 use crate::{Connection, Frame, Network, Sender, Service};
 
 /// A subscriber with more unsent bytes is disconnected. It resynchronizes when it returns.
 const MAX_BACKLOG_BYTES: usize = 128 << 20;
+/// A subscriber that misses more metadata updates gets a snapshot.
+const MAX_RETAINED_UPDATES: usize = 256;
 
 #[derive(Default)]
 struct HubState {
     subscribers: BTreeMap<u64, Sender<FeedMessage>>,
     /// The latest message as a snapshot, which a new subscriber may need.
     snapshot: Option<FeedMessage>,
+    /// The latest metadata updates, ascending. Versions may be missing.
+    updates: VecDeque<Arc<MetadataUpdate>>,
     compaction: Option<FeedMessage>,
     summary: Option<FeedMessage>,
+}
+
+impl HubState {
+    /// Sends the updates after `version` if they are all retained, and else a snapshot.
+    fn send_missing_metadata(&self, sender: &Sender<FeedMessage>, version: u64) {
+        let Some(snapshot @ FeedMessage { event: FeedEvent::Snapshot(metadata), .. }) = &self.snapshot else { return };
+        let missing = self.updates.iter().filter(|update| update.version > version);
+        if missing.clone().count() as u64 >= metadata.version.saturating_sub(version) {
+            for update in missing {
+                sender.send(&FeedMessage { event: FeedEvent::Update(update.clone()), ..*snapshot }).ok();
+            }
+        } else {
+            sender.send(snapshot).ok();
+        }
+    }
 }
 
 /// Sends each feed message to all subscribers, encoded once.
@@ -30,7 +49,13 @@ impl FeedHub {
     pub fn broadcast(&self, message: &FeedMessage, metadata: &Arc<Metadata>) {
         let mut state = self.0.lock();
         state.snapshot = Some(FeedMessage { event: FeedEvent::Snapshot(metadata.clone()), ..*message });
-        match message.event {
+        match &message.event {
+            FeedEvent::Update(update) => {
+                if state.updates.len() == MAX_RETAINED_UPDATES {
+                    state.updates.pop_front();
+                }
+                state.updates.push_back(update.clone());
+            }
             FeedEvent::Compaction(_) => state.compaction = Some(message.clone()),
             FeedEvent::Summary(_) => state.summary = Some(message.clone()),
             _ => {}
@@ -85,10 +110,8 @@ impl FeedHub {
 
     fn add_subscriber(&self, id: u64, sender: &Sender<FeedMessage>, metadata_version: u64) {
         let mut state = self.0.lock();
-        let snapshot = state.snapshot.iter().filter(
-            |message| matches!(&message.event, FeedEvent::Snapshot(metadata) if metadata.version > metadata_version),
-        );
-        for message in snapshot.chain(&state.compaction).chain(&state.summary) {
+        state.send_missing_metadata(sender, metadata_version);
+        for message in state.compaction.iter().chain(&state.summary) {
             sender.send(message).ok();
         }
         state.subscribers.insert(id, sender.clone());

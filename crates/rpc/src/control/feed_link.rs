@@ -20,6 +20,8 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A node that hears nothing from its relay for this long returns to the coordinators.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(80);
+/// A relay that has heard nothing for this long lets its group go, in case only it is cut off.
+const MAX_BRIDGED_SILENCE: Duration = Duration::from_millis(750);
 /// A relay collects frontier reports for this long before it forwards them in one message.
 const RELAY_BATCH_WINDOW: Duration = Duration::from_micros(500);
 /// Each exception in a frontier report delays the next full report by this much.
@@ -64,8 +66,8 @@ struct LinkState {
     leader: Option<(u64, NodeId)>,
     /// When the relay last delivered, while it is in use.
     relay_heard_at: Option<Instant>,
-    /// Whether any source has delivered since the last heartbeat.
-    has_heard_feed: bool,
+    /// When any source last delivered.
+    feed_heard_at: Option<Instant>,
     exceptions_sent_at: Option<Instant>,
     /// Reports that wait to be forwarded, and whether other nodes have sent any.
     relayed_reports: Vec<NodeReport>,
@@ -166,9 +168,11 @@ impl FeedLink {
         }
     }
 
-    fn relay_reports(&self, reports: Vec<NodeReport>) {
+    fn relay_reports(self: &Arc<Self>, reports: Vec<NodeReport>) {
         let mut state = self.state.lock();
-        state.is_relay = true;
+        if !std::mem::replace(&mut state.is_relay, true) {
+            tokio::spawn(self.clone().send_relay_keepalives());
+        }
         self.queue_relayed_reports(&mut state, reports);
     }
 
@@ -180,6 +184,21 @@ impl FeedLink {
             state.flush_relayed_reports();
         } else if was_empty {
             self.has_relayed_reports.notify_one();
+        }
+    }
+
+    /// Tells the group that a silence is the leader's and not the relay's. Otherwise every worker would
+    /// turn to a leader that is slow already, and keep it so.
+    async fn send_relay_keepalives(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(RELAY_TIMEOUT / 4).await;
+            let state = self.state.lock();
+            let is_bridged =
+                |heard_at: &Instant| (RELAY_TIMEOUT / 4..MAX_BRIDGED_SILENCE).contains(&heard_at.elapsed());
+            if let Some((term, leader)) = state.feed_heard_at.filter(is_bridged).and(state.leader) {
+                drop(state);
+                self.feed.repeat_published(term, leader);
+            }
         }
     }
 
@@ -206,7 +225,7 @@ impl FeedLink {
                 });
                 state.latest_reports.insert(ReportKey::Heartbeat, heartbeat);
                 // A node that can send but not receive is of no use, and must time out like a dead one.
-                if std::mem::take(&mut state.has_heard_feed) {
+                if state.feed_heard_at.is_some_and(|heard_at| heard_at.elapsed() < HEARTBEAT_INTERVAL) {
                     state.resend_reports();
                 }
             }
@@ -297,7 +316,7 @@ impl FeedLink {
 
     fn record_delivery(&self, source: Source, message: &FeedMessage) {
         let mut state = self.state.lock();
-        state.has_heard_feed = true;
+        state.feed_heard_at = Some(Instant::now());
         let origin = Some((message.term, message.leader));
         if origin > state.leader {
             state.leader = origin;
