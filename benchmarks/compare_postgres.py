@@ -19,6 +19,8 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable, Iterator
+from typing import Any
 
 VIEW_COUNT = 20
 KEY_COUNT = 10_000
@@ -37,18 +39,20 @@ SCRIPTS = {
 }
 
 
-def run_sql(url, sql):
+def run_sql(url: str, sql: str) -> str:
     command = ["psql", url, "-XAtq", "-v", "ON_ERROR_STOP=1"]
     return subprocess.run(command, input=sql, text=True, check=True, stdout=subprocess.PIPE).stdout
 
 
-def install_schema(url, is_tidemark):
+def install_schema(url: str, is_tidemark: bool) -> None:
     statements = [
         "CREATE TABLE events (id int PRIMARY KEY, amount int);",
         f"INSERT INTO events SELECT id, id % 97 FROM generate_series(0, {2 * KEY_COUNT - 1}) AS id;",
     ]
     for index in range(VIEW_COUNT):
-        query = f"SELECT id / 2 AS id, sum(amount + {index}) AS total, count(*) AS event_count FROM events GROUP BY id / 2"
+        query = (
+            f"SELECT id / 2 AS id, sum(amount + {index}) AS total, count(*) AS event_count FROM events GROUP BY id / 2"
+        )
         if is_tidemark:
             statements.append(f"CREATE MATERIALIZED VIEW view_{index} IN CLUSTER cluster_{index % 2} AS {query};")
         else:
@@ -56,7 +60,7 @@ def install_schema(url, is_tidemark):
     run_sql(url, "\n".join(statements + ([] if is_tidemark else ["VACUUM ANALYZE;"])))
 
 
-def read_cpu_seconds(root_pid):
+def read_cpu_seconds(root_pid: int) -> float:
     """Returns the CPU time of a process and its children, living or reaped."""
     tick_count = 0
     for path in glob.glob("/proc/[0-9]*/stat"):
@@ -68,7 +72,7 @@ def read_cpu_seconds(root_pid):
 
 
 @contextlib.contextmanager
-def run_server(command, is_ready, cpus, **options):
+def run_server(command: list[str], is_ready: Callable[[], bool], cpus: list[int], **options: Any) -> Iterator[int]:
     options["preexec_fn"] = lambda: os.sched_setaffinity(0, cpus)
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **options)
     try:
@@ -82,7 +86,7 @@ def run_server(command, is_ready, cpus, **options):
         process.wait()
 
 
-def start_tidemark(stack, binary, flags, cpus):
+def start_tidemark(stack: contextlib.ExitStack, binary: str, flags: list[str], cpus: list[int]) -> tuple[int, str]:
     directory = stack.enter_context(tempfile.TemporaryDirectory())
     manifest_path = f"{directory}/cluster.json"
     command = [binary, "up", "--port=0", "--frontends=1", f"--data-dir={directory}", *flags]
@@ -92,24 +96,44 @@ def start_tidemark(stack, binary, flags, cpus):
     return pid, f"postgres://postgres@{address}/postgres"
 
 
-def start_postgres(stack, program_directory, client_count, cpus):
+def start_postgres(
+    stack: contextlib.ExitStack, program_directory: str, client_count: int, cpus: list[int]
+) -> tuple[int, str]:
     directory = stack.enter_context(tempfile.TemporaryDirectory())
-    options = {"cwd": directory}
+    options: dict[str, Any] = {"cwd": directory}
     if os.geteuid() == 0:  # PostgreSQL does not run as root.
         options["user"] = "nobody"
         subprocess.run(["chown", "nobody", directory], check=True)
-    subprocess.run([f"{program_directory}/initdb", "-U", "postgres", "-A", "trust", "data"], check=True, stdout=subprocess.DEVNULL, **options)
+    subprocess.run(
+        [f"{program_directory}/initdb", "-U", "postgres", "-A", "trust", "data"],
+        check=True,
+        stdout=subprocess.DEVNULL,
+        **options,
+    )
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     url = f"postgres://postgres@127.0.0.1:{port}/postgres"
-    command = [f"{program_directory}/postgres", "-D", "data", "-k", directory, "-p", str(port), "-N", str(client_count + 10)]
+    command = [
+        f"{program_directory}/postgres",
+        "-D",
+        "data",
+        "-k",
+        directory,
+        "-p",
+        str(port),
+        "-N",
+        str(client_count + 10),
+    ]
     # With a generic plan, PostgreSQL plans a prepared statement once instead of at least six times.
     command += ["-c", "shared_buffers=512MB", "-c", "plan_cache_mode=force_generic_plan"]
-    is_ready = lambda: subprocess.run(["pg_isready", "-q", "-d", url]).returncode == 0
+
+    def is_ready() -> bool:
+        return subprocess.run(["pg_isready", "-q", "-d", url], check=False).returncode == 0
+
     return stack.enter_context(run_server(command, is_ready, cpus, **options)), url
 
 
-def measure_script(pid, url, name, arguments):
+def measure_script(pid: int, url: str, name: str, arguments: argparse.Namespace) -> tuple[float, float]:
     """Returns the transactions per CPU-second and per second."""
     protocol, statements = SCRIPTS[name]
     script = "\n".join([f"\\set id random(0, {KEY_COUNT - 1})", *statements, ""])
@@ -117,15 +141,17 @@ def measure_script(pid, url, name, arguments):
     command += ["-c", str(arguments.clients), "-j", str(min(arguments.clients, 8))]
     start_seconds = read_cpu_seconds(pid)
     report = subprocess.run(command, input=script, text=True, check=True, stdout=subprocess.PIPE).stdout
-    transaction_count = int(re.search(r"actually processed: (\d+)", report)[1])
+    transaction_count = int(re.findall(r"actually processed: (\d+)", report)[0])
     return transaction_count / (read_cpu_seconds(pid) - start_seconds), transaction_count / arguments.seconds
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("binaries", nargs="+", help="one or more tidemark binaries")
     parser.add_argument("--clients", type=int, default=64)
-    parser.add_argument("--server-cpus", type=int, help="confine each system to this many CPUs, and pgbench to the others")
+    parser.add_argument(
+        "--server-cpus", type=int, help="confine each system to this many CPUs, and pgbench to the others"
+    )
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--scripts", nargs="+", choices=SCRIPTS, default=list(SCRIPTS))
@@ -137,19 +163,29 @@ def main():
     os.sched_setaffinity(0, cpus[len(server_cpus) :] or cpus)
     with contextlib.ExitStack() as stack:
         systems = {"PostgreSQL": start_postgres(stack, arguments.postgres_programs, arguments.clients, server_cpus)}
-        systems |= {binary: start_tidemark(stack, binary, arguments.up_flag, server_cpus) for binary in arguments.binaries}
+        systems |= {
+            binary: start_tidemark(stack, binary, arguments.up_flag, server_cpus) for binary in arguments.binaries
+        }
         for system, (_, url) in systems.items():
             install_schema(url, system != "PostgreSQL")
         check_sql = "\n".join([JOIN, *LOOKUPS]).replace(":id", "4242")
         if len({run_sql(url, check_sql) for _, url in systems.values()}) != 1:
             raise SystemExit("the systems return different rows")
-        print("| Script | System | Transactions per CPU-second, each run | Median / PostgreSQL's | Transactions/s |\n|---|---|---|---|---|")
+        print(
+            "| Script | System | Transactions per CPU-second, each run | Median / PostgreSQL's | Transactions/s |\n|---|---|---|---|---|"
+        )
         for name in arguments.scripts:
-            runs = [[measure_script(*server, name, arguments) for server in systems.values()] for _ in range(arguments.repetitions)]
+            runs = [
+                [measure_script(*server, name, arguments) for server in systems.values()]
+                for _ in range(arguments.repetitions)
+            ]
             reference = statistics.median(run[0][0] for run in runs)
             for system, results in zip(systems, zip(*runs)):
                 efficiencies, rates = zip(*results)
-                each_run, ratio = " / ".join(f"{value:,.0f}" for value in efficiencies), statistics.median(efficiencies) / reference
+                each_run, ratio = (
+                    " / ".join(f"{value:,.0f}" for value in efficiencies),
+                    statistics.median(efficiencies) / reference,
+                )
                 print(f"| {name} | {system} | {each_run} | {ratio:.2f} | {statistics.median(rates):,.0f} |", flush=True)
 
 

@@ -10,8 +10,14 @@ the stored time. The view's RETAIN HISTORY is the longest downtime that it can b
 import argparse
 import sys
 import time
+from collections.abc import Iterator
 
 import psycopg
+from psycopg.rows import TupleRow
+
+Connection = psycopg.Connection[TupleRow]
+# A shipment, and the timestamp at which it became late.
+Alert = tuple[int, int]
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS shipments (id bigint PRIMARY KEY, due_at timestamptz NOT NULL, is_delivered boolean NOT NULL);
@@ -31,7 +37,7 @@ class CheckpointMoved(Exception):
     """Another instance of the job has advanced the checkpoint."""
 
 
-def store_alerts(connection, alerts, checkpoint, progress):
+def store_alerts(connection: Connection, alerts: list[Alert], checkpoint: int | None, progress: int) -> None:
     """Stores the alerts and moves the checkpoint to progress, atomically."""
     with connection.transaction():
         update = "UPDATE alert_checkpoints SET progress = %s WHERE job = 'late_shipments' AND progress IS NOT DISTINCT FROM %s"
@@ -42,9 +48,9 @@ def store_alerts(connection, alerts, checkpoint, progress):
                 copy.write_row(alert)
 
 
-def follow_changes(subscriber, writer):
+def follow_changes(subscriber: Connection, writer: Connection) -> Iterator[list[Alert]]:
     """Stores alerts from the checkpoint onwards, and yields each batch once it is stored."""
-    (checkpoint,) = writer.execute("SELECT progress FROM alert_checkpoints WHERE job = 'late_shipments'").fetchone()
+    [(checkpoint,)] = writer.execute("SELECT progress FROM alert_checkpoints WHERE job = 'late_shipments'")
     declare = "DECLARE changes CURSOR FOR SUBSCRIBE late_shipments"
     if checkpoint is None:
         subscriber.execute(f"{declare} WITH (PROGRESS)")
@@ -52,7 +58,7 @@ def follow_changes(subscriber, writer):
         subscriber.execute(f"{declare} WITH (SNAPSHOT = false, PROGRESS) AS OF %s", [checkpoint - 1])
     # The first progress row precedes the snapshot, so it is no resume point.
     subscriber.execute("FETCH 1 changes")
-    alerts = []
+    alerts: list[Alert] = []
     while True:
         for timestamp, is_progress, diff, shipment_id in subscriber.execute("FETCH 1000 changes"):
             if not is_progress:
@@ -64,7 +70,7 @@ def follow_changes(subscriber, writer):
                 alerts, checkpoint = [], timestamp
 
 
-def run_job(url):
+def run_job(url: str) -> None:
     """Runs until it is killed, or until MAX_ATTEMPT_COUNT consecutive attempts fail."""
     failure_count = 0
     while True:

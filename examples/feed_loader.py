@@ -15,6 +15,7 @@ import sys
 import time
 
 import psycopg
+from psycopg.rows import TupleRow
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS feed_offsets (feed text PRIMARY KEY, row_count bigint NOT NULL);
@@ -24,10 +25,12 @@ MAX_ATTEMPT_COUNT = 100
 RETRY_DELAY_SECONDS = 0.2
 
 
-def load_next_batch(connection, feed, rows, batch_size):
+def load_next_batch(
+    connection: psycopg.Connection[TupleRow], feed: str, rows: list[list[str]], batch_size: int
+) -> bool:
     """Stores the rows that follow the feed's offset, and returns whether there were any."""
     with connection.transaction():
-        (offset,) = connection.execute("SELECT row_count FROM feed_offsets WHERE feed = %s", [feed]).fetchone()
+        [(offset,)] = connection.execute("SELECT row_count FROM feed_offsets WHERE feed = %s", [feed])
         batch = rows[offset : offset + batch_size]
         if batch:
             with connection.cursor().copy("COPY scans FROM STDIN") as copy:
@@ -37,7 +40,7 @@ def load_next_batch(connection, feed, rows, batch_size):
     return bool(batch)
 
 
-def load_feed(url, feed, rows, batch_size):
+def load_feed(url: str, feed: str, rows: list[list[str]], batch_size: int) -> None:
     """Stores all rows. It gives up after MAX_ATTEMPT_COUNT consecutive failures."""
     failure_count = 0
     while True:
@@ -57,7 +60,7 @@ def load_feed(url, feed, rows, batch_size):
             time.sleep(RETRY_DELAY_SECONDS)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("url", help="a PostgreSQL connection URL, which may list several frontends")
     parser.add_argument("path", help="the CSV file")

@@ -30,7 +30,9 @@ async def check_subscription(pool):
         await subscriber.execute("DECLARE changes CURSOR FOR SUBSCRIBE (SELECT id FROM docks WHERE site = 'east')")
         for dock_id in [20, 21]:
             await pool.execute("INSERT INTO docks (id, site) VALUES ($1, 'east')", dock_id)
-            assert [(row["mz_diff"], row["id"]) for row in await subscriber.fetch("FETCH ALL changes")] == [(1, dock_id)]
+            assert [(row["mz_diff"], row["id"]) for row in await subscriber.fetch("FETCH ALL changes")] == [
+                (1, dock_id)
+            ]
 
 
 async def main():

@@ -27,7 +27,7 @@ def check_types(connection):
     values = (
         True, 7, 2**40, 1.5, decimal.Decimal("-12.340"), "zürich", b"\x00\xff", uuid.uuid4(), [1, None, 3],
         datetime.date(2024, 2, 29), datetime.datetime(2024, 1, 2, 3, 4, 5, 6), datetime.timedelta(days=1, seconds=2),
-        datetime.datetime(2024, 1, 2, tzinfo=datetime.timezone.utc), None,
+        datetime.datetime(2024, 1, 2, tzinfo=datetime.UTC), None,
     )  # fmt: skip
     for placeholder, is_binary in [("%t", False), ("%b", True)]:
         sql = "SELECT " + ", ".join([placeholder] * (len(values) + 1))

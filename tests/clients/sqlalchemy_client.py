@@ -14,7 +14,9 @@ columns = [(column["name"], str(column["type"]), column["nullable"]) for column 
 assert columns[:2] == [("id", "INTEGER", False), ("site", "VARCHAR(20)", False)], columns
 assert columns[3] == ("rate", "NUMERIC(8, 2)", True), columns
 assert inspector.get_pk_constraint("docks")["constrained_columns"] == ["id"]
-assert [(index["name"], index["column_names"]) for index in inspector.get_indexes("docks")] == [("docks_site", ["site"])]
+assert [(index["name"], index["column_names"]) for index in inspector.get_indexes("docks")] == [
+    ("docks_site", ["site"])
+]
 assert len(inspector.get_check_constraints("docks")) == 1
 
 metadata = sqlalchemy.MetaData()
@@ -28,7 +30,9 @@ load_query = sqlalchemy.select(site_load.c.pallets).where(site_load.c.site == "n
 with engine.connect() as reader:
     assert reader.scalar(load_query) == 7
     with engine.begin() as writer, writer.begin_nested():
-        writer.execute(docks.insert(), [{"id": 3, "site": "north", "pallets": 1}, {"id": 4, "site": "north", "pallets": 1}])
+        writer.execute(
+            docks.insert(), [{"id": 3, "site": "north", "pallets": 1}, {"id": 4, "site": "north", "pallets": 1}]
+        )
     assert reader.scalar(load_query) == 7
     reader.rollback()
     reader.exec_driver_sql("DECLARE changes CURSOR FOR SUBSCRIBE site_load")

@@ -15,6 +15,7 @@ use tidemark_sql::plan::{
 };
 use tidemark_sql::{BindContext, BoundStatement, Catalog, CatalogOp, ItemKind, Plan, Statement};
 
+use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
 use crate::threads::run_computation;
 
@@ -198,10 +199,10 @@ pub enum Action {
     /// An empty SQL string.
     Empty,
     Select(Select),
-    /// `INSERT`, `UPDATE` or `DELETE`, with the command tag that precedes the row count.
+    /// `INSERT`, `UPDATE` or `DELETE`, with its command tag.
     Mutate {
         mutation: PreparedMutation,
-        tag: &'static str,
+        tag: CommandTag,
     },
     CopyFrom(CopyFromPlan),
     CopyTo {
@@ -276,14 +277,18 @@ impl Compiler<'_> {
         let compile_source = |source| self.compile_statement(Arc::unwrap_or_clone(source));
         Ok(match plan {
             Plan::Select(plan) => Action::Select(self.compile_select(plan)?),
-            Plan::Insert(plan) => {
-                Action::Mutate { mutation: PreparedMutation::new_insert(plan, catalog)?, tag: "INSERT 0" }
-            }
-            Plan::Update(plan) => {
-                Action::Mutate { mutation: PreparedMutation::new_update(plan, catalog)?, tag: "UPDATE" }
-            }
+            Plan::Insert(plan) => Action::Mutate {
+                mutation: PreparedMutation::new_insert(plan, catalog)?,
+                tag: CommandTag::Counted("INSERT 0"),
+            },
+            Plan::Update(plan) => Action::Mutate {
+                mutation: PreparedMutation::new_update(plan, catalog)?,
+                tag: CommandTag::Counted("UPDATE"),
+            },
             Plan::Delete(plan) => {
-                Action::Mutate { mutation: PreparedMutation::new_delete(plan, catalog)?, tag: "DELETE" }
+                let tag =
+                    if plan.is_truncate { CommandTag::Plain("TRUNCATE TABLE") } else { CommandTag::Counted("DELETE") };
+                Action::Mutate { mutation: PreparedMutation::new_delete(plan, catalog)?, tag }
             }
             Plan::CopyFrom(plan) => Action::CopyFrom(plan),
             Plan::CopyTo(plan) => Action::CopyTo { source: compile_source(plan.statement)?, options: plan.options },

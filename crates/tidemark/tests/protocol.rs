@@ -119,6 +119,7 @@ fn connect_raw(cluster: &TestCluster) -> RawClient<TcpStream> {
 }
 
 #[test]
+#[ignore = "needs tests/clients/run"]
 fn random_pipelines_get_the_responses_of_postgresql() {
     let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
     let config: tokio_postgres::Config = postgres.get_url().parse().unwrap();

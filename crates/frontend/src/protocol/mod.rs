@@ -8,7 +8,7 @@ mod response;
 mod socket;
 
 pub use request::{Bind, Frame, Reader, Request, StartupRequest, Target};
-pub use response::{AuthenticationStep, Output, RowEncoding, Severity, Signal, TransactionStatus};
+pub use response::{AuthenticationStep, CommandTag, Output, RowEncoding, Severity, Signal, TransactionStatus};
 pub use socket::Socket;
 
 use tidemark_repr::{SqlError, SqlState};

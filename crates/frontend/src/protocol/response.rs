@@ -53,6 +53,15 @@ pub enum Signal {
     CopyDone = b'c',
 }
 
+/// The text of `CommandComplete`.
+#[derive(Clone, Copy, Debug)]
+pub enum CommandTag {
+    /// The text alone.
+    Plain(&'static str),
+    /// The text followed by a row count.
+    Counted(&'static str),
+}
+
 /// A step of authentication.
 #[derive(Clone, Copy, Debug)]
 #[repr(i32)]
@@ -185,6 +194,14 @@ impl Output {
             body.push(b' ');
             put_string(body, itoa::Buffer::new().format(row_count));
         });
+    }
+
+    /// Appends `CommandComplete`, with `row_count` if `tag` has one.
+    pub fn write_tagged_completion(&mut self, tag: CommandTag, row_count: u64) {
+        match tag {
+            CommandTag::Plain(tag) => self.write_completion(tag),
+            CommandTag::Counted(tag) => self.write_counted_completion(tag, row_count),
+        }
     }
 
     /// Appends `ParameterDescription`.

@@ -8,10 +8,10 @@ use tidemark_timeline::Isolation;
 
 use super::Session;
 use super::context::borrow_context;
-use super::portal::{CommandTag, RowSource};
+use super::portal::RowSource;
 use super::query::build_text_rows;
 use super::transaction::Block;
-use crate::protocol::Severity;
+use crate::protocol::{CommandTag, Severity};
 use crate::settings::{DEFINITIONS, format_boolean};
 use crate::statement::Compiled;
 

@@ -6,10 +6,10 @@ use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Arena, Datum, Row, RowPacker, SqlError, SqlResult, SqlState, parse_text};
 
 use super::Session;
-use super::portal::{CommandTag, Portal, PortalState, RowSource};
+use super::portal::{Portal, PortalState, RowSource};
 use super::prepare::Prepared;
 use super::query::build_text_rows;
-use crate::protocol::{Formats, Signal};
+use crate::protocol::{CommandTag, Formats, Signal};
 use crate::statement::{Action, Compiled};
 use crate::threads::move_task;
 use tidemark_sql::plan::SessionCommand;
@@ -77,7 +77,9 @@ impl Session {
         match &prepared.compiled.action {
             Action::Empty => self.connection.output.write_signal(Signal::EmptyQuery),
             Action::Select(_) | Action::Subscribe(_) => return self.open_rows(prepared, parameters).await.map(Some),
-            Action::Mutate { tag, .. } => return self.execute_mutation(prepared, parameters, tag, position).await,
+            Action::Mutate { mutation, tag } => {
+                return self.execute_mutation(prepared, parameters, mutation, *tag, position).await;
+            }
             Action::CopyFrom(plan) => self.execute_copy_from(prepared, plan, position).await?,
             Action::CopyTo { options, .. } => {
                 let source = self.open_rows(prepared, parameters).await?;

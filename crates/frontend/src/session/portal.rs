@@ -14,7 +14,7 @@ use super::Session;
 use super::prepare::Prepared;
 use crate::build_limit_error;
 use crate::copy::CopyEncoder;
-use crate::protocol::{Formats, RowEncoding, Signal};
+use crate::protocol::{CommandTag, Formats, RowEncoding, Signal};
 use crate::subscribe::Subscription;
 use crate::threads::move_task;
 
@@ -60,14 +60,6 @@ pub struct RowSource {
     /// Whether the statement has already had its effect, so that a cancel request or a timeout must
     /// not fail it: a write may have committed, and `FETCH` has taken the rows from its cursor.
     pub has_taken_effect: bool,
-}
-
-/// The text of `CommandComplete`.
-#[derive(Clone, Copy)]
-pub enum CommandTag {
-    Plain(&'static str),
-    /// The text followed by the number of rows sent.
-    Counted(&'static str),
 }
 
 impl RowSource {
@@ -164,10 +156,7 @@ impl Session {
         let mut row_count = 0;
         while row_count < row_limit {
             let Some(row) = self.take_next_row(source).await? else {
-                match source.tag {
-                    CommandTag::Plain(tag) => self.connection.output.write_completion(tag),
-                    CommandTag::Counted(tag) => self.connection.output.write_counted_completion(tag, row_count as u64),
-                }
+                self.connection.output.write_tagged_completion(source.tag, row_count as u64);
                 return Ok(true);
             };
             self.connection.output.write_data_row(&row, encoding);

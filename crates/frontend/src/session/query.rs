@@ -9,11 +9,12 @@ use tidemark_sql::plan::{Effect, SubscribePlan};
 
 use super::Session;
 use super::context::{SessionContext, borrow_context};
-use super::portal::{CommandTag, RowSource};
+use super::portal::RowSource;
 use super::prepare::Prepared;
 use super::snapshot::{StatementSnapshot, TimestampRequest};
 use crate::activity::{Signal, SignalAuthority};
 use crate::introspection::build_runtime_rows;
+use crate::protocol::CommandTag;
 use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidemark_query::{MutationResult, WaitReport};
+use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
 use tokio::time::Instant;
@@ -13,13 +13,13 @@ use tokio::time::Instant;
 use super::Session;
 use super::context::borrow_context;
 use super::execute::Position;
-use super::portal::{CommandTag, RowSource};
+use super::portal::RowSource;
 use super::prepare::Prepared;
 use super::query::{add_wait_cause, build_statement_context};
 use super::transaction::Block;
 use crate::build_limit_error;
 use crate::copy::{CopyInput, decode_rows, get_wire_format, resolve_encoding};
-use crate::protocol::{Request, build_violation};
+use crate::protocol::{CommandTag, Request, build_violation};
 use crate::statement::Action;
 use crate::threads::run_computation;
 
@@ -34,20 +34,18 @@ impl Session {
         &mut self,
         prepared: &Prepared,
         parameters: &Row,
-        tag: &'static str,
+        mutation: &PreparedMutation,
+        tag: CommandTag,
         position: Position,
     ) -> SqlResult<Option<RowSource>> {
-        self.check_writable(tag.trim_end_matches(" 0"))?;
+        self.check_writable(mutation.get_command())?;
         let result = self.execute_write(prepared, parameters, &[], position).await?;
         let columns = prepared.compiled.columns.clone();
         if columns.is_none() {
-            self.connection.output.write_counted_completion(tag, result.row_count);
+            self.connection.output.write_tagged_completion(tag, result.row_count);
             return Ok(None);
         }
-        Ok(Some(RowSource {
-            has_taken_effect: true,
-            ..RowSource::new(columns, result.returning, CommandTag::Counted(tag))
-        }))
+        Ok(Some(RowSource { has_taken_effect: true, ..RowSource::new(columns, result.returning, tag) }))
     }
 
     /// Runs `COPY FROM STDIN`. It takes its snapshot only after all input has arrived.
