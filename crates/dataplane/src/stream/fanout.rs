@@ -1,21 +1,28 @@
 //! Delivery of a partition's new updates to the streams that are up to date.
 //!
 //! It runs on the writer's thread. Each distinct [`Mfp`] is evaluated once, and each connection gets one
-//! message per advance, in which streams with equal output share the bytes.
+//! message per advance, in which streams with equal output share the bytes. The writer is protected from
+//! costly streams: one that exceeds a limit is evicted, and served by its own task for a while.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_rpc::Sender;
-use tidemark_store::Partition;
+use tidemark_store::{Changes, Partition};
 use tokio::sync::{Notify, oneshot};
 
-use super::transformer::BatchTransformer;
+use super::transformer::{BatchTransformer, LimitExceeded};
 use super::{StreamGroup, StreamResponse, measure_credit_bytes};
+
+/// A stream is evicted if its functions take longer than this for one batch.
+const EVALUATION_TIME_LIMIT: Duration = Duration::from_millis(2);
+/// A larger advance is left to the streams' tasks, which send one copy at a time.
+const MAX_ADVANCE_BYTES: usize = 16 << 20;
 
 /// The state of a stream that its connection, its task and the fan-out share.
 pub(super) struct OpenStream {
@@ -26,6 +33,8 @@ pub(super) struct OpenStream {
     pub credit_bytes: AtomicI64,
     pub has_credit: Notify,
     pub is_closed: AtomicBool,
+    /// Set by the fan-out when it drops the stream for its cost, and cleared by the task.
+    pub is_evicted: AtomicBool,
 }
 
 impl OpenStream {
@@ -107,14 +116,14 @@ impl Fanout {
         if self.streams.is_empty() {
             return;
         }
-        let Ok(changes) = store.get_changes(lower - 1, usize::MAX) else {
+        let is_small = |changes: &Changes| {
+            changes.batches.iter().map(|batch| batch.get_byte_size()).sum::<usize>() <= MAX_ADVANCE_BYTES
+        };
+        let Some(changes) = store.get_changes(lower - 1, usize::MAX).ok().filter(is_small) else {
             return *self = Self::default();
         };
-        for input in &changes.batches {
-            self.outputs[UNCHANGED_OUTPUT].push(UpdateBatch::clone(input));
-            self.transformer
-                .transform_batch(input, |position, batch| self.outputs[UNCHANGED_OUTPUT + 1 + position].push(batch));
-        }
+        let stream_count = self.streams.len();
+        changes.batches.iter().for_each(|input| self.transform_batch(input));
         let is_same_connection = |left: &(LiveStream, _), right: &(LiveStream, _)| {
             Arc::ptr_eq(&left.0.stream.sender, &right.0.stream.sender)
         };
@@ -122,11 +131,25 @@ impl Fanout {
             send_advance(streams, &self.outputs, changes.upper);
         }
         self.outputs.iter_mut().for_each(Output::clear);
-        let stream_count = self.streams.len();
         self.streams.retain(|(live, _)| !live.is_out_of_credit && !live.is_closed());
         if self.streams.len() < stream_count {
             self.assign_outputs();
         }
+    }
+
+    fn transform_batch(&mut self, input: &UpdateBatch) {
+        self.outputs[UNCHANGED_OUTPUT].push(input.clone());
+        self.transformer.transform_batch(input, EVALUATION_TIME_LIMIT, |position, result| {
+            let output_index = UNCHANGED_OUTPUT + 1 + position;
+            match result {
+                Ok(batch) => self.outputs[output_index].push(batch),
+                Err(LimitExceeded) => {
+                    for (live, _) in self.streams.extract_if(.., |(_, index)| *index == output_index) {
+                        live.stream.is_evicted.store(true, Ordering::Relaxed);
+                    }
+                }
+            }
+        });
     }
 }
 

@@ -7,18 +7,18 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
-use tidemark_repr::{Diff, PartitionId, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
+use tidemark_repr::{PartitionId, RowBatchBuilder, SqlError, SqlState, Timestamp, UpdateBatch};
 use tidemark_rpc::Connection;
-use tidemark_store::{Scan, Selection};
+use tidemark_store::Selection;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use super::fanout::{LiveStream, OpenStream};
-use super::transformer::BatchTransformer;
+use super::transformer::{BatchTransformer, MAX_EXPANSION_BYTES};
 use super::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
 use crate::host::{HostState, Refusal, Replica, StreamHold, Urgency};
 
@@ -29,6 +29,11 @@ const INLINE_BYTES: usize = 32 << 10;
 
 /// The views of a worker finish a cut at different times; this delay gathers their messages.
 const SUBSCRIBER_WRITE_DELAY: Duration = Duration::from_millis(4);
+
+/// How long a stream that the fan-out has evicted is served by its task.
+const EVICTION_DURATION: Duration = Duration::from_secs(10);
+/// A larger message would not fit a frame, and so close the connection of other streams.
+const MAX_MESSAGE_BYTES: i64 = 900 << 20;
 
 /// Ends a stream when it is dropped.
 struct StreamGuard {
@@ -59,6 +64,7 @@ pub(crate) async fn serve_connection(
                     credit_bytes: AtomicI64::new(credit_bytes),
                     has_credit: Notify::new(),
                     is_closed: AtomicBool::new(false),
+                    is_evicted: AtomicBool::new(false),
                 });
                 let (host, task_stream) = (host.clone(), stream.clone());
                 let task = tokio::spawn(async move {
@@ -96,15 +102,19 @@ async fn serve_stream(
         task.send_snapshot(as_of).await?;
     }
     let mut frontier = start.get_since().saturating_add(1);
+    let mut evicted_until = Instant::now();
     loop {
         task.hold.renew(frontier - 1);
         task.wait_for_credit().await;
-        if frontier == task.replica.store.get_upper() {
+        if frontier == task.replica.store.get_upper() && Instant::now() >= evicted_until {
             let (live, returned_frontier) = LiveStream::new(stream.clone(), frontier);
             // The fan-out needs no hold.
             task.hold.renew(Timestamp::MAX);
             task.replica.attach_stream(live, frontier);
             frontier = returned_frontier.await.map_err(|_| Refusal::Unavailable)?;
+            if stream.is_evicted.swap(false, Ordering::Relaxed) {
+                evicted_until = Instant::now() + EVICTION_DURATION;
+            }
             task.hold.renew(frontier - 1);
             task.wait_for_credit().await;
         }
@@ -121,7 +131,6 @@ struct StreamTask<'a> {
 }
 
 impl StreamTask<'_> {
-    /// Also waits for the connection, so that bulk data delays other streams by one chunk at most.
     async fn wait_for_credit(&self) {
         while self.stream.credit_bytes.load(Ordering::Acquire) <= 0 {
             self.stream.has_credit.notified().await;
@@ -129,37 +138,48 @@ impl StreamTask<'_> {
         self.stream.sender.wait_for_capacity(CHUNK_BYTES).await;
     }
 
+    /// Waits for the connection first, so that bulk data delays other streams by one message at most.
+    async fn send_message(&self, message: StreamResponse, byte_count: i64) -> Result<(), Refusal> {
+        if byte_count > MAX_MESSAGE_BYTES {
+            return Err(build_limit_refusal(format!(
+                "the changes of one timestamp have {byte_count} bytes; the limit is {MAX_MESSAGE_BYTES}"
+            )));
+        }
+        self.stream.sender.wait_for_capacity(CHUNK_BYTES).await;
+        self.stream.consume_credit(byte_count);
+        self.stream.sender.send(&message).map_err(|_| Refusal::Unavailable)
+    }
+
     fn create_transformer(&self) -> Option<BatchTransformer> {
         self.stream.mfp.as_deref().map(|mfp| BatchTransformer::new(vec![mfp.clone()]))
     }
 
-    fn send_advance(&self, batches: SmallVec<[UpdateBatch; 1]>, upper: Timestamp) {
-        self.stream.consume_credit(measure_credit_bytes(&batches));
+    async fn send_advance(&self, batches: SmallVec<[UpdateBatch; 1]>, upper: Timestamp) -> Result<(), Refusal> {
+        let byte_count = measure_credit_bytes(&batches);
         let groups = vec![StreamGroup { ids: smallvec![self.stream.id], batches }];
-        self.stream.sender.send(&StreamResponse::Advance { upper, groups }).ok();
+        self.send_message(StreamResponse::Advance { upper, groups }, byte_count).await
     }
 
     async fn send_snapshot(&self, as_of: Timestamp) -> Result<(), Refusal> {
         self.replica.wait_until_complete(as_of).await?;
         let scan = self.replica.start_scan(as_of, Selection::All)?;
-        let errors = scan.get_errors().to_vec();
-        let mut job = Box::new(SnapshotJob {
-            scan,
-            transformer: self.create_transformer(),
-            rows: RowBatchBuilder::new(),
-            errors,
-        });
-        while !job.scan.is_exhausted() {
+        let mut errors = scan.get_errors().to_vec();
+        let inputs = scan.map(move |rows| Arc::new(UpdateBatch::new(as_of, rows)));
+        let mut job = TransformJob::new(inputs, self.create_transformer());
+        while !job.is_finished {
             self.wait_for_credit().await;
             self.hold.renew(as_of);
             job = self.host.scan_pool.run_slice(Urgency::Background, job, |job| job.run_step()).await;
-            let batch =
-                UpdateBatch { timestamp: as_of, rows: job.rows.finish(), errors: std::mem::take(&mut job.errors) };
-            self.stream.consume_credit(measure_credit_bytes(std::slice::from_ref(&batch)));
-            self.stream.sender.send(&StreamResponse::SnapshotChunk { id: self.stream.id, batch }).ok();
+            let mut rows = RowBatchBuilder::with_capacity(job.output_bytes);
+            for output in job.take_outputs()? {
+                rows.push_batch(&output.rows);
+                errors.extend(output.errors);
+            }
+            let batch = UpdateBatch { timestamp: as_of, rows: rows.finish(), errors: std::mem::take(&mut errors) };
+            let byte_count = measure_credit_bytes(std::slice::from_ref(&batch));
+            self.send_message(StreamResponse::SnapshotChunk { id: self.stream.id, batch }, byte_count).await?;
         }
-        self.send_advance(SmallVec::new(), as_of + 1);
-        Ok(())
+        self.send_advance(SmallVec::new(), as_of + 1).await
     }
 
     /// Sends one message of the changes from `frontier` onwards, and returns the new frontier.
@@ -167,57 +187,82 @@ impl StreamTask<'_> {
         let changes = self.replica.read_store(|store| store.get_changes(frontier - 1, CHUNK_BYTES))?;
         let input_bytes: usize = changes.batches.iter().map(|batch| batch.get_byte_size()).sum();
         let transformer = self.create_transformer();
-        let is_inline = transformer.is_none() || input_bytes < INLINE_BYTES;
-        let mut job =
-            Box::new(CatchUpJob { inputs: changes.batches.into_iter(), transformer, outputs: SmallVec::new() });
-        while job.inputs.len() > 0 {
-            if is_inline {
+        let is_inline = transformer
+            .as_ref()
+            .is_none_or(|transformer| input_bytes == 0 || input_bytes < INLINE_BYTES && !transformer.has_builtin());
+        let mut job = TransformJob::new(changes.batches.into_iter(), transformer);
+        // Output that grows ends the message early, at the next timestamp.
+        let upper = loop {
+            let next_timestamp = job.inputs.as_slice().first().map_or(changes.upper, |input| input.timestamp);
+            let is_full = job.output_bytes >= CHUNK_BYTES && job.last_input_timestamp < next_timestamp;
+            if job.inputs.len() == 0 || job.is_finished || job.output_bytes as i64 > MAX_MESSAGE_BYTES || is_full {
+                break next_timestamp;
+            } else if is_inline {
                 job.run_step();
             } else {
                 job = self.host.scan_pool.run_slice(Urgency::Background, job, |job| job.run_step()).await;
             }
-        }
-        self.send_advance(job.outputs, changes.upper);
-        Ok(changes.upper)
+        };
+        self.send_advance(job.take_outputs()?, upper).await.map(|()| upper)
     }
 }
 
-/// Applies the only `Mfp` of `transformer`, if there is one. Returns `None` if nothing is left.
-fn transform_batch(transformer: Option<&mut BatchTransformer>, input: &UpdateBatch) -> Option<UpdateBatch> {
-    let Some(transformer) = transformer else { return Some(input.clone()) };
-    let mut output = None;
-    transformer.transform_batch(input, |_, batch| output = Some(batch));
-    output
+fn build_limit_refusal(message: String) -> Refusal {
+    Refusal::Failed(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
-struct SnapshotJob {
-    scan: Scan,
-    transformer: Option<BatchTransformer>,
-    rows: RowBatchBuilder,
-    errors: Vec<(SqlError, Diff)>,
-}
-
-impl SnapshotJob {
-    fn run_step(&mut self) -> bool {
-        let Some(rows) = self.scan.next() else { return false };
-        if let Some(output) = transform_batch(self.transformer.as_mut(), &UpdateBatch::new(0, rows)) {
-            self.rows.push_batch(&output.rows);
-            self.errors.extend(output.errors);
-        }
-        self.rows.get_byte_size() < CHUNK_BYTES
-    }
-}
-
-struct CatchUpJob {
-    inputs: std::vec::IntoIter<Arc<UpdateBatch>>,
+/// Applies a stream's `Mfp`, if it has one, to a sequence of batches.
+struct TransformJob<Inputs> {
+    inputs: Inputs,
     transformer: Option<BatchTransformer>,
     outputs: SmallVec<[UpdateBatch; 1]>,
+    output_bytes: usize,
+    last_input_timestamp: Timestamp,
+    is_finished: bool,
+    has_failed: bool,
 }
 
-impl CatchUpJob {
+impl<Inputs: Iterator<Item = Arc<UpdateBatch>>> TransformJob<Inputs> {
+    fn new(inputs: Inputs, transformer: Option<BatchTransformer>) -> Box<Self> {
+        Box::new(Self {
+            inputs,
+            transformer,
+            outputs: SmallVec::new(),
+            output_bytes: 0,
+            last_input_timestamp: 0,
+            is_finished: false,
+            has_failed: false,
+        })
+    }
+
+    /// Transforms one batch, and returns whether the job has more input and room for more output.
     fn run_step(&mut self) -> bool {
-        let Some(input) = self.inputs.next() else { return false };
-        self.outputs.extend(transform_batch(self.transformer.as_mut(), &input));
-        true
+        let Some(input) = self.inputs.next() else {
+            self.is_finished = true;
+            return false;
+        };
+        self.last_input_timestamp = input.timestamp;
+        let mut push_output = |_, result: Result<UpdateBatch, _>| match result {
+            Ok(output) => {
+                self.output_bytes += output.get_byte_size();
+                self.outputs.push(output);
+            }
+            Err(_) => (self.has_failed, self.is_finished) = (true, true),
+        };
+        match &mut self.transformer {
+            Some(transformer) => transformer.transform_batch(&input, Duration::MAX, push_output),
+            None => push_output(0, Ok(UpdateBatch::clone(&input))),
+        }
+        !self.is_finished && self.output_bytes < CHUNK_BYTES
+    }
+
+    fn take_outputs(&mut self) -> Result<SmallVec<[UpdateBatch; 1]>, Refusal> {
+        if self.has_failed {
+            return Err(build_limit_refusal(format!(
+                "the expressions of a view or subscription enlarge one batch of rows by more than {MAX_EXPANSION_BYTES} bytes"
+            )));
+        }
+        self.output_bytes = 0;
+        Ok(std::mem::take(&mut self.outputs))
     }
 }

@@ -5,11 +5,19 @@
 //! halves of an update that changes no projected column.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
-use tidemark_expr::{Mfp, MfpEvaluator};
+use tidemark_expr::{Function, Mfp, MfpEvaluator, ScalarExpr};
 use tidemark_repr::{Datums, Diff, KeyPacker, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, UpdateBatch};
 
 use super::predicate_index::PredicateIndex;
+
+/// The output of one [`Mfp`] for one batch may exceed twice the input by this much.
+pub(super) const MAX_EXPANSION_BYTES: usize = 64 << 20;
+
+/// An [`Mfp`] was abandoned in the middle of a batch, because of its output's size or its time limit.
+#[derive(Debug)]
+pub(super) struct LimitExceeded;
 
 /// The byte offsets of the columns of a row, found on demand.
 struct ColumnOffsets<'a> {
@@ -40,7 +48,8 @@ impl<'a> ColumnOffsets<'a> {
 enum Program {
     /// Runs of input columns.
     Project(Vec<Range<usize>>),
-    Evaluate(Box<MfpEvaluator>),
+    /// Only built-in functions can cost much more than reading the row, so only they are timed.
+    Evaluate { evaluator: Box<MfpEvaluator>, has_builtin: bool },
 }
 
 impl Program {
@@ -49,7 +58,14 @@ impl Program {
             && mfp.padding.is_empty()
             && mfp.projection.iter().all(|column| *column < mfp.input_arity);
         if !is_projection {
-            return Self::Evaluate(Box::new(MfpEvaluator::new(mfp)));
+            let is_builtin = |scalar: &ScalarExpr| {
+                matches!(
+                    scalar,
+                    ScalarExpr::Call { function: Function::Builtin(_) | Function::Any(_) | Function::All(_), .. }
+                )
+            };
+            let has_builtin = mfp.list_scalars().any(|scalar| scalar.contains(is_builtin));
+            return Self::Evaluate { evaluator: Box::new(MfpEvaluator::new(mfp)), has_builtin };
         }
         let runs = mfp.projection.chunk_by(|left, right| left + 1 == *right);
         Self::Project(runs.map(|run| run[0]..run[0] + run.len()).collect())
@@ -63,20 +79,41 @@ struct Output {
     last_row: RowPacker,
     last_diff: Diff,
     errors: Vec<(SqlError, Diff)>,
+    /// What is left of the limits of the current batch. Rows are skipped once either is zero.
+    remaining_bytes: usize,
+    remaining_time: Duration,
 }
 
 impl Output {
     #[inline]
+    fn has_exceeded_limit(&self) -> bool {
+        self.remaining_bytes == 0 || self.remaining_time.is_zero()
+    }
+
+    #[inline]
     fn push_row(&mut self, columns: &mut ColumnOffsets<'_>, diff: Diff, scratch: &mut RowPacker) {
+        if self.has_exceeded_limit() {
+            return;
+        }
         scratch.clear();
         match &mut self.program {
             Program::Project(runs) => runs.iter().for_each(|run| scratch.push_row(columns.get_columns(run))),
-            Program::Evaluate(evaluator) => match evaluator.evaluate(RowRef::from_bytes(columns.row)) {
-                Ok(Some(row)) => scratch.push_row(row),
-                Ok(None) => return,
-                Err(error) => return self.errors.push((error, diff)),
-            },
+            Program::Evaluate { evaluator, has_builtin } => {
+                let start = has_builtin.then(Instant::now);
+                let result = evaluator.evaluate(RowRef::from_bytes(columns.row));
+                self.remaining_time =
+                    self.remaining_time.saturating_sub(start.map_or(Duration::ZERO, |start| start.elapsed()));
+                match result {
+                    Ok(Some(row)) => scratch.push_row(row),
+                    Ok(None) => return,
+                    Err(error) => {
+                        self.remaining_bytes = self.remaining_bytes.saturating_sub(error.message.len());
+                        return self.errors.push((error, diff));
+                    }
+                }
+            }
         }
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(scratch.as_row().as_bytes().len());
         if self.last_diff == 0 || self.last_row.as_row() != scratch.as_row() {
             self.flush_last_row();
             std::mem::swap(&mut self.last_row, scratch);
@@ -110,23 +147,43 @@ impl BatchTransformer {
             last_row: RowPacker::new(),
             last_diff: 0,
             errors: Vec::new(),
+            remaining_bytes: 0,
+            remaining_time: Duration::ZERO,
         };
         Self { index, outputs: filters.into_iter().map(create_output).collect(), ..Self::default() }
     }
 
-    /// Calls `emit` with the position of each [`Mfp`] whose output for `input` is not empty.
-    pub fn transform_batch(&mut self, input: &UpdateBatch, mut emit: impl FnMut(usize, UpdateBatch)) {
+    /// Returns whether a small input may take long.
+    pub fn has_builtin(&self) -> bool {
+        self.outputs.iter().any(|output| matches!(output.program, Program::Evaluate { has_builtin: true, .. }))
+    }
+
+    /// Calls `emit` with the position of each [`Mfp`] whose output for `input` is not empty, or which
+    /// has exceeded `time_limit` or [`MAX_EXPANSION_BYTES`].
+    pub fn transform_batch(
+        &mut self,
+        input: &UpdateBatch,
+        time_limit: Duration,
+        mut emit: impl FnMut(usize, Result<UpdateBatch, LimitExceeded>),
+    ) {
         if self.outputs.is_empty() {
             return;
+        }
+        for output in &mut self.outputs {
+            (output.remaining_bytes, output.remaining_time) =
+                (MAX_EXPANSION_BYTES + 2 * input.rows.get_byte_size(), time_limit);
         }
         self.push_rows(&input.rows);
         for (position, output) in self.outputs.iter_mut().enumerate() {
             output.flush_last_row();
             output.errors.extend_from_slice(&input.errors);
-            if !output.rows.is_empty() || !output.errors.is_empty() {
-                let mut errors = std::mem::take(&mut output.errors);
+            let mut errors = std::mem::take(&mut output.errors);
+            if output.has_exceeded_limit() {
+                output.rows.clear();
+                emit(position, Err(LimitExceeded));
+            } else if !output.rows.is_empty() || !errors.is_empty() {
                 tidemark_repr::consolidate(&mut errors);
-                emit(position, UpdateBatch { timestamp: input.timestamp, rows: output.rows.finish(), errors });
+                emit(position, Ok(UpdateBatch { timestamp: input.timestamp, rows: output.rows.finish(), errors }));
             }
         }
     }
@@ -152,7 +209,7 @@ impl BatchTransformer {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
-    use tidemark_expr::{Comparison, ScalarExpr};
+    use tidemark_expr::Comparison;
     use tidemark_repr::{Datum, Row};
 
     use super::*;
@@ -205,7 +262,8 @@ mod tests {
                 let mut input = UpdateBatch::new(timestamp, (0..40).map(draw_update).collect());
                 input.errors.extend((timestamp == 1).then(|| (SqlError::internal("input"), 1)));
                 let mut outputs = vec![UpdateBatch::new(timestamp, RowBatch::default()); filters.len()];
-                transformer.transform_batch(&input, |position, batch| outputs[position] = batch);
+                transformer
+                    .transform_batch(&input, Duration::MAX, |position, batch| outputs[position] = batch.unwrap());
                 for (mfp, actual) in filters.iter().zip(outputs) {
                     let expected = MfpEvaluator::new(mfp.clone()).evaluate_batch(&input);
                     let normalize = |batch: UpdateBatch| UpdateBatch { rows: batch.rows.consolidate(), ..batch };

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_dataplane::{StreamClient, StreamError, StreamSource, StreamStart, UpdateStream};
-use tidemark_expr::{Comparison, Mfp, ScalarExpr};
-use tidemark_repr::{Datum, Diff, NodeId, PartitionId, Timestamp};
+use tidemark_expr::{Comparison, Mfp, ScalarExpr, resolve_function};
+use tidemark_repr::{Datum, Diff, NodeId, PartitionId, ScalarType, SqlState, TimeZone, Timestamp};
 use tidemark_timeline::FrontierException;
 
 use crate::fixture::*;
@@ -123,6 +123,43 @@ async fn a_snapshot_that_is_cut_off_restarts_on_another_replica() {
     drop(first);
     deployment.place_view(partition, &[2]);
     large.follow_through(AS_OF).await;
+}
+
+/// Builds `SELECT key, value, repeat('x', length)`.
+fn build_expanding_source(partition: PartitionId, length: i64) -> StreamSource {
+    let function =
+        resolve_function("repeat", &[ScalarType::Text, ScalarType::Int4], TimeZone::default()).unwrap().function;
+    let arguments = [Datum::Text("x"), Datum::Int(length)].map(ScalarExpr::new_literal);
+    StreamSource { partition, mfp: Some(Arc::new(Mfp::new(2).map([ScalarExpr::new_call(function, arguments.into())]))) }
+}
+
+#[tokio::test]
+async fn a_costly_stream_stays_exact_and_an_oversized_one_fails_alone() {
+    const ROW_COUNT: i64 = 100;
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, ROW_COUNT);
+    let client = StreamClient::new(deployment.client_view.clone());
+    let open_stream = |length, start| client.open(vec![build_expanding_source(partition, length)], start);
+    let mut costly = open_stream(100_000, StreamStart::After { time: AS_OF });
+    let oversized = [StreamStart::After { time: AS_OF }, StreamStart::Snapshot { as_of: AS_OF }]
+        .map(|start| open_stream(1_000_000, start));
+    let mut plain = Follower::open(&client, partition, 0..ROW_COUNT, ROW_COUNT, AS_OF);
+    plain.follow_through(AS_OF).await;
+    (101..=104).for_each(|timestamp| rewrite_rows(&hosted, timestamp, ROW_COUNT));
+    plain.follow_through(104).await;
+
+    let mut diff_counts = Vec::new();
+    while diff_counts.len() < 4 {
+        let updates = run_with_timeout(costly.recv()).await.unwrap().updates;
+        diff_counts.extend(updates.iter().map(|update| (update.batch.timestamp, update.batch.rows.len())));
+    }
+    assert_eq!(diff_counts, [(101, 200), (102, 200), (103, 200), (104, 200)]);
+    for mut stream in oversized {
+        let result = run_with_timeout(stream.recv()).await;
+        assert!(matches!(&result, Err(StreamError::Failed(error)) if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED));
+    }
 }
 
 #[tokio::test]
