@@ -55,6 +55,10 @@ The compute figure includes the stalled view's own state, on a worker that is id
 transactions and two resumes after 45 s succeeded, the paused frontend's holds were gone after 5.1 s, and no answer was
 wrong.
 
+Those runs pinned at once. On 2-core ingest workers at 115,000 changes/s, where checkpoints and slow reads kept many
+short snapshots open, pinning and releasing took 30 to 40 % of a core. A snapshot now holds the undo log for its first
+5 s, and pins only after that.
+
 Not built: leaving a snapshot unpinned while the changelog covers it. It would save that memory for subscribed
 collections, and make every read of a long transaction replay the changelog.
 

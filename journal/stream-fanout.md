@@ -40,3 +40,11 @@ share the bytes of one message.
 Replicas scan in different orders, so half a snapshot from one cannot be completed from another. The client buffers a
 snapshot until it is complete and starts again after a switch. That costs the filtered snapshot's size in memory, once;
 subscriptions bound it with `--max-result-bytes`.
+
+## Costly expressions
+
+A review found that a stream's expressions ran without limits on the thread that applies the log, so one subscription with
+a slow regular expression would stall that log's writes, and one with huge output would overflow the connection that it
+shares. Pushing only cheap functions to the source would need a list of them, and would send unfiltered rows for ordinary
+predicates such as `LIKE`. The fan-out instead times built-in functions, and evicts a stream that takes more than 2 ms for
+a batch to the scan threads, where it catches up from the changelog like any stream that is behind.
