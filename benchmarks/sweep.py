@@ -52,11 +52,13 @@ def format_report(report):
     latencies, seconds = report["latencies"], report["profile"]["seconds"]
     fields = [f"reads={report['reads_per_second']:.0f}", f"changes={report['changes_per_second']:.0f}"]
     fields += [f"{label}={format_latency(latencies[name]['p99_ms'])}" for name, label in LABELS.items() if name in latencies]
-    per_second = [quantiles["p99_ms"] or float("inf") for quantiles in report["timeline"].get("Dashboard", {}).values()]
-    fields.append(f"worst_second={format_latency(max(per_second, default=0))}")
+    per_second = (quantiles["p99_ms"] for quantiles in report["timeline"].get("Dashboard", {}).values())
+    fields.append("dashboard_by_second=" + ",".join("inf" if p99 is None else f"{p99:.0f}" for p99 in per_second))
     fields += [f"{role}={usage['cpu_seconds'] / seconds:.1f}/{usage['resident_mib']}" for role, usage in report["usage"].items()]
     fields.append(f"failed={sum(quantiles['failed_count'] for quantiles in latencies.values())}")
     fields.append(f"wrong={sum(report['verification']['violations'].values())}")
+    if report["errors"]:
+        fields.append(f"errors={sum(report['errors'].values())}:{max(report['errors'], key=report['errors'].get)[:80]!r}")
     return " ".join(fields)
 
 
@@ -98,7 +100,7 @@ def main():
             flags = merge_flags(workload, case)
             report = run_case(options.binary, cluster, flags, directory, f"{output_directory}/case-{index}.json")
             summary = format_report(report) if report else "failed"
-            print(f"[{case}] {summary} load={os.getloadavg()[0]:.0f}", flush=True)
+            print(f"[{case}] {summary}", flush=True)
 
 
 if __name__ == "__main__":
