@@ -139,15 +139,15 @@ impl Function {
             (Self::NullIf, [left, right]) => (left != right).then_some(*left).into(),
             (Self::Greatest, _) => non_null().reduce(|best, next| next.max(best)).into(),
             (Self::Least, _) => non_null().min().into(),
-            (Self::Any(operator), [value, array]) => operator.quantify(*value, *array, true, arena)?,
-            (Self::All(operator), [value, array]) => operator.quantify(*value, *array, false, arena)?,
+            (Self::Any(operator), [value, array]) => operator.apply_quantified(*value, *array, true, arena)?,
+            (Self::All(operator), [value, array]) => operator.apply_quantified(*value, *array, false, arena)?,
             (Self::MakeArray, _) => arena.store_array(arguments.iter().copied()),
             _ => return Err(report_bad_arguments(self, arguments)),
         })
     }
 
     /// Applies this operator to `value` and each element until one result is `absorbing`.
-    fn quantify<'a>(
+    fn apply_quantified<'a>(
         &self,
         value: Datum<'a>,
         array: Datum<'a>,

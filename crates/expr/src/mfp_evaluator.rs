@@ -79,7 +79,7 @@ impl MfpEvaluator {
         let mut columns = self.columns.take();
         columns.resize(program.column_count, Datum::Null);
         let mut cursor = Cursor::new(row);
-        let result = match program.run_stages(&mut columns, &self.arena, |column| cursor.decode(column)) {
+        let result = match program.run_stages(&mut columns, &self.arena, |column| cursor.decode_column(column)) {
             Ok(true) => Ok(Some(program.write_row(cursor, &columns, &mut self.output))),
             other => other.map(|_| None),
         };
@@ -250,12 +250,12 @@ impl Program {
     #[inline]
     fn write_row<'a>(&self, mut cursor: Cursor<'a>, columns: &[Datum<'_>], output: &'a mut RowPacker) -> &'a RowRef {
         if let [Output::Copied { start, count }] = self.outputs[..] {
-            return cursor.slice(start, count);
+            return cursor.slice_columns(start, count);
         }
         output.clear();
         for part in &self.outputs {
             match *part {
-                Output::Copied { start, count } => output.push_row(cursor.slice(start, count)),
+                Output::Copied { start, count } => output.push_row(cursor.slice_columns(start, count)),
                 Output::Mapped(column) => output.push(columns[column]),
             }
         }
@@ -277,7 +277,7 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
-    fn seek(&mut self, column: usize) {
+    fn seek_column(&mut self, column: usize) {
         if column < self.next_column {
             *self = Self::new(self.row);
         }
@@ -286,15 +286,15 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
-    fn decode(&mut self, column: usize) -> Datum<'a> {
-        self.seek(column);
+    fn decode_column(&mut self, column: usize) -> Datum<'a> {
+        self.seek_column(column);
         self.next_column += 1;
         self.rest.next().unwrap_or_default()
     }
 
     #[inline]
-    fn slice(&mut self, start: usize, count: usize) -> &'a RowRef {
-        self.seek(start);
+    fn slice_columns(&mut self, start: usize, count: usize) -> &'a RowRef {
+        self.seek_column(start);
         let (columns, rest) = self.rest.as_row().split_at(count);
         (self.rest, self.next_column) = (rest.iter(), start + count);
         columns

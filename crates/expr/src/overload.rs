@@ -106,7 +106,7 @@ impl Signature {
     }
 
     /// Returns the types of a call with `arguments`, if implicit casts make it possible.
-    fn instantiate(&self, arguments: &[ScalarType]) -> Option<Instance> {
+    fn instantiate_types(&self, arguments: &[ScalarType]) -> Option<Instance> {
         let extra_count = arguments.len().checked_sub(self.parameters.len())?;
         if extra_count > 0 && !self.is_variadic {
             return None;
@@ -166,7 +166,7 @@ pub(crate) fn select_overload<'a, T>(
     };
     let arguments: Vec<ScalarType> = arguments.iter().map(normalize).collect();
     let mut candidates: Vec<Candidate<'a, T>> = (overloads.into_iter())
-        .filter_map(|(signature, payload)| Some((signature, payload, signature.instantiate(&arguments)?)))
+        .filter_map(|(signature, payload)| Some((signature, payload, signature.instantiate_types(&arguments)?)))
         .collect();
     let is_exact = |declared, argument| declared == Declared::Exact(argument);
     let assumed = assume_unknown_types(&arguments);
@@ -184,7 +184,7 @@ pub(crate) fn select_overload<'a, T>(
     });
     retain_by_unknown_categories(&mut candidates, &arguments);
     if let Some(assumed) = &assumed {
-        retain_best(&mut candidates, |signature| usize::from(signature.instantiate(assumed).is_some()));
+        retain_best(&mut candidates, |signature| usize::from(signature.instantiate_types(assumed).is_some()));
     }
     match candidates.pop() {
         None => Err(Mismatch::Undefined),

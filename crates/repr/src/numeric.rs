@@ -220,7 +220,7 @@ impl Numeric {
 
     /// Returns both coefficients at the greater scale, if they fit. Neither value is NaN.
     #[inline]
-    fn align(self, other: Self) -> Option<(i128, i128)> {
+    fn align_scales(self, other: Self) -> Option<(i128, i128)> {
         let (left, right) = (self.coefficient, other.coefficient);
         match self.scale.cmp(&other.scale) {
             Ordering::Equal => Some((left, right)),
@@ -242,7 +242,7 @@ impl Numeric {
             return Ok(Self::NAN);
         }
         let scale = self.scale.max(other.scale);
-        let sum = self.align(other).and_then(|(left, right)| Self::from_parts(left.checked_add(right)?, scale));
+        let sum = self.align_scales(other).and_then(|(left, right)| Self::from_parts(left.checked_add(right)?, scale));
         sum.map(Ok).unwrap_or_else(|| {
             let (left, right) = self.align_big(other);
             Self::from_big(&(left + right), scale.into())
@@ -451,7 +451,7 @@ impl Ord for Numeric {
         if self.is_nan() || other.is_nan() {
             return self.is_nan().cmp(&other.is_nan());
         }
-        match self.align(*other) {
+        match self.align_scales(*other) {
             Some((left, right)) => left.cmp(&right),
             None => {
                 let (left, right) = self.align_big(*other);

@@ -18,12 +18,12 @@ pub(super) const TABLE: &[Definition] = &[
     define("array_upper(anyarray, int4) -> int4", |call| {
         Ok(get_length(call)?.map(|length| get_lower_bound(call) + length - 1).into())
     }),
-    define_nullable("||(anyarray, anyarray) -> anyarray", |call| concatenate(call, [true, true])),
-    define_nullable("||(anyarray, anyelement) -> anyarray", |call| concatenate(call, [true, false])),
-    define_nullable("||(anyelement, anyarray) -> anyarray", |call| concatenate(call, [false, true])),
-    define_nullable("array_cat(anyarray, anyarray) -> anyarray", |call| concatenate(call, [true, true])),
-    define_nullable("array_append(anyarray, anyelement) -> anyarray", |call| concatenate(call, [true, false])),
-    define_nullable("array_prepend(anyelement, anyarray) -> anyarray", |call| concatenate(call, [false, true])),
+    define_nullable("||(anyarray, anyarray) -> anyarray", |call| concatenate_arrays(call, [true, true])),
+    define_nullable("||(anyarray, anyelement) -> anyarray", |call| concatenate_arrays(call, [true, false])),
+    define_nullable("||(anyelement, anyarray) -> anyarray", |call| concatenate_arrays(call, [false, true])),
+    define_nullable("array_cat(anyarray, anyarray) -> anyarray", |call| concatenate_arrays(call, [true, true])),
+    define_nullable("array_append(anyarray, anyelement) -> anyarray", |call| concatenate_arrays(call, [true, false])),
+    define_nullable("array_prepend(anyelement, anyarray) -> anyarray", |call| concatenate_arrays(call, [false, true])),
     define_nullable("array_position(anyarray, anyelement) -> int4", |call| {
         let index = call.get_datum(0).as_array().into_iter().flatten().position(|element| element == call.get_datum(1));
         Ok(index.map(|index| index as i64 + get_lower_bound(call)).into())
@@ -54,7 +54,7 @@ fn get_length(call: &Call<'_, '_>) -> SqlResult<Option<i64>> {
     Ok(Some(call.get_array(0)?.count_columns() as i64).filter(|length| *length > 0 && call.get_int_or(1, 1) == 1))
 }
 
-fn concatenate<'a>(call: &Call<'a, '_>, is_array: [bool; 2]) -> SqlResult<Datum<'a>> {
+fn concatenate_arrays<'a>(call: &Call<'a, '_>, is_array: [bool; 2]) -> SqlResult<Datum<'a>> {
     if is_array == [true, true] && call.arguments.iter().all(Datum::is_null) {
         return Ok(Datum::Null);
     }

@@ -201,7 +201,7 @@ struct ParsedFields {
 
 impl ParsedFields {
     /// Reads one field. A number that another pattern follows directly has a fixed width.
-    fn scan(&mut self, input: &mut &str, pattern: &str, is_delimited: bool) -> SqlResult<()> {
+    fn scan_field(&mut self, input: &mut &str, pattern: &str, is_delimited: bool) -> SqlResult<()> {
         let message = format!("invalid value \"{input:.10}\" for \"{pattern}\"");
         let report_invalid = || SqlError::new(SqlState::INVALID_DATETIME_FORMAT, &message);
         let mut scan_name = |names: &[&str], length: usize| {
@@ -262,7 +262,7 @@ fn parse_with_template(call: &Call<'_, '_>) -> SqlResult<(i64, i64)> {
             Token::Field { .. } if input.trim_start().is_empty() => break,
             Token::Field { pattern, .. } => {
                 input = input.trim_start();
-                fields.scan(&mut input, pattern, !matches!(tokens.get(index + 1), Some(Token::Field { .. })))?;
+                fields.scan_field(&mut input, pattern, !matches!(tokens.get(index + 1), Some(Token::Field { .. })))?;
             }
         }
     }

@@ -62,7 +62,7 @@ pub(super) const TABLES: &[&[Definition]] = &[
         define("?|(jsonb, text[]) -> bool", |call| Ok(test_keys(call)?.any(|is_found| is_found).into())),
         define("?&(jsonb, text[]) -> bool", |call| Ok(test_keys(call)?.all(|is_found| is_found).into())),
         define("||(jsonb, jsonb) -> jsonb", |call| {
-            store_document(call, &concatenate(call.get_jsonb(0)?, call.get_jsonb(1)?))
+            store_document(call, &concatenate_documents(call.get_jsonb(0)?, call.get_jsonb(1)?))
         }),
         define("-(jsonb, text) -> jsonb", |call| delete_keys(call, &[call.get_datum(1)])),
         define("-(jsonb, text[]) -> jsonb", |call| delete_keys(call, &call.get_array(1)?.unpack())),
@@ -238,7 +238,7 @@ fn test_keys<'a>(call: &Call<'a, '_>) -> SqlResult<impl Iterator<Item = bool> + 
     Ok(call.get_array(1)?.iter().filter_map(move |key| Some(contains_key(document, key.as_text()?))))
 }
 
-fn concatenate<'a>(left: &'a str, right: &'a str) -> String {
+fn concatenate_documents<'a>(left: &'a str, right: &'a str) -> String {
     if (get_kind(left), get_kind(right)) == (Kind::Object, Kind::Object) {
         return build_object(list_members(left).chain(list_members(right)));
     }

@@ -19,7 +19,7 @@ const MAX_EXACT_POWER: u64 = 256;
 static ONE: LazyLock<BigInt> = LazyLock::new(|| BigInt::from(1) << FRACTION_BITS);
 static LN_2: LazyLock<BigInt> = LazyLock::new(|| sum_logarithm_series(&(&*ONE * 2)));
 
-fn multiply(left: &BigInt, right: &BigInt) -> BigInt {
+fn multiply_fixed_point(left: &BigInt, right: &BigInt) -> BigInt {
     left * right / &*ONE
 }
 
@@ -30,11 +30,11 @@ fn convert_to_float(fixed: &BigInt) -> f64 {
 /// Returns `ln(value)` for a `value` from 1/2 to 2, as `2 * atanh((value - 1) / (value + 1))`.
 fn sum_logarithm_series(value: &BigInt) -> BigInt {
     let mut power = ((value - &*ONE) << FRACTION_BITS) / (value + &*ONE);
-    let square = multiply(&power, &power);
+    let square = multiply_fixed_point(&power, &power);
     let mut sum = BigInt::ZERO;
     for divisor in (1..FRACTION_BITS).step_by(2) {
         sum += &power / divisor;
-        power = multiply(&power, &square);
+        power = multiply_fixed_point(&power, &square);
     }
     sum * 2
 }
@@ -56,7 +56,7 @@ fn finish_exponential(exponent: BigInt, operands: [Numeric; 2], fixed_scale: Opt
     let (mut sum, mut term) = (BigInt::ZERO, ONE.clone());
     for divisor in 1..FRACTION_BITS / 4 {
         sum += &term;
-        term = multiply(&term, &remainder) / divisor;
+        term = multiply_fixed_point(&term, &remainder) / divisor;
     }
     Numeric::from_ratio(&(sum << doublings.max(0)), &(&*ONE << (-doublings).max(0)), fixed_scale.unwrap_or(scale))
 }

@@ -111,7 +111,7 @@ impl Interval {
         let mut sum = FieldSums::default();
         let outcome = match text.strip_prefix('P') {
             Some(designators) => sum.scan_iso(designators),
-            None => sum.scan(text, default_unit),
+            None => sum.scan_fields(text, default_unit),
         };
         match outcome.map(|()| Self::from_fields(sum.months, sum.days, sum.microseconds)) {
             Ok(Ok(interval)) => Ok(interval),
@@ -138,7 +138,7 @@ fn take_number<'a>(input: &mut &'a str) -> &'a str {
 }
 
 impl FieldSums {
-    fn scan(&mut self, text: &str, default_unit: Unit) -> Result<(), Failure> {
+    fn scan_fields(&mut self, text: &str, default_unit: Unit) -> Result<(), Failure> {
         let mut input = text.trim_ascii().trim_start_matches('@').trim_ascii();
         if input.is_empty() {
             return Err(Failure::Syntax);

@@ -91,7 +91,7 @@ struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    fn scan(mut input: &'a str) -> Result<Self, Failure> {
+    fn scan_fields(mut input: &'a str) -> Result<Self, Failure> {
         let mut fields = Self::default();
         while let Some(first) = input.bytes().next() {
             let is_after_date = fields.time_us.is_some() || fields.has_date();
@@ -201,12 +201,12 @@ pub(crate) fn parse_date(text: &str) -> SqlResult<i32> {
     if let Some(timestamp) = parse_keyword(text) {
         return Ok(super::convert_timestamp_to_date(timestamp));
     }
-    let days = Fields::scan(text).and_then(|fields| fields.get_days());
+    let days = Fields::scan_fields(text).and_then(|fields| fields.get_days());
     check_date(days.map_err(|failure| failure.into_error("date", text))?)
 }
 
 pub(crate) fn parse_time(text: &str) -> SqlResult<i64> {
-    let time_us = Fields::scan(text).and_then(|fields| fields.time_us.ok_or(Failure::Syntax));
+    let time_us = Fields::scan_fields(text).and_then(|fields| fields.time_us.ok_or(Failure::Syntax));
     time_us.map_err(|failure| failure.into_error("time", text))
 }
 
@@ -218,7 +218,7 @@ pub(crate) fn parse_timestamp(text: &str, default_zone: Option<TimeZone>) -> Sql
     }
     let type_name = default_zone.map_or("timestamp", |_| "timestamp with time zone");
     let report = |failure: Failure| failure.into_error(type_name, text);
-    let fields = Fields::scan(text).map_err(report)?;
+    let fields = Fields::scan_fields(text).map_err(report)?;
     let local = join_timestamp(fields.get_days().map_err(report)?, fields.time_us.unwrap_or(0))?;
     match default_zone {
         Some(zone) => check_timestamp(fields.zone.unwrap_or(zone).to_utc(local).into()),

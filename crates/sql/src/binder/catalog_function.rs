@@ -21,7 +21,7 @@ struct Macro {
     body: &'static str,
 }
 
-const fn define(
+const fn define_function(
     names: &'static [&'static str],
     parameter_types: &'static [ScalarType],
     required_count: usize,
@@ -43,17 +43,17 @@ const REGCLASS_OID: &str = "(SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_cat
      ORDER BY array_position(current_schemas(true), n.nspname) LIMIT 1)::regclass";
 
 const MACROS: &[Macro] = &[
-    define(&["to_regclass"], &[Text], 1, REGCLASS_OID),
-    define(&["pg_get_userbyid"], &[Oid], 1, "(SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)"),
-    define(&["pg_get_expr"], &[Text, Oid, Bool], 2, "$1"),
-    define(
+    define_function(&["to_regclass"], &[Text], 1, REGCLASS_OID),
+    define_function(&["pg_get_userbyid"], &[Oid], 1, "(SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)"),
+    define_function(&["pg_get_expr"], &[Text, Oid, Bool], 2, "$1"),
+    define_function(
         &["pg_get_viewdef", "pg_get_constraintdef"],
         &[Oid, Bool],
         1,
         "(SELECT definition FROM tidemark.definitions WHERE oid = $1)",
     ),
-    define(&["pg_get_indexdef"], &[Oid], 1, "(SELECT definition FROM tidemark.definitions WHERE oid = $1)"),
-    define(
+    define_function(&["pg_get_indexdef"], &[Oid], 1, "(SELECT definition FROM tidemark.definitions WHERE oid = $1)"),
+    define_function(
         &["pg_get_indexdef"],
         &[Oid, Int4, Bool],
         3,
@@ -61,17 +61,17 @@ const MACROS: &[Macro] = &[
          ELSE (SELECT CASE WHEN $3 THEN replace(definition, ' ON public.', ' ON ') ELSE definition END \
          FROM tidemark.definitions WHERE oid = $1) END",
     ),
-    define(
+    define_function(
         &["pg_table_is_visible"],
         &[Oid],
         1,
         "(SELECT n.nspname = ANY (current_schemas(true)) FROM pg_catalog.pg_class c \
          JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1)",
     ),
-    define(&["pg_type_is_visible", "pg_function_is_visible", "pg_collation_is_visible"], &[Oid], 1, "true"),
+    define_function(&["pg_type_is_visible", "pg_function_is_visible", "pg_collation_is_visible"], &[Oid], 1, "true"),
     // No object of these kinds exists.
-    define(&["pg_get_serial_sequence"], &[Text, Text], 2, "NULL::text"),
-    define(
+    define_function(&["pg_get_serial_sequence"], &[Text, Text], 2, "NULL::text"),
+    define_function(
         &[
             "pg_get_partkeydef",
             "pg_get_ruledef",
@@ -83,24 +83,24 @@ const MACROS: &[Macro] = &[
         1,
         "NULL::text",
     ),
-    define(&["pg_relation_is_publishable", "pg_is_other_temp_schema"], &[Oid], 1, "false"),
+    define_function(&["pg_relation_is_publishable", "pg_is_other_temp_schema"], &[Oid], 1, "false"),
     // Rows are not stored in files of their relation. `tidemark.nodes` shows the memory in use.
-    define(
+    define_function(
         &["pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"],
         &[Oid],
         1,
         "NULL::int8",
     ),
-    define(&["pg_database_size"], &[Text], 1, "NULL::int8"),
-    define(&["pg_get_function_result", "pg_get_function_arguments"], &[Oid], 1, "NULL::text"),
-    define(
+    define_function(&["pg_database_size"], &[Text], 1, "NULL::int8"),
+    define_function(&["pg_get_function_result", "pg_get_function_arguments"], &[Oid], 1, "NULL::text"),
+    define_function(
         &["has_database_privilege"],
         &[Text, Text],
         2,
         "upper($2) = 'CONNECT' OR (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user)",
     ),
-    define(&["pg_is_in_recovery"], &[], 0, "false"),
-    define(&["pg_my_temp_schema"], &[], 0, "0::oid"),
+    define_function(&["pg_is_in_recovery"], &[], 0, "false"),
+    define_function(&["pg_my_temp_schema"], &[], 0, "0::oid"),
 ];
 
 /// Returns whether values of `scalar_type` are object identifiers that the catalog turns into names.
@@ -192,7 +192,7 @@ impl Binder<'_> {
                 _ => REGPROC_NAME,
             };
             let name = self.expand_macro(body, vec![Typed::new(value.expression.clone(), Oid)])?;
-            return self.coerce(name, target, context).map(Some);
+            return self.coerce_value(name, target, context).map(Some);
         }
         if !is_object_name(target) || !(source.is_string() || source == ScalarType::Unknown) {
             return Ok(None);

@@ -116,7 +116,11 @@ impl Binder<'_> {
     }
 
     /// Converts `values`, the alternatives of `construct`, to their common type.
-    pub(super) fn unify(&mut self, construct: &str, values: Vec<Typed>) -> SqlResult<(Vec<ScalarExpr>, ScalarType)> {
+    pub(super) fn unify_types(
+        &mut self,
+        construct: &str,
+        values: Vec<Typed>,
+    ) -> SqlResult<(Vec<ScalarExpr>, ScalarType)> {
         let common = find_common_type(construct, &list_types(&values))?;
         let targets = vec![common; values.len()];
         Ok((self.coerce_all(values, &targets)?, common))
@@ -172,7 +176,7 @@ impl Binder<'_> {
         }
         // PostgreSQL considers the type of ELSE first.
         results.insert(0, self.bind_expression(otherwise.unwrap_or(&Expr::Null))?);
-        let (mut results, scalar_type) = self.unify("CASE", results)?;
+        let (mut results, scalar_type) = self.unify_types("CASE", results)?;
         let otherwise = results.remove(0);
         let expression = self.build_case(conditions.into_iter().zip(results).collect(), otherwise)?;
         // Only CASE makes an expression much higher than its syntax.
@@ -206,7 +210,7 @@ impl Binder<'_> {
             ));
         }
         let value = self.bind_expression(operand)?;
-        Ok(Typed::new(self.coerce(value, target, CastContext::Explicit)?, target))
+        Ok(Typed::new(self.coerce_value(value, target, CastContext::Explicit)?, target))
     }
 
     fn bind_array(&mut self, elements: &[Expr]) -> SqlResult<Typed> {
@@ -215,7 +219,7 @@ impl Binder<'_> {
                 .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."));
         }
         let elements = self.bind_expressions(elements)?;
-        let (elements, element_type) = self.unify("ARRAY", elements)?;
+        let (elements, element_type) = self.unify_types("ARRAY", elements)?;
         Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, elements), element_type.to_array()?))
     }
 

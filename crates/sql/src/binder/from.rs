@@ -238,7 +238,7 @@ impl Binder<'_> {
             let sides =
                 vec![remove_using_column(&mut left, name, "left")?, remove_using_column(&mut right, name, "right")?];
             condition.conjuncts.push(self.apply_operator("=", sides.clone())?.expression);
-            let (mut sides, scalar_type) = self.unify("JOIN/USING", sides)?;
+            let (mut sides, scalar_type) = self.unify_types("JOIN/USING", sides)?;
             let value = match operator {
                 JoinOperator::Inner | JoinOperator::Left => sides.swap_remove(0),
                 JoinOperator::Right => sides.swap_remove(1),

@@ -56,7 +56,7 @@ impl Binder<'_> {
             return Ok(value);
         }
         if name == "coalesce" && !arguments.is_empty() {
-            let (operands, scalar_type) = self.unify("COALESCE", arguments)?;
+            let (operands, scalar_type) = self.unify_types("COALESCE", arguments)?;
             return Ok(Typed::new(ScalarExpr::Coalesce(operands), scalar_type));
         }
         let error = match resolve_function(name, &list_types(&arguments), self.context.time_zone) {
@@ -66,7 +66,7 @@ impl Binder<'_> {
         // A type name with one argument is a cast, as in `date(scanned_at)`.
         match (ScalarType::from_name(name), arguments.pop()) {
             (Some(target), Some(value)) if arguments.is_empty() => {
-                Ok(Typed::new(self.coerce(value, target, CastContext::Explicit)?, target))
+                Ok(Typed::new(self.coerce_value(value, target, CastContext::Explicit)?, target))
             }
             _ => Err(explain_missing_function(name).unwrap_or(error)),
         }
@@ -89,7 +89,7 @@ impl Binder<'_> {
                     _ => Timestamp,
                 };
                 Typed::new(
-                    self.coerce(build_context(ContextValue::Now, TimestampTz), target, CastContext::Explicit)?,
+                    self.coerce_value(build_context(ContextValue::Now, TimestampTz), target, CastContext::Explicit)?,
                     target,
                 )
             }

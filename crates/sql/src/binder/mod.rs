@@ -148,7 +148,7 @@ impl Binder<'_> {
     }
 
     /// Converts `value` to `target`. This decides the type of a parameter that has none yet.
-    fn coerce(&mut self, mut value: Typed, target: ScalarType, context: CastContext) -> SqlResult<ScalarExpr> {
+    fn coerce_value(&mut self, mut value: Typed, target: ScalarType, context: CastContext) -> SqlResult<ScalarExpr> {
         if value.scalar_type == ScalarType::Unknown && target != ScalarType::Unknown {
             if let Some(original) = value.expression.as_column().and_then(|id| self.untyped_values.get(&id)) {
                 value.expression = original.clone();
@@ -169,13 +169,13 @@ impl Binder<'_> {
     /// Converts each of `values` to its type in `targets` with an implicit cast.
     fn coerce_all(&mut self, values: Vec<Typed>, targets: &[ScalarType]) -> SqlResult<Vec<ScalarExpr>> {
         let pairs = values.into_iter().zip(targets);
-        pairs.map(|(value, target)| self.coerce(value, *target, CastContext::Implicit)).collect()
+        pairs.map(|(value, target)| self.coerce_value(value, *target, CastContext::Implicit)).collect()
     }
 
     /// Converts `value` to `target` with an assignment cast, and reports a missing cast as the type of `subject`.
     fn coerce_argument(&mut self, value: Typed, target: ScalarType, subject: &str) -> SqlResult<ScalarExpr> {
         let source = value.scalar_type;
-        self.coerce(value, target, CastContext::Assignment).map_err(|error| match error.state {
+        self.coerce_value(value, target, CastContext::Assignment).map_err(|error| match error.state {
             SqlState::CANNOT_COERCE => SqlError::new(
                 SqlState::DATATYPE_MISMATCH,
                 format!("argument of {subject} must be type {target}, not type {source}"),
@@ -188,7 +188,7 @@ impl Binder<'_> {
     fn resolve_unknown(&mut self, value: Typed) -> SqlResult<Typed> {
         match value.scalar_type {
             ScalarType::Unknown => {
-                Ok(Typed::new(self.coerce(value, ScalarType::Text, CastContext::Assignment)?, ScalarType::Text))
+                Ok(Typed::new(self.coerce_value(value, ScalarType::Text, CastContext::Assignment)?, ScalarType::Text))
             }
             _ => Ok(value),
         }

@@ -98,7 +98,7 @@ impl Binder<'_> {
         let mut conversions = Vec::new();
         for (column, target) in columns.iter_mut().zip(types).filter(|(column, target)| column.scalar_type != **target)
         {
-            let converted = self.coerce(column.to_value(), *target, CastContext::Assignment)?;
+            let converted = self.coerce_value(column.to_value(), *target, CastContext::Assignment)?;
             (column.id, column.scalar_type) = (self.allocate_column(true), *target);
             conversions.push((column.id, converted));
         }
@@ -235,7 +235,7 @@ impl Binder<'_> {
         }
         let node = match operator {
             SetOperator::Union => Node::Union { inputs: vec![left, right], columns: ids.clone() },
-            SetOperator::Except => subtract(left, right, ids.clone()),
+            SetOperator::Except => subtract_operands(left, right, ids.clone()),
             // The intersection of A and B is A - (A - B).
             SetOperator::Intersect => {
                 if !left.0.is_correlated() {
@@ -243,7 +243,11 @@ impl Binder<'_> {
                 }
                 let copy = (self.copy_node(&left.0)?, left.1.clone());
                 let difference_ids: Vec<_> = ids.iter().map(|_| self.allocate_column(true)).collect();
-                subtract(left, (subtract(copy, right, difference_ids.clone()), difference_ids), ids.clone())
+                subtract_operands(
+                    left,
+                    (subtract_operands(copy, right, difference_ids.clone()), difference_ids),
+                    ids.clone(),
+                )
             }
         };
         let needs_distinct = operator == SetOperator::Union && !is_all;
@@ -252,7 +256,7 @@ impl Binder<'_> {
 }
 
 /// Returns the multiset difference, as `EXCEPT ALL` does.
-fn subtract(left: Operand, right: Operand, columns: Vec<ColumnId>) -> Node {
+fn subtract_operands(left: Operand, right: Operand, columns: Vec<ColumnId>) -> Node {
     Node::Union { inputs: vec![left, (right.0.apply(Operator::Negate), right.1)], columns }.apply(Operator::Threshold)
 }
 

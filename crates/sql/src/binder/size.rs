@@ -78,10 +78,10 @@ fn check_plan_height(plan: &RelationExpr, max_height: usize) -> SqlResult<()> {
 }
 
 pub(super) fn check_expression_height(expression: &ScalarExpr) -> SqlResult<()> {
-    fn fits(expression: &ScalarExpr, max_height: usize) -> bool {
+    fn is_within_height(expression: &ScalarExpr, max_height: usize) -> bool {
         let mut is_within = max_height > 0;
-        expression.visit_children(|child| is_within = is_within && fits(child, max_height - 1));
+        expression.visit_children(|child| is_within = is_within && is_within_height(child, max_height - 1));
         is_within
     }
-    if fits(expression, MAX_PLAN_DEPTH) { Ok(()) } else { Err(build_height_error()) }
+    if is_within_height(expression, MAX_PLAN_DEPTH) { Ok(()) } else { Err(build_height_error()) }
 }

@@ -104,7 +104,7 @@ impl Binder<'_> {
             StatementKind::Execute { name, arguments } => {
                 let arguments = arguments.iter().map(|argument| {
                     self.bind_constant(argument, "EXECUTE", |binder, value| {
-                        binder.coerce(value, ScalarType::Text, CastContext::Explicit)
+                        binder.coerce_value(value, ScalarType::Text, CastContext::Explicit)
                     })
                 });
                 (Plan::Execute { name: name.clone(), arguments: arguments.collect::<SqlResult<_>>()? }, None)
@@ -151,7 +151,7 @@ impl Binder<'_> {
             for column in
                 bound.columns.iter_mut().filter(|column| super::catalog_function::is_object_name(column.scalar_type))
             {
-                let name = binder.coerce(column.to_value(), ScalarType::Text, CastContext::Explicit)?;
+                let name = binder.coerce_value(column.to_value(), ScalarType::Text, CastContext::Explicit)?;
                 column.id = binder.allocate_column(true);
                 names.push((column.id, name));
             }
@@ -173,7 +173,7 @@ impl Binder<'_> {
             && let parameter @ Typed { scalar_type: ScalarType::Unknown, .. } =
                 self.bind_expression(&Expr::Parameter(*index))?
         {
-            self.coerce(parameter, ScalarType::Int8, CastContext::Implicit)?;
+            self.coerce_value(parameter, ScalarType::Int8, CastContext::Implicit)?;
         }
         time.map(|time| self.bind_constant(time, clause, convert)).transpose()
     }

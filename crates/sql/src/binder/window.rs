@@ -110,7 +110,7 @@ impl Binder<'_> {
 
     fn bind_shift(&mut self, name: &str, value: &Expr, rest: &[Expr]) -> SqlResult<(WindowExpr, ScalarType)> {
         let operands = self.bind_expressions([value, rest.get(1).unwrap_or(&Expr::Null)])?;
-        let (mut operands, scalar_type) = self.unify(name, operands)?;
+        let (mut operands, scalar_type) = self.unify_types(name, operands)?;
         let offset = self.bind_expression(rest.first().unwrap_or(&Expr::Number("1".to_owned())))?;
         let offset = self.coerce_argument(offset, ScalarType::Int4, name)?;
         let (value, default) = (operands[0].take(), operands[1].take());

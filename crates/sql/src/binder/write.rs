@@ -155,7 +155,7 @@ impl<'a> Binder<'a> {
     /// Converts `value` for storage in `column`.
     pub(super) fn assign_value(&mut self, value: Typed, column: &Column) -> SqlResult<ScalarExpr> {
         let source = value.scalar_type.without_modifier();
-        self.coerce(value, column.scalar_type, CastContext::Assignment).map_err(|error| {
+        self.coerce_value(value, column.scalar_type, CastContext::Assignment).map_err(|error| {
             if error.state != SqlState::CANNOT_COERCE {
                 return error;
             }

@@ -59,7 +59,7 @@ impl Lowered {
     }
 
     /// Replaces the identifiers in `scalars` with positions.
-    fn resolve<'a>(&self, scalars: impl IntoIterator<Item = &'a mut ScalarExpr>) -> SqlResult<()> {
+    fn resolve_columns<'a>(&self, scalars: impl IntoIterator<Item = &'a mut ScalarExpr>) -> SqlResult<()> {
         let mut result = Ok(());
         for scalar in scalars {
             scalar.map_columns(|id| self.get_position(id).map_err(|error| result = Err(error)).unwrap_or(0));
@@ -68,7 +68,7 @@ impl Lowered {
         result
     }
 
-    fn wrap(mut self, build: impl FnOnce(Box<RelationExpr>) -> RelationExpr) -> Self {
+    fn wrap_plan(mut self, build: impl FnOnce(Box<RelationExpr>) -> RelationExpr) -> Self {
         self.plan = build(Box::new(self.plan));
         self
     }
@@ -91,14 +91,14 @@ impl Lowered {
 
     /// Defines or redefines the column `id`.
     fn define_column(&mut self, id: ColumnId, mut expression: ScalarExpr) -> SqlResult<()> {
-        self.resolve([&mut expression])?;
+        self.resolve_columns([&mut expression])?;
         let position = self.compute_column(expression);
         self.positions.insert(id, position);
         Ok(())
     }
 
     fn filter(mut self, mut predicates: Vec<ScalarExpr>) -> SqlResult<Self> {
-        self.resolve(&mut predicates)?;
+        self.resolve_columns(&mut predicates)?;
         self.plan = self.plan.filter(predicates);
         Ok(self)
     }
@@ -117,7 +117,7 @@ impl Lowered {
     }
 
     /// Returns the cross product, as one flat `Join` below the filters of `self`.
-    fn multiply(mut self, right: Self) -> Self {
+    fn join_cross(mut self, right: Self) -> Self {
         self.append_layout(&right);
         let (left, predicates) = match self.plan {
             RelationExpr::Filter { input, predicates } if matches!(*input, RelationExpr::Join { .. }) => {
@@ -139,7 +139,7 @@ impl Lowered {
     /// Joins on `on` and on the `shared` columns, which both inputs have and in which NULLs are equal.
     fn join(mut self, kind: JoinKind, mut right: Self, shared: &[ColumnId], on: Vec<ScalarExpr>) -> SqlResult<Self> {
         if kind == JoinKind::Inner && shared.is_empty() {
-            return self.multiply(right).filter(on);
+            return self.join_cross(right).filter(on);
         }
         let (left_arity, mut keys) = (self.arity, Vec::new());
         for id in shared {
@@ -149,7 +149,7 @@ impl Lowered {
         let left_positions = (!kind.has_right_columns()).then(|| self.positions.clone());
         self.append_layout(&right);
         let mut residual = on;
-        self.resolve(&mut residual)?;
+        self.resolve_columns(&mut residual)?;
         residual.retain(|predicate| to_join_key(predicate, left_arity).map(|key| keys.push(key)).is_none());
         if let Some(positions) = left_positions {
             (self.positions, self.arity) = (positions, left_arity);
@@ -158,7 +158,7 @@ impl Lowered {
                 right.plan = right.plan.project(Vec::new()).distinct();
             }
         }
-        Ok(self.wrap(|left| RelationExpr::BinaryJoin { kind, left, right: Box::new(right.plan), keys, residual }))
+        Ok(self.wrap_plan(|left| RelationExpr::BinaryJoin { kind, left, right: Box::new(right.plan), keys, residual }))
     }
 }
 
@@ -205,7 +205,7 @@ impl Lowering {
 
     fn lower_node(&mut self, node: Node, domain: Option<&Domain>) -> SqlResult<Lowered> {
         if let Some(domain) = domain.filter(|_| !node.is_correlated()) {
-            return Ok(domain.build_get().multiply(self.lower_node(node, None)?));
+            return Ok(domain.build_get().join_cross(self.lower_node(node, None)?));
         }
         match node {
             Node::Leaf { plan, columns, .. } => Ok(Lowered::new(*plan, &columns)),
@@ -301,8 +301,8 @@ impl Lowering {
         let right = self.lower_node(right, Some(&domain))?;
         Ok(left
             .join(kind, right, &domain.columns, on)?
-            .wrap(|body| RelationExpr::Let { id: domain.id, value: Box::new(domain_plan), body })
-            .wrap(|body| RelationExpr::Let { id: left_id, value: Box::new(left_plan), body }))
+            .wrap_plan(|body| RelationExpr::Let { id: domain.id, value: Box::new(domain_plan), body })
+            .wrap_plan(|body| RelationExpr::Let { id: left_id, value: Box::new(left_plan), body }))
     }
 }
 
@@ -368,19 +368,19 @@ fn lower_operator(mut input: Lowered, operator: Operator, domain: Option<&Domain
         }
         Operator::Filter(predicates) => input.filter(predicates),
         Operator::FlatMap { function, mut arguments, columns } => {
-            input.resolve(&mut arguments)?;
+            input.resolve_columns(&mut arguments)?;
             let with_ordinality = columns.len() > function.get_arity();
             input.append_columns(columns);
-            Ok(input.wrap(|input| RelationExpr::FlatMap { input, function, arguments, with_ordinality }))
+            Ok(input.wrap_plan(|input| RelationExpr::FlatMap { input, function, arguments, with_ordinality }))
         }
         Operator::Reduce { keys, aggregates } => lower_reduce(input, keys, aggregates, domain),
         Operator::Distinct(columns) => {
-            Ok(input.project(&prepend_domain(domain, &columns))?.wrap(|input| RelationExpr::Distinct { input }))
+            Ok(input.project(&prepend_domain(domain, &columns))?.wrap_plan(|input| RelationExpr::Distinct { input }))
         }
         Operator::TopK(top_k) => lower_top_k(input, *top_k, domain),
         Operator::Window(window) => lower_window(input, window, domain),
-        Operator::Negate => Ok(input.wrap(|input| RelationExpr::Negate { input })),
-        Operator::Threshold => Ok(input.wrap(|input| RelationExpr::Threshold { input })),
+        Operator::Negate => Ok(input.wrap_plan(|input| RelationExpr::Negate { input })),
+        Operator::Threshold => Ok(input.wrap_plan(|input| RelationExpr::Threshold { input })),
     }
 }
 
@@ -400,7 +400,7 @@ fn lower_reduce(
     let (mut columns, mut group_key): (Vec<_>, Vec<_>) = domain_keys.chain(keys).unzip();
     let (aggregate_ids, mut aggregates): (Vec<_>, Vec<_>) = aggregates.into_iter().unzip();
     columns.extend(aggregate_ids);
-    input.resolve(aggregates.iter_mut().flat_map(AggregateExpr::list_scalars_mut).chain(&mut group_key))?;
+    input.resolve_columns(aggregates.iter_mut().flat_map(AggregateExpr::list_scalars_mut).chain(&mut group_key))?;
     let reduced = Lowered::new(RelationExpr::Reduce { input: Box::new(input.plan), group_key, aggregates }, &columns);
     let Some(domain) = domain.filter(|_| is_scalar) else {
         return lower_operator(reduced, Operator::Map(constants), domain);
@@ -420,17 +420,17 @@ fn lower_top_k(input: Lowered, top_k: TopK, domain: Option<&Domain>) -> SqlResul
     for item in &mut order {
         item.column = input.get_position(item.column)?;
     }
-    Ok(input.wrap(|input| RelationExpr::TopK { input, group_key, order, limit, offset }))
+    Ok(input.wrap_plan(|input| RelationExpr::TopK { input, group_key, order, limit, offset }))
 }
 
 fn lower_window(mut input: Lowered, mut window: Window, domain: Option<&Domain>) -> SqlResult<Lowered> {
-    input.resolve(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key))?;
+    input.resolve_columns(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key))?;
     let mut partition_key = input.get_positions(&prepend_domain(domain, &[]))?;
     partition_key.extend(window.partition_key.into_iter().map(|key| input.compute_column(key)));
     let order = window.order.into_iter().map(|(key, item)| ColumnOrder { column: input.compute_column(key), ..item });
     let order = order.collect();
     let (columns, mut functions): (Vec<_>, Vec<_>) = window.functions.into_iter().unzip();
-    input.resolve(functions.iter_mut().flat_map(|function| function.list_scalars_mut()))?;
+    input.resolve_columns(functions.iter_mut().flat_map(|function| function.list_scalars_mut()))?;
     input.append_columns(columns);
-    Ok(input.wrap(|input| RelationExpr::Window { input, partition_key, order, functions }))
+    Ok(input.wrap_plan(|input| RelationExpr::Window { input, partition_key, order, functions }))
 }

@@ -55,9 +55,9 @@ impl Parser<'_> {
             ObjectType::Item(ItemType::Table) => self.parse_create_table(if_not_exists),
             ObjectType::Item(_) => self.parse_create_index(if_not_exists),
             ObjectType::Schema => {
-                self.refuse("CREATE SCHEMA", &["authorization"])?;
+                self.refuse_keywords("CREATE SCHEMA", &["authorization"])?;
                 let name = self.parse_identifier()?;
-                self.refuse("CREATE SCHEMA ...", &["authorization", "create", "grant"])?;
+                self.refuse_keywords("CREATE SCHEMA ...", &["authorization", "create", "grant"])?;
                 Ok(Ddl::CreateSchema { name, if_not_exists })
             }
             ObjectType::Cluster => {
@@ -132,7 +132,7 @@ impl Parser<'_> {
             cluster = self.parse_after(&["in", "cluster"], Self::parse_identifier)?;
             retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?.unwrap_or(0);
         }
-        self.refuse("CREATE VIEW ...", &["with"])?;
+        self.refuse_keywords("CREATE VIEW ...", &["with"])?;
         self.expect("as")?;
         let (query, query_sql) = self.parse_with_text(Self::parse_query)?;
         if !(is_materialized && self.accept_all(&["with", "data"])) && self.accept("with") {
@@ -153,7 +153,7 @@ impl Parser<'_> {
 
     fn parse_create_index(&mut self, if_not_exists: bool) -> SqlResult<Ddl> {
         let name = if self.peek() == "on" { None } else { Some(self.parse_identifier()?) };
-        self.refuse("CREATE INDEX ...", &["in"])?;
+        self.refuse_keywords("CREATE INDEX ...", &["in"])?;
         self.expect("on")?;
         let on = self.parse_object_name()?;
         if self.accept("using") && !self.accept_any(&["btree", "hash"]) {
@@ -167,7 +167,7 @@ impl Parser<'_> {
             parser.parse_direction();
             Ok(name)
         })?;
-        self.refuse("CREATE INDEX ...", &["where", "include", "with", "tablespace", "nulls"])?;
+        self.refuse_keywords("CREATE INDEX ...", &["where", "include", "with", "tablespace", "nulls"])?;
         Ok(Ddl::CreateIndex { name, on, columns, if_not_exists })
     }
 
@@ -177,11 +177,11 @@ impl Parser<'_> {
             let hint = "Use CREATE TABLE and then INSERT ... SELECT, or CREATE MATERIALIZED VIEW.";
             return Err(self.build_unsupported_error("CREATE TABLE ...").with_hint(hint));
         }
-        self.refuse("CREATE TABLE ...", &["of", "partition"])?;
+        self.refuse_keywords("CREATE TABLE ...", &["of", "partition"])?;
         let (mut columns, mut constraints) = (Vec::new(), Vec::new());
         if !self.accept_all(&["(", ")"]) {
             self.parse_parenthesized_list(|parser| {
-                parser.refuse("CREATE TABLE ...", &["like"])?;
+                parser.refuse_keywords("CREATE TABLE ...", &["like"])?;
                 if parser.is_at_identifier() && !parser.is_at(&["exclude", "using"]) {
                     columns.push(parser.parse_column_definition(&mut constraints)?);
                 } else {
@@ -196,7 +196,7 @@ impl Parser<'_> {
         if retain_history_ms.is_none() {
             retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?;
         }
-        self.refuse("CREATE TABLE ...", &["inherits", "using", "tablespace", "on", "as"])?;
+        self.refuse_keywords("CREATE TABLE ...", &["inherits", "using", "tablespace", "on", "as"])?;
         let retain_history_ms = retain_history_ms.unwrap_or(0);
         Ok(Ddl::CreateTable(CreateTable { name, if_not_exists, columns, constraints, partitioning, retain_history_ms }))
     }
@@ -236,7 +236,10 @@ impl Parser<'_> {
 
     /// Parses a constraint of `column`, or of the table for `None`.
     fn parse_constraint(&mut self, name: Option<String>, column: Option<&str>) -> SqlResult<Constraint> {
-        self.refuse("the constraint", &["unique", "references", "foreign", "exclude", "generated", "deferrable"])?;
+        self.refuse_keywords(
+            "the constraint",
+            &["unique", "references", "foreign", "exclude", "generated", "deferrable"],
+        )?;
         if self.accept("check") {
             let predicate = self.parse_parenthesized(|parser| parser.parse_source_expression(Precedence::Lowest))?;
             return Ok(Constraint::Check { name, predicate });
@@ -286,7 +289,7 @@ impl Parser<'_> {
         if item_type != ItemType::Table || !self.accept("add") {
             return Err(self.build_unsupported_error(&format!("ALTER {} ...", item_type.to_string().to_uppercase())));
         }
-        self.refuse("ALTER TABLE ... ADD", &["constraint", "primary", "unique", "check", "foreign"])?;
+        self.refuse_keywords("ALTER TABLE ... ADD", &["constraint", "primary", "unique", "check", "foreign"])?;
         self.accept("column");
         let if_not_exists = self.accept_all(&["if", "not", "exists"]);
         let mut constraints = Vec::new();

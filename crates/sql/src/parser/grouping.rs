@@ -25,7 +25,7 @@ fn multiply_sets(left: Sets, right: Sets) -> SqlResult<Sets> {
 
 impl Parser<'_> {
     pub(super) fn parse_group_by(&mut self) -> SqlResult<GroupBy> {
-        self.refuse("GROUP BY", &["distinct"])?;
+        self.refuse_keywords("GROUP BY", &["distinct"])?;
         self.accept("all");
         let (mut expressions, mut sets) = (Vec::new(), vec![Vec::new()]);
         self.parse_list(|parser| {

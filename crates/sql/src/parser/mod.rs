@@ -135,7 +135,7 @@ impl<'a> Parser<'a> {
     }
 
     /// Fails with 0A000 if the next token is one of `keywords`, which start unsupported clauses of `context`.
-    fn refuse(&self, context: &str, keywords: &[&str]) -> SqlResult<()> {
+    fn refuse_keywords(&self, context: &str, keywords: &[&str]) -> SqlResult<()> {
         if keywords.contains(&self.peek()) { Err(self.build_unsupported_error(context)) } else { Ok(()) }
     }
 

@@ -177,7 +177,7 @@ impl Parser<'_> {
     }
 
     fn parse_argument(&mut self) -> SqlResult<Expr> {
-        self.refuse("", &["variadic"])?;
+        self.refuse_keywords("", &["variadic"])?;
         if matches!(self.peek_at(1), "=>" | ":") {
             return Err(SqlError::unsupported("a named function argument"));
         }
@@ -191,7 +191,7 @@ impl Parser<'_> {
         let partition_by = self.parse_list_after(&["partition", "by"], Self::parse_expression)?;
         let order_by = self.parse_order_by()?;
         let frame = if matches!(self.peek(), "rows" | "range") { Some(self.parse_frame()?) } else { None };
-        self.refuse("the window frame option", &["groups", "exclude"])?;
+        self.refuse_keywords("the window frame option", &["groups", "exclude"])?;
         self.expect(")")?;
         Ok(WindowSpec { base, partition_by, order_by, frame })
     }

@@ -55,7 +55,7 @@ impl Parser<'_> {
         if !self.accept("with") {
             return Ok(With::default());
         }
-        self.refuse("WITH", &["mutually"])?;
+        self.refuse_keywords("WITH", &["mutually"])?;
         Ok(With { is_recursive: self.accept("recursive"), tables: self.parse_list(Self::parse_common_table)? })
     }
 
@@ -68,7 +68,7 @@ impl Parser<'_> {
             return Err(SqlError::unsupported("a data-modifying statement in WITH"));
         }
         let query = *self.parse_subquery()?;
-        self.refuse("WITH ...", &["search", "cycle"])?;
+        self.refuse_keywords("WITH ...", &["search", "cycle"])?;
         Ok(CommonTable { alias, query })
     }
 
@@ -107,7 +107,7 @@ impl Parser<'_> {
     pub(super) fn parse_order_by(&mut self) -> SqlResult<Vec<OrderItem>> {
         self.parse_list_after(&["order", "by"], |parser| {
             let expression = parser.parse_expression()?;
-            parser.refuse("ORDER BY ...", &["using"])?;
+            parser.refuse_keywords("ORDER BY ...", &["using"])?;
             let (descending, nulls_first) = parser.parse_direction();
             Ok(OrderItem { expression, descending, nulls_first })
         })
@@ -175,7 +175,7 @@ impl Parser<'_> {
         if !self.is_after_select_list() {
             select.items = self.parse_list(Self::parse_select_item)?;
         }
-        self.refuse("SELECT ...", &["into"])?;
+        self.refuse_keywords("SELECT ...", &["into"])?;
         select.from = self.parse_list_after(&["from"], Self::parse_table_ref)?;
         select.filter = self.parse_after(&["where"], Self::parse_expression)?;
         select.group_by = self.parse_after(&["group", "by"], Self::parse_group_by)?;
@@ -311,7 +311,7 @@ impl Parser<'_> {
             return Ok(TableRef::Function { call, with_ordinality, alias: self.parse_alias()? });
         }
         let alias = self.parse_alias()?;
-        self.refuse("", &["tablesample"])?;
+        self.refuse_keywords("", &["tablesample"])?;
         Ok(TableRef::Named { name, alias })
     }
 }

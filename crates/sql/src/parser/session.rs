@@ -105,9 +105,9 @@ impl Parser<'_> {
             return self.parse_transaction_modes().map(SessionCommand::SetSessionCharacteristics);
         }
         let is_local = !self.accept("session") && self.accept("local");
-        self.refuse("SET", &["role", "authorization", "constraints"])?;
+        self.refuse_keywords("SET", &["role", "authorization", "constraints"])?;
         if self.accept("transaction") {
-            self.refuse("SET TRANSACTION", &["snapshot"])?;
+            self.refuse_keywords("SET TRANSACTION", &["snapshot"])?;
             return self.parse_transaction_modes().map(SessionCommand::SetTransaction);
         }
         let name = if self.accept_all(&["time", "zone"]) {
@@ -155,7 +155,7 @@ impl Parser<'_> {
     fn parse_fetch(&mut self, is_move: bool) -> SqlResult<SessionCommand> {
         // A direction keyword that ends the statement is the name of the cursor.
         if !matches!(self.peek_at(1), ";" | "") {
-            self.refuse("FETCH", &["prior", "first", "last", "absolute", "relative", "backward"])?;
+            self.refuse_keywords("FETCH", &["prior", "first", "last", "absolute", "relative", "backward"])?;
             self.accept_any(&["next", "forward"]);
         }
         let count = match self.peek() {

@@ -37,7 +37,7 @@ impl Parser<'_> {
     }
 
     fn parse_statement_kind(&mut self) -> SqlResult<StatementKind> {
-        self.refuse("", UNSUPPORTED_STATEMENTS)?;
+        self.refuse_keywords("", UNSUPPORTED_STATEMENTS)?;
         let rule = match self.peek() {
             "select" | "values" | "table" | "with" | "(" | "insert" | "update" | "delete" => {
                 return self.parse_query_or_write();
@@ -102,7 +102,7 @@ impl Parser<'_> {
             subscribe.upsert_key = Some(self.parse_parenthesized_list(Self::parse_identifier)?);
             self.expect(")")?;
         }
-        self.refuse("SUBSCRIBE ...", &["within"])?;
+        self.refuse_keywords("SUBSCRIBE ...", &["within"])?;
         if self.accept("with") {
             for (name, value) in self.parse_parenthesized_list(Self::parse_option)? {
                 match name.as_str() {
@@ -120,7 +120,7 @@ impl Parser<'_> {
     }
 
     fn parse_explain(&mut self) -> SqlResult<StatementKind> {
-        self.refuse("EXPLAIN", &["analyze", "analyse", "verbose"])?;
+        self.refuse_keywords("EXPLAIN", &["analyze", "analyse", "verbose"])?;
         if self.peek() == "(" && !self.is_at_query(1) {
             return Err(SqlError::unsupported("EXPLAIN with options"));
         }
@@ -138,7 +138,7 @@ impl Parser<'_> {
     fn parse_declare(&mut self) -> SqlResult<StatementKind> {
         let name = self.parse_identifier()?;
         while self.accept_any(&["insensitive", "asensitive"]) || self.accept_all(&["no", "scroll"]) {}
-        self.refuse("DECLARE ...", &["binary", "scroll"])?;
+        self.refuse_keywords("DECLARE ...", &["binary", "scroll"])?;
         self.expect("cursor")?;
         if self.is_at(&["with", "hold"]) {
             return Err(SqlError::unsupported("DECLARE ... WITH HOLD"));
@@ -149,7 +149,7 @@ impl Parser<'_> {
     }
 
     fn parse_prepare(&mut self) -> SqlResult<StatementKind> {
-        self.refuse("PREPARE", &["transaction"])?;
+        self.refuse_keywords("PREPARE", &["transaction"])?;
         let name = self.parse_identifier()?;
         let parameter_types = match self.peek() {
             "(" => self.parse_parenthesized_list(Self::parse_type)?,

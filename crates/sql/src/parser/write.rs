@@ -62,7 +62,7 @@ impl Parser<'_> {
 
     fn parse_insert(&mut self) -> SqlResult<WriteAction> {
         let columns = if self.is_at_query(1) { Vec::new() } else { self.parse_optional_columns()? };
-        self.refuse("INSERT ...", &["overriding"])?;
+        self.refuse_keywords("INSERT ...", &["overriding"])?;
         let source = if self.accept_all(&["default", "values"]) { None } else { Some(self.parse_query()?) };
         let on_conflict = self.parse_after(&["on", "conflict"], Self::parse_conflict_clause)?;
         Ok(WriteAction::Insert { columns, source, on_conflict })
@@ -71,7 +71,7 @@ impl Parser<'_> {
     fn parse_conflict_clause(&mut self) -> SqlResult<ConflictClause> {
         let columns = self.parse_optional_columns()?;
         let constraint = self.parse_after(&["on", "constraint"], Self::parse_identifier)?;
-        self.refuse("ON CONFLICT (...)", &["where"])?;
+        self.refuse_keywords("ON CONFLICT (...)", &["where"])?;
         self.expect("do")?;
         if self.accept("nothing") {
             return Ok(ConflictClause { columns, constraint, assignments: Vec::new(), filter: None });
@@ -130,7 +130,7 @@ impl Parser<'_> {
             "(" => self.parse_parenthesized_list(Self::parse_option)?,
             _ => self.parse_legacy_copy_options()?,
         };
-        self.refuse("COPY ...", &["where"])?;
+        self.refuse_keywords("COPY ...", &["where"])?;
         Ok(StatementKind::Copy(Box::new(CopyStatement { direction, options })))
     }
 

@@ -4,17 +4,23 @@ use tidemark_repr::ScalarType;
 
 use super::objects::format_view_definition;
 use super::relations::{Attribute, Class, list_classes, list_constraints};
-use super::{Definition, Rows, SCHEMA_OIDS, define, push_row};
+use super::{Definition, Rows, SCHEMA_OIDS, define_relation, push_row};
 use crate::catalog::{Catalog, DATABASE_NAME, DEFAULT_ROLE, ItemKind};
 
 pub(super) const DEFINITIONS: &[Definition] = &[
-    define("information_schema.schemata", "catalog_name name, schema_name name, schema_owner name", |catalog, rows| {
-        let system = SCHEMA_OIDS.into_iter().map(|(name, _)| (name, DEFAULT_ROLE));
-        for (name, owner) in system.chain(catalog.list_schemas().map(|(name, schema)| (name, schema.owner.as_str()))) {
-            push_row!(rows, { catalog_name: DATABASE_NAME, schema_name: name, schema_owner: owner });
-        }
-    }),
-    define(
+    define_relation(
+        "information_schema.schemata",
+        "catalog_name name, schema_name name, schema_owner name",
+        |catalog, rows| {
+            let system = SCHEMA_OIDS.into_iter().map(|(name, _)| (name, DEFAULT_ROLE));
+            for (name, owner) in
+                system.chain(catalog.list_schemas().map(|(name, schema)| (name, schema.owner.as_str())))
+            {
+                push_row!(rows, { catalog_name: DATABASE_NAME, schema_name: name, schema_owner: owner });
+            }
+        },
+    ),
+    define_relation(
         "information_schema.tables",
         "table_catalog name, table_schema name, table_name name, table_type varchar, is_insertable_into varchar",
         |catalog, rows| {
@@ -26,7 +32,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define(
+    define_relation(
         "information_schema.views",
         "table_catalog name, table_schema name, table_name name, view_definition varchar",
         |catalog, rows| {
@@ -39,14 +45,14 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define(
+    define_relation(
         "information_schema.columns",
         "table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4, \
          column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4, \
          numeric_precision int4, numeric_scale int4, udt_schema name, udt_name name",
         build_columns,
     ),
-    define(
+    define_relation(
         "information_schema.table_constraints",
         "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, \
          table_name name, constraint_type varchar",
@@ -61,7 +67,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define(
+    define_relation(
         "information_schema.key_column_usage",
         "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, \
          table_name name, column_name name, ordinal_position int4",

@@ -41,12 +41,12 @@ struct Definition {
     build_rows: Option<BuildRows>,
 }
 
-const fn define(name: &'static str, columns: &'static str, build_rows: BuildRows) -> Definition {
+const fn define_relation(name: &'static str, columns: &'static str, build_rows: BuildRows) -> Definition {
     Definition { name, columns, build_rows: Some(build_rows) }
 }
 
 const fn define_empty(name: &'static str, columns: &'static str) -> Definition {
-    define(name, columns, |_, _| {})
+    define_relation(name, columns, |_, _| {})
 }
 
 pub(crate) struct SystemRelation {

@@ -1,31 +1,31 @@
 //! The relations of the `tidemark` schema that derive from the catalog.
 
 use super::relations::{list_constraints, list_indexes};
-use super::{Definition, Rows, define, get_item_oid, push_row};
+use super::{Definition, Rows, define_relation, get_item_oid, push_row};
 use crate::catalog::{Catalog, Item, ItemKind, MaterializedView, View};
 use crate::parser::keywords::{FUNCTION_ONLY_WORDS, RESERVED_WORDS};
 
 pub(super) const DEFINITIONS: &[Definition] = &[
-    define(
+    define_relation(
         "tidemark.objects",
         "oid oid, id int8, schema text, name text, type text, owner text, cluster text, partition_count int4, \
          retain_history_ms int8, created_at int8, create_sql text",
         build_objects,
     ),
-    define("tidemark.dependencies", "id int8, dependency_id int8", |catalog, rows| {
+    define_relation("tidemark.dependencies", "id int8, dependency_id int8", |catalog, rows| {
         for item in catalog.list_items() {
             item.dependencies
                 .iter()
                 .for_each(|dependency| push_row!(rows, { id: item.id.0, dependency_id: dependency.0 }));
         }
     }),
-    define("tidemark.clusters", "id int8, name text, replication_factor int4", |catalog, rows| {
+    define_relation("tidemark.clusters", "id int8, name text, replication_factor int4", |catalog, rows| {
         for cluster in catalog.list_clusters() {
             push_row!(rows, { id: cluster.id.0, name: &cluster.name, replication_factor: cluster.replication_factor });
         }
     }),
-    define("tidemark.definitions", "oid oid, definition text", build_definitions),
-    define("tidemark.keywords", "word text, catcode char, catdesc text", |_, rows| {
+    define_relation("tidemark.definitions", "oid oid, definition text", build_definitions),
+    define_relation("tidemark.keywords", "word text, catcode char, catdesc text", |_, rows| {
         RESERVED_WORDS.iter().for_each(|word| push_row!(rows, { word: *word, catcode: "R", catdesc: "reserved" }));
         for word in FUNCTION_ONLY_WORDS {
             push_row!(rows, { word: *word, catcode: "T", catdesc: "reserved (can be function or type name)" });

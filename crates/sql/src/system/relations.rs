@@ -12,15 +12,19 @@ use crate::catalog::{Item, ItemKind};
 const FIRST_DERIVED_OID: u32 = 1 << 30;
 
 pub(super) const DEFINITIONS: &[Definition] = &[
-    define("pg_catalog.pg_namespace", "oid oid, nspname name, nspowner oid, nspacl text[]", |catalog, rows| {
-        for (name, oid) in SCHEMA_OIDS {
-            push_row!(rows, { oid: oid, nspname: name, nspowner: SUPERUSER_OID });
-        }
-        for (name, schema) in catalog.list_schemas() {
-            push_row!(rows, { oid: schema.oid, nspname: name, nspowner: find_role_oid(catalog, &schema.owner) });
-        }
-    }),
-    define(
+    define_relation(
+        "pg_catalog.pg_namespace",
+        "oid oid, nspname name, nspowner oid, nspacl text[]",
+        |catalog, rows| {
+            for (name, oid) in SCHEMA_OIDS {
+                push_row!(rows, { oid: oid, nspname: name, nspowner: SUPERUSER_OID });
+            }
+            for (name, schema) in catalog.list_schemas() {
+                push_row!(rows, { oid: schema.oid, nspname: name, nspowner: find_role_oid(catalog, &schema.owner) });
+            }
+        },
+    ),
+    define_relation(
         "pg_catalog.pg_class",
         "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid, relowner oid, relam oid, relfilenode oid, \
          reltablespace oid, relpages int4, reltuples float4, relallvisible int4, reltoastrelid oid, relhasindex bool, \
@@ -29,7 +33,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
          relreplident char, relispartition bool, relrewrite oid, relacl text[], reloptions text[], relpartbound text",
         build_classes,
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_attribute",
         "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, attndims int4, \
          atttypmod int4, attbyval bool, attalign char, attstorage char, attcompression char, attnotnull bool, \
@@ -37,7 +41,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
          attinhcount int4, attcollation oid, attacl text[], attoptions text[], attfdwoptions text[]",
         build_attributes,
     ),
-    define("pg_catalog.pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", |catalog, rows| {
+    define_relation("pg_catalog.pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", |catalog, rows| {
         for class in list_classes(catalog) {
             for (attribute, number) in class.attributes.iter().zip(1..) {
                 let Some(default) = attribute.default else { continue };
@@ -46,7 +50,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         }
     }),
-    define(
+    define_relation(
         "pg_catalog.pg_index",
         "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool, \
          indisprimary bool, indisexclusion bool, indimmediate bool, indisclustered bool, indisvalid bool, \
@@ -54,14 +58,14 @@ pub(super) const DEFINITIONS: &[Definition] = &[
          indcollation int2vector, indclass int2vector, indoption int2vector, indexprs text, indpred text",
         build_indexes,
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_constraint",
         "oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, convalidated bool, \
          conrelid oid, contypid oid, conindid oid, conparentid oid, confrelid oid, confupdtype char, confdeltype char, \
          confmatchtype char, conislocal bool, coninhcount int4, connoinherit bool, conkey int2[], confkey int2[], conbin text",
         build_constraints,
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_roles",
         "oid oid, rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool, \
          rolreplication bool, rolconnlimit int4, rolpassword text, rolvaliduntil timestamptz, rolbypassrls bool, rolconfig text[]",
@@ -74,7 +78,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_user",
         "usename name, usesysid oid, usecreatedb bool, usesuper bool, passwd text",
         |catalog, rows| {
@@ -83,14 +87,18 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define("pg_catalog.pg_auth_members", "roleid oid, member oid, grantor oid, admin_option bool", |catalog, rows| {
-        for (_, role) in catalog.list_roles() {
-            for group in &role.member_of {
-                push_row!(rows, { roleid: find_role_oid(catalog, group), member: role.oid, grantor: SUPERUSER_OID });
+    define_relation(
+        "pg_catalog.pg_auth_members",
+        "roleid oid, member oid, grantor oid, admin_option bool",
+        |catalog, rows| {
+            for (_, role) in catalog.list_roles() {
+                for group in &role.member_of {
+                    push_row!(rows, { roleid: find_role_oid(catalog, group), member: role.oid, grantor: SUPERUSER_OID });
+                }
             }
-        }
-    }),
-    define(
+        },
+    ),
+    define_relation(
         "pg_catalog.pg_tables",
         "schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool",
         |catalog, rows| {
@@ -99,7 +107,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_views",
         "schemaname name, viewname name, viewowner name, definition text",
         |catalog, rows| {
@@ -109,7 +117,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_matviews",
         "schemaname name, matviewname name, matviewowner name, ispopulated bool, definition text",
         |catalog, rows| {
@@ -122,7 +130,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_indexes",
         "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
         |catalog, rows| {

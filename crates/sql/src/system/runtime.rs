@@ -2,27 +2,30 @@
 
 use super::Definition;
 
-const fn declare(name: &'static str, columns: &'static str) -> Definition {
+const fn declare_relation(name: &'static str, columns: &'static str) -> Definition {
     Definition { name, columns, build_rows: None }
 }
 
 pub(super) const DEFINITIONS: &[Definition] = &[
-    declare(
+    declare_relation(
         "tidemark.nodes",
         "name text, role text, cluster text, status text, is_leader bool, memory_bytes int8, address text",
     ),
-    declare(
+    declare_relation(
         "tidemark.frontiers",
         "name text, since int8, upper int8, lag_ms int8, is_lagging bool, history_bytes int8, schema text",
     ),
-    declare("tidemark.placements", "name text, partition int4, replica int4, node text, is_hydrated bool, schema text"),
-    declare("tidemark.holds", "owner text, kind text, collection text, timestamp int8, age_ms int8, pid int4"),
-    declare(
+    declare_relation(
+        "tidemark.placements",
+        "name text, partition int4, replica int4, node text, is_hydrated bool, schema text",
+    ),
+    declare_relation("tidemark.holds", "owner text, kind text, collection text, timestamp int8, age_ms int8, pid int4"),
+    declare_relation(
         "pg_catalog.pg_settings",
         "name text, setting text, unit text, category text, short_desc text, context text, vartype text, source text, \
          boot_val text, reset_val text",
     ),
-    declare(
+    declare_relation(
         "pg_catalog.pg_stat_activity",
         "datid oid, datname name, pid int4, usesysid oid, usename name, application_name text, client_addr text, \
          client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, \

@@ -28,7 +28,7 @@ pub(super) fn get_collation_oid(scalar_type: ScalarType) -> u32 {
 }
 
 pub(super) const DEFINITIONS: &[Definition] = &[
-    define(
+    define_relation(
         "pg_catalog.pg_type",
         "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typbyval bool, typtype char, typcategory char, \
          typispreferred bool, typisdefined bool, typdelim char, typrelid oid, typsubscript regproc, typelem oid, typarray oid, \
@@ -44,7 +44,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_database",
         "oid oid, datname name, datdba oid, encoding int4, datlocprovider char, datistemplate bool, datallowconn bool, \
          datconnlimit int4, dattablespace oid, datcollate text, datctype text, daticulocale text, datacl text[]",
@@ -55,11 +55,11 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             });
         },
     ),
-    define("pg_catalog.pg_am", "oid oid, amname name, amhandler regproc, amtype char", |_, rows| {
+    define_relation("pg_catalog.pg_am", "oid oid, amname name, amhandler regproc, amtype char", |_, rows| {
         push_row!(rows, { oid: HEAP_OID, amname: "heap", amtype: "t" });
         push_row!(rows, { oid: BTREE_OID, amname: "btree", amtype: "i" });
     }),
-    define(
+    define_relation(
         "pg_catalog.pg_collation",
         "oid oid, collname name, collnamespace oid, collowner oid, collprovider char, collisdeterministic bool, \
          collencoding int4, collcollate text, collctype text, colliculocale text, collversion text",
@@ -70,7 +70,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             });
         },
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_proc",
         "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, proretset bool, provolatile char, \
          pronargs int2, prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes char[], proargnames text[], \
@@ -107,7 +107,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "pg_catalog.pg_sequence",
         "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool",
     ),
-    define(
+    define_relation(
         "pg_catalog.pg_tablespace",
         "oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]",
         |_, rows| {

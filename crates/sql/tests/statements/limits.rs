@@ -83,18 +83,17 @@ fn exponential_expansion_is_refused() {
 
 #[test]
 fn stacked_views_are_bounded_in_size_and_height() {
-    for (query, unit) in
-        [("TABLE {} UNION ALL TABLE {}", "expanded plan nodes"), ("SELECT DISTINCT * FROM {}", "levels of nesting")]
-    {
-        let mut session = Session::new();
-        let views = (0..MAX_PLAN_DEPTH)
+    let stack_views = |query: &str, count: usize| {
+        let views = (0..count)
             .map(|index| format!("CREATE VIEW v{} AS {};", index + 1, query.replace("{}", &format!("v{index}"))));
-        session.assert_error(
-            &format!("CREATE VIEW v0 AS TABLE carriers; {}", views.collect::<String>()),
-            "54001",
-            unit,
-        );
-    }
+        format!("CREATE VIEW v0 AS TABLE carriers; {}", views.collect::<String>())
+    };
+    let (doubling, nesting) = ("TABLE {} UNION ALL TABLE {}", "SELECT DISTINCT * FROM {}");
+    Session::new().assert_error(&stack_views(doubling, MAX_PLAN_DEPTH), "54000", "bytes of definition");
+    Session::new().assert_error(&stack_views(nesting, MAX_PLAN_DEPTH), "54001", "levels of nesting");
+
+    let query = format!("{} TABLE v12{}", stack_views(doubling, 12), " UNION ALL TABLE v12".repeat(50));
+    Session::new().assert_error(&query, "54001", "expanded plan nodes");
 }
 
 #[test]
