@@ -7,16 +7,17 @@
 //! 4. Otherwise the peek stays parked on the worker until the view catches up or the statement ends.
 //!
 //! Step 3 always races a peek, so it can only shorten a wait. It starts at once for a view that the
-//! frontier summary lists as far behind, and after the peek client's hedge delay for any other, because a summary
-//! reports a paused worker only after some missed publications. Every step gives the same answer, so a
-//! wrong or stale summary costs only time.
+//! frontier summary lists as far behind or that has just lost such a race, and after the peek client's hedge
+//! delay for any other, because a summary reports a paused worker only after some missed publications. Every
+//! step gives the same answer, so a wrong or stale summary costs only time.
 
 mod changes;
+mod delays;
 mod recompute;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
@@ -29,6 +30,7 @@ use tidemark_timeline::FrontierSummary;
 use tokio::sync::broadcast;
 
 use self::changes::ChangeTracker;
+use self::delays::RecentDelays;
 use self::recompute::Recomputer;
 use crate::executor::Program;
 use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
@@ -57,6 +59,7 @@ struct SourceState {
     /// The base tables of views that have lagged, or `None` for those with a temporal filter.
     base_tables: Mutex<HashMap<CollectionId, Option<Arc<[CollectionId]>>>>,
     recomputer: Recomputer,
+    delays: RecentDelays,
 }
 
 /// The replicas that the frontier summary lists as behind.
@@ -114,8 +117,8 @@ impl ClusterSource {
     /// Creates the source, and starts a task on the current runtime that follows the cuts.
     pub fn new(peeks: PeekClient, control: ControlClient) -> Self {
         let cuts = control.subscribe_cuts();
-        let (changes, base_tables) = Default::default();
-        let state = Arc::new(SourceState { control, changes, base_tables, recomputer: Recomputer::new() });
+        let (changes, base_tables, delays) = Default::default();
+        let state = Arc::new(SourceState { control, changes, base_tables, recomputer: Recomputer::new(), delays });
         tokio::spawn(follow_cuts(Arc::downgrade(&state), cuts));
         Self { peeks, state }
     }
@@ -213,7 +216,7 @@ impl ClusterSource {
                 call.is_finished = true;
                 return tokio::select! {
                     result = call.wait() => result,
-                    result = round => result,
+                    result = round => result.inspect(|_| self.state.delays.record_delay(suspects, Instant::now())),
                 };
             }
             if let Ok(result) = tokio::time::timeout(FIRST_CHECK_INTERVAL * (1 << attempt), call.wait()).await {
@@ -231,7 +234,8 @@ impl ReadSource for ClusterSource {
         mut peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        let (mut marked, mut suspects) = (Vec::new(), Vec::new());
+        let mut suspects = self.state.delays.list_delayed(peeks.iter().map(|peek| peek.partition), Instant::now);
+        let mut marked = Vec::new();
         if let Some(lagging) = self.state.load_lagging_replicas() {
             for peek in &mut peeks {
                 let Some(read) = self.state.plan_read(&lagging, context, peek.partition) else { continue };
