@@ -94,6 +94,9 @@ struct GapOptions {
     /// The nodes to measure [default: all but frontends, whose clients reconnect].
     #[arg(long, value_delimiter = ',')]
     targets: Vec<Target>,
+    /// Leave out the writes of megabytes, to separate their stalls from those of the faults.
+    #[arg(long)]
+    no_bulk_writes: bool,
     /// How often each fault is injected.
     #[arg(long, default_value_t = 3)]
     repetitions: usize,
@@ -204,6 +207,7 @@ async fn measure_gaps(options: GapOptions) -> anyhow::Result<bool> {
     let schedule: Vec<Step> = steps.cycle().take(types.len() * options.repetitions).collect();
     let run_options = RunOptions {
         backlog_row_count: options.backlog_rows,
+        omits_bulk_writes: options.no_bulk_writes,
         settle_time: Duration::from_secs(3),
         ..options.server.build_run_options(1)
     };

@@ -38,6 +38,8 @@ pub struct RunOptions {
     pub settle_time: Duration,
     /// The bug to activate in a build with the `planted-bugs` feature.
     pub planted_bug: Option<&'static str>,
+    /// Leaves the writes of megabytes out of the workload.
+    pub omits_bulk_writes: bool,
     /// Keeps the logs and data of a passing run too.
     pub should_keep_files: bool,
 }
@@ -52,6 +54,7 @@ impl RunOptions {
             backlog_row_count: 10_000,
             settle_time,
             planted_bug: None,
+            omits_bulk_writes: false,
             should_keep_files: false,
         }
     }
@@ -102,6 +105,9 @@ impl Run {
         let result = start(directory.path()).await;
         directory.disable_cleanup(result.is_err());
         let (workload, cluster) = result.map_err(|error| error.context(format!("see {:?}", directory.path())))?;
+        if options.omits_bulk_writes {
+            workload.stop_bulk_writes();
+        }
         Ok(Self { workload, cluster, directory, random: StdRng::seed_from_u64(options.seed), steps: Vec::new() })
     }
 

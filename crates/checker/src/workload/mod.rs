@@ -39,6 +39,7 @@ struct Recorder {
     clusters: [String; 2],
     started_at: Instant,
     is_stopping: AtomicBool,
+    has_bulk_feed: AtomicBool,
     next_id: AtomicI64,
     history: Mutex<History>,
     /// The times of each session's successes.
@@ -83,6 +84,7 @@ impl Workload {
             clusters,
             started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
+            has_bulk_feed: AtomicBool::new(true),
             next_id: AtomicI64::new(1),
             history: Mutex::new(History { constants, ..History::default() }),
             successes: Mutex::new(vec![Vec::new(); activities.len()]),
@@ -97,6 +99,11 @@ impl Workload {
     /// Returns the time on the history's clock.
     pub fn get_elapsed(&self) -> Duration {
         self.recorder.get_elapsed()
+    }
+
+    /// Makes the feed that writes megabytes write single rows instead.
+    pub fn stop_bulk_writes(&self) {
+        self.recorder.has_bulk_feed.store(false, Ordering::Relaxed);
     }
 
     /// Adds a violation that was observed outside the sessions.

@@ -166,7 +166,8 @@ impl Session {
             }
             Activity::BulkFeed => {
                 self.pause_randomly().await;
-                let padding_bytes = self.random.random_range(1..MAX_PADDING_BYTES);
+                let is_bulk = self.recorder.has_bulk_feed.load(Ordering::Relaxed);
+                let padding_bytes = if is_bulk { self.random.random_range(1..MAX_PADDING_BYTES) } else { 0 };
                 self.write_blindly(connection, Table::Partitioned, BUCKET_COUNT - 1, padding_bytes).await
             }
             Activity::Transactor => self.run_transaction(connection).await,
