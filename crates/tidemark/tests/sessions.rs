@@ -90,6 +90,8 @@ async fn failed_transaction_recovers_at_a_savepoint() {
     assert_eq!(query_error(&client, "INSERT INTO docks VALUES (3, 'east', 1); SELECT 1 / 0").await.0, "22012");
     assert_eq!(query_rows(&client, "SELECT id FROM docks").await, ["1"]);
     assert_eq!(query_error(&client, "BEGIN READ ONLY; DELETE FROM docks").await.0, "25006");
+    let sql = "ROLLBACK; BEGIN; SET transaction_read_only = on; DELETE FROM docks";
+    assert_eq!(query_error(&client, sql).await.0, "25006");
 }
 
 #[tokio::test]
@@ -147,6 +149,14 @@ async fn prepared_statement_follows_schema_changes() {
     assert_eq!(client.query(&statement, &[]).await.unwrap_err().code().unwrap().code(), "0A000");
     let sql = "PREPARE add (int) AS SELECT $1 + 1; EXECUTE add (41); DEALLOCATE add";
     assert_eq!(query_rows(&client, sql).await, ["42"]);
+}
+
+#[tokio::test]
+async fn search_path_keeps_the_case_of_quoted_schemas() {
+    let (_cluster, client) = start_with_schema(&[]).await;
+    query_rows(&client, r#"CREATE SCHEMA "Yard, East"; CREATE VIEW "Yard, East".docks AS SELECT 7"#).await;
+    let sql = r#"SET search_path = "Yard, East", public; SHOW search_path; SELECT * FROM docks"#;
+    assert_eq!(query_rows(&client, sql).await, [r#""Yard, East", public"#, "7"]);
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use super::portal::RowSource;
 use super::query::build_text_rows;
 use super::transaction::Block;
 use crate::protocol::{CommandTag, Severity};
-use crate::settings::{DEFINITIONS, format_boolean};
+use crate::settings::{DEFINITIONS, format_boolean, parse_boolean};
 use crate::statement::Compiled;
 
 impl Session {
@@ -84,6 +84,11 @@ impl Session {
 
     /// Executes `SET`, or `RESET` without a `value`.
     pub(super) fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+        if name == "transaction_read_only"
+            && let Some(is_read_only) = value.and_then(parse_boolean)
+        {
+            return self.set_transaction_modes(TransactionModes { is_read_only: Some(is_read_only) });
+        }
         let was_strict = self.settings.isolation == Isolation::StrictSerializable;
         self.settings.set_value(name, value, is_local)?;
         if let Some(snapshot) = &self.transaction.snapshot

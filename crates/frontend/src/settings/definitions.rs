@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_repr::{Interval, SqlError, SqlResult, SqlState, TimeZone};
+use tidemark_repr::{Arena, Interval, ScalarType, SqlError, SqlResult, SqlState, TimeZone, parse_text};
 use tidemark_sql::SERVER_VERSION;
 use tidemark_timeline::Isolation;
 
@@ -72,11 +72,13 @@ pub const DEFINITIONS: &[Definition] = {
     &[
         Definition::new("application_name", "", Free, "The name shown in pg_stat_activity.").mark_reported(),
         Definition::new("bytea_output", "hex", Fixed(&["hex"]), "Only hex is supported."),
+        Definition::new("check_function_bodies", "on", Free, "Accepted for dump files. There are no user functions."),
         Definition::new("client_encoding", "UTF8", Fixed(&["utf8", "unicode", "sqlascii"]), "Only UTF8 is supported.").mark_reported(),
         Definition::new("client_min_messages", "notice", Typed(apply_message_level), "The lowest severity that is sent: debug, log, notice, warning or error."),
         Definition::new("cluster", "", Typed(apply_cluster), "The cluster of a materialized view without IN CLUSTER. Empty selects the oldest."),
         Definition::new("DateStyle", "ISO, MDY", Fixed(&["iso", "isomdy", "mdy"]), "Only ISO, MDY is supported.").mark_reported(),
         Definition::new("default_table_access_method", "heap", Fixed(&["heap"]), "Only heap is supported."),
+        Definition::new("default_tablespace", "", Fixed(&[""]), "There are no tablespaces."),
         Definition::new("default_transaction_isolation", "serializable", Fixed(LEVELS), "A standard isolation level. It never weakens transaction_isolation."),
         Definition::new("default_transaction_read_only", "off", Typed(apply_default_read_only), "Whether new transactions are read-only: on or off.").mark_reported(),
         Definition::new("extra_float_digits", "1", Fixed(&["1", "2", "3"]), "Floats are written with the shortest exact digits, as with 1, 2 or 3."),
@@ -92,6 +94,7 @@ pub const DEFINITIONS: &[Definition] = {
         Definition::new("max_index_keys", "32", ReadOnly, "The number of index columns that drivers may rely on."),
         Definition::new("min_timestamp", "", Typed(apply_min_timestamp), "The earliest timestamp of later reads, in milliseconds. It replaces the floor of a new connection."),
         Definition::new("password_encryption", "scram-sha-256", Fixed(&["scramsha256"]), "Only scram-sha-256 is supported."),
+        Definition::new("row_security", "on", Free, "Accepted for dump files. There are no row policies."),
         Definition::new("search_path", "\"$user\", public", Typed(apply_search_path), "The comma-separated schemas that are searched for unqualified names."),
         Definition::new("server_encoding", "UTF8", ReadOnly, "The encoding of stored text.").mark_reported(),
         Definition::new("server_version", SERVER_VERSION, ReadOnly, "The PostgreSQL release that Tidemark follows.").mark_reported(),
@@ -102,7 +105,9 @@ pub const DEFINITIONS: &[Definition] = {
         Definition::new("synchronous_commit", "on", Free, "Accepted for drivers. Every commit is durable."),
         Definition::new("TimeZone", "UTC", Typed(apply_time_zone), "The zone of timestamptz input and output, such as Europe/Berlin.").mark_reported(),
         Definition::new("transaction_isolation", STRICT_SERIALIZABLE, Typed(apply_isolation), "One of 'strict serializable', 'serializable' and 'bounded staleness DURATION'."),
-        Definition::new("transaction_read_only", "off", ReadOnly, "Whether the current transaction is read-only. SET TRANSACTION changes it."),
+        Definition::new("transaction_read_only", "off", ReadOnly, "Whether the current transaction is read-only: either on or off."),
+        Definition::new("transaction_timeout", "0", Fixed(&["0"]), "Only 0 is supported."),
+        Definition::new("xmloption", "content", Free, "Accepted for dump files. There is no xml type."),
     ]
 };
 
@@ -111,6 +116,11 @@ const STRICT_SERIALIZABLE: &str = "strict serializable";
 /// Returns the setting `name`, ignoring case.
 pub fn find_definition(name: &str) -> Option<&'static Definition> {
     DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+}
+
+/// Parses the value of a boolean setting.
+pub fn parse_boolean(text: &str) -> Option<bool> {
+    parse_text(text, ScalarType::Bool, TimeZone::UTC, &Arena::new()).ok()?.as_bool()
 }
 
 /// Returns the text of a boolean setting.
@@ -146,11 +156,7 @@ fn apply_cluster(values: &mut Values, text: &str) -> Option<String> {
 }
 
 fn apply_default_read_only(values: &mut Values, text: &str) -> Option<String> {
-    values.is_default_read_only = match text.to_ascii_lowercase().as_str() {
-        "on" | "true" | "yes" | "1" => true,
-        "off" | "false" | "no" | "0" => false,
-        _ => return None,
-    };
+    values.is_default_read_only = parse_boolean(text)?;
     Some(format_boolean(values.is_default_read_only).to_owned())
 }
 
@@ -183,7 +189,12 @@ fn apply_time_zone(values: &mut Values, text: &str) -> Option<String> {
 }
 
 fn apply_search_path(values: &mut Values, text: &str) -> Option<String> {
-    let names = text.split(',').map(str::trim).filter(|name| !name.is_empty());
+    let mut is_quoted = false;
+    let is_separator = |character| {
+        is_quoted ^= character == '"';
+        character == ',' && !is_quoted
+    };
+    let names = text.split(is_separator).map(str::trim).filter(|name| !name.is_empty());
     let names = names.map(|name| match name.strip_prefix('"') {
         Some(quoted) => Some(quoted.strip_suffix('"')?.replace("\"\"", "\"")),
         None => Some(name.to_ascii_lowercase()),

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use definitions::{DEFINITIONS, Definition, find_definition, format_boolean, format_isolation};
+pub use definitions::{DEFINITIONS, Definition, find_definition, format_boolean, format_isolation, parse_boolean};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::BindContext;
 use tidemark_timeline::Isolation;

@@ -124,7 +124,11 @@ impl Parser<'_> {
             name
         };
         let is_default = self.accept("default") || (name == "timezone" && self.accept("local"));
-        let value = if is_default { None } else { Some(self.parse_list(Self::parse_setting_value)?.join(", ")) };
+        let format_element = |element: String| {
+            if name == "search_path" { tidemark_expr::quote_identifier(&element) } else { element }
+        };
+        let elements = if is_default { None } else { Some(self.parse_list(Self::parse_setting_value)?) };
+        let value = elements.map(|elements| elements.into_iter().map(format_element).collect::<Vec<_>>().join(", "));
         Ok(SessionCommand::Set { name, value, is_local })
     }
 
