@@ -81,7 +81,7 @@ impl OrderedIndex {
         if let Entry::Occupied(entry) = self.tree.entry(item)
             && let (key, slot) = entry.key()
             && *entry.get() <= expired_time
-            && pinned.list_versions(*slot).iter().all(|version| extract_key(&version.row, &self.columns) != *key)
+            && pinned.iter_versions(*slot).all(|version| extract_key(version.row, &self.columns) != *key)
         {
             entry.remove();
         }

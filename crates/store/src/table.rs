@@ -111,7 +111,7 @@ impl Table {
 
     fn find_old_version(&self, slot: Slot, timestamp: Timestamp) -> Option<(&RowRef, Diff)> {
         // The chain of a hot key is long, so a time that is older than most of it tries the pins first.
-        let find_pinned = || self.pinned.find_version(slot, timestamp).map(|version| (&*version.row, version.count));
+        let find_pinned = || self.pinned.find_version(slot, timestamp).map(|version| (version.row, version.count));
         let find_in_chain = || {
             let mut chain = self.undo_log.iter_chain(self.entries[slot].previous);
             chain.find(|(record, _)| record.begin <= timestamp).map(|(record, row)| (row, record.count))
@@ -210,8 +210,7 @@ impl Table {
         for slot in start..end {
             let entry = &self.entries[slot];
             let chain = self.undo_log.iter_chain(entry.previous).map(|(record, row)| (row, record.count, record.end));
-            let pinned =
-                self.pinned.list_versions(slot).iter().rev().map(|version| (&*version.row, version.count, version.end));
+            let pinned = self.pinned.iter_versions(slot).map(|version| (version.row, version.count, version.end));
             let mut versions = [(entry.get_row(), entry.count, LIVE)].into_iter().chain(chain).chain(pinned);
             // Sealing will apply an unsealed change, so until then the saved version counts as current.
             let current = versions.nth(usize::from(entry.previous >= self.first_unsealed));
@@ -255,8 +254,7 @@ impl Table {
         if record.count != 0
             && let Some(snapshot) = find_pinning_snapshot(&collection.snapshots, record.begin, record.end)
         {
-            let version =
-                PinnedVersion { row: row.to_row(), begin: record.begin, end: record.end, count: record.count };
+            let version = PinnedVersion { row, begin: record.begin, end: record.end, count: record.count };
             self.pinned.add_version(slot, version, snapshot);
         }
         self.undo_log.expire_first();
@@ -269,10 +267,11 @@ impl Table {
     fn release_pinned_version(&mut self, collection: &mut GarbageCollection) -> bool {
         let Some(&released) = collection.released_snapshots.last() else { return false };
         let Some(slot) = self.pinned.pop_slot(released) else { return collection.released_snapshots.pop().is_some() };
-        if let Some(version) = self.pinned.release_version(slot, released, &collection.snapshots) {
-            for index in &mut self.indexes {
-                let item = (extract_key(&version.row, &index.columns), slot);
-                index.remove_item_if_unused(item, self.expired_time, &self.pinned);
+        let extract_keys =
+            |row: &RowRef| Vec::from_iter(self.indexes.iter().map(|index| extract_key(row, &index.columns)));
+        if let Some(keys) = self.pinned.release_version(slot, released, &collection.snapshots, extract_keys) {
+            for (index, key) in self.indexes.iter_mut().zip(keys) {
+                index.remove_item_if_unused((key, slot), self.expired_time, &self.pinned);
             }
             self.release_slot_if_unused(slot);
         }
@@ -281,10 +280,7 @@ impl Table {
 
     fn release_slot_if_unused(&mut self, slot: Slot) {
         let entry = &self.entries[slot];
-        if entry.count == 0
-            && self.undo_log.get_record(entry.previous).is_none()
-            && self.pinned.list_versions(slot).is_empty()
-        {
+        if entry.count == 0 && self.undo_log.get_record(entry.previous).is_none() && !self.pinned.has_versions(slot) {
             self.primary.remove_slot(self.compute_hash(&entry.key), slot);
             self.entries.release(slot);
         }
