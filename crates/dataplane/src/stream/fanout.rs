@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_repr::{Timestamp, UpdateBatch};
@@ -21,6 +21,10 @@ use super::{StreamGroup, StreamResponse, measure_credit_bytes};
 
 /// A stream is evicted if its functions take longer than this for one batch.
 const EVALUATION_TIME_LIMIT: Duration = Duration::from_millis(2);
+/// Recompiling for new streams takes at most this fraction of the writer's time, so that creating many
+/// views does not cost time quadratic in their number.
+const COMPILATION_DUTY_DIVISOR: u32 = 200;
+const MAX_COMPILATION_PAUSE: Duration = Duration::from_secs(1);
 /// A larger advance is left to the streams' tasks, which send one copy at a time.
 const MAX_ADVANCE_BYTES: usize = 16 << 20;
 
@@ -82,33 +86,54 @@ const UNCHANGED_OUTPUT: usize = 0;
 pub(crate) struct Fanout {
     /// Each stream with the index of its output, ordered by connection and then by that index.
     streams: Vec<(LiveStream, usize)>,
-    /// The distinct transformations in the order of `transformer`.
-    filters: Vec<Arc<Mfp>>,
+    /// The output of each transformation of `transformer`.
+    output_indexes: HashMap<Arc<Mfp>, usize>,
     transformer: BatchTransformer,
     outputs: Vec<Output>,
+    /// Whether streams have left since `transformer` was compiled.
+    may_have_unused_outputs: bool,
+    next_compilation_at: Option<Instant>,
 }
 
 impl Fanout {
+    /// A stream with a new [`Mfp`] is dropped while no compilation is due, and its task tries again.
     pub fn add_streams(&mut self, streams: Vec<LiveStream>) {
-        if !streams.is_empty() {
-            self.streams.extend(streams.into_iter().map(|live| (live, UNCHANGED_OUTPUT)));
-            self.assign_outputs();
+        if streams.is_empty() && !self.may_have_unused_outputs {
+            return;
         }
+        let may_compile = self.next_compilation_at.is_none_or(|time| Instant::now() >= time);
+        let mut needs_compilation = self.may_have_unused_outputs;
+        for live in streams {
+            let output_index =
+                live.stream.mfp.as_ref().map_or(Some(UNCHANGED_OUTPUT), |mfp| self.output_indexes.get(mfp).copied());
+            needs_compilation |= output_index.is_none();
+            if output_index.is_some() || may_compile {
+                self.streams.push((live, output_index.unwrap_or(UNCHANGED_OUTPUT)));
+            }
+        }
+        if needs_compilation && may_compile {
+            self.compile_transformer();
+        }
+        self.outputs.resize(self.output_indexes.len() + 1, Output::new());
+        self.streams.sort_by_key(|(live, output_index)| (Arc::as_ptr(&live.stream.sender), *output_index));
     }
 
-    /// Gives streams with equal transformations the same output, and recompiles if their set changed.
-    fn assign_outputs(&mut self) {
-        let used: HashSet<Arc<Mfp>> = self.streams.iter().filter_map(|(live, _)| live.stream.mfp.clone()).collect();
-        if used.len() != self.filters.len() || !self.filters.iter().all(|mfp| used.contains(mfp)) {
-            self.filters = used.into_iter().collect();
-            self.transformer = BatchTransformer::new(self.filters.iter().map(|mfp| Mfp::clone(mfp)).collect());
-        }
-        let output_indexes: HashMap<_, _> = self.filters.iter().zip(UNCHANGED_OUTPUT + 1..).collect();
-        self.outputs.resize(self.filters.len() + 1, Output::new());
+    /// Gives streams with equal transformations the same output, and drops the unused ones.
+    fn compile_transformer(&mut self) {
+        let started_at = Instant::now();
+        let mut filters = Vec::new();
+        self.output_indexes.clear();
         for (live, output_index) in &mut self.streams {
-            *output_index = live.stream.mfp.as_ref().map_or(UNCHANGED_OUTPUT, |mfp| output_indexes[&mfp]);
+            let Some(mfp) = &live.stream.mfp else { continue };
+            *output_index = *self.output_indexes.entry(mfp.clone()).or_insert_with(|| {
+                filters.push(Mfp::clone(mfp));
+                UNCHANGED_OUTPUT + filters.len()
+            });
         }
-        self.streams.sort_by_key(|(live, output_index)| (Arc::as_ptr(&live.stream.sender), *output_index));
+        self.transformer = BatchTransformer::new(filters);
+        self.may_have_unused_outputs = false;
+        self.next_compilation_at =
+            Some(started_at + MAX_COMPILATION_PAUSE.min(started_at.elapsed() * COMPILATION_DUTY_DIVISOR));
     }
 
     /// Sends the changes from `lower`, the frontier of every stream, to the upper of `store`.
@@ -132,9 +157,7 @@ impl Fanout {
         }
         self.outputs.iter_mut().for_each(Output::clear);
         self.streams.retain(|(live, _)| !live.is_out_of_credit && !live.is_closed());
-        if self.streams.len() < stream_count {
-            self.assign_outputs();
-        }
+        self.may_have_unused_outputs |= self.streams.len() < stream_count;
     }
 
     fn transform_batch(&mut self, input: &UpdateBatch) {

@@ -15,6 +15,9 @@ use super::predicate_index::PredicateIndex;
 /// The output of one [`Mfp`] for one batch may exceed twice the input by this much.
 pub(super) const MAX_EXPANSION_BYTES: usize = 64 << 20;
 
+/// One row counts for at most this much of a time limit, because the thread may have been descheduled.
+const MAX_ROW_DURATION: Duration = Duration::from_micros(500);
+
 /// An [`Mfp`] was abandoned in the middle of a batch, because of its output's size or its time limit.
 #[derive(Debug)]
 pub(super) struct LimitExceeded;
@@ -101,8 +104,8 @@ impl Output {
             Program::Evaluate { evaluator, has_builtin } => {
                 let start = has_builtin.then(Instant::now);
                 let result = evaluator.evaluate(RowRef::from_bytes(columns.row));
-                self.remaining_time =
-                    self.remaining_time.saturating_sub(start.map_or(Duration::ZERO, |start| start.elapsed()));
+                let duration = start.map_or(Duration::ZERO, |start| start.elapsed().min(MAX_ROW_DURATION));
+                self.remaining_time = self.remaining_time.saturating_sub(duration);
                 match result {
                     Ok(Some(row)) => scratch.push_row(row),
                     Ok(None) => return,
