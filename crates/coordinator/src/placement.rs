@@ -170,7 +170,24 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
             changes.push(MetadataChange::SetLog(id, log));
         }
     }
+    if changes.is_empty() {
+        changes.extend(rebalance_log_leaders(&workers, &leaders));
+    }
     changes
+}
+
+/// Makes another member the preferred leader of one log, if that member leads at least two logs fewer.
+fn rebalance_log_leaders(workers: &[NodeId], leaders: &Loads) -> Option<MetadataChange> {
+    let mut settled = leaders.metadata.logs.iter().filter(|(_, log)| log.is_initialized && log.retiring.is_empty());
+    settled.find_map(|(&id, log)| {
+        let members = log.replicas.iter().copied().filter(|node| workers.contains(node));
+        let leader = members.min_by_key(|node| leaders.get_load(*node))?;
+        (leaders.get_load(leader) + 2 <= leaders.get_load(*log.replicas.first()?)).then(|| {
+            let mut log = log.clone();
+            log.replicas.sort_by_key(|node| *node != leader);
+            MetadataChange::SetLog(id, log)
+        })
+    })
 }
 
 fn replace_log_replica(

@@ -147,6 +147,28 @@ fn a_lost_log_replica_retires_once_the_new_voters_are_reported() {
 }
 
 #[test]
+fn preferred_leaders_spread_again_after_replacements() {
+    let (mut harness, [a, b, _]) = start_with_log();
+    harness.register_node("d", Role::Ingest);
+    harness.execute_ddl("CREATE TABLE t (a int PRIMARY KEY) PARTITION BY HASH (a) PARTITIONS 3");
+    for lost in [a, b] {
+        harness.silent.insert(lost);
+        harness.run_for(7000);
+        harness.silent.clear();
+        for (log, descriptor) in harness.state.metadata.logs.clone().iter() {
+            let (log, leader) = (*log, descriptor.replicas[0]);
+            let status = LogStatus { log, checkpoint: 0, leader_voters: Some(descriptor.replicas.clone()) };
+            harness
+                .send_report(leader, Report::LogHead(LogHead { log, position: build_position(1), tables: Vec::new() }));
+            harness.send_report(leader, Report::LogStatus(status));
+        }
+        harness.run_for(2000);
+    }
+    let leaders: BTreeSet<NodeId> = harness.state.metadata.logs.values().map(|log| log.replicas[0]).collect();
+    assert_eq!(leaders.len(), 3);
+}
+
+#[test]
 fn a_cut_lists_changed_tables_and_ignores_an_older_head() {
     let (mut harness, [a, b, _]) = start_with_log();
     harness.report_head(a, 5, &[(1, 5)]);
