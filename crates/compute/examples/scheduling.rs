@@ -29,6 +29,9 @@ const EXPENSIVE_STEP: Duration = Duration::from_millis(100);
 
 #[derive(Parser)]
 struct Options {
+    /// Measure only the scheduler of this crate, with expensive views.
+    #[arg(long)]
+    isolation_only: bool,
     #[command(flatten)]
     scheduler: SchedulerConfig,
 }
@@ -163,9 +166,12 @@ async fn measure_design(design: Design, view_count: usize, expensive_count: usiz
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     println!("views expensive  design         tick_p50_us tick_p99_us probe_p99_us cpu_us_per_tick");
+    let isolation_only = Options::parse().isolation_only;
     for (view_count, expensive_count) in [(38, 0), (375, 0), (38, 1), (38, 4)] {
         for design in [Design::FixedPool, Design::ThreadPerView, Design::ElasticPool, Design::WithPriorities] {
-            measure_design(design, view_count, expensive_count).await;
+            if !isolation_only || (expensive_count > 0 && matches!(design, Design::WithPriorities)) {
+                measure_design(design, view_count, expensive_count).await;
+            }
         }
     }
 }

@@ -8,6 +8,11 @@ use std::str::FromStr;
 #[cfg(target_os = "linux")]
 const BATCH_SLICE_NS: u64 = 20_000_000;
 
+/// The time slice with a nice increment. A waking batch thread never preempts, so this bounds how
+/// long it waits for a thread of lower priority.
+#[cfg(target_os = "linux")]
+const NICE_BATCH_SLICE_NS: u64 = 4_000_000;
+
 /// How a thread competes for a core. It has an effect on Linux only.
 ///
 /// New threads inherit it, and an unprivileged thread cannot raise its priority again.
@@ -39,7 +44,7 @@ impl ThreadPriority {
                 // SAFETY: `getpriority` takes no pointer, and cannot fail for the calling thread.
                 sched_nice: (unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) } + i32::from(nice_increment)).min(19),
                 sched_priority: 0,
-                sched_runtime: BATCH_SLICE_NS,
+                sched_runtime: if nice_increment == 0 { BATCH_SLICE_NS } else { NICE_BATCH_SLICE_NS },
                 sched_deadline: 0,
                 sched_period: 0,
             };

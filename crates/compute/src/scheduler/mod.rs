@@ -4,7 +4,7 @@
 //!
 //! - A pool adds a thread when a poll blocks its queue, so no view waits for another's step.
 //! - A view whose last poll was long runs in a second pool at a lower operating-system priority, so
-//!   it yields the processor to peeks and to cheap views when cores are scarce.
+//!   it yields the processor to cheap views when cores are scarce. Peeks preempt both pools.
 //!
 //! `journal/view-scheduling.md` compares this design with a thread per view and a fixed pool.
 
@@ -30,7 +30,9 @@ pub struct SchedulerConfig {
     /// The processor time of one step above which a view counts as expensive for its next step.
     #[arg(long, default_value_t = Self::default().expensive_step_threshold)]
     pub expensive_step_threshold: humantime::Duration,
-    /// The priority of the threads that step expensive views and build new ones.
+    /// The priority of the threads that step expensive views and build new ones. `idle` isolates the
+    /// other views best (journal/view-scheduling.md), but starves these on a saturated machine; use
+    /// it where a core is always free.
     #[arg(long, default_value_t = Self::default().expensive_view_priority)]
     pub expensive_view_priority: ThreadPriority,
 }
