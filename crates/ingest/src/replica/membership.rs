@@ -15,7 +15,7 @@ use crate::worker::list_tables;
 /// How often a leader considers handing over to the preferred leader.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a successor must have been healthy before the first handover. It doubles with each
-/// attempt, so a preferred leader that keeps failing causes few interruptions.
+/// recent attempt, so a preferred leader that keeps failing causes few interruptions.
 const MIN_HANDOVER_DELAY: Duration = Duration::from_secs(2);
 const MAX_HANDOVER_DELAY: Duration = Duration::from_secs(120);
 
@@ -25,7 +25,7 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
     let mut metadata_updates = control.watch_metadata();
     let mut status_updates = context.group.watch_status();
     let mut checkpoints = context.checkpoint_timestamp.subscribe();
-    let mut handover = Handover { candidate: None, delay: MIN_HANDOVER_DELAY };
+    let mut handover = Handover { candidate: None, delay: MIN_HANDOVER_DELAY, attempted_at: Instant::now() };
     let (mut members, mut reported) = (Vec::new(), None);
     let mut applied_timestamp = 0;
     loop {
@@ -87,14 +87,18 @@ struct Handover {
     /// The successor, and since when it has been fit.
     candidate: Option<(NodeId, Instant)>,
     delay: Duration,
+    attempted_at: Instant,
 }
 
 impl Handover {
     /// Returns `successor` once it has been the same for the current delay.
     fn observe_candidate(&mut self, successor: Option<NodeId>) -> Option<NodeId> {
+        if self.attempted_at.elapsed() > 2 * MAX_HANDOVER_DELAY {
+            self.delay = MIN_HANDOVER_DELAY;
+        }
         match self.candidate.filter(|(candidate, _)| Some(*candidate) == successor) {
             Some((_, since)) if since.elapsed() >= self.delay => {
-                self.candidate = None;
+                (self.candidate, self.attempted_at) = (None, Instant::now());
                 self.delay = MAX_HANDOVER_DELAY.min(2 * self.delay);
                 return successor;
             }
