@@ -46,18 +46,24 @@ fail halfway.
 `tidemark demo --scenario leaks` at 90 views, 600,000 rows, 30,000 changes/s and 4,000 sessions for 130 s, one run each,
 with 400 idle transactions spread over 60 s, a stalled view and a paused frontend:
 
-| Resident memory, three workers together | Without leaks | With leaks | Ratio |
-|---|---|---|---|
-| Ingest | 2,083 MiB | 2,749 MiB | 1.32 |
-| Compute | 826 MiB | 1,287 MiB | 1.56 |
+| Resident memory, three workers together | Ingest | Compute |
+|---|---|---|
+| Without leaks | 2,083 MiB | 826 MiB |
+| Pinned versions as structs in a vector per key | 2,749 MiB (1.32x) | 1,287 MiB (1.56x) |
+| The same, pinned only after 5 s (see below) | 2,722 MiB (1.31x) | 1,297 MiB (1.57x) |
+| **Packed into one byte buffer per key** (67c117e) | 2,599 MiB (1.25x) | 1,027 MiB (1.24x) |
+
+With a snapshot every 150 ms nearly every change of the last minute is pinned, so the bytes per version decide. A struct
+took 48 bytes and often a separate row allocation; the packed form takes about 10 beyond the row, and is searched
+linearly.
 
 The compute figure includes the stalled view's own state, on a worker that is idle in the other run. Four 30 s
 transactions and two resumes after 45 s succeeded, the paused frontend's holds were gone after 5.1 s, and no answer was
 wrong.
 
-Those runs pinned at once. On 2-core ingest workers at 115,000 changes/s, where checkpoints and slow reads kept many
+The first version pinned at once. On 2-core ingest workers at 115,000 changes/s, where checkpoints and slow reads kept many
 short snapshots open, pinning and releasing took 30 to 40 % of a core. A snapshot now holds the undo log for its first
-5 s, and pins only after that.
+5 s, and pins only after that. Its gain on those workers was not measured separately.
 
 Not built: leaving a snapshot unpinned while the changelog covers it. It would save that memory for subscribed
 collections, and make every read of a long transaction replay the changelog.
