@@ -79,6 +79,8 @@ impl ControlClient {
         let metadata = self.wait_for_metadata(registered.metadata_version).await;
         let node = metadata.find_node(&registration.name).context("the node was removed while it registered")?;
         self.node_id = node.id;
+        // Most nodes never send another request, and an open connection costs the leader its heartbeats.
+        self.state.coordinators.iter().for_each(RpcClient::disconnect);
         let is_worker = matches!(node.role, Role::Ingest | Role::Compute);
         self.state.link.start_reporting(node.id, registered.metadata_version, is_worker);
         Ok(())

@@ -76,6 +76,11 @@ impl<Request: Message, Response: Message> RpcClient<Request, Response> {
         response.await.map_err(|_| RpcError::Disconnected(format!("{}: no response", self.address)))
     }
 
+    /// Closes the connection once its calls have ended. A later call opens another.
+    pub fn disconnect(&self) {
+        self.channel.lock().take();
+    }
+
     fn get_open_channel(&self) -> Option<Arc<Channel<Request, Response>>> {
         self.channel.lock().clone().filter(|channel| !channel.sender.is_closed())
     }

@@ -1,0 +1,41 @@
+# The reference load on separate machines
+
+## The network decides
+
+The machines were virtual, with their traffic in user-space tunnels: a round trip of 1.5 to 2.5 ms when idle, and about
+25,000 packets/s per machine at most, which costs 2.4 of a frontend's 4 cores. Some machines lost 30 to 50 % of their CPU
+time to other tenants. A strict dashboard needs three round trips in sequence (client, oracle, the slowest of about 18
+workers), so 6 ms pass before any queueing.
+
+## Steps
+
+10 s to 40 s per run, 80 compute and 40 ingest workers with 2 cores each, TLS everywhere.
+
+| Configuration | Load | Result |
+|---|---|---|
+| 8 frontends, one frame per transaction and worker | Full | Collapse: 8,900 reads/s, 626,000 changes/s |
+| The same | 1.5 M changes/s, 1,000 reads/s | Sustained; dashboard p99 75 ms |
+| The same | 12,000 reads/s, 100,000 changes/s | Saturated at 11,400/s; p50 573 ms |
+| 13 frontends with one session thread, Nagle's algorithm on peek and oracle connections | 12,000 reads/s | p50 17 ms, p99 101 ms |
+| The same | 25,000 reads/s | Sustained; p50 27 ms, p99 114 ms |
+| And `--pace-limit 60ms` | Full without subscribers | Reads sustained; write p99 5.3 s |
+| And `--tick 20ms --pace-limit 80ms`, 780 writers | Full | Reads sustained, 1.43 M changes/s; one log behind by 40 s |
+| Without the two ingest and two frontend machines that lost a third or more of their CPU | Full | See `docs/benchmarks.md` |
+
+The step from 8 to 13 frontends and the coalescing were not measured apart. The frontends alone would explain 18,500
+reads/s of the 25,000.
+
+## What I guessed wrong
+
+- I expected view maintenance to be the limit at 1.5 M changes/s. It took 38 cores of 160. Packets were the limit.
+- I expected a fixed batch window for peeks. With 80 workers and 2,000 transactions/s per frontend, 2 ms collects 1.2
+  requests per frame and delays every read. Nagle's algorithm batches by the actual round trip, costs nothing on a fast
+  network, and batches more as the network slows. It needs the server to answer every segment, or a delayed
+  acknowledgment holds the next request for 40 ms.
+- I took write latencies of 5 to 10 s for a server fault. With 260 writers, each has 173 ms per batch, so an
+  acknowledgment above that queues without bound in the driver. The runs now use 780.
+- I took 20 s read timeouts for a hang. They were TCP retransmission backoff on two frontends with saturated tunnels.
+
+## Open
+
+A log whose leader is slow but alive keeps that leader, and its writers fall behind. `tidemark drain` moves it by hand.
