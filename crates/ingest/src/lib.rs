@@ -34,6 +34,8 @@ pub struct Config {
     #[arg(long, env = "TIDEMARK_MAX_QUEUED_WRITE_BYTES", default_value_t = 128 << 20)]
     pub max_queued_write_bytes: usize,
     /// The priority of the threads that validate writes and apply cuts: normal, batch, batch+N or idle.
+    // `batch` lets readers preempt these threads. It is off because they are on the path of every
+    // acknowledgment; try it when reads wait for cores (journal/log-throughput.md).
     #[arg(long, default_value = "normal")]
     pub log_thread_priority: ThreadPriority,
     /// The settings of the tables' indexes and history.
