@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use tidemark_dataflow::Limits;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_rpc::ThreadPriority;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// The number of rows that one round may process on the calling task, some hundred microseconds of work.
@@ -14,12 +16,16 @@ pub(super) const INLINE_ROW_COUNT: usize = 4096;
 const TIME_SLICE: Duration = Duration::from_millis(5);
 /// How many steps may have started for each one that runs. Each has a thread and holds memory.
 const STARTED_PER_RUNNING: usize = 8;
+/// Evaluation recurses over plans and expressions, so the pool's stacks are as large as those of sessions.
+const STACK_BYTES: usize = 32 << 20;
 
 /// The pool takes a quarter of the cores, so small queries keep the rest. Its steps take turns, so an
 /// endless query slows the other large ones and does not stop them.
 struct Pool {
     started_permits: Semaphore,
     running_permits: Semaphore,
+    /// Used for its blocking threads only. They have batch priority, so that session threads preempt them.
+    runtime: std::io::Result<Runtime>,
 }
 
 static POOL: LazyLock<Pool> = LazyLock::new(|| {
@@ -27,6 +33,11 @@ static POOL: LazyLock<Pool> = LazyLock::new(|| {
     Pool {
         started_permits: Semaphore::new(STARTED_PER_RUNNING * running_count),
         running_permits: Semaphore::new(running_count),
+        runtime: Builder::new_current_thread()
+            .thread_name("query")
+            .thread_stack_size(STACK_BYTES)
+            .on_thread_start(|| ThreadPriority::Batch(0).apply_to_current_thread())
+            .build(),
     }
 });
 
@@ -146,7 +157,7 @@ pub(super) async fn run_on_pool<T: Send + 'static>(
     let permit = POOL.started_permits.acquire().await.map_err(|error| report(&error))?;
     let guard = CancelOnDrop(Arc::default());
     let turn = PoolTurn { is_canceled: guard.0.clone(), permit: None, started_at: Instant::now() };
-    let task = tokio::task::spawn_blocking(move || {
+    let task = POOL.runtime.as_ref().map_err(|error| report(error))?.spawn_blocking(move || {
         let _permit = permit;
         let mut budget = Budget { remaining_row_count: 0, turn: Some(turn), is_exhausted: false };
         budget.renew_rows()?;
