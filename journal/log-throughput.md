@@ -27,6 +27,23 @@ separate gains are unknown.
 One thread is safe only because entries are at most 1 MiB (journal/write-protocol.md). With both changes, the COPY of
 1.4 million rows that had caused two elections caused none, in one run at a load average of 63.
 
+## Checkpoints
+
+The first version synced every 2 MiB but never paused, and read the file again for its checksum. It wrote 380 MB in 0.7
+to 1.9 s on the idle VM. On 2-core ingest VMs it took 46 % of a core, mostly to allocate page cache, and starved the
+application of cuts. Four changes followed: the writer pauses three times as long as it works, releases its cached pages
+after each sync (as the write-ahead log now does), computes the checksum while it writes, and writes all rows before any
+history so that its pins end early. It now writes about 100 MB/s. The gain of each change is not measured.
+
+With and without checkpoints, alternating, at 500,000 changes/s on a machine at a load average of 15 to 26, the
+acknowledgment p99 was 69, 41, 91 ms and 73, 30, 190 ms. The noise exceeds the effect, so the absence of spikes is unproven.
+
+## Overload
+
+A leader lets 8 MiB be uncut and 128 MiB wait, and refuses the rest. In one run on the same machine, 3,000 closed-loop
+sessions got 1.04 million changes/s with 8,319 failed batches, between 1.13 and 1.18 million for 128 sessions before and
+after. The queue then adds about 2 s of latency; `--max-queued-write-bytes` trades that against refusals.
+
 ## Considered and not built
 
 - `openraft` sends each follower an empty append after every commit, which logs do not need. Answering it locally would
