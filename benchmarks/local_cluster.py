@@ -4,17 +4,17 @@ import json
 import os
 import subprocess
 import time
+from typing import Any
 
 
 class LocalCluster:
     """Runs `tidemark up` with `flags` in `directory` for the duration of a `with` block."""
 
-    def __init__(self, binary, directory, flags):
+    def __init__(self, binary: str, directory: str, flags: list[str]) -> None:
         self.manifest_path = f"{directory}/cluster.json"
         self.command = [binary, "up", "--port=0", f"--data-dir={directory}", *flags]
-        self.supervisor = None
 
-    def __enter__(self):
+    def __enter__(self) -> "LocalCluster":
         if os.path.exists(self.manifest_path):
             os.remove(self.manifest_path)
         self.supervisor = subprocess.Popen(self.command, stdout=subprocess.DEVNULL)
@@ -24,13 +24,13 @@ class LocalCluster:
             time.sleep(0.01)
         return self
 
-    def __exit__(self, *exception):
+    def __exit__(self, *exception: object) -> None:
         self.supervisor.terminate()
         self.supervisor.wait()
 
-    def list_nodes(self, role):
+    def list_nodes(self, role: str) -> list[dict[str, Any]]:
         with open(self.manifest_path) as file:
             return [node for node in json.load(file)["nodes"] if node["role"] == role]
 
-    def list_sql_addresses(self):
+    def list_sql_addresses(self) -> list[str]:
         return [node["sql_address"] for node in self.list_nodes("frontend")]

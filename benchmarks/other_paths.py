@@ -13,6 +13,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 
 from local_cluster import LocalCluster
 
@@ -31,7 +32,7 @@ VIEWS = {
 }
 
 
-def run_sql(cluster, statements):
+def run_sql(cluster: LocalCluster, statements: str) -> tuple[list[str], list[float]]:
     """Returns the output lines of `statements`, and the milliseconds of each statement."""
     url = f"postgres://postgres@{cluster.list_sql_addresses()[0]}/postgres"
     command = ["psql", url, "-XAtq", "-v", "ON_ERROR_STOP=1", "-c", r"\timing on", "-f", "-"]
@@ -40,24 +41,24 @@ def run_sql(cluster, statements):
     return timing.sub("", output).splitlines(), [float(duration) for duration in timing.findall(output)]
 
 
-def check_result(name, actual, expected):
+def check_result(name: str, actual: object, expected: object) -> None:
     if actual != expected:
         raise SystemExit(f"{name} returned {str(actual)[:200]}, expected {str(expected)[:200]}")
 
 
-def time_total(cluster, name, statements, expected):
+def time_total(cluster: LocalCluster, name: str, statements: str, expected: list[str]) -> None:
     lines, durations_ms = run_sql(cluster, statements)
     check_result(name, lines, expected)
     print(f"  {name}: {sum(durations_ms):.0f} ms", flush=True)
 
 
-def time_each(cluster, name, statements, expected):
+def time_each(cluster: LocalCluster, name: str, statements: list[str], expected: list[str]) -> None:
     lines, durations_ms = run_sql(cluster, "\n".join(statements))
     check_result(name, lines, expected)
     print(f"  {name}: median {statistics.median(durations_ms):.2f} ms, max {max(durations_ms):.2f} ms", flush=True)
 
 
-def format_copies(directory, table, row_count, format_row):
+def format_copies(directory: str, table: str, row_count: int, format_row: Callable[[int], str]) -> str:
     """Writes the rows to files, and returns the psql commands that load them."""
     commands = ""
     for start in range(0, row_count, ROWS_PER_COPY):
@@ -68,10 +69,13 @@ def format_copies(directory, table, row_count, format_row):
     return commands
 
 
-def time_statements(cluster, directory, row_count):
+def time_statements(cluster: LocalCluster, directory: str, row_count: int) -> None:
     group_count = row_count // ROWS_PER_GROUP
     run_sql(cluster, SCHEMA + format_copies(directory, "shipments", group_count, lambda key: f"{key}\t{key % 500}\n"))
-    format_scan = lambda key: f"{key}\t{key % group_count}\t{key % 9973}.25\tscanned at dock {key % 1000} without damage\n"
+
+    def format_scan(key: int) -> str:
+        return f"{key}\t{key % group_count}\t{key % 9973}.25\tscanned at dock {key % 1000} without damage\n"
+
     time_total(cluster, "COPY FROM", format_copies(directory, "scans", row_count, format_scan), [])
     for name, expected_count in [("totals", group_count), ("joined", row_count)]:
         create = f"CREATE MATERIALIZED VIEW {name} AS {VIEWS[name]}; SELECT 1 FROM {name} LIMIT 1;"
@@ -89,7 +93,7 @@ def time_statements(cluster, directory, row_count):
     time_total(cluster, "count(*) of the table", "SELECT count(*) FROM scans", [str(row_count + REPETITION_COUNT)])
 
 
-def time_restart(cluster, row_count):
+def time_restart(cluster: LocalCluster, row_count: int) -> None:
     started_at = time.monotonic()
     with cluster:
         for name in ["scans", *VIEWS]:
@@ -99,7 +103,7 @@ def time_restart(cluster, row_count):
         check_result("the view after the restart", lines, [str(row_count + REPETITION_COUNT)])
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary")
     parser.add_argument("--rows", type=int, nargs="+", default=[500_000, 5_000_000])

@@ -8,27 +8,23 @@ lasts from the kill until a strict read of every view of that worker has been an
 """
 
 import argparse
-import json
 import os
 import signal
 import subprocess
 import tempfile
 import time
 
+from local_cluster import LocalCluster
 
-def run_sql(address, statements):
+
+def run_sql(address: str, statements: str) -> str:
     command = ["psql", f"postgres://postgres@{address}/postgres", "-XAtq", "-v", "ON_ERROR_STOP=1"]
     return subprocess.run(command, input=statements, text=True, check=True, stdout=subprocess.PIPE).stdout
 
 
-def list_nodes(directory, role):
-    with open(f"{directory}/cluster.json") as file:
-        return [node for node in json.load(file)["nodes"] if node["role"] == role]
-
-
-def measure_gap(directory, address, worker_index):
+def measure_gap(cluster: LocalCluster, address: str, worker_index: int) -> tuple[int, float]:
     """Returns the number of views of one worker, and their gap in seconds."""
-    worker = list_nodes(directory, "compute")[worker_index]
+    worker = cluster.list_nodes("compute")[worker_index]
     views = run_sql(address, f"SELECT name FROM tidemark.placements WHERE node = '{worker['name']}'").split()
     started_at = time.monotonic()
     os.kill(worker["pid"], signal.SIGKILL)
@@ -36,8 +32,8 @@ def measure_gap(directory, address, worker_index):
     return len(views), time.monotonic() - started_at
 
 
-def run_benchmark(options, directory):
-    address = list_nodes(directory, "frontend")[0]["sql_address"]
+def run_benchmark(options: argparse.Namespace, cluster: LocalCluster) -> None:
+    address = cluster.list_sql_addresses()[0]
     names = ["rows", "views", "changes_per_second", "subscribers"]
     workload = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in names]
     workload += ["--profile=host", f"--addresses={address}", f"--view-clusters={options.clusters}"]
@@ -47,14 +43,14 @@ def run_benchmark(options, directory):
     try:
         for kill_index in range(options.kills):
             time.sleep(options.interval_seconds)
-            view_count, gap_seconds = measure_gap(directory, address, kill_index % options.clusters)
+            view_count, gap_seconds = measure_gap(cluster, address, kill_index % options.clusters)
             print(f"kill {kill_index}: {view_count} views answered after {gap_seconds:.2f} s", flush=True)
     finally:
         load.kill()
         load.wait()
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary")
     parser.add_argument("--rows", type=int, default=1_000_000)
@@ -68,17 +64,8 @@ def main():
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         topology = [f"--clusters={options.clusters}", f"--workers-per-cluster={options.workers_per_cluster}"]
-        command = [options.binary, "up", "--port=0", f"--data-dir={directory}", *topology]
-        supervisor = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-        try:
-            while not os.path.exists(f"{directory}/cluster.json"):
-                if supervisor.poll() is not None:
-                    raise SystemExit(f"tidemark up exited with status {supervisor.returncode}")
-                time.sleep(0.1)
-            run_benchmark(options, directory)
-        finally:
-            supervisor.terminate()
-            supervisor.wait()
+        with LocalCluster(options.binary, directory, topology) as cluster:
+            run_benchmark(options, cluster)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ import os
 import subprocess
 import tempfile
 import time
+from typing import Any
 
 from local_cluster import LocalCluster
 
@@ -35,38 +36,45 @@ LABELS = {
 }
 
 
-def merge_flags(*flag_strings):
+def merge_flags(*flag_strings: str) -> dict[str, str]:
     """Returns the `--name=value` flags of all strings as a dictionary. A later value replaces an earlier one."""
     return dict(flag.split("=", 1) for flags in flag_strings for flag in flags.split())
 
 
-def format_flags(flags):
+def format_flags(flags: dict[str, str]) -> list[str]:
     return [f"{name}={value}" for name, value in flags.items()]
 
 
-def format_latency(latency_ms):
+def format_latency(latency_ms: float | None) -> str:
     return "inf" if latency_ms is None else f"{latency_ms:.1f}" if latency_ms < 100 else f"{latency_ms:.0f}"
 
 
-def format_report(report):
+def format_report(report: dict[str, Any]) -> str:
     latencies, seconds = report["latencies"], report["profile"]["seconds"]
     fields = [f"reads={report['reads_per_second']:.0f}", f"changes={report['changes_per_second']:.0f}"]
-    fields += [f"{label}={format_latency(latencies[name]['p99_ms'])}" for name, label in LABELS.items() if name in latencies]
+    fields += [
+        f"{label}={format_latency(latencies[name]['p99_ms'])}" for name, label in LABELS.items() if name in latencies
+    ]
     per_second = (quantiles["p99_ms"] for quantiles in report["timeline"].get("Dashboard", {}).values())
     fields.append("dashboard_by_second=" + ",".join("inf" if p99 is None else f"{p99:.0f}" for p99 in per_second))
-    fields += [f"{role}={usage['cpu_seconds'] / seconds:.1f}/{usage['resident_mib']}" for role, usage in report["usage"].items()]
+    fields += [
+        f"{role}={usage['cpu_seconds'] / seconds:.1f}/{usage['resident_mib']}"
+        for role, usage in report["usage"].items()
+    ]
     fields.append(f"failed={sum(quantiles['failed_count'] for quantiles in latencies.values())}")
     fields.append(f"wrong={sum(report['verification']['violations'].values())}")
     if report["errors"]:
-        fields.append(f"errors={sum(report['errors'].values())}:{max(report['errors'], key=report['errors'].get)[:80]!r}")
+        fields.append(
+            f"errors={sum(report['errors'].values())}:{max(report['errors'], key=report['errors'].get)[:80]!r}"
+        )
     return " ".join(fields)
 
 
-def run_case(binary, cluster, flags, directory, report_path):
+def run_case(binary: str, cluster: LocalCluster, flags: dict[str, str], directory: str, report_path: str) -> Any:
     """Returns the report of one case, or None if a driver failed."""
     driver_count = int(flags.pop("--drivers", 1))
     if driver_count > 1:
-        flags |= {"--process-count": driver_count, "--start-at": int(time.time()) + CONNECT_SECONDS}
+        flags |= {"--process-count": str(driver_count), "--start-at": str(int(time.time()) + CONNECT_SECONDS)}
     records, drivers = [f"{directory}/record-{index}" for index in range(driver_count)], []
     for index, record in enumerate(records):
         command = [binary, "bench", "run", *format_flags(flags), f"--process-index={index}", f"--record={record}"]
@@ -77,12 +85,14 @@ def run_case(binary, cluster, flags, directory, report_path):
         if driver.returncode != 0:
             print(f"a driver exited with status {driver.returncode}: {message[-300:]}")
             return None
-    subprocess.run([binary, "bench", "report", *records, f"--json={report_path}"], stdout=subprocess.DEVNULL, check=False)
+    subprocess.run(
+        [binary, "bench", "report", *records, f"--json={report_path}"], stdout=subprocess.DEVNULL, check=False
+    )
     with open(report_path) as file:
         return json.load(file)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary")
     parser.add_argument("cases", nargs="+")
@@ -91,7 +101,10 @@ def main():
     parser.add_argument("--output-directory", help="keeps the JSON report of each case")
     options = parser.parse_args()
     cluster_flags = format_flags(merge_flags(DEFAULT_CLUSTER, options.cluster))
-    with tempfile.TemporaryDirectory() as directory, LocalCluster(options.binary, f"{directory}/data", cluster_flags) as cluster:
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        LocalCluster(options.binary, f"{directory}/data", cluster_flags) as cluster,
+    ):
         workload = f"{DEFAULT_WORKLOAD} {options.workload} --addresses={','.join(cluster.list_sql_addresses())}"
         subprocess.run([options.binary, "bench", "install", *format_flags(merge_flags(workload))], check=True)
         output_directory = options.output_directory or directory
