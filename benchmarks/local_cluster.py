@@ -4,7 +4,7 @@ import json
 import os
 import subprocess
 import time
-from typing import Any
+from typing import Any, Self
 
 
 class LocalCluster:
@@ -14,7 +14,7 @@ class LocalCluster:
         self.manifest_path = f"{directory}/cluster.json"
         self.command = [binary, "up", "--port=0", f"--data-dir={directory}", *flags]
 
-    def __enter__(self) -> "LocalCluster":
+    def __enter__(self) -> Self:
         if os.path.exists(self.manifest_path):
             os.remove(self.manifest_path)
         self.supervisor = subprocess.Popen(self.command, stdout=subprocess.DEVNULL)
