@@ -53,3 +53,29 @@ views, so the read moves to a newer time and recomputes the key, which generates
 
 Wrong guess: the `lag-query` latency was first blamed on undoing changes in the store, which was a quarter of the
 workers' profile. Keeping versions for those times did not change it.
+
+## At `host` scale
+
+`benchmarks/sweep.py` with the three scenarios; the table is in `docs/benchmarks.md`. A first attempt on the shared machine
+was useless: the undisturbed p99 was 659 ms at a load average of 74. `nice` did not help, because the kernel divides the
+processor between sessions first.
+
+**Remember a lost race.** In `lag-five-seconds`, every keyed read between the start of a pause and its report in the
+summary paid the 20 ms delay: about 100 ms of every 6 s, which is more than 1 % and so sets the p99. A frontend now
+remembers for 200 ms that a partition lost to its recomputation. The keyed p99 is 18.0 ms at `host` scale with the change,
+against 25.1 ms at `demo` scale on a busy machine without it. The two were not timed alternately, so the only firm
+result is that the p99 is now below the delay itself.
+
+**Recomputation ran at the sessions' priority.** A profile of `lag-query` showed expression evaluation as the top function
+of the threads named `session`. The pool used `spawn_blocking` of the session runtime, whose threads compete equally with
+those that answer small queries. It now has its own threads at batch priority.
+
+**Parked reads pin versions everywhere.** In `lag-pause` the other dashboards' p99 is 6 to 7 ms for the first 6 s, and
+10 to 14 ms from the tenth second on. In a scaled-down profile the workers' `maintenance` threads went from 230 to 1,879
+samples in 3 s between these two phases, with `PinnedVersions` on top. The parked sessions hold a snapshot at nearly every
+timestamp of the last 11.5 s, and a hold covers all collections, so every worker pins and later releases nearly every
+version. Packing the pinned versions brought it to 1,291 samples. The remedy that remains is a hold that names its
+collections once its statement has waited for a while.
+
+Wrong guess: the pins were first blamed on stale reads that choose the since of another input. A change to
+`select_timestamp` was built before it turned out that the frontend already moves such a read to the read timestamp.
