@@ -1,0 +1,41 @@
+# The fault harness, and what it found
+
+## Problem
+
+Partitions, delay, bad disks and clock jumps have to be injected into real processes without root, in CI, with several
+clusters on one machine.
+
+## Options
+
+| Fault | Chosen | Not built |
+|---|---|---|
+| Partitions, delay | One TCP proxy per node. Each node dials from a loopback address of its own, which identifies the link. | Network namespaces and `tc` need privileges. Hooks in the transport would test other code than the release's. |
+| Full disk | `RLIMIT_FSIZE` of 0, set on the running process. Writes fail with `EFBIG`, not `ENOSPC`. | A small file system needs privileges. |
+| Clock jumps | A file with an offset, which the coordinator reads | `libfaketime` is a further dependency. |
+| Power loss | Virtual machines, with `tidemark-checker check` | SIGKILL keeps unsynced writes. Torn tails and rolled-back disks approximate the loss locally. |
+
+Random faults rarely line up three conditions, so two are scripted: a majority without the last commits, and the delays
+under which a missing write-back shows.
+
+## Findings
+
+No run returned a wrong answer or lost a write. The defects were all stalls, and showed only in the table of gaps, which
+the long suite therefore prints too.
+
+| Symptom | Cause | Before | After |
+|---|---|--:|--:|
+| Writes stalled after a kill, pause or partition of an ingest worker | Aborts of cross-log prepares were only in the old leader's memory, so the new leader protected their reads until the 2 s deadline. The wrong guess was a timeout in the write client. Aborts are now logged. | 1,768 to 1,999 ms | 634 to 718 ms |
+| A worker that could send but not receive kept its views | Its heartbeats kept it up. A node that hears no feed now stops them. | The whole 7 s fault | 2,836 ms |
+| A partition of one coordinator follower stopped all writes | An artifact: a node dialed its own proxy from 127.0.0.1, which the proxy took for node 0. Nodes now bind their address for that too, and the proxy closes connections from outside its subnet. | The whole fault | 127 ms |
+| One ingest fault stalled the writes of all four logs | After three replacements of log replicas, one worker was the preferred leader of every log. The coordinator now balances the leaders. | 487 to 662 ms on the least affected log | Not measured |
+
+Outages of 70 s, which outlast the history kept for resumes, were run once each without a violation: a pause and a
+partition of an ingest worker and of a replicated compute worker, both unreplicated workers dead, a stale majority of
+coordinators, and the whole cluster down.
+
+## Errors of the tests themselves
+
+- A paused node died of SIGHUP when the shell that had started the harness exited. Nodes now run in their own session.
+- The check that sinces advance passed on an empty result. It now requires a row for each collection.
+- The test for leaked holds counted every hold older than 500 ms, but a frontend's standing hold is always about 660 ms
+  old. It now requires that no hold remains at or below the timestamp of the last disconnect.
