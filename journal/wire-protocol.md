@@ -46,7 +46,16 @@ parameters lets those strings share a plan. The replacement is a scan of the tex
 cost that it saves. Whatever fails as a template runs again as the original text. Queries with `OVER` are left alone,
 because the optimizer needs the literal bound to turn `row_number()` into a top-k.
 
+Transactions per server CPU-second, three alternating runs of 2 s with 32 clients on 2 CPUs of a saturated machine. The
+prepared join is the control for the other changes between the two builds.
 
+| Script | Before | After |
+|---|---|---|
+| 20-way join, literal | 327 / 307 / 441 | 1,558 / 2,034 / 1,410 |
+| One lookup, literal | 4,927 / 2,459 / 1,408 | 6,564 / 2,808 / 2,796 |
+| 20-way join, prepared | 1,777 / 1,445 / 2,401 | 1,640 / 2,434 / 2,146 |
+
+The literal join gains about 4x. The lookup's gain is within the noise.
 
 ## COPY input
 

@@ -6,24 +6,6 @@ use crate::protocol::{Output, Reader};
 
 const FORMATS: [CopyFormat; 3] = [CopyFormat::Text, CopyFormat::Csv, CopyFormat::Binary];
 
-fn build_options(format: CopyFormat) -> CopyOptions {
-    let is_csv = format == CopyFormat::Csv;
-    CopyOptions {
-        format,
-        delimiter: if is_csv { b',' } else { b'\t' },
-        null: if is_csv { "" } else { "\\N" }.to_owned(),
-        has_header: false,
-        must_match_header: false,
-        quote: b'"',
-        escape: b'"',
-        force_quote: Vec::new(),
-        force_null: Vec::new(),
-        force_not_null: Vec::new(),
-        encoding: None,
-        is_day_first: None,
-    }
-}
-
 fn build_columns() -> [Column; 2] {
     let id = Column { nullable: false, ..Column::new("id", ScalarType::Int4) };
     [id, Column::new("note", ScalarType::Text)]
@@ -65,7 +47,7 @@ fn encode_rows(options: &CopyOptions, rows: &[Row]) -> Vec<u8> {
 fn reads_csv_as_spreadsheets_save_it() {
     let text = "\u{feff}id;note\r\n1;\"a;\"\"b\"\"\r\nc\"\r\n\r\n2;\r\n3;\"\"\r\n4;Zürich";
     let options =
-        CopyOptions { delimiter: b';', has_header: true, must_match_header: true, ..build_options(CopyFormat::Csv) };
+        CopyOptions { delimiter: b';', has_header: true, must_match_header: true, ..CopyOptions::new(CopyFormat::Csv) };
     let notes = [Some("a;\"b\"\r\nc"), None, Some(""), Some("Zürich")];
     let expected: Vec<_> = (1..).zip(notes).map(|(id, note)| (build_row(id, note), 1)).collect();
     let utf16: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
@@ -75,7 +57,7 @@ fn reads_csv_as_spreadsheets_save_it() {
 
 #[test]
 fn reads_a_named_encoding_and_bare_carriage_returns() {
-    let options = CopyOptions { encoding: Some("WIN1252".into()), ..build_options(CopyFormat::Csv) };
+    let options = CopyOptions { encoding: Some("WIN1252".into()), ..CopyOptions::new(CopyFormat::Csv) };
     let expected = [(build_row(1, Some("ü€")), 1), (build_row(2, None), 1)];
     assert_eq!(decode_bytes(&options, false, b"1,\xfc\x80\r2,\r").unwrap(), expected);
 }
@@ -84,12 +66,12 @@ fn reads_a_named_encoding_and_bare_carriage_returns() {
 fn reads_text_escapes_and_the_end_marker() {
     let input = b"1\t\\101\\x42\\t\\\\N\n2\t\\N\n\\.\n";
     let expected = [(build_row(1, Some("AB\t\\N")), 1), (build_row(2, None), 1)];
-    assert_eq!(decode_bytes(&build_options(CopyFormat::Text), false, input).unwrap(), expected);
+    assert_eq!(decode_bytes(&CopyOptions::new(CopyFormat::Text), false, input).unwrap(), expected);
 }
 
 #[test]
 fn refuses_a_header_in_another_order() {
-    let options = CopyOptions { has_header: true, ..build_options(CopyFormat::Csv) };
+    let options = CopyOptions { has_header: true, ..CopyOptions::new(CopyFormat::Csv) };
     assert_eq!(decode_bytes(&options, false, b"Dock,Remark\n1,2\n").unwrap(), [(build_row(1, Some("2")), 1)]);
     let error = decode_bytes(&options, false, b"Note, ID\n1,2\n").unwrap_err();
     assert!(error.message.contains("line 1: header has the columns"), "{error}");
@@ -99,7 +81,7 @@ fn refuses_a_header_in_another_order() {
 fn reads_dates_only_in_a_stated_or_evident_order() {
     let column = Column::new("day", ScalarType::Date);
     let decode_first_date = |is_day_first, text: &str| {
-        let options = &CopyOptions { is_day_first, ..build_options(CopyFormat::Csv) };
+        let options = &CopyOptions { is_day_first, ..CopyOptions::new(CopyFormat::Csv) };
         let input = CopyInput {
             table_name: "docks",
             columns: vec![&column],
@@ -119,7 +101,7 @@ fn reads_dates_only_in_a_stated_or_evident_order() {
 
 #[test]
 fn reads_deletes_with_all_columns_or_only_the_key() {
-    let rows = decode_bytes(&build_options(CopyFormat::Csv), true, b"U,1,a\nD,1,a\nD,2\n");
+    let rows = decode_bytes(&CopyOptions::new(CopyFormat::Csv), true, b"U,1,a\nD,1,a\nD,2\n");
     let expected = [(build_row(1, Some("a")), 1), (build_row(1, None), -1), (build_row(2, None), -1)];
     assert_eq!(rows.unwrap(), expected);
 }
@@ -137,7 +119,7 @@ fn errors_name_the_line_the_column_and_the_cause() {
         (b"1,a\n2,b\r3,c\n", "line 2: line ending", "Quote"),
     ];
     for (input, expected_message, expected_hint) in cases {
-        let error = decode_bytes(&build_options(CopyFormat::Csv), false, input).unwrap_err();
+        let error = decode_bytes(&CopyOptions::new(CopyFormat::Csv), false, input).unwrap_err();
         assert!(error.message.contains(expected_message), "{error}");
         assert!(error.hint.as_deref().unwrap_or("").contains(expected_hint), "{error:?}");
     }
@@ -150,7 +132,7 @@ proptest! {
         escape in prop::sample::select(&b"\"\\"[..]),
         notes in prop::collection::vec(prop::option::of("[aN.ü,\"\\\\\t\r\n\x08]{0,5}"), 0..5),
     ) {
-        let options = CopyOptions { escape, ..build_options(format) };
+        let options = CopyOptions { escape, ..CopyOptions::new(format) };
         let rows: Vec<Row> =
             (0..).zip(&notes).map(|(id, note)| build_row(id, note.as_deref())).collect();
         let decoded = decode_bytes(&options, false, &encode_rows(&options, &rows)).unwrap();
@@ -166,7 +148,7 @@ proptest! {
             1..6,
         ),
     ) {
-        let options = build_options(format);
+        let options = CopyOptions::new(format);
         let mut bytes = encode_rows(&options, &[build_row(1, Some("ü,\t\"")), build_row(2, None)]);
         for (index, byte) in edits {
             *index.get_mut(&mut bytes) = byte;
