@@ -1,7 +1,7 @@
 //! Whether a node does its share of the work.
 //!
 //! A rolling restart waits for readiness before it stops the next node, and a load balancer sends
-//! sessions only to ready frontends. One slow view does not make its worker unready.
+//! sessions only to ready frontends. Neither one slow view nor a lagging input makes a worker unready.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,10 +10,11 @@ use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus};
 use tidemark_rpc::{ControlClient, NodeStatus, Role, RpcClient, Service};
 
 use super::{Monitor, PEER_TIMEOUT};
+use crate::lag::{self, Lag, LagCause};
 
 /// Longer than a coordinator election, during which reads continue.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(3);
-/// A worker that is further behind as a whole is not ready.
+/// A worker that is, as a whole, further behind its inputs is not ready.
 const MAX_WORKER_LAG_MS: u64 = 1000;
 
 impl Monitor {
@@ -69,7 +70,21 @@ fn check_worker(control: &ControlClient) -> Result<(), String> {
     }
     let published = control.get_published().timestamp;
     let lag_ms = summary.lagging_nodes.get(&node).map_or(0, |upper| published.saturating_sub(*upper));
-    require(lag_ms <= MAX_WORKER_LAG_MS, "catching up with the read timestamp")
+    let is_current = lag_ms <= MAX_WORKER_LAG_MS || lag_ms <= compute_input_lag_ms(control) + MAX_WORKER_LAG_MS;
+    require(is_current, "catching up with the read timestamp")
+}
+
+/// Returns the least lag that lagging inputs cause among this worker's views. It is 0 if the worker
+/// has no views, or if the inputs of one of them are current.
+fn compute_input_lag_ms(control: &ControlClient) -> u64 {
+    let (node, metadata) = (control.get_node_id(), control.get_metadata());
+    let lags = lag::find_lags(control, &metadata);
+    let local_views = metadata.placements.iter().filter(|(_, nodes)| nodes.contains(&node));
+    let input_lags = local_views.map(|(view, _)| match lags.get(view) {
+        Some(Lag { lag_ms, cause: LagCause::Input(_) }) => *lag_ms,
+        _ => 0,
+    });
+    input_lags.min().unwrap_or(0)
 }
 
 fn require(condition: bool, reason: &str) -> Result<(), String> {
