@@ -62,7 +62,7 @@ fn session_commands_are_parsed_without_a_catalog() {
             "SET transaction_isolation = 'bounded staleness 5s'",
             build_set("transaction_isolation", Some("bounded staleness 5s")),
         ),
-        ("SET SESSION search_path TO \"$user\", Public", build_set("search_path", Some("$user, public"))),
+        ("SET SESSION search_path TO \"$user\", Public", build_set("search_path", Some("\"$user\", public"))),
         ("SET TIME ZONE -8", build_set("timezone", Some("-8"))),
         ("RESET \"DateStyle\"", build_set("datestyle", None)),
         ("FETCH ALL c WITH (timeout = '1.5s')", build_fetch(None, Some(1500))),
