@@ -50,6 +50,26 @@ that and were the wrong guess for the same reason: each costs six packets. It no
 Asking only two of the three registers would save a third of those packets. It was not tried, because one slow
 coordinator would then delay reads instead of being masked.
 
+## The 4 ms tail: an inconclusive experiment
+
+Single-view reads miss their p99 target of 3 ms (4.7 to 5.4 ms in the runs above), and `SELECT 1` has nearly the same tail
+(4.1 to 4.9 ms). That is one scheduler tick at `HZ=250`, which suggested woken threads waiting for a running one. Six
+`host` runs of 12 s at aecd7fa tried to test that, and to check Nagle's algorithm on loopback, by changing the scheduling
+of the network and driver threads from outside. The VM was short of host CPU, and latency follows that wait in every run
+but one:
+
+| Variant | vCPU wait, s | Dashboard p99, ms | Single view p99 | `SELECT 1` p99 |
+|---|---|---|---|---|
+| No Nagle | 11 | 8.6 | 6.9 | 5.1 |
+| Nagle | 53 | 13.4 | 10.0 | 7.2 |
+| No Nagle, `SCHED_FIFO` | 86 | 153.6 | 119.3 | 5.7 |
+| No Nagle | 122 | 20.9 | 16.8 | 10.2 |
+| No Nagle, 100 µs slices | 169 | 45.6 | 36.1 | 11.7 |
+| Nagle | 245 | 69.6 | 56.8 | 30.1 |
+
+Quiet runs wait about 2 s. So neither the cost of Nagle's algorithm on loopback nor the effect of short slices is known.
+`SCHED_FIFO` was far worse for reads than its wait explains. No scheduling change was kept.
+
 ## Failover
 
 A paused worker closes no connection, and heartbeats take 5 s to notice it, so clients do not wait for a verdict. A peek
