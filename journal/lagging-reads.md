@@ -68,7 +68,9 @@ result is that the p99 is now below the delay itself.
 
 **Recomputation ran at the sessions' priority.** A profile of `lag-query` showed expression evaluation as the top function
 of the threads named `session`. The pool used `spawn_blocking` of the session runtime, whose threads compete equally with
-those that answer small queries. It now has its own threads at batch priority.
+those that answer small queries. It now has its own threads at batch priority. This showed no gain: the other dashboards' p99
+was 4.3x the undisturbed one before and 4.5x after, in one pair of runs each, the second on a noisier host. It stays because
+the workers' scans use the same priority. The main cause of this miss is not found.
 
 **Parked reads pin versions everywhere.** In `lag-pause` the other dashboards' p99 is 6 to 7 ms for the first 6 s, and
 10 to 14 ms from the tenth second on. In a scaled-down profile the workers' `maintenance` threads went from 230 to 1,879
