@@ -27,11 +27,20 @@ the long suite therefore prints too.
 | Writes stalled after a kill, pause or partition of an ingest worker | Aborts of cross-log prepares were only in the old leader's memory, so the new leader protected their reads until the 2 s deadline. The wrong guess was a timeout in the write client. Aborts are now logged. | 1,768 to 1,999 ms | 634 to 718 ms |
 | A worker that could send but not receive kept its views | Its heartbeats kept it up. A node that hears no feed now stops them. | The whole 7 s fault | 2,836 ms |
 | A partition of one coordinator follower stopped all writes | An artifact: a node dialed its own proxy from 127.0.0.1, which the proxy took for node 0. Nodes now bind their address for that too, and the proxy closes connections from outside its subnet. | The whole fault | 127 ms |
-| One ingest fault stalled the writes of all four logs | After three replacements of log replicas, one worker was the preferred leader of every log. The coordinator now balances the leaders. | 487 to 662 ms on the least affected log | Not measured |
+| One ingest fault stalled the writes of all four logs | After three replacements of log replicas, one worker was the preferred leader of every log. The coordinator now balances the leaders. | 487 to 662 ms on the least affected log | 124 ms |
 
 Outages of 70 s, which outlast the history kept for resumes, were run once each without a violation: a pause and a
 partition of an ingest worker and of a replicated compute worker, both unreplicated workers dead, a stale majority of
 coordinators, and the whole cluster down.
+
+## Read gaps under coordinator faults
+
+Without bulk writes, reads stalled for at most 37 ms under coordinator faults, and 28 ms without a fault. After the bulk
+feed was added, the same measurement gave up to 132 ms, and 90 ms without a fault, which misses the target of 50 ms.
+The feed stayed in the default workload, and `--no-bulk-writes` was added to attribute the gap. On one machine and
+commit, the longest read gap without a fault was 77 ms with the feed and 21 ms without it, in one run each at load
+averages of about 30 and 20. Which step of a 3 MiB transaction delays reads, in the server or in the harness's
+proxies, is not known.
 
 ## Errors of the tests themselves
 
