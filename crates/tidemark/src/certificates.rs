@@ -32,7 +32,7 @@ pub fn create_certificates(CertificateOptions { directory, hosts }: &Certificate
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.distinguished_name.push(DnType::CommonName, "Tidemark deployment authority");
     authority.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
-    let authority_key = KeyPair::generate()?;
+    let authority_key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     write_new_file(&directory.join("ca.crt"), &authority.self_signed(&authority_key)?.pem())?;
     let issuer = Issuer::new(authority, authority_key);
 
@@ -43,7 +43,7 @@ pub fn create_certificates(CertificateOptions { directory, hosts }: &Certificate
         parameters.distinguished_name.push(DnType::CommonName, format!("Tidemark {name}"));
         parameters.extended_key_usages = usages;
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         write_new_file(&directory.join(format!("{name}.crt")), &parameters.signed_by(&key, &issuer)?.pem())?;
         write_new_file(&directory.join(format!("{name}.key")), &key.serialize_pem())?;
     }

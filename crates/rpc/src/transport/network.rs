@@ -19,6 +19,8 @@ use super::{Message, NodeCredentials, Receiver, RpcError, Sender, Service};
 
 const PROTOCOL_VERSION: u32 = 1;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Further connections are closed at once. Otherwise, in a storm, every handshake would time out.
+pub(super) const MAX_CONCURRENT_HANDSHAKES: usize = 256;
 const ACCEPT_BACKLOG: usize = 4096;
 
 /// The settings of a node's port.
@@ -230,6 +232,7 @@ impl NetworkState {
 }
 
 async fn accept_connections(listener: TcpListener, state: Weak<NetworkState>) {
+    let handshakes = Arc::new(tokio::sync::Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
     loop {
         let (stream, peer) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -239,10 +242,11 @@ async fn accept_connections(listener: TcpListener, state: Weak<NetworkState>) {
                 continue;
             }
         };
-        let Some(state) = state.upgrade() else {
+        let (Some(state), Ok(permit)) = (state.upgrade(), handshakes.clone().try_acquire_owned()) else {
             continue;
         };
         tokio::spawn(async move {
+            let _permit = permit;
             let handshake = state.accept_connection(stream);
             if let Ok(Err(error)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
                 tracing::debug!(%peer, "handshake failed: {error:#}");

@@ -76,3 +76,19 @@ async fn a_client_fails_pending_calls_and_reconnects() {
     let (first, second) = tokio::join!(client.call(3), client.call(4));
     assert_eq!((first.unwrap(), second.unwrap()), (6, 8));
 }
+
+#[tokio::test]
+async fn handshakes_past_the_limit_are_refused_until_others_end() {
+    let (server, client) = (bind_network("a", "d").await, bind_network("b", "d").await);
+    let _listener = server.listen::<(), ()>(Service::Peek);
+    let connect = || client.connect::<(), ()>(server.get_address(), Service::Peek);
+    let silent = (0..network::MAX_CONCURRENT_HANDSHAKES).map(|_| std::net::TcpStream::connect(server.get_address()));
+    let silent: Vec<_> = silent.map(Result::unwrap).collect();
+    assert!(connect().await.is_err());
+    drop(silent);
+    let mut attempt_count = 0;
+    while connect().await.is_err() {
+        attempt_count += 1;
+        assert!(attempt_count < 10_000, "the port stays closed");
+    }
+}

@@ -13,7 +13,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 /// Returns the cryptography of all TLS connections, those of SQL clients included.
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
 pub fn create_crypto_provider() -> Arc<tokio_rustls::rustls::crypto::CryptoProvider> {
-    Arc::new(tokio_rustls::rustls::crypto::ring::default_provider())
+    let mut provider = tokio_rustls::rustls::crypto::ring::default_provider();
+    // The default, P-384, is slow enough that the handshakes of a thousand nodes overload a coordinator.
+    provider.kx_groups.sort_by_key(|group| group.name() != tokio_rustls::rustls::NamedGroup::X25519);
+    Arc::new(provider)
 }
 
 /// The certificate with which a node proves that it belongs to a deployment, and the authority that
