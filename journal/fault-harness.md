@@ -48,3 +48,9 @@ proxies, is not known.
 - The check that sinces advance passed on an empty result. It now requires a row for each collection.
 - The test for leaked holds counted every hold older than 500 ms, but a frontend's standing hold is always about 660 ms
   old. It now requires that no hold remains at or below the timestamp of the last disconnect.
+
+## Final pass
+
+At `520ad53`: 1,157 faults over 21 seeds and 37 on separate machines, without a violation. `planted` found seven bugs as
+wrong answers. `stale-disk-vote`, found as a wrong answer at `1bf9406`, this time left the coordinators unable to serve,
+which the checker reported as a violation of availability and `planted` rejected. It was not run again.

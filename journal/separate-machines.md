@@ -19,7 +19,7 @@ workers), so 6 ms pass before any queueing.
 | 13 frontends with one session thread, Nagle's algorithm on peek and oracle connections | 12,000 reads/s | p50 17 ms, p99 101 ms |
 | The same | 25,000 reads/s | Sustained; p50 27 ms, p99 114 ms |
 | And `--pace-limit 60ms` | Full without subscribers | Reads sustained; write p99 5.3 s |
-| And `--tick 20ms --pace-limit 80ms`, 780 writers | Full | Reads sustained, 1.43 M changes/s; one log behind by 40 s |
+| And `--tick 20ms --pace-limit 80ms`, 780 writers | Full | Reads sustained, 1.43 M changes/s; some writers behind by 40 s |
 | Without the two ingest and two frontend machines that lost a third or more of their CPU | Full | See `docs/benchmarks.md` |
 
 The step from 8 to 13 frontends and the coalescing were not measured apart. The frontends alone would explain 18,500
@@ -39,3 +39,12 @@ reads/s of the 25,000.
 ## Open
 
 A log whose leader is slow but alive keeps that leader, and its writers fall behind. `tidemark drain` moves it by hand.
+
+## 1,800 nodes: a handshake storm
+
+When 1,684 workers started within 20 s, the coordinator leader went to 100 % of its one thread and stayed there, and lost
+its leadership. I guessed placement, which is quadratic in views and workers. The profile showed 80 % in P-384
+arithmetic: the TLS libraries default to that curve for both keys and key exchange. Every handshake passed its 2 s
+timeout in the queue and was retried after 50 ms, so none completed. With eight threads all 1,815 nodes were up within 20 s,
+and that is how the run was made. Since then certificates use P-256, X25519 is preferred, and a node closes connections
+past 256 concurrent handshakes. The gain of those three changes was not measured.
