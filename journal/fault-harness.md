@@ -39,8 +39,10 @@ Without bulk writes, reads stalled for at most 37 ms under coordinator faults, a
 feed was added, the same measurement gave up to 132 ms, and 90 ms without a fault, which misses the target of 50 ms.
 The feed stayed in the default workload, and `--no-bulk-writes` was added to attribute the gap. On one machine and
 commit, the longest read gap without a fault was 77 ms with the feed and 21 ms without it, in one run each at load
-averages of about 30 and 20. Which step of a 3 MiB transaction delays reads, in the server or in the harness's
-proxies, is not known.
+averages of about 30 and 20. The cause is the pace limit: such a transaction needs about 100 ms to reach the views, and is
+published after 25. Without proxies or faults, alternating 12 s runs gave longest read gaps of 80 and 76 ms at 25 ms, and
+14 and 11 ms at 200 ms, while the least affected writer's gap grew from 45 ms to 101 and 106 ms. The default stays, because
+the higher limit would let one large transaction or one newly lagging view break the 50 ms target of every writer.
 
 ## Errors of the tests themselves
 
