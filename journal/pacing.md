@@ -19,9 +19,10 @@ commits that landed in the four minutes between them.
 | Write acknowledgment p99 | 243, 150, 82 ms | 50, 45, 46 ms |
 | Ingest cores | 5.4, 5.1, 5.0 | 2.9, 2.9, 2.9 |
 
-I expected pacing to cost writers about 10 ms at the median, and it cost nothing visible. The two commits also differ
-by a filter index in the stream fan-out, which explains the ingest cores and part of the write tail, so this table
-does not isolate pacing on the write side. `docs/benchmarks.md` has the comparison on one commit.
+I first read this as a gain of five times from pacing, at no cost to writers. That was wrong. The two commits also differ
+by a filter index in the stream fan-out, which took the ingest workers out of overload. On one commit, `9ceb37f`, in runs
+without the burst of writes, pacing lowers the dashboards' p99 from 9.5 to 10.9 ms to 6.4 to 8.8 ms, and raises the writes'
+p99 from 20 to 23 ms to 33 to 39 ms. It stays on, because only then do both meet their targets with a margin.
 
 ## Details that matter
 
