@@ -68,11 +68,6 @@ impl QuorumRound {
         Self { replies: vec![None; register_count], target: None }
     }
 
-    /// Returns the value that is being written back, once a majority has replied.
-    pub fn get_target(&self) -> Option<OracleValue> {
-        self.target
-    }
-
     /// Records that register `index` held `value`.
     pub fn record_reply(&mut self, index: usize, value: OracleValue) -> QuorumStep {
         self.replies[index] = self.replies[index].max(Some(value));
