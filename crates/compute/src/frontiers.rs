@@ -4,18 +4,20 @@
 //! switch lies between a step and the publication that waits for it.
 
 use parking_lot::Mutex;
+use tidemark_dataplane::PartitionHost;
 use tidemark_rpc::ControlClient;
 use tidemark_timeline::WorkerFrontiers;
 
 /// The frontiers of one worker, shared by its views.
 pub(crate) struct FrontierReporter {
     control: ControlClient,
+    host: PartitionHost,
     frontiers: Mutex<WorkerFrontiers>,
 }
 
 impl FrontierReporter {
-    pub fn new(control: ControlClient) -> Self {
-        Self { control, frontiers: Mutex::default() }
+    pub fn new(control: ControlClient, host: PartitionHost) -> Self {
+        Self { control, host, frontiers: Mutex::default() }
     }
 
     /// Applies `update` and sends the report that it makes due. The lock orders the reports.
@@ -23,6 +25,7 @@ impl FrontierReporter {
         let mut frontiers = self.frontiers.lock();
         update(&mut frontiers);
         if let Some(report) = frontiers.take_report() {
+            self.host.flush_streams();
             self.control.report_frontiers(report);
         }
     }

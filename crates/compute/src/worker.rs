@@ -88,12 +88,13 @@ impl Placements {
 
 pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::Result<()> {
     let control = context.control.clone();
+    let host = PartitionHost::start(&context, config.host.clone())?;
     let worker = Arc::new(Worker {
-        host: PartitionHost::start(&context, config.host.clone())?,
+        host: host.clone(),
         streams: StreamClient::new(&context),
         introspection: IntrospectionClient::new(&context),
         scheduler: Scheduler::new(&config.scheduler, tokio::runtime::Handle::current()),
-        reporter: FrontierReporter::new(control.clone()),
+        reporter: FrontierReporter::new(control.clone(), host),
         hydrating_views: watch::Sender::new(()),
         restoration_slots: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
         step_histogram: metrics::histogram!("tidemark_view_step_seconds"),

@@ -30,6 +30,8 @@ pub struct PartitionStatus {
     pub live_bytes: usize,
     /// The bytes of superseded versions and of the changelog.
     pub history_bytes: usize,
+    /// The size of the changes of the last second before the upper.
+    pub change_bytes_per_second: usize,
 }
 
 /// Asks workers for the state of their partitions.
@@ -48,10 +50,15 @@ impl IntrospectionClient {
 
     /// Returns the replicas of all workers that answer within 250 ms.
     pub async fn fetch_statuses(&self) -> Vec<PartitionStatus> {
+        self.fetch_node_statuses(|_| true).await
+    }
+
+    /// Like [`IntrospectionClient::fetch_statuses`], for the workers that satisfy `is_selected`.
+    pub(crate) async fn fetch_node_statuses(&self, is_selected: impl Fn(NodeId) -> bool) -> Vec<PartitionStatus> {
         let metadata = self.cluster.get_metadata();
         let workers = metadata.list_nodes(Role::Ingest).chain(metadata.list_nodes(Role::Compute));
         let mut calls = Vec::new();
-        for worker in workers.filter(|worker| worker.status == NodeStatus::Up) {
+        for worker in workers.filter(|worker| worker.status == NodeStatus::Up && is_selected(worker.id)) {
             calls.push(self.fetch_worker_statuses(worker));
         }
         futures::future::join_all(calls).await.into_iter().flatten().flatten().collect()

@@ -1,7 +1,8 @@
 //! Peeks and update streams: both ends of each protocol.
 //!
 //! A worker registers its partitions with a [`PartitionHost`]. Other nodes read them at one timestamp
-//! with a [`PeekClient`], and follow their changes with a [`StreamClient`].
+//! with a [`PeekClient`], follow their changes with a [`StreamClient`], and keep copies of the popular
+//! ones in a [`PartitionCache`].
 //!
 //! # Invariant
 //!
@@ -9,6 +10,7 @@
 //! every replica gives the same answer or none. Clients are therefore free to choose, retry and switch
 //! replicas on stale metadata and on timeouts; a bad choice costs time and nothing else.
 
+mod cache;
 mod cluster;
 mod host;
 mod introspection;
@@ -16,6 +18,7 @@ mod link;
 mod peek;
 mod stream;
 
+pub use cache::{CacheConfig, PartitionCache};
 pub use cluster::ClusterView;
 pub use host::{HostConfig, HostedPartition, PartitionHost};
 pub use introspection::{IntrospectionClient, PartitionStatus};

@@ -39,4 +39,7 @@ pub struct Config {
     /// The most memory that one query, or the snapshot of one subscription, may use for rows.
     #[arg(long, default_value_t = 1 << 30)]
     pub max_result_bytes: usize,
+    /// The limits of the partition cache.
+    #[command(flatten)]
+    pub cache: tidemark_dataplane::CacheConfig,
 }

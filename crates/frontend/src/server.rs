@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use socket2::{SockRef, TcpKeepalive};
-use tidemark_dataplane::{IntrospectionClient, PeekClient, StreamClient};
+use tidemark_dataplane::{IntrospectionClient, PartitionCache, PeekClient, StreamClient};
 use tidemark_query::ClusterSource;
 use tidemark_rpc::write::WriteClient;
-use tidemark_rpc::{NodeContext, ReadCoordinator};
+use tidemark_rpc::{NodeContext, ReadCoordinator, ThreadPriority};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -29,6 +29,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A client that vanishes is detected after this idle time and three unanswered probes.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// A worker gathers the changes for subscribers for at most this long.
+const SUBSCRIPTION_WRITE_DELAY: Duration = Duration::from_millis(4);
 
 /// The state that all sessions of a frontend share.
 pub struct Frontend {
@@ -36,6 +38,7 @@ pub struct Frontend {
     pub node: NodeContext,
     pub node_runtime: Handle,
     pub background_runtime: OwnedRuntime,
+    _cache_runtime: OwnedRuntime,
     pub security: Security,
     pub sessions: Arc<SessionRegistry>,
     pub statements: StatementCache,
@@ -58,19 +61,25 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         bind_listener(config.sql_listen).with_context(|| format!("cannot listen on {}", config.sql_listen))?;
     let node_runtime = Handle::current();
     let worker_count = node_runtime.metrics().num_workers();
-    let background_runtime = OwnedRuntime::start_background(worker_count, config.subscription_priority)?;
+    let background_runtime = OwnedRuntime::start_pool("background", worker_count, config.subscription_priority)?;
     let streams = {
         let _context = background_runtime.handle.enter();
-        StreamClient::new(&node)
+        StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY)
+    };
+    let cache_runtime = OwnedRuntime::start_pool("cache", worker_count, ThreadPriority::Normal)?;
+    let cache = {
+        let _context = cache_runtime.handle.enter();
+        PartitionCache::start(&node, config.cache)
     };
     let frontend = Arc::new(Frontend {
         node_runtime,
         background_runtime,
+        _cache_runtime: cache_runtime,
         security,
         sessions: SessionRegistry::start(&node),
         statements: StatementCache::default(),
         reads: ReadCoordinator::start(&node.network, &node.control),
-        source: ClusterSource::new(PeekClient::new(&node), node.control.clone()),
+        source: ClusterSource::new(PeekClient::new(&node), cache, node.control.clone()),
         streams,
         workers: IntrospectionClient::new(&node),
         writes: WriteClient::new(node.network.clone(), node.control.clone()),

@@ -5,6 +5,7 @@
 //! | One [`SessionThread`] per session | Reading requests, and queries with small results |
 //! | The node's runtime | Handshakes, writes, DDL, introspection and large requests |
 //! | The background runtime, at a lower priority | Subscriptions and large results |
+//! | The cache runtime | The changes of cached partitions, which must be applied before they are published |
 //!
 //! A session thread has its own connections to the oracle and the workers, so a short read stays on
 //! one core from its request to its response. Nothing may compute for long there: before other work,
@@ -45,11 +46,11 @@ pub struct OwnedRuntime {
 }
 
 impl OwnedRuntime {
-    /// Starts `thread_count` threads with `priority`.
-    pub fn start_background(thread_count: usize, priority: ThreadPriority) -> std::io::Result<Self> {
+    /// Starts `thread_count` threads called `name` with `priority`.
+    pub fn start_pool(name: &str, thread_count: usize, priority: ThreadPriority) -> std::io::Result<Self> {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(thread_count).on_thread_start(move || priority.apply_to_current_thread());
-        Self::start(builder, "background")
+        Self::start(builder, name)
     }
 
     fn start(mut builder: Builder, name: &str) -> std::io::Result<Self> {

@@ -17,6 +17,11 @@ impl Changelog {
         self.byte_count
     }
 
+    pub fn count_bytes_after(&self, after: Timestamp) -> usize {
+        let later_batches = self.batches.iter().rev().take_while(|(timestamp, ..)| *timestamp > after);
+        later_batches.map(|(_, byte_count, _)| byte_count).sum()
+    }
+
     pub fn push_back(&mut self, batch: Arc<UpdateBatch>) {
         self.byte_count += batch.get_byte_size();
         self.batches.push_back((batch.timestamp, batch.get_byte_size(), batch));

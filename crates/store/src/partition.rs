@@ -153,6 +153,12 @@ impl Partition {
         }
     }
 
+    /// Returns the rate of changes in the `window_ms` before the upper, as far as the changelog has them.
+    pub fn get_change_bytes_per_second(&self, window_ms: u64) -> usize {
+        let after = self.get_upper().saturating_sub(window_ms + 1);
+        self.state.read().changelog.count_bytes_after(after) * 1000 / window_ms as usize
+    }
+
     fn begin_write(&self, timestamp: Timestamp) -> RwLockWriteGuard<'_, State> {
         let mut state = self.state.write();
         let lower = state.written_timestamp.max(self.get_upper());

@@ -160,6 +160,9 @@ pub async fn run_workload(
 
     let mut readers = JoinSet::new();
     readers::spawn_readers(&run, options, sessions, &mut readers);
+    // Generating batches and parsing streams must not delay the readers' sends and receives.
+    let bulk_runtime = BulkRuntime::start()?;
+    let bulk_context = bulk_runtime.enter();
     let own_writers = options.list_share(profile.writers as usize).map(|writer| writer as u64);
     let writers: JoinSet<_> =
         own_writers.map(|id| writers::run_writer(run.clone(), id, offsets.get(&id).copied().unwrap_or(0))).collect();
@@ -168,6 +171,7 @@ pub async fn run_workload(
         own_subscribers.map(|(rank, index)| subscribers::run_subscriber(run.clone(), index, rank)).collect();
 
     let scenario = tokio::spawn(scenarios::run_scenario(run.clone()));
+    drop(bulk_context);
     tokio::spawn(sample_memory(run.clone()));
     let progress = tokio::spawn(print_progress(run.clone()));
     tokio::time::sleep_until(run.measured.start.into()).await;
@@ -186,6 +190,27 @@ pub async fn run_workload(
     record.usage = usage;
     writers::save_offsets(&run.workload, &record).await?;
     Ok(record)
+}
+
+/// The threads of the writers, the subscribers and the scenario. It may be dropped inside a task.
+struct BulkRuntime(Option<tokio::runtime::Runtime>);
+
+impl BulkRuntime {
+    fn start() -> std::io::Result<Self> {
+        let thread_count = std::thread::available_parallelism()?.get().div_ceil(4);
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(thread_count).thread_name("driver-bulk").enable_all().build().map(Some).map(Self)
+    }
+
+    fn enter(&self) -> Option<tokio::runtime::EnterGuard<'_>> {
+        self.0.as_ref().map(tokio::runtime::Runtime::enter)
+    }
+}
+
+impl Drop for BulkRuntime {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
+    }
 }
 
 async fn sample_memory(run: Arc<Run>) {

@@ -14,7 +14,7 @@ use arc_swap::ArcSwap;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch};
-use tidemark_rpc::{Connection, Listener, Message, Service, batch_writes, serve_requests};
+use tidemark_rpc::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Partition};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
@@ -23,6 +23,7 @@ pub(crate) use replica::{Refusal, Replica, StreamHold};
 pub(crate) use scan_pool::{ScanPool, Urgency};
 
 use self::old_reads::OldReads;
+use crate::stream::StreamResponse;
 use crate::{ClusterView, PartitionStatus, peek, stream};
 
 /// A request for an unknown partition waits this long for it, because a client can learn of a
@@ -58,6 +59,8 @@ pub(crate) struct HostState {
     pub scan_pool: ScanPool,
     pub parking_slots: Arc<Semaphore>,
     pub old_reads: OldReads,
+    /// The stream connections whose writes wait for [`PartitionHost::flush_streams`] or for their delay.
+    pub delayed_connections: Mutex<Vec<Weak<Sender<StreamResponse>>>>,
     /// Why a partition that is placed here is not registered, for as long as the error is referenced.
     failures: Mutex<HashMap<PartitionId, Weak<SqlError>>>,
     has_registered: Notify,
@@ -106,6 +109,7 @@ impl PartitionHost {
             scan_pool: ScanPool::start(config.scan_threads)?,
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
             old_reads: OldReads::default(),
+            delayed_connections: Mutex::default(),
             failures: Mutex::default(),
             has_registered: Notify::new(),
             is_over_budget: AtomicBool::new(false),
@@ -176,6 +180,13 @@ impl PartitionHost {
     /// Returns whether the history that cannot be revoked exceeds the budget, so that writes must slow.
     pub fn is_history_over_budget(&self) -> bool {
         self.state.is_over_budget.load(Ordering::Relaxed)
+    }
+
+    /// Ends the write delay of the streams. Call it before reporting an upper, so that their consumers have
+    /// a timestamp when it is published.
+    pub fn flush_streams(&self) {
+        let mut connections = self.state.delayed_connections.lock();
+        batch_writes(move || connections.retain(|sender| sender.upgrade().inspect(|sender| sender.flush()).is_some()));
     }
 
     /// Returns the state of every registered partition.

@@ -201,6 +201,7 @@ impl Replica {
             row_count: stats.row_count,
             live_bytes: stats.live_bytes,
             history_bytes: stats.get_history_bytes(),
+            change_bytes_per_second: self.store.get_change_bytes_per_second(1000),
         }
     }
 }

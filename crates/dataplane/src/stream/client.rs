@@ -21,6 +21,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 struct ClientState {
     cluster: ClusterView,
     links: LinkPool<StreamRoute>,
+    write_delay: Duration,
     next_stream_id: AtomicU64,
     consumers: Mutex<Vec<Weak<Consumer>>>,
 }
@@ -28,7 +29,7 @@ struct ClientState {
 impl ClientState {
     fn check_consumers(&self, consumers: &[Arc<Consumer>]) {
         let context = CheckContext {
-            node_id: self.cluster.node_id,
+            write_delay: self.write_delay,
             links: &self.links,
             next_stream_id: &self.next_stream_id,
             metadata: self.cluster.get_metadata(),
@@ -65,10 +66,21 @@ pub struct StreamClient(Arc<ClientState>);
 impl StreamClient {
     /// Creates a client whose connections run on the current runtime.
     pub fn new(cluster: impl Into<ClusterView>) -> Self {
+        Self::with_write_delay(cluster, Duration::ZERO)
+    }
+
+    /// Creates a client for consumers that use a timestamp only once it is published. The views of a worker
+    /// finish a cut at different times, and it gathers their messages for up to `write_delay`.
+    pub fn with_write_delay(cluster: impl Into<ClusterView>, write_delay: Duration) -> Self {
         let cluster = cluster.into();
         let links = LinkPool::new(&cluster, Service::Stream);
-        let state =
-            Arc::new(ClientState { cluster, links, next_stream_id: AtomicU64::new(0), consumers: Mutex::default() });
+        let state = Arc::new(ClientState {
+            cluster,
+            links,
+            write_delay,
+            next_stream_id: AtomicU64::new(0),
+            consumers: Mutex::default(),
+        });
         tokio::spawn(supervise_streams(Arc::downgrade(&state)));
         Self(state)
     }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_repr::{NodeId, Timestamp, UpdateBatch};
-use tidemark_rpc::control::{Metadata, Role};
+use tidemark_rpc::control::Metadata;
 use tidemark_timeline::FrontierSummary;
 
 use super::merger::Merger;
@@ -30,7 +31,7 @@ const SWITCH_LAG_MS: u64 = 200;
 
 /// What the checks of all consumers share in one round.
 pub(super) struct CheckContext<'a> {
-    pub node_id: NodeId,
+    pub write_delay: Duration,
     pub links: &'a LinkPool<StreamRoute>,
     pub next_stream_id: &'a AtomicU64,
     pub metadata: Arc<Metadata>,
@@ -235,8 +236,8 @@ impl ConsumerState {
         self.merger.discard_partial_snapshot(index);
         let (source, start) = (self.sources[index].description.clone(), self.merger.get_resume_point(index));
         let route = StreamRoute { consumer: consumer.clone(), index };
-        if context.metadata.get_node(context.node_id).is_some_and(|node| node.role == Role::Frontend) {
-            link.send(&StreamRequest::AllowDelay);
+        if !context.write_delay.is_zero() {
+            link.send(&StreamRequest::AllowDelay { delay: context.write_delay });
         }
         let is_open = link.open_route(id, route, &StreamRequest::Open { id, source, start, credit_bytes }).is_ok();
         self.sources[index].attempt =

@@ -17,6 +17,7 @@ mod server;
 mod transformer;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -136,8 +137,11 @@ pub(crate) enum StreamRequest {
         start: StreamStart,
         credit_bytes: i64,
     },
-    /// The consumers of this connection can deliver nothing before it is published, so writes may wait.
-    AllowDelay,
+    /// The consumers of this connection need nothing before it is published, so writes may wait for
+    /// `delay`, or until the worker reports its upper.
+    AllowDelay {
+        delay: Duration,
+    },
     Grant {
         id: u64,
         credit_bytes: i64,

@@ -27,9 +27,6 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// Less input than this is transformed on the network thread.
 const INLINE_BYTES: usize = 32 << 10;
 
-/// The views of a worker finish a cut at different times; this delay gathers their messages.
-const SUBSCRIBER_WRITE_DELAY: Duration = Duration::from_millis(4);
-
 /// How long a stream that the fan-out has evicted is served by its task.
 const EVICTION_DURATION: Duration = Duration::from_secs(10);
 /// A larger message would not fit a frame, and so close the connection of other streams.
@@ -73,7 +70,11 @@ pub(crate) async fn serve_connection(
                 });
                 streams.insert(id, StreamGuard { stream, task: task.abort_handle() });
             }
-            StreamRequest::AllowDelay => sender.set_write_delay(SUBSCRIBER_WRITE_DELAY),
+            StreamRequest::AllowDelay { delay } => {
+                if sender.replace_write_delay(delay).is_zero() {
+                    host.delayed_connections.lock().push(Arc::downgrade(&sender));
+                }
+            }
             StreamRequest::Grant { id, credit_bytes } => {
                 if let Some(StreamGuard { stream, .. }) = streams.get(&id) {
                     stream.credit_bytes.fetch_add(credit_bytes, Ordering::AcqRel);

@@ -1,5 +1,7 @@
 //! The read source of a frontend, with the four steps for a strict read of a lagging view.
 //!
+//! A peek that the frontend's [`PartitionCache`] cannot answer goes to the workers:
+//!
 //! 1. If no base table changed since the view's upper, the peek says so, and the worker answers from
 //!    its latest complete time.
 //! 2. Otherwise the peek client sends it to a replica that has passed the timestamp.
@@ -21,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
-use tidemark_dataplane::{Peek, PeekCall, PeekClient};
+use tidemark_dataplane::{PartitionCache, Peek, PeekCall, PeekClient};
 use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
 use tidemark_rpc::control::Metadata;
 use tidemark_rpc::{ControlClient, Cut};
@@ -54,6 +56,7 @@ pub struct ClusterSource {
 }
 
 struct SourceState {
+    cache: PartitionCache,
     control: ControlClient,
     changes: RwLock<ChangeTracker>,
     /// The base tables of views that have lagged, or `None` for those with a temporal filter.
@@ -115,10 +118,11 @@ impl Drop for ReportingCall<'_> {
 
 impl ClusterSource {
     /// Creates the source, and starts a task on the current runtime that follows the cuts.
-    pub fn new(peeks: PeekClient, control: ControlClient) -> Self {
+    pub fn new(peeks: PeekClient, cache: PartitionCache, control: ControlClient) -> Self {
         let cuts = control.subscribe_cuts();
         let (changes, base_tables, delays) = Default::default();
-        let state = Arc::new(SourceState { control, changes, base_tables, recomputer: Recomputer::new(), delays });
+        let state =
+            Arc::new(SourceState { cache, control, changes, base_tables, recomputer: Recomputer::new(), delays });
         tokio::spawn(follow_cuts(Arc::downgrade(&state), cuts));
         Self { peeks, state }
     }
@@ -168,7 +172,7 @@ impl ClusterSource {
             let (peeks, rebuild_peeks) =
                 (others.iter().map(|keyed| keyed.peek.clone()).collect(), || Some(others.clone()));
             let (mut batches, answers) =
-                try_join(self.peek_all(context, peeks, &rebuild_peeks), try_join_all(answers)).await?;
+                try_join(self.peek_workers(context, peeks, &rebuild_peeks), try_join_all(answers)).await?;
             indexes.into_iter().zip(answers).for_each(|(index, batch)| batches.insert(index, batch));
             Ok(batches)
         }))
@@ -229,6 +233,28 @@ impl ClusterSource {
 
 impl ReadSource for ClusterSource {
     async fn peek_all(
+        &self,
+        context: &StatementContext<'_>,
+        peeks: Vec<Peek>,
+        rebuild_peeks: RebuildPeeks<'_>,
+    ) -> SqlResult<Vec<RowBatch>> {
+        let cached = self.state.cache.answer_peeks(context.timestamp, &peeks);
+        let mut fetched = Vec::new().into_iter();
+        if cached.iter().any(Option::is_none) {
+            let rebuild_misses = || Some(select_misses(rebuild_peeks()?, &cached));
+            fetched = self.peek_workers(context, select_misses(peeks, &cached), &rebuild_misses).await?.into_iter();
+        }
+        Ok(cached.into_iter().filter_map(|answer| answer.or_else(|| fetched.next())).collect())
+    }
+}
+
+/// Returns the `peeks` that have no answer in `cached`.
+fn select_misses<T>(peeks: Vec<T>, cached: &[Option<RowBatch>]) -> Vec<T> {
+    peeks.into_iter().zip(cached).filter(|(_, answer)| answer.is_none()).map(|(peek, _)| peek).collect()
+}
+
+impl ClusterSource {
+    async fn peek_workers(
         &self,
         context: &StatementContext<'_>,
         mut peeks: Vec<Peek>,

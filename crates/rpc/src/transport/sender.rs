@@ -24,7 +24,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A write buffer above this capacity is freed when its connection is idle.
 const RETAINED_BUFFER_BYTES: usize = 1 << 18;
 
-/// This much queued data is written without waiting for [`Sender::set_write_delay`].
+/// This much queued data is written without waiting for [`Sender::replace_write_delay`].
 const MAX_DELAYED_BYTES: usize = 1 << 16;
 
 struct Writer {
@@ -190,6 +190,13 @@ impl Outbox {
         Ok(())
     }
 
+    /// Makes the current [`batch_writes`] write this connection, whose `queue` the caller has locked.
+    fn add_to_batch(self: &Arc<Self>, queue: &mut Queue) {
+        if !std::mem::replace(&mut queue.is_batched, true) {
+            BATCH.with_borrow_mut(|batch| batch.iter_mut().for_each(|batch| batch.push(self.clone())));
+        }
+    }
+
     /// Writes the queued frames on the calling thread, and leaves to the task what would block.
     fn write_batch(&self) {
         let mut queue = self.queue.lock();
@@ -347,9 +354,7 @@ impl<T: Serialize> Sender<T> {
             return Err(RpcError::NotSent(format!("{queued_bytes} bytes are queued; the limit is {MAX_FRAME_BYTES}")));
         }
         if queue.write_delay.is_zero() && BATCH.with_borrow(Option::is_some) {
-            if !std::mem::replace(&mut queue.is_batched, true) {
-                BATCH.with_borrow_mut(|batch| batch.iter_mut().for_each(|batch| batch.push(outbox.clone())));
-            }
+            outbox.add_to_batch(&mut queue);
         } else if !std::mem::replace(&mut queue.is_task_notified, true) {
             drop(queue);
             outbox.has_data.notify_one();
@@ -358,9 +363,14 @@ impl<T: Serialize> Sender<T> {
     }
 
     /// Makes an idle connection wait for `delay` before it writes, so that more messages share a system
-    /// call. It suits messages that are not urgent.
-    pub fn set_write_delay(&self, delay: Duration) {
-        self.0.0.queue.lock().write_delay = delay;
+    /// call. It suits messages that are not urgent. Returns the previous delay.
+    pub fn replace_write_delay(&self, delay: Duration) -> Duration {
+        std::mem::replace(&mut self.0.0.queue.lock().write_delay, delay)
+    }
+
+    /// Writes the queued messages at the end of the current [`batch_writes`], without the write delay.
+    pub fn flush(&self) {
+        batch_writes(|| self.0.0.add_to_batch(&mut self.0.0.queue.lock()));
     }
 
     /// Returns the number of bytes that the socket has not accepted yet.

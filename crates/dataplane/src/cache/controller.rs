@@ -1,0 +1,249 @@
+//! Admits and evicts the copies of a [`PartitionCache`](super::PartitionCache), and keeps them current.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use hashbrown::{HashMap, HashSet};
+use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_rpc::control::Metadata;
+use tidemark_store::{Partition, Retention};
+use tokio::task::JoinHandle;
+
+use super::policy::{Candidate, compute_gain, get_partition_limit_bytes, select_partitions};
+use super::{CacheConfig, Entries, Entry};
+use crate::{ClusterView, IntrospectionClient, PartitionStatus, StreamClient, StreamSource, StreamStart, UpdateStream};
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// The weight of the latest round in the moving averages of rates.
+const RATE_WEIGHT: f64 = 0.2;
+/// A rate that is not measured counts as this fraction of its average in each round.
+const STALE_RATE_FACTOR: f64 = 0.95;
+/// A partition that was evicted, or exceeded a limit, is considered again after this long.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval doubles with each refusal or eviction, up to this.
+const MAX_RECHECK_INTERVAL: Duration = Duration::from_secs(32);
+/// The snapshots that one round requests have about this size together, which spreads the load of admission.
+const ADMISSION_BYTES_PER_ROUND: usize = 16 << 20;
+/// A copy stays readable this far behind the published timestamp. Older transactions read from the workers.
+const HISTORY_MS: Timestamp = 100;
+/// A copy is compacted whenever its upper has advanced by this much.
+const COMPACTION_INTERVAL_MS: Timestamp = 50;
+/// A worker gathers the changes of its views for this long, unless it completes the timestamp earlier.
+const WRITE_DELAY: Duration = Duration::from_millis(1);
+
+/// A copy with the task that fills it.
+struct CachedPartition {
+    store: Arc<Partition>,
+    task: JoinHandle<()>,
+    /// The worker's size at admission, which stands in until the snapshot is loaded.
+    initial_bytes: usize,
+}
+
+impl Drop for CachedPartition {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct PartitionState {
+    entry: Entry,
+    lookups_per_second: f64,
+    /// Without a copy, this is the worker's latest figure. It decays, so that it is checked again.
+    change_bytes_per_second: f64,
+    cached: Option<CachedPartition>,
+    next_check_at: Instant,
+    recheck_interval: Duration,
+}
+
+impl PartitionState {
+    fn new(key_columns: &[usize]) -> Self {
+        Self {
+            entry: Entry { key_columns: key_columns.into(), lookup_count: Arc::default(), store: None },
+            lookups_per_second: 0.0,
+            change_bytes_per_second: 0.0,
+            cached: None,
+            next_check_at: Instant::now(),
+            recheck_interval: RECHECK_INTERVAL,
+        }
+    }
+
+    fn update_rates(&mut self, elapsed: Duration) {
+        let rate = f64::from(self.entry.lookup_count.swap(0, Ordering::Relaxed)) / elapsed.as_secs_f64();
+        self.lookups_per_second += RATE_WEIGHT * (rate - self.lookups_per_second);
+        let rate = match &self.cached {
+            Some(cached) => cached.store.get_change_bytes_per_second(HISTORY_MS) as f64,
+            None => self.change_bytes_per_second * STALE_RATE_FACTOR,
+        };
+        self.change_bytes_per_second += RATE_WEIGHT * (rate - self.change_bytes_per_second);
+    }
+
+    fn is_worthwhile(&self) -> bool {
+        compute_gain(self.lookups_per_second, self.change_bytes_per_second) >= 1.0
+    }
+
+    /// Drops the copy, if there is one, and postpones the next check.
+    fn reject_partition(&mut self, now: Instant) {
+        self.cached = None;
+        self.next_check_at = now + self.recheck_interval;
+        self.recheck_interval = MAX_RECHECK_INTERVAL.min(2 * self.recheck_interval);
+    }
+
+    /// Returns the measurements of the copy, or else those of a worker's `status`.
+    fn build_candidate(&self, partition: PartitionId, status: Option<&PartitionStatus>) -> Option<Candidate> {
+        let live_bytes = match &self.cached {
+            Some(cached) if cached.store.get_upper() > cached.store.get_as_of() => cached.store.get_stats().live_bytes,
+            Some(cached) => cached.initial_bytes,
+            None => status?.live_bytes,
+        };
+        let change_bytes_per_second = self.change_bytes_per_second as usize;
+        let (lookups_per_second, is_cached) = (self.lookups_per_second, self.cached.is_some());
+        Some(Candidate { partition, lookups_per_second, change_bytes_per_second, live_bytes, is_cached })
+    }
+}
+
+struct Controller {
+    cluster: ClusterView,
+    config: CacheConfig,
+    streams: StreamClient,
+    workers: IntrospectionClient,
+    /// The partitions that have a primary key, as of `catalog_version`.
+    partitions: HashMap<PartitionId, PartitionState>,
+    catalog_version: Option<u64>,
+    /// Whether readers have yet to see a change of `partitions`.
+    has_changed: bool,
+}
+
+pub(super) async fn run_controller(cluster: ClusterView, config: CacheConfig, entries: Weak<Entries>) {
+    let mut controller = Controller {
+        streams: StreamClient::with_write_delay(cluster.clone(), WRITE_DELAY),
+        workers: IntrospectionClient::new(cluster.clone()),
+        partitions: HashMap::new(),
+        catalog_version: None,
+        has_changed: false,
+        cluster,
+        config,
+    };
+    let mut round_started_at = Instant::now();
+    loop {
+        tokio::time::sleep(ROUND_INTERVAL).await;
+        let elapsed = std::mem::replace(&mut round_started_at, Instant::now()).elapsed();
+        controller.run_round(elapsed).await;
+        let Some(entries) = entries.upgrade() else { return };
+        if std::mem::take(&mut controller.has_changed) {
+            entries.store(Arc::new(controller.build_entries()));
+        }
+    }
+}
+
+impl Controller {
+    async fn run_round(&mut self, elapsed: Duration) {
+        let (metadata, now) = (self.cluster.get_metadata(), Instant::now());
+        self.follow_catalog(&metadata);
+        let mut due_partitions = HashSet::new();
+        for (partition, state) in &mut self.partitions {
+            state.update_rates(elapsed);
+            if state.cached.is_none() && state.next_check_at <= now && state.is_worthwhile() {
+                due_partitions.insert(*partition);
+            }
+        }
+        let statuses = self.fetch_statuses(&metadata, &due_partitions).await;
+        for status in statuses.values() {
+            let state = self.partitions.get_mut(&status.partition);
+            state.into_iter().for_each(|state| state.change_bytes_per_second = status.change_bytes_per_second as f64);
+        }
+        let candidates = self.partitions.iter().filter_map(|(id, state)| state.build_candidate(*id, statuses.get(id)));
+        let selected = select_partitions(candidates.collect(), &self.config);
+        let is_selected: HashSet<_> = selected.iter().copied().collect();
+        for (partition, state) in &mut self.partitions {
+            let is_rejected = match &state.cached {
+                Some(cached) => cached.task.is_finished() || !is_selected.contains(partition),
+                None => due_partitions.contains(partition) && state.is_worthwhile() && !is_selected.contains(partition),
+            };
+            if is_rejected {
+                self.has_changed |= state.cached.is_some();
+                state.reject_partition(now);
+            }
+        }
+        let mut admitted_bytes = 0;
+        for status in selected.iter().filter_map(|partition| statuses.get(partition)) {
+            if admitted_bytes < ADMISSION_BYTES_PER_ROUND {
+                admitted_bytes += status.live_bytes;
+                self.admit_partition(status);
+            }
+        }
+        let copies = self.partitions.values().filter(|state| state.cached.is_some());
+        metrics::gauge!("tidemark_cache_partitions").set(copies.clone().count() as f64);
+        metrics::gauge!("tidemark_cache_change_bytes_per_second")
+            .set(copies.map(|state| state.change_bytes_per_second).sum::<f64>());
+    }
+
+    fn follow_catalog(&mut self, metadata: &Metadata) {
+        let version = Some(metadata.catalog.get_version());
+        if std::mem::replace(&mut self.catalog_version, version) == version {
+            return;
+        }
+        self.has_changed = true;
+        self.partitions.retain(|partition, _| metadata.catalog.get_item(partition.collection).is_some());
+        for item in metadata.catalog.list_collections().filter(|item| !item.get_key_columns().is_empty()) {
+            for partition in metadata.list_partitions(item.id) {
+                self.partitions.entry(partition).or_insert_with(|| PartitionState::new(item.get_key_columns()));
+            }
+        }
+    }
+
+    /// Returns the status of the most advanced replica of each of `partitions` that has loaded its snapshot.
+    async fn fetch_statuses(
+        &self,
+        metadata: &Metadata,
+        partitions: &HashSet<PartitionId>,
+    ) -> HashMap<PartitionId, PartitionStatus> {
+        let nodes: HashSet<_> = partitions.iter().flat_map(|partition| metadata.get_replicas(*partition)).collect();
+        let mut statuses = self.workers.fetch_node_statuses(|node| nodes.contains(&node)).await;
+        statuses.retain(|status| partitions.contains(&status.partition) && status.since < status.upper);
+        statuses.sort_by_key(|status| status.upper);
+        statuses.into_iter().map(|status| (status.partition, status)).collect()
+    }
+
+    fn admit_partition(&mut self, status: &PartitionStatus) {
+        let Some(state) = self.partitions.get_mut(&status.partition) else { return };
+        // A lagging view is copied at its own upper, where it serves the stale modes.
+        let as_of = self.cluster.get_published_timestamp().clamp(status.since, status.upper - 1);
+        let limit_bytes = get_partition_limit_bytes(&self.config);
+        let source = StreamSource { partition: status.partition, mfp: None };
+        let stream = self.streams.open_with_snapshot_limit(vec![source], StreamStart::Snapshot { as_of }, limit_bytes);
+        let store = Arc::new(Partition::new(state.entry.key_columns.to_vec(), as_of));
+        state.cached = Some(CachedPartition {
+            task: tokio::spawn(apply_updates(self.cluster.clone(), stream, store.clone(), limit_bytes)),
+            store,
+            initial_bytes: status.live_bytes,
+        });
+        self.has_changed = true;
+    }
+
+    fn build_entries(&self) -> HashMap<PartitionId, Entry> {
+        let build_entry = |state: &PartitionState| Entry {
+            store: state.cached.as_ref().map(|cached| cached.store.clone()),
+            ..state.entry.clone()
+        };
+        self.partitions.iter().map(|(partition, state)| (*partition, build_entry(state))).collect()
+    }
+}
+
+/// Fills `store` until `stream` fails or the rows and their history exceed twice `limit_bytes`.
+async fn apply_updates(cluster: ClusterView, mut stream: UpdateStream, store: Arc<Partition>, limit_bytes: usize) {
+    let mut compacted_upper = 0;
+    while let Ok(advance) = stream.recv().await {
+        advance.updates.into_iter().for_each(|update| store.append(update.batch));
+        store.advance_upper(advance.upper);
+        if advance.upper - compacted_upper >= COMPACTION_INTERVAL_MS {
+            compacted_upper = advance.upper;
+            let since = cluster.get_published_timestamp().min(advance.upper).saturating_sub(HISTORY_MS);
+            store.compact(&Retention { since, index_since: since, snapshots: Vec::new() });
+            let stats = store.get_stats();
+            if (stats.live_bytes + stats.get_history_bytes()) / 2 > limit_bytes {
+                return;
+            }
+        }
+    }
+}

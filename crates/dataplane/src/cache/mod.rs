@@ -1,0 +1,100 @@
+//! A reader's own copies of the partitions in which it looks up keys most often.
+//!
+//! # Invariant
+//!
+//! A copy is a [`Partition`] that an update stream fills, so it checks `since <= t < upper` like any
+//! replica and gives the same answer or none. A lookup that it cannot answer at once goes to a worker.
+//! Nothing waits for a copy and it takes no hold, so it affects cost only.
+
+mod controller;
+mod policy;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use arc_swap::ArcSwap;
+use hashbrown::HashMap;
+use tidemark_repr::{PartitionId, RowBatch, Timestamp};
+use tidemark_store::{Partition, Selection};
+
+use crate::{ClusterView, Peek};
+
+/// A peek with more keys goes to a worker, so that it does not occupy the caller's thread.
+const MAX_KEY_COUNT: usize = 128;
+
+/// The limits of a [`PartitionCache`].
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct CacheConfig {
+    /// Bytes of rows that a frontend keeps of the tables and views that it often reads by key. One
+    /// partition may use an eighth. 0 disables the cache.
+    #[arg(long, default_value_t = Self::default().cache_bytes)]
+    pub cache_bytes: usize,
+    /// Bytes of changes per second that a frontend receives to keep its cache current.
+    #[arg(long, default_value_t = Self::default().cache_change_bytes_per_second)]
+    pub cache_change_bytes_per_second: usize,
+}
+
+impl Default for CacheConfig {
+    fn default() -> Self {
+        Self { cache_bytes: 512 << 20, cache_change_bytes_per_second: 128 << 20 }
+    }
+}
+
+/// One partition of the catalog.
+#[derive(Clone)]
+struct Entry {
+    key_columns: Arc<[usize]>,
+    /// The lookups since the controller's last round.
+    lookup_count: Arc<AtomicU32>,
+    store: Option<Arc<Partition>>,
+}
+
+type Entries = ArcSwap<HashMap<PartitionId, Entry>>;
+
+/// Answers lookups by primary key from local copies, and chooses the copies from the lookups that it sees.
+#[derive(Clone)]
+pub struct PartitionCache {
+    entries: Arc<Entries>,
+    hit_count: metrics::Counter,
+    miss_count: metrics::Counter,
+}
+
+impl PartitionCache {
+    /// Creates an empty cache. The current runtime maintains it until the last clone is dropped.
+    pub fn start(cluster: impl Into<ClusterView>, config: CacheConfig) -> Self {
+        let entries = Arc::<Entries>::default();
+        if config.cache_bytes > 0 {
+            tokio::spawn(controller::run_controller(cluster.into(), config, Arc::downgrade(&entries)));
+        }
+        Self {
+            entries,
+            hit_count: metrics::counter!("tidemark_cache_lookups_total", "outcome" => "hit"),
+            miss_count: metrics::counter!("tidemark_cache_lookups_total", "outcome" => "miss"),
+        }
+    }
+
+    /// Returns the answer of each of `peeks` that a copy can give at `timestamp` without waiting.
+    pub fn answer_peeks(&self, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Option<RowBatch>> {
+        let entries = self.entries.load();
+        let answer_peek = |peek: &Peek| entries.get(&peek.partition)?.answer_peek(timestamp, peek);
+        let answers: Vec<_> = peeks.iter().map(answer_peek).collect();
+        let hit_count = answers.iter().flatten().count();
+        self.hit_count.increment(hit_count as u64);
+        if hit_count < peeks.len() {
+            self.miss_count.increment((peeks.len() - hit_count) as u64);
+        }
+        answers
+    }
+}
+
+impl Entry {
+    fn answer_peek(&self, timestamp: Timestamp, peek: &Peek) -> Option<RowBatch> {
+        let Selection::Keys { columns, keys } = &peek.selection else { return None };
+        if peek.plan.is_some() || keys.len() > MAX_KEY_COUNT || **columns != *self.key_columns {
+            return None;
+        }
+        self.lookup_count.fetch_add(1, Ordering::Relaxed);
+        let rows = self.store.as_ref()?.try_lookup(timestamp, &peek.selection, MAX_KEY_COUNT).ok()??;
+        (rows.get_byte_size() <= peek.max_bytes).then_some(rows)
+    }
+}
