@@ -82,7 +82,10 @@ impl HistoryPolicy {
         let resume_since = subtract(self.resume_history_ms);
         let retained = self.retentions.1.iter().map(|(id, duration_ms)| ("retention", *id, subtract(*duration_ms)));
         let subscribed = self.subscribed_at_ms.keys().map(|id| ("subscription", *id, resume_since));
-        let mut ranges: Vec<_> = retained.chain(subscribed).collect();
+        // A view that lags for longer is rebuilt, so no read behind it can succeed at an older time.
+        let reads = self.leases.list_summaries().flat_map(|(_, summary)| &summary.ranges);
+        let reads = reads.map(|(id, since)| ("read", *id, resume_since.max(*since)));
+        let mut ranges: Vec<_> = retained.chain(subscribed).chain(reads).collect();
         let placements = state.metadata.placements.iter().take_while(|_| !summary.is_empty());
         for (&view, replicas) in placements {
             let partitions = state.metadata.list_partitions(view);

@@ -132,7 +132,7 @@ mod tests {
     #[test]
     fn a_new_leader_compacts_only_after_every_frontend_reported_or_expired() {
         let mut table = LeaseTable::new(5_000, [NodeId(1), NodeId(2)], 0);
-        let summary = HoldSummary { since: 900, snapshots: vec![40], subscribed: Vec::new() };
+        let summary = HoldSummary { since: 900, snapshots: vec![40], ..HoldSummary::default() };
         table.renew_lease(NodeId(1), summary, 4_000);
         table.expire_leases(4_999);
         assert_eq!(table.build_compaction(1_000, RangeHolds::new(0)), None);

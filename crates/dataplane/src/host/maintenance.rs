@@ -99,14 +99,13 @@ impl Maintenance {
     fn compact_replicas(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
         let compaction = host.cluster.compaction.borrow().clone();
         let published = host.cluster.get_published_timestamp();
-        let oldest_read = host.old_reads.update_window(&compaction, published);
         let pin_delay_ms = if self.history_bytes < host.config.history_budget_bytes { PIN_DELAY_MS } else { 0 };
         let (mut live_bytes, mut history_bytes, mut oldest_hold) = (0, 0, Timestamp::MAX);
         for replica in replicas {
             replica.remove_cancelled_waiters();
             let contract_ms = self.contracts_ms.get(&replica.id.collection);
             let contract_since = contract_ms.map_or(Timestamp::MAX, |duration| published.saturating_sub(*duration));
-            let retention = self.build_retention(replica, &compaction, contract_since, oldest_read);
+            let retention = self.build_retention(replica, &compaction, contract_since, replica.old_reads.end_round());
             replica.store.compact_with_pin_delay(&retention, pin_delay_ms);
             let stats = replica.store.get_stats();
             live_bytes += stats.live_bytes;

@@ -19,10 +19,10 @@ use tidemark_store::{Change, Partition};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 
+pub(crate) use old_reads::is_old_read;
 pub(crate) use replica::{Refusal, Replica, StreamHold};
 pub(crate) use scan_pool::{ScanPool, Urgency};
 
-use self::old_reads::OldReads;
 use crate::stream::StreamResponse;
 use crate::{ClusterView, PartitionStatus, peek, stream};
 
@@ -58,7 +58,6 @@ pub(crate) struct HostState {
     pub replicas: ArcSwap<HashMap<PartitionId, Arc<Replica>>>,
     pub scan_pool: ScanPool,
     pub parking_slots: Arc<Semaphore>,
-    pub old_reads: OldReads,
     /// The stream connections whose writes wait for [`PartitionHost::flush_streams`] or for their delay.
     pub delayed_connections: Mutex<Vec<Weak<Sender<StreamResponse>>>>,
     /// Why a partition that is placed here is not registered, for as long as the error is referenced.
@@ -108,7 +107,6 @@ impl PartitionHost {
             replicas: ArcSwap::default(),
             scan_pool: ScanPool::start(config.scan_threads)?,
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
-            old_reads: OldReads::default(),
             delayed_connections: Mutex::default(),
             failures: Mutex::default(),
             has_registered: Notify::new(),

@@ -12,6 +12,7 @@ use tidemark_sql::catalog::Catalog;
 use tidemark_store::{Partition, ReadError, Scan, Selection};
 use tokio::sync::watch;
 
+use super::old_reads::OldReads;
 use crate::PartitionStatus;
 use crate::stream::{Fanout, LiveStream};
 
@@ -55,6 +56,7 @@ pub(crate) struct Replica {
     pub id: PartitionId,
     pub store: Arc<Partition>,
     pub is_restoring_history: AtomicBool,
+    pub old_reads: OldReads,
     /// Set once a read would have used an ordered index on the primary key, which most never need.
     needs_key_index: AtomicBool,
     has_key_index: AtomicBool,
@@ -72,6 +74,7 @@ impl Replica {
             streamed_upper: AtomicU64::new(store.get_upper()),
             store,
             is_restoring_history: AtomicBool::new(false),
+            old_reads: OldReads::default(),
             needs_key_index: AtomicBool::new(false),
             has_key_index: AtomicBool::new(false),
             waiters: Mutex::default(),

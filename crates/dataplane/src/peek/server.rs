@@ -16,7 +16,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::evaluate::{PlanEvaluator, check_size};
 use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse};
-use crate::host::{HostState, Refusal, Replica, Urgency};
+use crate::host::{HostState, Refusal, Replica, Urgency, is_old_read};
 
 /// The most index entries that one peek reads at a time, and on a network thread.
 const CHUNK_ENTRY_COUNT: usize = 512;
@@ -88,12 +88,17 @@ fn serve_request(
     timestamp: Timestamp,
     peeks: Vec<(u32, Peek)>,
 ) -> Option<impl Future<Output = u64> + use<>> {
-    host.old_reads.record_read(timestamp);
+    let is_old = is_old_read(timestamp, &host.cluster.compaction.borrow());
     let replicas = host.replicas.load();
     let (mut outcomes, mut deferred) = (Vec::with_capacity(peeks.len()), Vec::new());
     for (index, peek) in peeks {
         let progress = match replicas.get(&peek.partition) {
-            Some(replica) => start_peek(replica, timestamp, peek),
+            Some(replica) => {
+                if is_old {
+                    replica.old_reads.record_read(timestamp);
+                }
+                start_peek(replica, timestamp, peek)
+            }
             None => Progress::Parked(peek),
         };
         if let Progress::Finished(outcome) = progress {

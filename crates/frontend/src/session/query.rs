@@ -9,6 +9,7 @@ use tidemark_sql::plan::{Effect, SubscribePlan};
 
 use super::Session;
 use super::context::{SessionContext, borrow_context};
+use super::parked_reads::narrow_holds;
 use super::portal::RowSource;
 use super::prepare::Prepared;
 use super::snapshot::{StatementSnapshot, TimestampRequest};
@@ -74,7 +75,17 @@ impl Session {
             .collect();
         let context = build_statement_context(&self.frontend, snapshot, &[], &values, system_rows, &report);
         let source = if self.thread.is_current() { &self.thread.source } else { &self.frontend.source };
-        let outcome = self.connection.wait_for(work.execute_queries(&queries, &context, source)).await;
+        let is_last_use = scope == ReadScope::FinalStatements && self.transaction.work.is_none();
+        let inputs = queries.iter().flatten().flat_map(|(query, _)| query.get_collections()).copied();
+        let holds = narrow_holds(&self.frontend, self.transaction.snapshot.as_mut(), &mut self.timeline, inputs);
+        let execution = async {
+            tokio::select! {
+                biased;
+                results = work.execute_queries(&queries, &context, source) => results,
+                never = holds, if is_last_use => match never {},
+            }
+        };
+        let outcome = self.connection.wait_for(execution).await;
         let results = outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, &report))]);
         let row_count: usize = results.iter().flatten().map(Vec::len).sum();
         if row_count * TYPICAL_ROW_BYTES > MAX_SESSION_THREAD_WORK_BYTES {

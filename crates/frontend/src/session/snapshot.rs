@@ -235,6 +235,10 @@ impl Session {
                 Ok(Selection { timestamp, .. }) => {
                     if timestamp != snapshot.timestamp {
                         (snapshot.timestamp, snapshot.hold) = (timestamp, self.frontend.reads.hold_snapshot(timestamp));
+                        if request.as_of.is_none() {
+                            // The next stale read needs the other inputs at this time, or a little later.
+                            self.frontend.reads.renew_ranges(request.collections.iter().copied(), timestamp);
+                        }
                     }
                     self.timeline.raise_floor(timestamp);
                     return Ok(snapshot);

@@ -99,6 +99,11 @@ impl ReadCoordinator {
         self.state.lock().holds.hold_snapshot(timestamp)
     }
 
+    /// Keeps the changes of `collections` after `since` for the next 4 s at least.
+    pub fn renew_ranges(&self, collections: impl IntoIterator<Item = CollectionId>, since: Timestamp) {
+        self.state.lock().holds.renew_ranges(collections, since);
+    }
+
     /// Keeps 60 s of the history of `collection`, until 60 s after the hold is dropped.
     pub fn hold_subscription(&self, collection: CollectionId) -> SubscriptionHold {
         self.state.lock().holds.hold_subscription(collection)
