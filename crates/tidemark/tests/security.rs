@@ -4,7 +4,7 @@ mod common;
 
 use std::process::Command;
 
-use common::{BINARY, TestCluster, query_error, query_rows};
+use common::{BINARY, TIMEOUT, TestCluster, query_error, query_rows};
 use tokio_postgres::{Client, NoTls};
 
 /// Connects with `credentials`, which are `user` or `user:password`. A refusal is its SQLSTATE.
@@ -52,6 +52,64 @@ async fn roles_authenticate_and_have_only_their_privileges() {
 
     query_rows(&owner, "REVOKE readers FROM analyst").await;
     assert_eq!(analyst.query(&scan, &[]).await.unwrap_err().code().unwrap().code(), "42501");
+}
+
+/// Fetches from the cursor `changes` until it fails, and returns the rows' last columns and the SQLSTATE.
+async fn fetch_until_error(client: &Client) -> (Vec<String>, String) {
+    let mut values = Vec::new();
+    loop {
+        match client.query("FETCH ALL changes", &[]).await {
+            Ok(rows) => values.extend(rows.iter().map(|row| row.get::<_, String>(row.len() - 1))),
+            Err(error) => return (values, error.code().unwrap().code().into()),
+        }
+        assert!(values.iter().all(|value| value != "after"), "a change after the revocation was delivered");
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_ends_when_its_role_loses_a_privilege() {
+    let cluster = TestCluster::start_small();
+    let owner = cluster.connect(0).await;
+    let cases = [
+        ("GRANT SELECT ON $s.recent TO $u", "REVOKE SELECT ON $s.recent FROM $u", "42501"),
+        ("GRANT SELECT ON $s.recent TO PUBLIC", "REVOKE SELECT ON $s.recent FROM PUBLIC", "42501"),
+        ("GRANT SELECT ON $s.recent TO $u", "REVOKE USAGE ON SCHEMA $s FROM PUBLIC", "42501"),
+        ("GRANT pg_read_all_data TO $u", "REVOKE pg_read_all_data FROM $u", "42501"),
+        ("ALTER ROLE $u SUPERUSER", "ALTER ROLE $u NOSUPERUSER", "42501"),
+        ("GRANT SELECT ON $s.recent TO PUBLIC", "DROP ROLE $u", "42501"),
+        ("GRANT SELECT ON $s.recent TO PUBLIC", "DROP ROLE $u; CREATE ROLE $u", "42501"),
+        ("GRANT SELECT ON $s.recent TO $u", "DROP VIEW $s.recent", "42P01"),
+    ];
+    for (index, (grant, revoke, expected_state)) in cases.into_iter().enumerate() {
+        let expand_names =
+            |sql: &str| sql.replace("$s", &format!("site{index}")).replace("$u", &format!("user{index}"));
+        let schema = "CREATE SCHEMA $s; GRANT USAGE ON SCHEMA $s TO PUBLIC; CREATE ROLE $u LOGIN;
+            CREATE TABLE $s.notes (body text PRIMARY KEY); CREATE VIEW $s.recent AS SELECT * FROM $s.notes";
+        for sql in [schema, grant, "INSERT INTO $s.notes VALUES ('before')"] {
+            query_rows(&owner, &expand_names(sql)).await;
+        }
+        let mut subscribers = Vec::new();
+        for _ in 0..2 {
+            let client = connect_as(&cluster, &expand_names("$u")).await.unwrap();
+            query_rows(&client, &expand_names("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE $s.recent")).await;
+            assert!(query_rows(&client, "FETCH 1 changes").await[0].ends_with("|1|before"));
+            subscribers.push(client);
+        }
+        // An unrelated change to the catalog ends nothing.
+        query_rows(&owner, &expand_names("GRANT INSERT ON $s.notes TO PUBLIC")).await;
+        query_rows(&owner, &expand_names("INSERT INTO $s.notes VALUES ('between')")).await;
+        for client in &subscribers {
+            assert!(query_rows(client, "FETCH 1 changes").await[0].ends_with("|1|between"));
+        }
+
+        // The first subscriber waits for a row that never comes. The second one fetches after a write.
+        let expected = (Vec::new(), expected_state.to_owned());
+        let revoke = expand_names(revoke);
+        let waiting = tokio::time::timeout(TIMEOUT / 4, fetch_until_error(&subscribers[0]));
+        assert_eq!(tokio::join!(waiting, query_rows(&owner, &revoke)).0.as_ref(), Ok(&expected), "{revoke}");
+        query_rows(&owner, &expand_names("INSERT INTO $s.notes VALUES ('after')")).await;
+        assert_eq!(fetch_until_error(&subscribers[1]).await, expected, "{revoke}");
+    }
 }
 
 #[tokio::test]

@@ -1,8 +1,10 @@
-//! Who may connect, and how they prove it. The binder checks privileges.
+//! Who may connect, and how they prove it. The binder checks privileges, and [`access`] repeats
+//! that check while a subscription runs.
 //!
 //! A role with a password always authenticates with SCRAM. A role without one may connect only to a
 //! loopback listener that has no superuser password. A listener off loopback requires TLS.
 
+pub mod access;
 pub mod scram;
 pub mod tls;
 

@@ -16,6 +16,7 @@ use super::snapshot::{StatementSnapshot, TimestampRequest};
 use crate::activity::{Signal, SignalAuthority};
 use crate::introspection::build_runtime_rows;
 use crate::protocol::CommandTag;
+use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
@@ -175,7 +176,9 @@ impl Session {
         };
         move_task(&self.frontend.background_runtime.handle).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
-        let request = SubscriptionRequest { plan, catalog, as_of: hold, up_to, parameters, context };
+        let (user, dependencies) = (&self.settings.bind_context.user, &compiled.get_row_source().dependencies);
+        let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, dependencies);
+        let request = SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, parameters, context };
         Subscription::start(&self.frontend, request).map(Box::new)
     }
 

@@ -14,13 +14,13 @@ use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_dataplane::{StreamAdvance, StreamSource, StreamStart, UpdateStream};
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::{Datum, PartitionId, Row, RowBatch, SqlError, SqlResult, Timestamp, planted};
-use tidemark_rpc::ControlClient;
 use tidemark_sql::Catalog;
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
 use self::envelope::Envelope;
 use self::sequencer::Sequencer;
+use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 use crate::threads::run_computation;
 
@@ -29,6 +29,7 @@ pub struct SubscriptionRequest<'a> {
     /// The plan, whose relation is optimized.
     pub plan: &'a SubscribePlan,
     pub catalog: Arc<Catalog>,
+    pub access: ReadAccess,
     /// A published time at which every input is readable.
     pub as_of: SnapshotHold,
     pub up_to: Option<Timestamp>,
@@ -38,7 +39,7 @@ pub struct SubscriptionRequest<'a> {
 
 /// A running subscription.
 pub struct Subscription {
-    control: ControlClient,
+    access: ReadAccess,
     catalog: Arc<Catalog>,
     stream: UpdateStream,
     /// The dataflow source of each stream source.
@@ -56,7 +57,7 @@ pub struct Subscription {
 impl Subscription {
     /// Builds the dataflow and opens its streams.
     pub fn start(frontend: &Frontend, request: SubscriptionRequest<'_>) -> SqlResult<Self> {
-        let SubscriptionRequest { plan, catalog, as_of: snapshot_hold, up_to, parameters, context } = request;
+        let SubscriptionRequest { plan, catalog, access, as_of: snapshot_hold, up_to, parameters, context } = request;
         let as_of = snapshot_hold.get_timestamp();
         let relation = bind_relation(&plan.relation, parameters, context);
         let limits = Limits { memory_limit_bytes: frontend.config.max_result_bytes, ..Limits::default() };
@@ -85,7 +86,7 @@ impl Subscription {
         let envelope = Envelope::new(relation.get_arity(), plan.upsert_key_count, plan.with_progress);
         metrics::gauge!("tidemark_sql_subscriptions").increment(1);
         Ok(Self {
-            control: frontend.node.control.clone(),
+            access,
             catalog,
             stream: frontend.streams.open_with_snapshot_limit(sources, start, frontend.config.max_result_bytes),
             source_indexes,
@@ -124,11 +125,15 @@ impl Subscription {
     async fn advance(&mut self, output: &mut VecDeque<Row>) -> SqlResult<()> {
         let due_time = self.sequencer.get_due_time();
         if self.sequencer.get_upper() >= due_time {
-            let published = self.control.wait_until_published(due_time).await.timestamp;
+            let published = self.access.wait_until_readable(due_time).await?;
             let input_bytes = self.sequencer.get_buffered_bytes();
             return run_computation(input_bytes, || self.sequencer.deliver_rows(published, output));
         }
-        let advance = self.stream.recv().await.map_err(|error| error.to_sql_error(&self.catalog))?;
+        let advance = tokio::select! {
+            biased;
+            error = self.access.wait_until_revoked() => return Err(error),
+            advance = self.stream.recv() => advance.map_err(|error| error.to_sql_error(&self.catalog))?,
+        };
         let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
         run_computation(input_bytes, || self.process_advance(&advance))
     }

@@ -93,23 +93,11 @@ impl<'a> Binder<'a> {
     }
 
     fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
-        let schema = self.catalog.require_schema(name)?;
-        if !self.catalog.has_privilege(&self.context.user, privilege, &schema.owner, &schema.grants) {
-            return Err(build_permission_error(format!("permission denied for schema {name}")));
-        }
-        Ok(())
+        self.catalog.check_schema_privilege(&self.context.user, name, privilege)
     }
 
     pub(super) fn check_item_privilege(&self, item: &Item, privilege: Privilege) -> SqlResult<()> {
-        self.check_schema_privilege(&item.name.schema, Privilege::Usage)?;
-        if !self.catalog.has_privilege(&self.context.user, privilege, &item.owner, &item.grants) {
-            return Err(build_permission_error(format!(
-                "permission denied for {} {}",
-                item.kind.get_type(),
-                item.name.item
-            )));
-        }
-        Ok(())
+        self.catalog.check_item_privilege(&self.context.user, item, privilege)
     }
 
     pub(super) fn check_item_ownership(&self, item: &Item) -> SqlResult<()> {

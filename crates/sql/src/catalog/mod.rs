@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{ClusterId, CollectionId};
+use tidemark_repr::{ClusterId, CollectionId, SqlError, SqlResult, SqlState};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub(crate) use apply::{SYSTEM_SCHEMAS, check_column_count};
@@ -203,6 +203,25 @@ impl Catalog {
     /// Returns whether the role `user` may alter and drop what `owner` owns.
     pub fn has_ownership(&self, user: &str, owner: &str) -> bool {
         self.is_superuser(user) || self.list_inherited_roles(user).contains(owner)
+    }
+
+    /// Fails with 42501 unless the role `user` has `privilege` on the schema `name`.
+    pub fn check_schema_privilege(&self, user: &str, name: &str, privilege: Privilege) -> SqlResult<()> {
+        let schema = self.require_schema(name)?;
+        if self.has_privilege(user, privilege, &schema.owner, &schema.grants) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {name}")))
+    }
+
+    /// Fails with 42501 unless the role `user` has `privilege` on `item` and may use its schema.
+    pub fn check_item_privilege(&self, user: &str, item: &Item, privilege: Privilege) -> SqlResult<()> {
+        self.check_schema_privilege(user, &item.name.schema, Privilege::Usage)?;
+        if self.has_privilege(user, privilege, &item.owner, &item.grants) {
+            return Ok(());
+        }
+        let message = format!("permission denied for {} {}", item.kind.get_type(), item.name.item);
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
     }
 
     /// Returns whether the role `user` has `privilege` on an object with the given `owner` and `grants`.
