@@ -78,4 +78,4 @@ instead delays the index's since while such reads arrive (`host/old_reads.rs`).
 ## Retained history on disk
 
 Not built. Checkpoints and view rebuilds load the whole history into memory, so spilling it would let a deployment
-accumulate more than it can restart with. An ingest worker throttles writes instead.
+accumulate more than it can restart with. A worker throttles writes instead (`history-budget.md`).

@@ -5,6 +5,7 @@
 //! emitted, and they lead to the live dataflow's snapshot. Until they are installed, requests for
 //! older times wait instead of failing.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -66,7 +67,7 @@ async fn replay_with_retries(
     let mut since = view.get_required_since();
     while since < as_of {
         match replay_updates(view, since, as_of, priority).await {
-            Ok(batches) => return Some((since, batches)),
+            Ok(history) => return Some(history),
             Err(PipelineError::Input(StreamError::Compacted { since: input_since, .. })) => {
                 tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
                 since = view.get_required_since().max(input_since.max(since) + RETRY_MARGIN_MS);
@@ -80,29 +81,39 @@ async fn replay_with_retries(
     None
 }
 
+/// Omits the oldest updates if the worker has no room for them. Returns the since of the others.
 async fn replay_updates(
     view: &View,
-    since: Timestamp,
+    mut since: Timestamp,
     as_of: Timestamp,
     priority: &Priority,
-) -> Result<Vec<Arc<UpdateBatch>>, PipelineError> {
+) -> Result<(Timestamp, Vec<Arc<UpdateBatch>>), PipelineError> {
     let mut pipeline = Pipeline::open(view, since)?;
     let mut advance = pipeline.receive_advance().await?;
     // The inputs have their history by now, so the holder of a slot waits for no other restoration.
     let _slot = view.worker.restoration_slots.acquire().await;
-    let mut batches = Vec::new();
+    let (mut batches, mut byte_count, required_since) = (VecDeque::new(), 0, since);
     loop {
         priority.move_to_background().await;
         advance.updates.retain(|update| update.batch.timestamp <= as_of);
         advance.upper = advance.upper.min(as_of + 1);
         let is_complete = advance.upper > as_of;
+        let room_bytes = view.worker.host.get_restorable_bytes();
         pipeline.apply_advance(advance, |batch| {
             if batch.timestamp > since {
-                batches.push(Arc::new(batch));
+                byte_count += batch.get_byte_size();
+                batches.push_back(Arc::new(batch));
+            }
+            while let Some(oldest) = batches.pop_front_if(|_| byte_count > room_bytes) {
+                byte_count -= oldest.get_byte_size();
+                since = oldest.timestamp;
             }
         })?;
         if is_complete {
-            return Ok(batches);
+            if since > required_since {
+                tracing::warn!(view = %view.item.name, required_since, since, "older history exceeds the budget");
+            }
+            return Ok((since, batches.into()));
         }
         advance = pipeline.receive_advance().await?;
     }

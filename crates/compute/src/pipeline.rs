@@ -8,6 +8,10 @@ use tidemark_repr::{PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};
 
 use crate::view::View;
 
+/// One advance covers at most this much time after the next change of a temporal filter. Such changes
+/// need no input, so the stream's credit does not bound them.
+const MAX_TEMPORAL_ADVANCE_MS: u64 = 250;
+
 /// Why a [`Pipeline`] cannot continue.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PipelineError {
@@ -27,6 +31,8 @@ pub(crate) struct Pipeline {
     source_indexes: Vec<usize>,
     /// The time of the snapshot, until it has been stepped.
     pending_as_of: Option<Timestamp>,
+    /// The later part of an advance that was split.
+    remainder: Option<StreamAdvance>,
 }
 
 impl Pipeline {
@@ -54,12 +60,22 @@ impl Pipeline {
             }
         }
         let stream = view.worker.streams.open(sources, StreamStart::Snapshot { as_of });
-        Ok(Self { dataflow, stream, source_indexes, pending_as_of: Some(as_of) })
+        Ok(Self { dataflow, stream, source_indexes, pending_as_of: Some(as_of), remainder: None })
     }
 
     /// Waits for the next complete timestamps of all inputs. Cancel safe.
     pub async fn receive_advance(&mut self) -> Result<StreamAdvance, StreamError> {
-        self.stream.recv().await
+        let mut advance = match self.remainder.take() {
+            Some(advance) => advance,
+            None => self.stream.recv().await?,
+        };
+        let limit = self.dataflow.get_next_wakeup().map(|wakeup| wakeup.saturating_add(MAX_TEMPORAL_ADVANCE_MS));
+        if let Some(limit) = limit.filter(|limit| *limit < advance.upper) {
+            let update_count = advance.updates.partition_point(|update| update.batch.timestamp < limit);
+            let updates = advance.updates.split_off(update_count);
+            self.remainder = Some(StreamAdvance { updates, upper: std::mem::replace(&mut advance.upper, limit) });
+        }
+        Ok(advance)
     }
 
     /// Steps through `advance` and calls `emit` with each output, which completes its timestamp.

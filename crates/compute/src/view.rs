@@ -152,6 +152,7 @@ impl View {
         let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of, priority.clone());
         let _restoration_task = self.worker.scheduler.spawn_task(priority, restoration);
         loop {
+            partition.wait_for_history_room().await;
             let advance = pipeline.receive_advance().await?;
             self.apply_advance(&mut pipeline, advance, &partition).await?;
         }

@@ -101,6 +101,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         control: control.clone(),
         config,
     });
+    tokio::spawn(worker.host.report_throttles(control.clone()));
     let mut placements =
         Placements { worker: worker.clone(), running_views: BTreeMap::new(), task_locks: BTreeMap::new() };
     // Without a published timestamp, every view would start from its creation.

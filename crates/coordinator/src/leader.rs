@@ -102,6 +102,7 @@ impl Leader {
             (_, None) => {}
             (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
             (Report::LogStatus(status), Some(record)) => drop(record.logs.insert(status.log, status)),
+            (Report::Throttles(collections), Some(record)) => record.throttles = Some(collections),
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => self.history.record_holds(node, summary, self.active_ms),
@@ -148,6 +149,7 @@ impl Leader {
             self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;
             let timeout_ms = to_millis(self.config.node_timeout);
             draft.push_changes(self.monitor.update_statuses(draft.get_metadata(), timeout_ms, self.active_ms));
+            draft.push_changes(self.monitor.update_throttles(draft.get_metadata()));
             command.truncations = self.monitor.find_truncations(state);
             command.subscribed = self.history.find_subscription_change(state);
         }

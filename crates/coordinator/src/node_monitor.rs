@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_repr::{LogId, NodeId, Timestamp};
+use tidemark_repr::{CollectionId, LogId, NodeId, Timestamp};
 use tidemark_rpc::control::MetadataChange;
 use tidemark_rpc::{LogStatus, Metadata, NodeDescriptor, NodeStatus, Role};
 
@@ -18,6 +18,8 @@ pub(crate) struct NodeRecord {
     heard_at_ms: u64,
     pub(crate) memory_bytes: u64,
     pub(crate) logs: BTreeMap<LogId, LogStatus>,
+    /// `None` until the node has reported them to this leader.
+    pub(crate) throttles: Option<Vec<CollectionId>>,
 }
 
 impl NodeRecord {
@@ -68,6 +70,18 @@ impl NodeMonitor {
             .inspect(|node| tracing::warn!(node = node.name, status = node.get_status_name(), "node status changed"))
             .map(MetadataChange::SetNode)
             .collect()
+    }
+
+    /// Adopts the throttles that live workers report, and removes those of the other workers.
+    pub(crate) fn update_throttles(&self, metadata: &Metadata) -> Vec<MetadataChange> {
+        let is_up = |node: NodeId| metadata.get_node(node).is_some_and(|node| node.status == NodeStatus::Up);
+        let removed = metadata.throttles.keys().filter(|node| !is_up(**node)).map(|node| (*node, Vec::new()));
+        let changed = self.nodes.iter().filter_map(|(&node, record)| {
+            let reported = record.throttles.as_ref()?;
+            let current = metadata.throttles.get(&node).map_or(&[][..], Vec::as_slice);
+            (reported != current && is_up(node)).then(|| (node, reported.clone()))
+        });
+        removed.chain(changed).map(|(node, collections)| MetadataChange::SetThrottles(node, collections)).collect()
     }
 
     /// Returns whether most nodes that reported to this leader have fallen silent, which suggests that

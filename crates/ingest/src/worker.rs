@@ -51,6 +51,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         resolve_address: Arc::new(move |id| resolver.get_metadata().get_node(id).map(|node| node.address.clone())),
     })?;
     let host = PartitionHost::start(&node, config.host.clone())?;
+    tokio::spawn(host.report_throttles(control.clone()));
     let (failures, mut failure) = mpsc::channel(1);
     let frontiers = FrontierReporter::new(control.clone());
     let context = Arc::new(WorkerContext { config, control, host, frontiers, failures });

@@ -11,10 +11,10 @@ use tidemark_sql::catalog::Catalog;
 use tidemark_store::Retention;
 use tidemark_timeline::Compaction;
 
-use super::budget::HistoryBudget;
+use super::budget::{HistoryBudget, Restriction, RetainedHistory};
 use super::{HostState, Replica};
 
-const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Indexes are checked against the catalog at least this often, which drops those that were in use.
 const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Slow transactions and checkpoints mostly end within this time, and then pin no version.
@@ -101,6 +101,7 @@ impl Maintenance {
         let published = host.cluster.get_published_timestamp();
         let pin_delay_ms = if self.history_bytes < host.config.history_budget_bytes { PIN_DELAY_MS } else { 0 };
         let (mut live_bytes, mut history_bytes, mut oldest_hold) = (0, 0, Timestamp::MAX);
+        let mut retained_bytes = Vec::with_capacity(replicas.len());
         for replica in replicas {
             replica.remove_cancelled_waiters();
             let contract_ms = self.contracts_ms.get(&replica.id.collection);
@@ -112,6 +113,8 @@ impl Maintenance {
             history_bytes += stats.get_history_bytes();
             let oldest_version = retention.snapshots.first().copied().unwrap_or(retention.index_since);
             let oldest_change = Some(replica.store.get_since()).filter(|since| *since < contract_since);
+            let is_retained = contract_ms.is_some() && oldest_change.is_none();
+            retained_bytes.push(if is_retained { stats.get_history_bytes() } else { 0 });
             oldest_hold = oldest_hold
                 .min(oldest_version.max(replica.store.get_as_of()))
                 .min(oldest_change.unwrap_or(Timestamp::MAX));
@@ -120,7 +123,8 @@ impl Maintenance {
         metrics::gauge!("tidemark_history_budget_bytes").set(host.config.history_budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set(history_bytes as f64);
         self.history_bytes = history_bytes;
-        self.enforce_budget(host, history_bytes, oldest_hold, published);
+        self.revoke_holds(host, history_bytes, oldest_hold, published);
+        self.restrict_replicas(host, replicas, &retained_bytes);
     }
 
     fn build_retention(
@@ -141,15 +145,31 @@ impl Maintenance {
         retention
     }
 
-    fn enforce_budget(&mut self, host: &HostState, history_bytes: usize, oldest_hold: Timestamp, published: Timestamp) {
+    fn revoke_holds(&mut self, host: &HostState, history_bytes: usize, oldest_hold: Timestamp, published: Timestamp) {
         let budget_bytes = host.config.history_budget_bytes;
-        let mut is_over_budget = history_bytes > budget_bytes;
-        if is_over_budget && let Some(floor) = self.budget.revoke_oldest(oldest_hold, published) {
+        if history_bytes > budget_bytes
+            && let Some(floor) = self.budget.revoke_oldest(oldest_hold, published)
+        {
             metrics::counter!("tidemark_hold_revocations_total").increment(1);
             tracing::debug!(history_bytes, budget_bytes, floor, "revoked the holds below the floor");
-            // Once set, the flag stays until the history fits, so that throttling does not flicker.
-            is_over_budget = host.is_over_budget.load(Ordering::Relaxed);
         }
-        host.is_over_budget.store(is_over_budget, Ordering::Relaxed);
+    }
+
+    fn restrict_replicas(&self, host: &HostState, replicas: &[Arc<Replica>], retained_bytes: &[usize]) {
+        let history = RetainedHistory::new(host.config.history_budget_bytes, retained_bytes);
+        let mut throttles = Vec::new();
+        for (replica, byte_count) in replicas.iter().zip(retained_bytes) {
+            let (collection, restriction) = (replica.id.collection, history.get_restriction(*byte_count));
+            let is_paused = restriction == Restriction::Pause && self.catalog.is_temporal(collection);
+            if replica.is_paused.swap(is_paused, Ordering::Relaxed) != is_paused {
+                tracing::warn!(%collection, byte_count, is_paused, "the history budget pauses or resumes a view");
+            }
+            throttles.extend((restriction != Restriction::None).then_some(collection));
+        }
+        throttles.sort_unstable();
+        throttles.dedup();
+        metrics::gauge!("tidemark_throttled_collections").set(throttles.len() as f64);
+        host.retained_bytes.store(history.get_total_bytes(), Ordering::Relaxed);
+        host.throttles.send_if_modified(|current| std::mem::replace(current, throttles) != *current);
     }
 }

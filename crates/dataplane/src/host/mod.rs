@@ -6,17 +6,18 @@ mod old_reads;
 mod replica;
 mod scan_pool;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
-use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch};
-use tidemark_rpc::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
+use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch};
+use tidemark_rpc::control::Report;
+use tidemark_rpc::{Connection, ControlClient, Listener, Message, Sender, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Partition};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 
 pub(crate) use old_reads::is_old_read;
@@ -33,7 +34,8 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limits of a [`PartitionHost`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct HostConfig {
-    /// Bytes of history that a worker keeps in memory. Past it, the oldest holds are revoked.
+    /// Bytes of history that a worker keeps in memory. Past it, the oldest holds are revoked, and
+    /// RETAIN HISTORY throttles writes.
     #[arg(long, env = "TIDEMARK_HISTORY_BUDGET_BYTES", default_value_t = Self::default().history_budget_bytes)]
     pub history_budget_bytes: usize,
     /// Peeks that may wait for a timestamp or for a scan thread on a worker. Further ones fail.
@@ -63,7 +65,9 @@ pub(crate) struct HostState {
     /// Why a partition that is placed here is not registered, for as long as the error is referenced.
     failures: Mutex<HashMap<PartitionId, Weak<SqlError>>>,
     has_registered: Notify,
-    is_over_budget: AtomicBool,
+    /// The history that the budget cannot revoke, as of the last maintenance round.
+    retained_bytes: AtomicUsize,
+    throttles: watch::Sender<Vec<CollectionId>>,
 }
 
 impl HostState {
@@ -110,7 +114,8 @@ impl PartitionHost {
             delayed_connections: Mutex::default(),
             failures: Mutex::default(),
             has_registered: Notify::new(),
-            is_over_budget: AtomicBool::new(false),
+            retained_bytes: AtomicUsize::new(0),
+            throttles: watch::Sender::default(),
             config,
         });
         maintenance::start_thread(Arc::downgrade(&state))?;
@@ -175,9 +180,27 @@ impl PartitionHost {
         self.state.has_registered.notify_waiters();
     }
 
-    /// Returns whether the history that cannot be revoked exceeds the budget, so that writes must slow.
-    pub fn is_history_over_budget(&self) -> bool {
-        self.state.is_over_budget.load(Ordering::Relaxed)
+    /// Returns the collections whose retained history exceeds the budget.
+    pub fn list_throttles(&self) -> Vec<CollectionId> {
+        self.state.throttles.borrow().clone()
+    }
+
+    /// Reports [`PartitionHost::list_throttles`] and its changes to the coordinator, until the host stops.
+    pub fn report_throttles(&self, control: ControlClient) -> impl Future<Output = ()> + use<> {
+        let mut throttles = self.state.throttles.subscribe();
+        throttles.mark_changed();
+        async move {
+            while throttles.changed().await.is_ok() {
+                let collections = throttles.borrow_and_update().clone();
+                control.send_report(Report::Throttles(collections));
+            }
+        }
+    }
+
+    /// Returns how much history a rebuilt view may restore.
+    pub fn get_restorable_bytes(&self) -> usize {
+        let retained_bytes = self.state.retained_bytes.load(Ordering::Relaxed);
+        budget::compute_restorable_bytes(self.state.config.history_budget_bytes, retained_bytes)
     }
 
     /// Ends the write delay of the streams. Call it before reporting an upper, so that their consumers have
@@ -233,6 +256,14 @@ impl HostedPartition {
     /// [`batch_writes`] to share the system calls.
     pub fn advance_upper(&self, upper: Timestamp) {
         batch_writes(|| self.replica.advance_upper(upper));
+    }
+
+    /// Waits while the partition's history is so far above the budget that it must not change. That
+    /// happens only to views that change without writes.
+    pub async fn wait_for_history_room(&self) {
+        while self.replica.is_paused.load(Ordering::Relaxed) {
+            tokio::time::sleep(maintenance::ROUND_INTERVAL).await;
+        }
     }
 
     /// While set, a request below the since is retried by its client instead of failing, because

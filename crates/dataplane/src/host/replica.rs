@@ -56,6 +56,8 @@ pub(crate) struct Replica {
     pub id: PartitionId,
     pub store: Arc<Partition>,
     pub is_restoring_history: AtomicBool,
+    /// Set while the history budget forbids further changes.
+    pub is_paused: AtomicBool,
     pub old_reads: OldReads,
     /// Set once a read would have used an ordered index on the primary key, which most never need.
     needs_key_index: AtomicBool,
@@ -75,6 +77,7 @@ impl Replica {
             store,
             is_restoring_history: AtomicBool::new(false),
             old_reads: OldReads::default(),
+            is_paused: AtomicBool::new(false),
             needs_key_index: AtomicBool::new(false),
             has_key_index: AtomicBool::new(false),
             waiters: Mutex::default(),

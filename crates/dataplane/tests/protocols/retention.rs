@@ -93,5 +93,5 @@ async fn the_budget_revokes_the_oldest_holds_but_not_retained_history() {
     assert_eq!(read_rows(&client, 2000, build_lookup(held, 0)).await.unwrap_err().state, SqlState::SNAPSHOT_TOO_OLD);
     assert_eq!(read_rows(&client, END - 5000, build_lookup(held, 0)).await, Ok(vec![(vec![0, 95_000], 1)]));
     assert_eq!(read_rows(&client, 2000, build_lookup(retained, 0)).await, Ok(vec![(vec![0, 2000], 1)]));
-    assert!(!worker.host.is_history_over_budget());
+    assert_eq!(worker.host.list_throttles(), []);
 }

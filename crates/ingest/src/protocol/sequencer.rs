@@ -87,8 +87,6 @@ pub struct Sequencer<Responder> {
     queued_bytes: usize,
     /// The size of the transactions in [`Phase::Appended`].
     appended_bytes: usize,
-    /// While set, submissions wait, and fail with this error at their deadline.
-    throttle_error: Option<SqlError>,
     responses: Vec<(Responder, WriteResponse)>,
 }
 
@@ -110,7 +108,6 @@ impl<Responder> Sequencer<Responder> {
             aborts: Vec::new(),
             queued_bytes: 0,
             appended_bytes: 0,
-            throttle_error: None,
             responses: Vec::new(),
         };
         for record in state.get_prepared().chain(uncut_records) {
@@ -224,11 +221,8 @@ impl<Responder> Sequencer<Responder> {
 
     fn validate_submission(&mut self, submission: &Submission, state: &LogState, tables: &impl TableReader) -> Verdict {
         let request = &submission.request;
-        match (state.get_outcome(submission.id), &self.throttle_error) {
-            (Some(Outcome::Aborted), Some(error)) => return Verdict::Reject(WriteResponse::Refused(error.clone())),
-            (Some(outcome), _) => return Verdict::Reject(to_response(outcome)),
-            (None, Some(_)) => return Verdict::Wait,
-            (None, None) => {}
+        if let Some(outcome) = state.get_outcome(submission.id) {
+            return Verdict::Reject(to_response(outcome));
         }
         if planted::is_active("skipped-validation") {
             return Verdict::Append;
@@ -296,11 +290,6 @@ impl<Responder> Sequencer<Responder> {
             self.finish_transaction(id, &to_response(outcome));
         }
         self.unblock_submissions();
-    }
-
-    /// Stops or resumes appending. A submission that waits until its deadline fails with `error`.
-    pub fn set_throttle(&mut self, error: Option<SqlError>) {
-        self.throttle_error = error;
     }
 
     /// Removes the responses that are ready to be sent.

@@ -177,8 +177,6 @@ impl Leadership {
     /// Records the `outcomes` of a cut that has been applied to the tables.
     pub fn record_cut(&mut self, outcomes: &[(TransactionId, Outcome)]) {
         if let Phase::Leading(active) = &mut self.phase {
-            let is_throttled = self.context.worker.host.is_history_over_budget();
-            active.sequencer.set_throttle(is_throttled.then(build_history_error));
             active.sequencer.record_cut(outcomes);
         }
     }
@@ -285,9 +283,4 @@ fn to_refusal(error: &ConsensusError) -> Option<SqlError> {
         _ => return None,
     };
     Some(SqlError::new(state, format!("cannot append to the log: {error}")))
-}
-
-fn build_history_error() -> SqlError {
-    SqlError::new(SqlState::OUT_OF_MEMORY, "writes are throttled because RETAIN HISTORY exceeds the history budget")
-        .with_hint("Shorten RETAIN HISTORY, or raise the history budget of the ingest workers.")
 }

@@ -42,6 +42,7 @@ enum ReportKey {
     LogHead(LogId),
     LogStatus(LogId),
     Holds,
+    Throttles,
 }
 
 impl ReportKey {
@@ -52,6 +53,7 @@ impl ReportKey {
             Report::LogHead(head) => Self::LogHead(head.log),
             Report::LogStatus(status) => Self::LogStatus(status.log),
             Report::Holds(_) => Self::Holds,
+            Report::Throttles(_) => Self::Throttles,
         }
     }
 }

@@ -82,6 +82,8 @@ pub enum Report {
     LogStatus(LogStatus),
     /// A frontend's holds.
     Holds(HoldSummary),
+    /// The collections whose retained history exceeds a worker's budget.
+    Throttles(Vec<CollectionId>),
 }
 
 /// A starting node's description of itself.

@@ -101,6 +101,9 @@ pub struct Metadata {
     pub logs: Arc<BTreeMap<LogId, LogDescriptor>>,
     /// The workers that maintain each materialized view.
     pub placements: Arc<BTreeMap<CollectionId, Vec<NodeId>>>,
+    /// The collections whose retained history exceeds the budget of each worker. Writes to their base tables wait.
+    #[serde(default)]
+    pub throttles: Arc<BTreeMap<NodeId, Vec<CollectionId>>>,
 }
 
 /// One change to the [`Metadata`].
@@ -116,6 +119,8 @@ pub enum MetadataChange {
     SetLog(LogId, LogDescriptor),
     /// Replaces the workers of a view. An empty list removes the entry.
     SetPlacement(CollectionId, Vec<NodeId>),
+    /// Replaces the throttled collections of a worker. An empty list removes the entry.
+    SetThrottles(NodeId, Vec<CollectionId>),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -153,6 +158,12 @@ impl Metadata {
             }
             MetadataChange::SetPlacement(view, nodes) => {
                 Arc::make_mut(&mut self.placements).insert(*view, nodes.clone());
+            }
+            MetadataChange::SetThrottles(node, collections) if collections.is_empty() => {
+                Arc::make_mut(&mut self.throttles).remove(node);
+            }
+            MetadataChange::SetThrottles(node, collections) => {
+                Arc::make_mut(&mut self.throttles).insert(*node, collections.clone());
             }
         }
         Ok(())

@@ -10,6 +10,7 @@ use tidemark_repr::{LogId, LogPosition, PartitionId, SqlError, SqlState, Timesta
 use tokio::time::{Instant, timeout};
 
 use super::route::{Delivery, LogRoute, Workers};
+use super::throttle::wait_until_admitted;
 use super::{CommitError, CommitRequest, MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteResponse};
 use crate::{CommitDecision, CommitOutcome, ControlClient, Metadata, Network, RpcPool, Service, TransactionId};
 
@@ -64,6 +65,7 @@ impl WriteClient {
         if request.writes.is_empty() {
             return Ok(request.read_timestamp);
         }
+        wait_until_admitted(&self.workers.control, &request).await.map_err(CommitError::Refused)?;
         let is_blind = request.reads.is_empty();
         let parts = split_request(request, &self.workers.control.get_metadata()).map_err(CommitError::Refused)?;
         let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();

@@ -10,6 +10,7 @@ mod client;
 mod protocol;
 mod request;
 mod route;
+mod throttle;
 
 pub use admin::{LogAdminRequest, LogReplicaStatus};
 pub use client::WriteClient;
