@@ -105,7 +105,7 @@ impl Partition {
     /// contents. `key_columns` is empty for a keyless collection; keys need not be unique.
     pub fn new(key_columns: Vec<usize>, as_of: Timestamp) -> Self {
         let state = State {
-            table: Table::new(&key_columns),
+            table: Table::new(&key_columns, as_of),
             changelog: Changelog::default(),
             errors: ErrorHistory::default(),
             retention: Retention { since: as_of, index_since: as_of, snapshots: Vec::new() },

@@ -5,7 +5,8 @@
 //!
 //! A write has two phases. The first changes entries, and saves each to the undo log before its first
 //! change. The second seals those records: it derives the net change of each entry, and applies it to
-//! the ordered indexes. Garbage collection stops at the first unsealed record.
+//! the ordered indexes. Garbage collection stops at the first unsealed record. A new entry of the initial
+//! contents skips both phases, because no earlier time is read from the indexes.
 
 use std::hash::BuildHasher;
 
@@ -38,6 +39,8 @@ pub(crate) struct GarbageCollection {
 pub(crate) struct Table {
     /// Empty for a keyless collection, whose entries are keyed by a hash of the row.
     pub key_columns: Columns,
+    /// The time of the initial contents.
+    as_of: Timestamp,
     pub entries: Slab,
     pub indexes: Vec<OrderedIndex>,
     primary: PrimaryIndex,
@@ -53,9 +56,9 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    pub fn new(key_columns: &[usize]) -> Self {
+    pub fn new(key_columns: &[usize], as_of: Timestamp) -> Self {
         let first_unsealed = UndoLog::default().get_live_range().end;
-        Self { key_columns: key_columns.into(), first_unsealed, ..Self::default() }
+        Self { key_columns: key_columns.into(), as_of, first_unsealed, ..Self::default() }
     }
 
     pub fn get_version_bytes(&self) -> usize {
@@ -123,10 +126,19 @@ impl Table {
         }
     }
 
-    fn create_entry(&mut self, HashedKey { key, hash }: HashedKey) -> Slot {
+    /// Stores `row` in a new entry. `count` is not zero.
+    fn insert_row(&mut self, HashedKey { key, hash }: HashedKey, row: &RowRef, timestamp: Timestamp, count: Diff) {
         let slot = self.entries.allocate(key);
         self.primary.insert_slot(hash, slot);
-        slot
+        if timestamp > self.as_of {
+            return self.replace_row(slot, row, timestamp, count);
+        }
+        let entry = &mut self.entries[slot];
+        entry.set_row(row);
+        (entry.begin, entry.count) = (timestamp, count);
+        self.live_row_count += 1;
+        self.live_bytes += entry.get_live_bytes();
+        self.indexes.iter_mut().for_each(|index| index.apply_change(slot, None, Some(row), timestamp));
     }
 
     fn update_entry(&mut self, slot: Slot, timestamp: Timestamp, change: impl FnOnce(&mut Entry)) {
@@ -158,18 +170,20 @@ impl Table {
                 _ => {}
             }
         }
-        if let Some(slot) = equal_slot {
-            return self.update_entry(slot, timestamp, |entry| entry.count += diff);
+        match (equal_slot, vacant_slot) {
+            (Some(slot), _) => self.update_entry(slot, timestamp, |entry| entry.count += diff),
+            (None, Some(slot)) => self.replace_row(slot, row, timestamp, diff),
+            (None, None) => self.insert_row(key, row, timestamp, diff),
         }
-        let slot = vacant_slot.unwrap_or_else(|| self.create_entry(key));
-        self.replace_row(slot, row, timestamp, diff);
     }
 
     /// Makes `row` the row of its key. A table that takes upserts has one entry per key.
     pub fn upsert_row(&mut self, key: HashedKey, row: &RowRef, timestamp: Timestamp) {
         let slot = self.iter_slots_with_hash(&key.key, key.hash).next();
-        let slot = slot.unwrap_or_else(|| self.create_entry(key));
-        self.replace_row(slot, row, timestamp, 1);
+        match slot {
+            Some(slot) => self.replace_row(slot, row, timestamp, 1),
+            None => self.insert_row(key, row, timestamp, 1),
+        }
     }
 
     pub fn delete_key(&mut self, key: HashedKey, timestamp: Timestamp) {
