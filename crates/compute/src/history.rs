@@ -92,6 +92,8 @@ async fn replay_updates(
     let mut advance = pipeline.receive_advance().await?;
     // The inputs have their history by now, so the holder of a slot waits for no other restoration.
     let _slot = view.worker.restoration_slots.acquire().await;
+    priority.move_to_background().await;
+    pipeline.load_snapshot(&mut advance, None)?;
     let (mut batches, mut byte_count, required_since) = (VecDeque::new(), 0, since);
     loop {
         priority.move_to_background().await;
@@ -100,10 +102,8 @@ async fn replay_updates(
         let is_complete = advance.upper > as_of;
         let room_bytes = view.worker.host.get_restorable_bytes();
         pipeline.apply_advance(advance, |batch| {
-            if batch.timestamp > since {
-                byte_count += batch.get_byte_size();
-                batches.push_back(Arc::new(batch));
-            }
+            byte_count += batch.get_byte_size();
+            batches.push_back(Arc::new(batch));
             while let Some(oldest) = batches.pop_front_if(|_| byte_count > room_bytes) {
                 byte_count -= oldest.get_byte_size();
                 since = oldest.timestamp;

@@ -31,12 +31,24 @@ pub struct Config {
     /// How far before the present a rebuilt view starts. Older history is restored separately.
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub rebuild_lookback: Duration,
+    /// The threads on which each join or aggregation of a view computes a large snapshot. With 0, it uses
+    /// the thread of the view.
+    #[arg(long, default_value_t = select_snapshot_thread_count())]
+    pub snapshot_threads: usize,
     /// The settings of the threads that step views.
     #[command(flatten)]
     pub scheduler: SchedulerConfig,
     /// The settings of the services that read views.
     #[command(flatten)]
     pub host: HostConfig,
+}
+
+/// Leaves a core each to the view's thread and to the writer of its output. One shard gains nothing.
+fn select_snapshot_thread_count() -> usize {
+    match std::thread::available_parallelism().map_or(1, usize::from) {
+        ..4 => 0,
+        core_count => (core_count - 2).min(4),
+    }
 }
 
 /// Runs a compute worker until its connection to the coordinators is closed for good.

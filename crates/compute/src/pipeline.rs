@@ -1,13 +1,23 @@
 //! A dataflow together with the stream of its inputs.
 
+use std::convert::identity;
 use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::vec::Drain;
 
 use tidemark_dataflow::{Dataflow, Limits};
-use tidemark_dataplane::{StreamAdvance, StreamError, StreamSource, StreamStart, UpdateStream};
+use tidemark_dataplane::{SourceUpdate, StreamAdvance, StreamError, StreamSource, StreamStart, UpdateStream};
+use tidemark_expr::RelationExpr;
 use tidemark_repr::{PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};
+use tidemark_store::Partition;
 
 use crate::view::View;
+use crate::worker::Worker;
 
+/// A smaller snapshot is processed by the thread of its view alone.
+const MIN_PARALLEL_SNAPSHOT_BYTES: usize = 2 << 20;
+/// The chunks of a snapshot's output, of about 64 KiB each, that may wait for the store.
+const MAX_QUEUED_CHUNK_COUNT: usize = 256;
 /// One advance covers at most this much time after the next change of a temporal filter. Such changes
 /// need no input, so the stream's credit does not bound them.
 const MAX_TEMPORAL_ADVANCE_MS: u64 = 250;
@@ -29,10 +39,13 @@ pub(crate) struct Pipeline {
     stream: UpdateStream,
     /// For each source of the stream, which is one partition, the source of the dataflow.
     source_indexes: Vec<usize>,
-    /// The time of the snapshot, until it has been stepped.
-    pending_as_of: Option<Timestamp>,
+    /// The time of the snapshot.
+    as_of: Timestamp,
     /// The later part of an advance that was split.
     remainder: Option<StreamAdvance>,
+    plan: RelationExpr,
+    limits: Limits,
+    worker: Arc<Worker>,
 }
 
 impl Pipeline {
@@ -41,10 +54,11 @@ impl Pipeline {
         let definition = (view.item.as_materialized_view())
             .ok_or_else(|| SqlError::internal(format!("{} is not a materialized view", view.item.name)))?;
         let plan = tidemark_query::optimize(definition.plan.clone(), &view.catalog);
-        let dataflow = Dataflow::new(&plan)?.with_limits(Limits {
+        let limits = Limits {
             memory_limit_bytes: view.worker.config.view_memory_limit_bytes,
             is_cancelled: view.is_cancelled.clone(),
-        });
+        };
+        let dataflow = Dataflow::new(&plan)?.with_limits(limits.clone());
         let (mut sources, mut source_indexes) = (Vec::new(), Vec::new());
         for (source_index, source) in dataflow.get_sources().iter().enumerate() {
             // The catalog of the placement has every input, even one that is dropped by now.
@@ -60,7 +74,7 @@ impl Pipeline {
             }
         }
         let stream = view.worker.streams.open(sources, StreamStart::Snapshot { as_of });
-        Ok(Self { dataflow, stream, source_indexes, pending_as_of: Some(as_of), remainder: None })
+        Ok(Self { dataflow, stream, source_indexes, as_of, remainder: None, plan, limits, worker: view.worker.clone() })
     }
 
     /// Waits for the next complete timestamps of all inputs. Cancel safe.
@@ -78,20 +92,66 @@ impl Pipeline {
         Ok(advance)
     }
 
-    /// Steps through `advance` and calls `emit` with each output, which completes its timestamp.
-    /// The first output is the snapshot.
-    pub fn apply_advance(&mut self, advance: StreamAdvance, mut emit: impl FnMut(UpdateBatch)) -> SqlResult<()> {
-        let StreamAdvance { mut updates, upper } = advance;
-        if let Some(as_of) = self.pending_as_of.take() {
-            let chunk_count = updates.partition_point(|update| update.batch.timestamp <= as_of);
-            // Later sources are the right inputs of joins. With those first, an outer join pads no
-            // row that it would retract later. Each chunk is freed as soon as it is processed.
-            for update in updates.drain(..chunk_count).rev() {
-                self.dataflow.push(self.source_indexes[update.source], &update.batch)?;
+    /// Removes the snapshot from `advance`, which must be the first one, and steps through it. The
+    /// result is added to `store`, or discarded if there is none.
+    pub fn load_snapshot(&mut self, advance: &mut StreamAdvance, store: Option<&Partition>) -> SqlResult<()> {
+        let as_of = self.as_of;
+        let chunk_count = advance.updates.partition_point(|update| update.batch.timestamp <= as_of);
+        let inputs = advance.updates.drain(..chunk_count);
+        let input_bytes: usize = inputs.as_slice().iter().map(|update| update.batch.get_byte_size()).sum();
+        let worker = self.worker.clone();
+        let rest = match store {
+            Some(store)
+                if input_bytes >= MIN_PARALLEL_SNAPSHOT_BYTES
+                    && let Ok(_slot) = worker.parallel_snapshot_slots.try_acquire() =>
+            {
+                let dataflow = Dataflow::new_sharded(&self.plan, worker.config.snapshot_threads)?;
+                self.dataflow = dataflow.with_limits(self.limits.clone());
+                self.step_snapshot_with_writer(inputs, store)?
             }
-            emit(self.dataflow.step(as_of)?);
+            Some(_) => self.step_snapshot(inputs)?,
+            None => {
+                self.dataflow.stream_next_step(drop);
+                self.step_snapshot(inputs)?
+            }
+        };
+        if let Some(store) = store {
+            store.append(rest);
         }
-        let updates = updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
-        self.dataflow.advance_to(upper, updates, emit)
+        Ok(())
+    }
+
+    fn step_snapshot(&mut self, inputs: Drain<SourceUpdate>) -> SqlResult<UpdateBatch> {
+        // Later sources are the right inputs of joins. With those first, an outer join pads no
+        // row that it would retract later. Each chunk is freed as soon as it is processed.
+        for update in inputs.rev() {
+            self.dataflow.push(self.source_indexes[update.source], &update.batch)?;
+        }
+        self.dataflow.step(self.as_of)
+    }
+
+    /// Lets another thread add the output to `store` while it is computed, and returns the rest.
+    fn step_snapshot_with_writer(&mut self, inputs: Drain<SourceUpdate>, store: &Partition) -> SqlResult<UpdateBatch> {
+        let as_of = self.as_of;
+        let (sender, receiver) = sync_channel(MAX_QUEUED_CHUNK_COUNT);
+        let append_chunks =
+            move || receiver.iter().map_while(identity).for_each(|rows| store.append(UpdateBatch::new(as_of, rows)));
+        std::thread::scope(|scope| {
+            let writer = std::thread::Builder::new().name("view-writer".into()).spawn_scoped(scope, append_chunks);
+            writer.map_err(|error| SqlError::internal(format!("cannot start a thread: {error}")))?;
+            let chunk_sender = sender.clone();
+            self.dataflow.stream_next_step(move |rows| drop(chunk_sender.send(Some(rows))));
+            let rest = self.step_snapshot(inputs);
+            // A dataflow that has failed still holds its sender.
+            sender.send(None).ok();
+            rest
+        })
+    }
+
+    /// Steps through `advance`, which has no snapshot, and calls `emit` with each output, which
+    /// completes its timestamp.
+    pub fn apply_advance(&mut self, advance: StreamAdvance, emit: impl FnMut(UpdateBatch)) -> SqlResult<()> {
+        let updates = advance.updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
+        self.dataflow.advance_to(advance.upper, updates, emit)
     }
 }

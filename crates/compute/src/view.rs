@@ -134,7 +134,7 @@ impl View {
             Err(error) => return Ok(self.serve_error(&partition, as_of, error).await),
         };
         let hydration_guard = self.worker.hydrating_views.subscribe();
-        let snapshot = tokio::select! {
+        let mut advance = tokio::select! {
             advance = pipeline.receive_advance() => advance?,
             error = self.wait_for_newer_input(as_of) => return Err(error.into()),
         };
@@ -143,7 +143,8 @@ impl View {
             // Readers of a rebuilt view are waiting for it. A new view yields to existing ones.
             self.priority.move_to_background().await;
         }
-        self.apply_advance(&mut pipeline, snapshot, &partition).await?;
+        pipeline.load_snapshot(&mut advance, Some(partition.get_store()))?;
+        self.apply_advance(&mut pipeline, advance, &partition).await?;
         drop(hydration_guard);
         let total_ms = started_at.elapsed().as_millis();
         tracing::info!(view = %self.item.name, as_of, transfer_ms, total_ms, "hydrated the view");

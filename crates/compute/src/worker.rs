@@ -19,6 +19,10 @@ use crate::view::View;
 /// The number of views that replay their history at the same time.
 const MAX_CONCURRENT_RESTORATIONS: usize = 2;
 
+/// The number of views that compute their snapshot on several threads at the same time. Further ones
+/// use one thread each, because the views then occupy the cores by themselves.
+const MAX_PARALLEL_SNAPSHOTS: usize = 2;
+
 /// What the views of one worker share.
 pub(crate) struct Worker {
     pub config: Config,
@@ -31,6 +35,7 @@ pub(crate) struct Worker {
     /// Each view holds a receiver until it has loaded its snapshot.
     pub hydrating_views: watch::Sender<()>,
     pub restoration_slots: Semaphore,
+    pub parallel_snapshot_slots: Semaphore,
     pub step_histogram: metrics::Histogram,
 }
 
@@ -97,6 +102,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         reporter: FrontierReporter::new(control.clone(), host),
         hydrating_views: watch::Sender::new(()),
         restoration_slots: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
+        parallel_snapshot_slots: Semaphore::new(MAX_PARALLEL_SNAPSHOTS),
         step_histogram: metrics::histogram!("tidemark_view_step_seconds"),
         control: control.clone(),
         config,

@@ -35,7 +35,14 @@ impl Dataflow {
     /// Fails with 0A000 if the plan cannot be maintained: it is recursive, reads a system relation,
     /// is not deterministic, or uses `mz_now()` outside a temporal filter.
     pub fn new(plan: &RelationExpr) -> SqlResult<Self> {
-        Ok(Self::from_builder(GraphBuilder::build_plan(plan)?))
+        Self::new_sharded(plan, 0)
+    }
+
+    /// Like [`Dataflow::new`], but each join, aggregation and other operator with a key computes the
+    /// first step on up to `shard_count` threads of its own. Zero uses none. They inherit the priority of
+    /// the thread that pushes, and end with that step. The sources and the results are the same.
+    pub fn new_sharded(plan: &RelationExpr, shard_count: usize) -> SqlResult<Self> {
+        Ok(Self::from_builder(GraphBuilder::build_plan(plan, shard_count)?))
     }
 
     fn from_builder(builder: GraphBuilder) -> Self {
@@ -47,6 +54,17 @@ impl Dataflow {
     pub fn with_limits(mut self, limits: Limits) -> Self {
         self.step.limits = limits;
         self
+    }
+
+    /// Passes the output rows of the next step to `emit` in chunks while they are computed; the step
+    /// returns only the rest. A row may occur in several chunks, also with diffs that cancel. The
+    /// current memory limit applies to the sum of the chunks.
+    pub fn stream_next_step(&mut self, mut emit: impl FnMut(RowBatch) + Send + 'static) {
+        let (limits, mut output_bytes) = (self.step.limits.clone(), 0);
+        self.step.sink = Some(Box::new(move |rows| {
+            output_bytes += rows.get_byte_size();
+            limits.check_usage(output_bytes).map(|()| emit(rows))
+        }));
     }
 
     /// Returns the inputs. A collection may occur several times, with different transformations.
@@ -79,6 +97,7 @@ impl Dataflow {
         let node_count = self.nodes.len();
         let mut output = Output { consumers: &[], nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
         (0..node_count).try_for_each(|node_index| output.flush_node(node_index))?;
+        self.step.sink = None;
         self.step.limits.check_usage(self.get_state_bytes())?;
         let mut errors = std::mem::take(&mut self.step.errors).into_iter().collect();
         tidemark_repr::consolidate(&mut errors);

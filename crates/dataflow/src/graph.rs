@@ -8,10 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hashbrown::HashMap;
-use tidemark_repr::{Diff, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp};
 
 /// The number of rows that a node receives between two checks of the [`Limits`].
 const LIMIT_CHECK_INTERVAL: u32 = 1024;
+
+/// The size from which the rows of a [`Step`] are passed to its [`ChunkSink`].
+pub(crate) const CHUNK_BYTES: usize = 64 << 10;
+
+/// Receives the output of a step in unconsolidated parts. An `Err` ends the evaluation.
+pub(crate) type ChunkSink = Box<dyn FnMut(RowBatch) -> SqlResult<()> + Send>;
 
 /// What ends an evaluation early. The dataflow is unusable afterwards.
 #[derive(Clone, Debug)]
@@ -101,9 +107,23 @@ impl Node {
 #[derive(Default)]
 pub(crate) struct Step {
     pub timestamp: Timestamp,
+    /// The output that `sink` has not received.
     pub rows: RowBatchBuilder,
+    pub sink: Option<ChunkSink>,
     pub errors: HashMap<SqlError, Diff>,
     pub limits: Limits,
+}
+
+impl Step {
+    #[inline]
+    fn push_result(&mut self, row: &RowRef, diff: Diff) -> SqlResult<()> {
+        self.rows.push(row, diff);
+        self.limits.check_usage(self.rows.get_byte_size())?;
+        match &mut self.sink {
+            Some(sink) if self.rows.get_byte_size() >= CHUNK_BYTES => sink(self.rows.finish()),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The consumers of one node or source.
@@ -122,10 +142,7 @@ impl Output<'_> {
         for edge in self.consumers {
             match *edge {
                 Edge::Node { node_index, port } => self.push_to_node(node_index, port, row, diff)?,
-                Edge::Result => {
-                    self.step.rows.push(row, diff);
-                    (self.step.limits).check_usage(self.step.rows.get_byte_size())?;
-                }
+                Edge::Result => self.step.push_result(row, diff)?,
             }
         }
         Ok(())

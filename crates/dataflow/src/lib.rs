@@ -1,7 +1,8 @@
 //! Incremental evaluation of relational plans.
 //!
 //! A [`Dataflow`] turns the changes of a plan's inputs at one timestamp into the changes of its
-//! result. It is synchronous and owns no thread, clock or socket.
+//! result. It is synchronous and owns no clock or socket. Only the first step of a
+//! [sharded](Dataflow::new_sharded) dataflow uses other threads.
 //!
 //! **Invariant:** after each step, the sum of all outputs equals the plan evaluated on the sum of
 //! all inputs. It does not depend on the order of the updates, nor on the timestamp at which the

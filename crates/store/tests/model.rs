@@ -324,6 +324,11 @@ impl Simulation {
 fn reads_match_the_model_and_compaction_frees_all_history() {
     for seed in 0..200 {
         let mut simulation = Simulation::new(seed);
+        if seed % 3 == 0 {
+            // The initial contents then enter a complete index.
+            simulation.partition.set_indexes(&[vec![1], vec![2, 1]]);
+            assert!(simulation.partition.build_indexes(usize::MAX));
+        }
         (0..600).for_each(|_| simulation.run_step());
         while !simulation.scans.is_empty() {
             simulation.advance_scans();

@@ -88,6 +88,24 @@ async fn stacked_views_are_rebuilt_after_each_worker_is_killed() {
     }
 }
 
+/// The inputs are above the size from which a snapshot uses shards and a writer thread.
+#[tokio::test]
+async fn a_view_from_a_large_snapshot_is_maintained() {
+    const DEFINITION: &str = "SELECT label, region, count(*) OVER (PARTITION BY weight) FROM labels
+        LEFT JOIN docks USING (dock)";
+    let cluster = start_cluster(&["--set=compute.snapshot-threads=2"]);
+    let client = cluster.connect(0).await;
+    execute_statements(&client, SCHEMA).await;
+    query_rows(&client, "INSERT INTO scans SELECT i, i % 5, i % 1000 FROM generate_series(1, 60000) AS i").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW labels AS SELECT repeat('x', 50) || id AS label, * FROM scans").await;
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW large AS {DEFINITION}")).await;
+    for round in 0..2 {
+        let expected = query_sorted_rows(&client, DEFINITION).await;
+        assert!(query_sorted_rows(&client, "SELECT * FROM large").await == expected, "round {round}");
+        change_scans(&client, round).await;
+    }
+}
+
 #[tokio::test]
 async fn a_rebuild_restores_the_same_retained_history() {
     let cluster = start_cluster(&["--restart-delay=100ms", "--set=compute.rebuild-lookback=0s"]);

@@ -6,7 +6,7 @@ use tidemark_expr::{JoinKey, JoinKind, ScalarExpr};
 use tidemark_repr::SqlResult;
 
 use super::{GraphBuilder, Stream};
-use crate::operator::{Join, Keyed, report_misplaced_mz_now, uses_mz_now};
+use crate::operator::{Join, report_misplaced_mz_now, uses_mz_now};
 
 /// One equivalence class while the chain is built.
 struct Class {
@@ -110,7 +110,7 @@ impl GraphBuilder {
         let arities = [sides[0].get_arity(), sides[1].get_arity()];
         let arity = arities[0] + usize::from(kind.has_right_columns()) * arities[1];
         let sides = sides.map(|side| self.consolidate_if_redundant(side));
-        let joined = self.add_node(Keyed::new(Join::new(kind, arities, keys, residual)), sides, arity);
+        let joined = self.add_keyed_node(|| Ok(Join::new(kind, arities, keys, residual)), sides, arity)?;
         self.add_filter(joined, filters)
     }
 }

@@ -14,8 +14,8 @@ use tidemark_repr::{CollectionId, SqlError, SqlResult};
 use crate::Source;
 use crate::graph::{Edge, Node, Operator};
 use crate::operator::{
-    Consolidate, FlatMap, Keyed, Reduce, Scale, TemporalFilter, Threshold, TopK, Transform, Values, Window,
-    report_misplaced_mz_now, uses_mz_now,
+    Consolidate, FlatMap, Keyed, KeyedOperator, Reduce, Scale, Sharded, TemporalFilter, Threshold, TopK, Transform,
+    Values, Window, report_misplaced_mz_now, uses_mz_now,
 };
 
 #[derive(Clone, Copy)]
@@ -61,12 +61,14 @@ pub(crate) struct GraphBuilder {
     bindings: Vec<(LocalId, Stream)>,
     /// Whether the graph runs once, on insertions only.
     is_monotonic: bool,
+    /// The number of threads that compute the snapshot of each keyed operator. Zero uses none.
+    shard_count: usize,
 }
 
 impl GraphBuilder {
     /// Builds the graph of a whole plan.
-    pub fn build_plan(plan: &RelationExpr) -> SqlResult<Self> {
-        let mut builder = Self::default();
+    pub fn build_plan(plan: &RelationExpr, shard_count: usize) -> SqlResult<Self> {
+        let mut builder = Self { shard_count, ..Self::default() };
         let stream = builder.add_plan(plan)?;
         builder.connect_result(stream);
         Ok(builder)
@@ -140,7 +142,7 @@ impl GraphBuilder {
 
     /// Adds the root operator of `plan` over `inputs`, which has one stream per direct input.
     fn add_operator(&mut self, plan: &RelationExpr, mut inputs: Vec<Stream>) -> SqlResult<Stream> {
-        let arity = plan.get_arity();
+        let (arity, is_monotonic) = (plan.get_arity(), self.is_monotonic);
         Ok(match plan {
             RelationExpr::Values { rows, .. } => self.add_node(Values::new(rows), inputs, arity),
             RelationExpr::Map { expressions, .. } => {
@@ -159,18 +161,20 @@ impl GraphBuilder {
                 let sides = [inputs.remove(0), inputs.remove(0)];
                 self.add_binary_join(*kind, sides, keys, residual)?
             }
-            RelationExpr::Reduce { group_key, aggregates, .. } => {
-                let operator = Keyed::new(Reduce::new(group_key, aggregates, self.is_monotonic));
-                self.add_node(operator, inputs, arity)
+            // Every instance would create the only group, so this operator has no shards.
+            RelationExpr::Reduce { group_key, aggregates, .. } if group_key.is_empty() => {
+                self.add_node(Keyed::new(Reduce::new(group_key, aggregates, is_monotonic)), inputs, arity)
             }
-            RelationExpr::Distinct { .. } => self.add_node(Keyed::new(Threshold::new(1)), inputs, arity),
-            RelationExpr::Threshold { .. } => self.add_node(Keyed::new(Threshold::new(i64::MAX)), inputs, arity),
+            RelationExpr::Reduce { group_key, aggregates, .. } => {
+                self.add_keyed_node(|| Ok(Reduce::new(group_key, aggregates, is_monotonic)), inputs, arity)?
+            }
+            RelationExpr::Distinct { .. } => self.add_keyed_node(|| Ok(Threshold::new(1)), inputs, arity)?,
+            RelationExpr::Threshold { .. } => self.add_keyed_node(|| Ok(Threshold::new(i64::MAX)), inputs, arity)?,
             RelationExpr::TopK { group_key, order, limit, offset, .. } => {
-                let operator = Keyed::new(TopK::new(group_key, order, limit, offset, self.is_monotonic)?);
-                self.add_node(operator, inputs, arity)
+                self.add_keyed_node(|| TopK::new(group_key, order, limit, offset, is_monotonic), inputs, arity)?
             }
             RelationExpr::Window { partition_key, order, functions, .. } => {
-                self.add_node(Keyed::new(Window::new(partition_key, order, functions)), inputs, arity)
+                self.add_keyed_node(|| Ok(Window::new(partition_key, order, functions)), inputs, arity)?
             }
             RelationExpr::Union { .. } => self.add_node(Scale { factor: 1 }, inputs, arity),
             RelationExpr::Negate { .. } => self.add_node(Scale { factor: -1 }, inputs, arity),
@@ -214,6 +218,19 @@ impl GraphBuilder {
         }
         self.nodes.push(Node::new(operator));
         Stream::new(Producer::Node(node_index), arity)
+    }
+
+    fn add_keyed_node<O: KeyedOperator>(
+        &mut self,
+        create_operator: impl Fn() -> SqlResult<O>,
+        inputs: impl IntoIterator<Item = Stream>,
+        arity: usize,
+    ) -> SqlResult<Stream> {
+        if self.shard_count == 0 {
+            return Ok(self.add_node(Keyed::new(create_operator()?), inputs, arity));
+        }
+        let shard_operators = (0..self.shard_count).map(|_| create_operator()).collect::<SqlResult<_>>()?;
+        Ok(self.add_node(Sharded::new(create_operator()?, shard_operators), inputs, arity))
     }
 
     fn is_producer_redundant(&self, producer: Producer) -> bool {

@@ -236,6 +236,10 @@ impl KeyedOperator for Join {
         Ok(())
     }
 
+    fn merge_shard(&mut self, shard: Self) {
+        self.row_bytes += shard.row_bytes;
+    }
+
     fn get_state_bytes(&self) -> usize {
         self.row_bytes + self.deferred.iter().map(RowBatchBuilder::get_byte_size).sum::<usize>()
     }

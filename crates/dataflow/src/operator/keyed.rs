@@ -21,7 +21,7 @@ pub(crate) struct Update<'a> {
 }
 
 /// An operator whose state is a table from keys to [`State`](Self::State).
-pub(crate) trait KeyedOperator: Send {
+pub(crate) trait KeyedOperator: Send + 'static {
     type State: Default + Send;
 
     /// See [`Operator::has_redundant_output`]. Most keyed operators emit net changes.
@@ -52,6 +52,10 @@ pub(crate) trait KeyedOperator: Send {
     /// Emits the rest of the step's output. It keeps no slot index afterwards.
     fn flush_step(&mut self, table: &mut KeyTable<Self::State>, output: &mut Output) -> SqlResult<()>;
 
+    /// Takes over the state beyond the table's entries from `shard`, which has just completed a step
+    /// for other keys.
+    fn merge_shard(&mut self, shard: Self);
+
     /// Returns the approximate size of the state beyond the table's entries.
     fn get_state_bytes(&self) -> usize;
 }
@@ -75,7 +79,7 @@ impl QueuedUpdate {
 
 /// Runs a [`KeyedOperator`] as an [`Operator`].
 pub(crate) struct Keyed<O: KeyedOperator> {
-    operator: O,
+    pub operator: O,
     table: KeyTable<O::State>,
     key: KeyPacker,
     queue: Vec<QueuedUpdate>,
@@ -86,6 +90,18 @@ pub(crate) struct Keyed<O: KeyedOperator> {
 impl<O: KeyedOperator> Keyed<O> {
     pub fn new(operator: O) -> Self {
         Self { operator, table: KeyTable::new(), key: KeyPacker::new(), queue: Vec::new(), queued_bytes: Vec::new() }
+    }
+
+    /// Returns an instance that runs `operator`, and that [`Self::merge_shards`] accepts.
+    pub fn create_shard(&self, operator: O) -> Self {
+        Self { table: self.table.create_shard(), ..Self::new(operator) }
+    }
+
+    /// Takes over the state of `shards`, which have just completed a step for disjoint keys.
+    pub fn merge_shards(&mut self, shards: Vec<Self>) {
+        let (operators, tables): (Vec<_>, _) = shards.into_iter().map(|shard| (shard.operator, shard.table)).unzip();
+        operators.into_iter().for_each(|operator| self.operator.merge_shard(operator));
+        self.table.merge_shards(tables);
     }
 
     fn drain_queue(&mut self, output: &mut Output) -> SqlResult<()> {

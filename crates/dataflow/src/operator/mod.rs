@@ -4,6 +4,7 @@ mod decoder;
 mod join;
 mod keyed;
 mod reduce;
+mod sharded;
 mod stateless;
 mod temporal_filter;
 mod threshold;
@@ -12,8 +13,9 @@ mod window;
 mod window_function;
 
 pub(crate) use join::Join;
-pub(crate) use keyed::Keyed;
+pub(crate) use keyed::{Keyed, KeyedOperator};
 pub(crate) use reduce::Reduce;
+pub(crate) use sharded::Sharded;
 pub(crate) use stateless::{Consolidate, FlatMap, Scale, Transform, Values};
 pub(crate) use temporal_filter::{TemporalFilter, report_misplaced_mz_now, uses_mz_now};
 pub(crate) use threshold::Threshold;

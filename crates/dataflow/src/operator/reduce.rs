@@ -247,6 +247,10 @@ impl KeyedOperator for Reduce {
         Ok(())
     }
 
+    fn merge_shard(&mut self, shard: Self) {
+        self.accumulator_bytes += shard.accumulator_bytes;
+    }
+
     fn get_state_bytes(&self) -> usize {
         self.accumulator_bytes
     }

@@ -79,6 +79,8 @@ impl KeyedOperator for Threshold {
         Ok(())
     }
 
+    fn merge_shard(&mut self, _: Self) {}
+
     fn get_state_bytes(&self) -> usize {
         size_of_val(&self.changed_groups[..])
     }

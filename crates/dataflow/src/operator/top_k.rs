@@ -206,6 +206,11 @@ impl KeyedOperator for TopK {
         Ok(())
     }
 
+    fn merge_shard(&mut self, shard: Self) {
+        self.entry_bytes += shard.entry_bytes;
+        self.early_retractions.extend(shard.early_retractions);
+    }
+
     fn get_state_bytes(&self) -> usize {
         self.entry_bytes + self.changes.get_byte_size()
     }

@@ -194,6 +194,10 @@ impl KeyedOperator for Window {
         Ok(())
     }
 
+    fn merge_shard(&mut self, shard: Self) {
+        self.row_bytes += shard.row_bytes;
+    }
+
     fn get_state_bytes(&self) -> usize {
         self.row_bytes
     }

@@ -65,6 +65,24 @@ impl<V: Default> KeyTable<V> {
         }
     }
 
+    /// Returns an empty table with the same hash function.
+    pub fn create_shard(&self) -> Self {
+        Self { hasher: self.hasher.clone(), ..Self::new() }
+    }
+
+    /// Moves the entries of `shards`, which come from [`Self::create_shard`], here. No key is in two tables.
+    pub fn merge_shards(&mut self, shards: Vec<Self>) {
+        self.resize_buckets(self.get_entry_count() + shards.iter().map(Self::get_entry_count).sum::<usize>());
+        self.slots.reserve(shards.iter().map(|shard| shard.slots.len()).sum());
+        for shard in shards {
+            let offset = self.slots.len() as SlotIndex;
+            self.insert_buckets(shard.buckets, offset);
+            self.free_slots.extend(shard.free_slots.iter().map(|slot_index| slot_index + offset));
+            self.slots.extend(shard.slots);
+            self.key_bytes += shard.key_bytes;
+        }
+    }
+
     fn get_entry_count(&self) -> usize {
         self.slots.len() - self.free_slots.len()
     }
@@ -124,17 +142,22 @@ impl<V: Default> KeyTable<V> {
         self.slots[slot_index as usize].key = Key::from_bytes(key);
         self.buckets[position] = Bucket { hash, slot_index };
         if self.get_entry_count() * 2 > self.buckets.len() {
-            self.resize_buckets();
+            self.resize_buckets(self.get_entry_count());
         }
         slot_index
     }
 
-    fn resize_buckets(&mut self) {
-        let bucket_count = (self.get_entry_count() * 2).next_power_of_two().max(MIN_BUCKET_COUNT);
+    fn resize_buckets(&mut self, entry_count: usize) {
+        let bucket_count = (entry_count * 2).next_power_of_two().max(MIN_BUCKET_COUNT);
         let buckets = std::mem::replace(&mut self.buckets, vec![Bucket::EMPTY; bucket_count]);
+        self.insert_buckets(buckets, 0);
+    }
+
+    /// Inserts the used `buckets`, with `slot_offset` added to their slot indexes.
+    fn insert_buckets(&mut self, buckets: Vec<Bucket>, slot_offset: SlotIndex) {
         for bucket in buckets.into_iter().filter(|bucket| !bucket.is_empty()) {
             let position = self.probe_buckets(bucket.hash, |_| false);
-            self.buckets[position] = bucket;
+            self.buckets[position] = Bucket { slot_index: bucket.slot_index + slot_offset, ..bucket };
         }
     }
 
@@ -176,7 +199,7 @@ impl<V: Default> KeyTable<V> {
         }
         self.slots = slots;
         self.free_slots = Vec::new();
-        self.resize_buckets();
+        self.resize_buckets(self.get_entry_count());
     }
 
     /// Returns the approximate size of the entries, without the heap memory of the values.

@@ -35,9 +35,10 @@ fn generate_row(random: &mut SmallRng) -> Row {
 }
 
 /// Changes `table` toward `target_length` rows. Returns the updates shuffled and unconsolidated.
-fn change_table(table: &mut Vec<Row>, target_length: usize, random: &mut SmallRng) -> Rows {
+fn change_table(table: &mut Vec<Row>, target_length: usize, is_snapshot: bool, random: &mut SmallRng) -> Rows {
     let mut updates = Vec::new();
-    let change_count = if random.random_bool(0.3) { target_length } else { random.random_range(0..4) };
+    let change_count =
+        if random.random_bool(if is_snapshot { 0.8 } else { 0.3 }) { target_length } else { random.random_range(0..4) };
     for _ in 0..change_count {
         if random.random_range(0..2 * target_length) < table.len() {
             updates.push((table.swap_remove(random.random_range(0..table.len())), -1));
@@ -138,11 +139,11 @@ pub struct Coverage {
     pub error_count: usize,
 }
 
-/// Checks `plan` over tables of about `table_length` rows, which end empty.
+/// Checks `plan` over tables of about `table_length` rows, which end empty. Even seeds use shards.
 pub fn run_plan(plan: &RelationExpr, table_length: usize, seed: u64, coverage: &mut Coverage) {
     let mut run = Run {
         plan,
-        dataflow: Dataflow::new(plan).unwrap(),
+        dataflow: Dataflow::new_sharded(plan, if seed.is_multiple_of(2) { 3 } else { 0 }).unwrap(),
         tables: vec![Vec::new(); TABLE_COUNT],
         rows: Vec::new(),
         errors: Vec::new(),
@@ -154,7 +155,8 @@ pub fn run_plan(plan: &RelationExpr, table_length: usize, seed: u64, coverage: &
             run.pass_time(timestamp);
         } else {
             let tables = run.tables.iter_mut();
-            let changes: Vec<Rows> = tables.map(|table| change_table(table, table_length, &mut run.random)).collect();
+            let changes: Vec<Rows> =
+                tables.map(|table| change_table(table, table_length, timestamp == 1, &mut run.random)).collect();
             run.apply_changes(timestamp, &changes);
         }
         match run.check_result(timestamp) {

@@ -4,6 +4,7 @@ mod harness;
 mod limits;
 mod oracle;
 mod plans;
+mod snapshots;
 
 use harness::{ARITY, Coverage, KEY, NUMERIC, TEXT, VALUE, check_plan, run_plan};
 use plans::*;
