@@ -4,6 +4,9 @@
 //! Rounds overlap, so that a caller waits for one round trip and not for two, and a completed round also
 //! answers the callers of earlier ones. Every request carries the highest value that this client knows,
 //! which makes a publication and a read the same operation.
+//!
+//! A round asks every register, which hides a slow one. When callers queue up, processor time matters more,
+//! and most rounds ask only the majority that answered first.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidemark_timeline::{OracleValue, QuorumRound, QuorumStep};
 use tokio::sync::oneshot;
 
@@ -21,6 +25,10 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const RESEND_INTERVAL: Duration = Duration::from_millis(10);
 /// More rounds would shorten the wait a little, and cost six packets each.
 const MAX_ROUNDS_IN_FLIGHT: usize = 2;
+/// A round with this many callers asks only the preferred registers.
+const MIN_BUSY_CALLER_COUNT: usize = 2;
+/// One round in this many asks every register regardless, so that the preference stays current.
+const FULL_ROUND_PERIOD: u64 = 32;
 /// A register with this many unsent bytes is skipped.
 const MAX_BACKLOG_BYTES: usize = 1 << 16;
 
@@ -37,11 +45,15 @@ struct Round {
     number: u64,
     started_at: Instant,
     quorum: QuorumRound,
+    /// The registers that have replied.
+    responders: SmallVec<[usize; 4]>,
     callers: Vec<oneshot::Sender<OracleValue>>,
 }
 
 struct OracleState {
     registers: Vec<Option<Sender<OracleMessage>>>,
+    /// The registers that completed the latest round, or none after a failure.
+    preferred: SmallVec<[usize; 4]>,
     /// The highest value seen. It names a committed cut.
     highest: OracleValue,
     round_number: u64,
@@ -53,24 +65,48 @@ struct OracleState {
 }
 
 impl OracleState {
+    fn new(register_count: usize) -> Self {
+        Self {
+            registers: vec![None; register_count],
+            preferred: SmallVec::new(),
+            highest: OracleValue::default(),
+            round_number: 0,
+            rounds: VecDeque::new(),
+            round_trip: Duration::ZERO,
+            waiting: Vec::new(),
+        }
+    }
+
+    /// Returns the registers that the next round asks, or `None` for all.
+    fn select_registers(&self) -> Option<SmallVec<[usize; 4]>> {
+        let is_busy =
+            self.waiting.len() >= MIN_BUSY_CALLER_COUNT && !self.round_number.is_multiple_of(FULL_ROUND_PERIOD);
+        (is_busy && !self.preferred.is_empty()).then(|| self.preferred.clone())
+    }
+
     fn start_round(&mut self) {
         let is_spaced = || self.rounds.back().is_none_or(|latest| latest.started_at.elapsed() >= self.round_trip / 2);
         if !self.waiting.is_empty() && self.rounds.len() < MAX_ROUNDS_IN_FLIGHT && is_spaced() {
             self.round_number += 1;
+            let selected = self.select_registers();
             self.rounds.push_back(Round {
                 number: self.round_number,
                 started_at: Instant::now(),
                 quorum: QuorumRound::new(self.registers.len()),
+                responders: SmallVec::new(),
                 callers: std::mem::take(&mut self.waiting),
             });
-            self.send_requests(self.round_number);
+            self.send_requests(self.round_number, selected.as_deref());
         }
     }
 
-    fn send_requests(&self, round: u64) {
+    fn send_requests(&self, round: u64, selected: Option<&[usize]>) {
         let request = OracleMessage { round, value: self.highest };
-        for register in self.registers.iter().flatten() {
-            if register.get_queued_bytes() < MAX_BACKLOG_BYTES {
+        for (index, register) in self.registers.iter().enumerate() {
+            if selected.is_none_or(|selected| selected.contains(&index))
+                && let Some(register) = register
+                && register.get_queued_bytes() < MAX_BACKLOG_BYTES
+            {
                 register.send(&request).ok();
             }
         }
@@ -79,11 +115,16 @@ impl OracleState {
     fn record_reply(&mut self, index: usize, reply: OracleMessage) {
         self.highest = self.highest.max(reply.value);
         let Some(position) = self.rounds.iter().position(|round| round.number == reply.round) else { return };
-        match self.rounds[position].quorum.record_reply(index, reply.value) {
+        let round = &mut self.rounds[position];
+        if !round.responders.contains(&index) {
+            round.responders.push(index);
+        }
+        match round.quorum.record_reply(index, reply.value) {
             QuorumStep::Wait => {}
-            QuorumStep::WriteBack(_) => self.send_requests(reply.round),
+            QuorumStep::WriteBack(_) => self.send_requests(reply.round, None),
             QuorumStep::Done(value) => {
-                self.round_trip = self.rounds[position].started_at.elapsed();
+                self.round_trip = round.started_at.elapsed();
+                self.preferred = std::mem::take(&mut round.responders);
                 for caller in self.rounds.drain(..=position).flat_map(|round| round.callers) {
                     caller.send(value).ok();
                 }
@@ -97,7 +138,14 @@ impl OracleState {
         if self.rounds.front().is_some_and(|oldest| oldest.started_at.elapsed() >= RESEND_INTERVAL) {
             self.rounds.iter_mut().for_each(|round| round.callers.retain(|caller| !caller.is_closed()));
             self.waiting.retain(|caller| !caller.is_closed());
-            self.send_requests(self.round_number);
+            self.send_requests(self.round_number, None);
+        }
+    }
+
+    fn record_disconnect(&mut self, index: usize) {
+        if self.registers[index].take().is_some() {
+            self.preferred.clear();
+            self.send_requests(self.round_number, None);
         }
     }
 }
@@ -109,14 +157,7 @@ pub struct OracleClient(Arc<Mutex<OracleState>>);
 impl OracleClient {
     /// Connects to the registers in the background, until the current runtime stops.
     pub fn start(network: &Network, coordinator_addresses: &[String]) -> Self {
-        let client = Self(Arc::new(Mutex::new(OracleState {
-            registers: vec![None; coordinator_addresses.len()],
-            highest: OracleValue::default(),
-            round_number: 0,
-            rounds: VecDeque::new(),
-            round_trip: Duration::ZERO,
-            waiting: Vec::new(),
-        })));
+        let client = Self(Arc::new(Mutex::new(OracleState::new(coordinator_addresses.len()))));
         for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
             let (client, network) = (client.clone(), network.clone());
             tokio::spawn(async move {
@@ -124,7 +165,7 @@ impl OracleClient {
                     if let Err(error) = client.receive_replies(&network, index, &address).await {
                         tracing::debug!(%error, "oracle connection ended");
                     }
-                    client.0.lock().registers[index] = None;
+                    client.0.lock().record_disconnect(index);
                     tokio::time::sleep(RECONNECT_INTERVAL).await;
                 }
             });
@@ -174,14 +215,7 @@ mod tests {
 
     #[test]
     fn a_round_answers_earlier_callers_and_never_later_ones() {
-        let mut state = OracleState {
-            registers: vec![None; 3],
-            highest: OracleValue::default(),
-            round_number: 0,
-            rounds: VecDeque::new(),
-            round_trip: Duration::ZERO,
-            waiting: Vec::new(),
-        };
+        let mut state = OracleState::new(3);
         let add_caller = |state: &mut OracleState| {
             let (caller, result) = oneshot::channel();
             state.waiting.push(caller);
@@ -200,5 +234,19 @@ mod tests {
         assert!(second.try_recv().is_err(), "30 is not on a majority yet");
         state.record_reply(1, build_reply(3, 30));
         assert_eq!([second.try_recv(), third.try_recv()].map(|value| value.unwrap().timestamp), [30, 30]);
+    }
+
+    #[test]
+    fn only_a_busy_round_asks_just_the_registers_that_answered_first() {
+        let mut state = OracleState::new(3);
+        state.waiting.extend([oneshot::channel().0, oneshot::channel().0]);
+        state.start_round();
+        [2, 0, 1].into_iter().for_each(|register| state.record_reply(register, build_reply(1, 10)));
+        state.waiting.push(oneshot::channel().0);
+        assert_eq!(state.select_registers(), None);
+        state.waiting.push(oneshot::channel().0);
+        assert_eq!(state.select_registers().as_deref(), Some(&[2, 0][..]));
+        state.round_number = FULL_ROUND_PERIOD;
+        assert_eq!(state.select_registers(), None);
     }
 }
