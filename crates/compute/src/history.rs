@@ -62,7 +62,7 @@ async fn replay_with_retries(
     view: &View,
     as_of: Timestamp,
     priority: &Priority,
-) -> Option<(Timestamp, Vec<Arc<UpdateBatch>>)> {
+) -> Option<(Timestamp, Vec<UpdateBatch>)> {
     let _ = tokio::time::timeout(HYDRATION_WAIT_TIMEOUT, view.worker.hydrating_views.closed()).await;
     let mut since = view.get_required_since();
     while since < as_of {
@@ -87,7 +87,7 @@ async fn replay_updates(
     mut since: Timestamp,
     as_of: Timestamp,
     priority: &Priority,
-) -> Result<(Timestamp, Vec<Arc<UpdateBatch>>), PipelineError> {
+) -> Result<(Timestamp, Vec<UpdateBatch>), PipelineError> {
     let mut pipeline = Pipeline::open(view, since)?;
     let mut advance = pipeline.receive_advance().await?;
     // The inputs have their history by now, so the holder of a slot waits for no other restoration.
@@ -103,7 +103,7 @@ async fn replay_updates(
         let room_bytes = view.worker.host.get_restorable_bytes();
         pipeline.apply_advance(advance, |batch| {
             byte_count += batch.get_byte_size();
-            batches.push_back(Arc::new(batch));
+            batches.push_back(batch);
             while let Some(oldest) = batches.pop_front_if(|_| byte_count > room_bytes) {
                 byte_count -= oldest.get_byte_size();
                 since = oldest.timestamp;

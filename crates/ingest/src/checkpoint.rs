@@ -79,7 +79,7 @@ impl PinnedCheckpoint {
 }
 
 /// Returns the since of `store`, at most `as_of`, and the updates after it through `as_of`.
-fn read_history(store: &Partition, as_of: Timestamp) -> (Timestamp, Vec<Arc<UpdateBatch>>) {
+fn read_history(store: &Partition, as_of: Timestamp) -> (Timestamp, Vec<UpdateBatch>) {
     let mut since = store.get_since();
     // Each retry follows a compaction, so `since` increases.
     while since < as_of {

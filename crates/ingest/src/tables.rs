@@ -173,12 +173,12 @@ impl TableReader for Tables {
         old_rows.is_some() && old_rows == table.read_rows(self.upper - 1, &selection)
     }
 
-    fn get_changes(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<Arc<UpdateBatch>>> {
+    fn get_changes(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<UpdateBatch>> {
         let table = self.tables.get(&partition)?;
         match table.store.get_changes(timestamp, usize::MAX) {
             Ok(changes) => Some(changes.batches),
             Err(_) if table.store.get_stats().row_count > MAX_COMPARED_ROW_COUNT => None,
-            Err(_) => Some(vec![Arc::new(table.compare_snapshots(timestamp, self.upper - 1)?)]),
+            Err(_) => Some(vec![table.compare_snapshots(timestamp, self.upper - 1)?]),
         }
     }
 }

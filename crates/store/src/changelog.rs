@@ -1,14 +1,46 @@
 //! The recent updates of a partition in timestamp order.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::hash::BuildHasher;
+use std::sync::{Arc, OnceLock};
 
-use tidemark_repr::{Timestamp, UpdateBatch};
+use foldhash::fast::FixedState;
+use tidemark_repr::{Diff, Key, RowRef, Timestamp, UpdateBatch};
+
+use crate::selection::extract_key;
+
+/// A batch of the changelog. It is read outside the partition's lock.
+pub(crate) struct LoggedBatch {
+    pub batch: UpdateBatch,
+    /// The hash of each row's primary key, from the first lookup that undoes this batch onwards.
+    key_hashes: OnceLock<Box<[u32]>>,
+}
+
+/// Returns the hash by which [`LoggedBatch::iter_candidates`] finds `key`.
+pub(crate) fn hash_key(key: &Key) -> u32 {
+    FixedState::default().hash_one(key.as_bytes()) as u32
+}
+
+impl LoggedBatch {
+    /// Returns the number of rows, if their keys are hashed.
+    pub fn count_key_hashes(&self) -> Option<usize> {
+        self.key_hashes.get().map(|hashes| hashes.len())
+    }
+
+    /// Iterates over the rows whose `key_columns` have `hash`. Every call must pass the same columns.
+    pub fn iter_candidates(&self, key_columns: &[usize], hash: u32) -> impl Iterator<Item = (&RowRef, Diff)> {
+        let hash_row = |(row, _)| hash_key(&extract_key(row, key_columns));
+        let hashes = self.key_hashes.get_or_init(|| self.batch.rows.iter().map(hash_row).collect());
+        let hashes = if hashes.contains(&hash) { &hashes[..] } else { &[] };
+        let rows = hashes.iter().zip(self.batch.rows.iter());
+        rows.filter(move |(row_hash, _)| **row_hash == hash).map(|(_, update)| update)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Changelog {
     /// Each batch with its timestamp and size, so that searches and truncation read no batch.
-    batches: VecDeque<(Timestamp, usize, Arc<UpdateBatch>)>,
+    batches: VecDeque<(Timestamp, usize, Arc<LoggedBatch>)>,
     byte_count: usize,
 }
 
@@ -22,18 +54,23 @@ impl Changelog {
         later_batches.map(|(_, byte_count, _)| byte_count).sum()
     }
 
-    pub fn push_back(&mut self, batch: Arc<UpdateBatch>) {
+    fn count_batch(&mut self, batch: UpdateBatch) -> (Timestamp, usize, Arc<LoggedBatch>) {
         self.byte_count += batch.get_byte_size();
-        self.batches.push_back((batch.timestamp, batch.get_byte_size(), batch));
+        (batch.timestamp, batch.get_byte_size(), Arc::new(LoggedBatch { batch, key_hashes: OnceLock::new() }))
     }
 
-    pub fn push_front(&mut self, batch: Arc<UpdateBatch>) {
-        self.byte_count += batch.get_byte_size();
-        self.batches.push_front((batch.timestamp, batch.get_byte_size(), batch));
+    pub fn push_back(&mut self, batch: UpdateBatch) {
+        let item = self.count_batch(batch);
+        self.batches.push_back(item);
+    }
+
+    pub fn push_front(&mut self, batch: UpdateBatch) {
+        let item = self.count_batch(batch);
+        self.batches.push_front(item);
     }
 
     /// Iterates over the batches with `after < timestamp < upper`.
-    pub fn iter_between(&self, after: Timestamp, upper: Timestamp) -> impl Iterator<Item = &Arc<UpdateBatch>> {
+    pub fn iter_between(&self, after: Timestamp, upper: Timestamp) -> impl Iterator<Item = &Arc<LoggedBatch>> {
         // Most readers need only the last batch or none.
         let start = match self.batches.iter().rev().take(4).position(|(timestamp, ..)| *timestamp <= after) {
             Some(later_count) => self.batches.len() - later_count,
@@ -43,7 +80,7 @@ impl Changelog {
     }
 
     /// Removes the batches through `since`, and returns them to be freed outside the lock.
-    pub fn truncate(&mut self, since: Timestamp) -> Vec<Arc<UpdateBatch>> {
+    pub fn truncate(&mut self, since: Timestamp) -> Vec<Arc<LoggedBatch>> {
         let mut removed = Vec::new();
         while let Some((_, byte_count, batch)) = self.batches.pop_front_if(|(timestamp, ..)| *timestamp <= since) {
             self.byte_count -= byte_count;

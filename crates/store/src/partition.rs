@@ -49,7 +49,7 @@ pub enum ReadError {
 #[derive(Debug)]
 pub struct Changes {
     /// All batches after the requested time and below `upper`, in timestamp order.
-    pub batches: Vec<Arc<UpdateBatch>>,
+    pub batches: Vec<UpdateBatch>,
     /// The first time that `batches` does not cover.
     pub upper: Timestamp,
 }
@@ -170,7 +170,7 @@ impl Partition {
     /// The initial contents are no change, so they stay out of the changelog.
     fn record_batch(&self, state: &mut State, batch: UpdateBatch) {
         if batch.timestamp > self.as_of && !batch.is_empty() {
-            state.changelog.push_back(Arc::new(batch));
+            state.changelog.push_back(batch);
         }
     }
 
@@ -230,7 +230,7 @@ impl Partition {
     /// Extends the changelog back to `since`. `batches` must be, in timestamp order, all updates after
     /// `since` through the partition's `as_of`; others are ignored. It has no effect once compaction
     /// has passed `as_of`.
-    pub fn restore_history(&self, since: Timestamp, batches: Vec<Arc<UpdateBatch>>) {
+    pub fn restore_history(&self, since: Timestamp, batches: Vec<UpdateBatch>) {
         let mut state = self.state.write();
         if state.retention.since > self.as_of {
             return;
@@ -250,7 +250,7 @@ impl Partition {
         }
         let mut changes = Changes { batches: Vec::new(), upper: self.get_upper() };
         let mut byte_count = 0;
-        for batch in state.changelog.iter_between(after, changes.upper) {
+        for batch in state.changelog.iter_between(after, changes.upper).map(|logged| &logged.batch) {
             if byte_count >= limit_bytes && changes.batches.last().is_some_and(|last| last.timestamp < batch.timestamp)
             {
                 changes.upper = batch.timestamp;

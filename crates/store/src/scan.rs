@@ -4,8 +4,9 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
-use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch};
+use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp};
 
+use crate::changelog::{LoggedBatch, hash_key};
 use crate::cursor::{Cursor, ReadStep};
 use crate::error_history::add_error;
 use crate::partition::{Partition, ReadError};
@@ -13,6 +14,10 @@ use crate::selection::{ScanOrder, Selection, extract_key};
 
 /// The entries that [`Iterator::next`] examines under one acquisition of the read lock.
 const CHUNK_ENTRY_COUNT: usize = 512;
+/// The key hashes that one chunk compares when it undoes a lookup.
+const CHUNK_HASH_COUNT: usize = 1 << 16;
+/// Visiting a batch costs as much as comparing this many hashes.
+const BATCH_COST_HASH_COUNT: usize = 256;
 
 /// A read in progress. It yields chunks of `(row, multiplicity)`, some of them empty, in which each
 /// row appears once.
@@ -25,7 +30,9 @@ pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
     selection: Selection,
     errors: Vec<(SqlError, Diff)>,
     /// The batches between the requested time and `index_timestamp` that are not in `corrections` yet.
-    undo_batches: Vec<Arc<UpdateBatch>>,
+    undo_batches: Vec<Arc<LoggedBatch>>,
+    /// The hash of the selection's key, if it is one primary key and there are batches to undo.
+    key_hash: Option<u32>,
     /// What to add to a row's multiplicity in the index.
     corrections: HashMap<Row, Diff>,
     /// `None` once the index is exhausted.
@@ -46,11 +53,18 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         let undo_batches: Vec<_> = state.changelog.iter_between(timestamp, index_timestamp + 1).cloned().collect();
         let mut errors = state.errors.get_errors(index_timestamp);
         drop(state);
-        for (error, diff) in undo_batches.iter().flat_map(|batch| &batch.errors) {
+        for (error, diff) in undo_batches.iter().flat_map(|logged| &logged.batch.errors) {
             add_error(&mut errors, error, -diff);
         }
         let is_cursor_ordered = !cursor.is_sequential() && undo_batches.is_empty();
+        let key_hash = match (&cursor, &selection) {
+            (Cursor::Primary { .. }, Selection::Keys { keys, .. }) if keys.len() == 1 && !undo_batches.is_empty() => {
+                Some(hash_key(&keys[0]))
+            }
+            _ => None,
+        };
         Ok(Self {
+            key_hash,
             partition,
             index_timestamp,
             needs_sort: selection.get_order() != ScanOrder::Any && !is_cursor_ordered,
@@ -68,9 +82,21 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         &self.errors
     }
 
-    /// Returns whether the scan has yet to undo changes, because its time is older than the indexes.
-    pub fn is_historical(&self) -> bool {
-        !self.undo_batches.is_empty()
+    /// Returns whether the scan has yet to undo more changes than one chunk takes, because its time is
+    /// older than the indexes.
+    pub fn needs_long_undo(&self) -> bool {
+        self.count_quick_batches() < self.undo_batches.len()
+    }
+
+    /// Returns how many of the next batches can be undone together, because their keys are hashed.
+    fn count_quick_batches(&self) -> usize {
+        let mut remaining_count = self.key_hash.map_or(0, |_| CHUNK_HASH_COUNT);
+        let hash_counts = self.undo_batches.iter().rev().map_while(|logged| logged.count_key_hashes());
+        let fits_chunk = |hash_count: &usize| {
+            remaining_count = remaining_count.saturating_sub(hash_count + BATCH_COST_HASH_COUNT);
+            remaining_count > 0
+        };
+        hash_counts.take_while(fits_chunk).count()
     }
 
     /// Returns whether the scan visits every row of the partition, because no index applies.
@@ -87,8 +113,9 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     pub fn read_chunk(&mut self, entry_limit: usize) -> Option<RowBatch> {
         let entry_limit = entry_limit.max(1);
         let mut rows = RowBatchBuilder::default();
-        if let Some(batch) = self.undo_batches.pop() {
-            self.undo_batch(&batch);
+        if !self.undo_batches.is_empty() {
+            let remaining_count = self.undo_batches.len() - self.count_quick_batches().max(1);
+            self.undo_batches.split_off(remaining_count).iter().for_each(|logged| self.undo_batch(logged));
         } else if self.cursor.is_some() {
             self.read_index(entry_limit, &mut rows);
         } else if self.deferred_rows.is_empty() {
@@ -100,13 +127,20 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         Some(rows.finish())
     }
 
-    fn undo_batch(&mut self, batch: &UpdateBatch) {
-        for (row, diff) in batch.rows.iter().filter(|(row, _)| self.selection.matches_row(row)) {
-            match self.corrections.get_mut(row) {
-                Some(correction) if *correction == diff => drop(self.corrections.remove(row)),
-                Some(correction) => *correction -= diff,
-                None => drop(self.corrections.insert(row.to_owned(), -diff)),
+    fn undo_batch(&mut self, logged: &LoggedBatch) {
+        let Self { selection, corrections, .. } = self;
+        let undo_update = |(row, diff): (&RowRef, Diff)| {
+            if selection.matches_row(row) {
+                match corrections.get_mut(row) {
+                    Some(correction) if *correction == diff => drop(corrections.remove(row)),
+                    Some(correction) => *correction -= diff,
+                    None => drop(corrections.insert(row.to_owned(), -diff)),
+                }
             }
+        };
+        match self.key_hash {
+            Some(hash) => logged.iter_candidates(selection.get_columns(), hash).for_each(undo_update),
+            None => logged.batch.rows.iter().for_each(undo_update),
         }
     }
 

@@ -177,7 +177,7 @@ fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: Peek) -> 
     }
     let scan = replica.start_scan(timestamp, selection)?;
     let mut job = ScanJob::new(scan, plan, max_bytes);
-    while !job.scan.is_historical() && job.entry_count < CHUNK_ENTRY_COUNT && job.run_step() {}
+    while !job.scan.needs_long_undo() && job.entry_count < CHUNK_ENTRY_COUNT && job.run_step() {}
     Ok(match job.result.take() {
         Some(result) => Progress::Finished(result.into()),
         None => Progress::Scanning(Box::new(job)),

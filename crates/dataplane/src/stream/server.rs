@@ -165,7 +165,7 @@ impl StreamTask<'_> {
         self.replica.wait_until_complete(as_of).await?;
         let scan = self.replica.start_scan(as_of, Selection::All)?;
         let mut errors = scan.get_errors().to_vec();
-        let inputs = scan.map(move |rows| Arc::new(UpdateBatch::new(as_of, rows)));
+        let inputs = scan.map(move |rows| UpdateBatch::new(as_of, rows));
         let mut job = TransformJob::new(inputs, self.create_transformer());
         while !job.is_finished {
             self.wait_for_credit().await;
@@ -223,7 +223,7 @@ struct TransformJob<Inputs> {
     has_failed: bool,
 }
 
-impl<Inputs: Iterator<Item = Arc<UpdateBatch>>> TransformJob<Inputs> {
+impl<Inputs: Iterator<Item = UpdateBatch>> TransformJob<Inputs> {
     fn new(inputs: Inputs, transformer: Option<BatchTransformer>) -> Box<Self> {
         Box::new(Self {
             inputs,
@@ -252,7 +252,7 @@ impl<Inputs: Iterator<Item = Arc<UpdateBatch>>> TransformJob<Inputs> {
         };
         match &mut self.transformer {
             Some(transformer) => transformer.transform_batch(&input, Duration::MAX, push_output),
-            None => push_output(0, Ok(UpdateBatch::clone(&input))),
+            None => push_output(0, Ok(input)),
         }
         !self.is_finished && self.output_bytes < CHUNK_BYTES
     }

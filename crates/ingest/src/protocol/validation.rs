@@ -1,7 +1,5 @@
 //! Conflict tests between a read set and changes to its partition.
 
-use std::sync::Arc;
-
 use foldhash::HashSet;
 use tidemark_expr::{Mfp, MfpEvaluator};
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowRef, Timestamp, UpdateBatch};
@@ -22,7 +20,7 @@ pub trait TableReader {
 
     /// Returns batches whose sum is the difference between the rows at `timestamp` and now, or
     /// `None` if that is no longer known.
-    fn get_changes(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<Arc<UpdateBatch>>>;
+    fn get_changes(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<UpdateBatch>>;
 }
 
 /// Returns whether an applied cut after `read_timestamp` may have changed what `reads` covers.
