@@ -7,7 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 const INLINE_CAPACITY: usize = 22;
 
-#[derive(Clone)]
+/// Equal strings have the same variant and the same padding, so inline ones compare without a call.
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) enum SmallBytes {
     Inline(u8, [u8; INLINE_CAPACITY]),
     Shared(Arc<[u8]>),
@@ -88,7 +89,7 @@ macro_rules! compare_through_deref {
         impl PartialEq for $owner {
             #[inline]
             fn eq(&self, other: &Self) -> bool {
-                **self == **other
+                self.0 == other.0
             }
         }
 

@@ -50,6 +50,7 @@ mod scan;
 mod selection;
 mod table;
 mod undo_log;
+mod update_pairs;
 
 pub use partition::{Change, Changes, Partition, PartitionStats, ReadError};
 pub use retention::Retention;

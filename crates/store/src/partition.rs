@@ -15,6 +15,7 @@ use crate::retention::Retention;
 use crate::scan::Scan;
 use crate::selection::Selection;
 use crate::table::{HashedKey, Table};
+use crate::update_pairs::{PairedDiff, pair_diffs};
 
 /// The most entries that are changed under one acquisition of the write lock.
 const WRITE_CHUNK_ENTRY_COUNT: usize = 64;
@@ -181,13 +182,19 @@ impl Partition {
     /// If the timestamp is below the upper or below that of an earlier write.
     pub fn append(&self, batch: UpdateBatch) {
         let mut state = self.begin_write(batch.timestamp);
-        let hash_key = |table: &Table, (row, _): (&RowRef, Diff)| table.hash_row_key(row);
+        let hash_key = |table: &Table, update: PairedDiff<'_>| table.hash_row_key(update.row);
+        let apply = |table: &mut Table, key, PairedDiff { row, diff, replacement }: PairedDiff<'_>| match replacement {
+            Some(new_row) => table.apply_replacement(key, (row, new_row), batch.timestamp, -diff),
+            None => table.apply_diff(key, row, batch.timestamp, diff),
+        };
         // Retractions come first, so that an update reuses the entry of its key.
-        let retractions = batch.rows.iter().filter(|(_, diff)| *diff < 0);
-        let updates = retractions.chain(batch.rows.iter().filter(|(_, diff)| *diff > 0));
-        apply_in_chunks(&mut state, updates, hash_key, |table, key, (row, diff)| {
-            table.apply_diff(key, row, batch.timestamp, diff);
-        });
+        let mut has_insertions = false;
+        let updates = pair_diffs(&batch.rows, &self.key_columns).inspect(|update| has_insertions |= update.diff > 0);
+        apply_in_chunks(&mut state, updates.filter(|update| update.diff < 0), hash_key, apply);
+        if has_insertions {
+            let insertions = pair_diffs(&batch.rows, &self.key_columns).filter(|update| update.diff > 0);
+            apply_in_chunks(&mut state, insertions, hash_key, apply);
+        }
         seal_changes(&mut state, |_, _| {});
         state.errors.append(batch.timestamp, &batch.errors);
         self.record_batch(&mut state, batch);

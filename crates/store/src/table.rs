@@ -22,6 +22,7 @@ use crate::selection::{Columns, extract_key};
 use crate::undo_log::{Sequence, UndoLog};
 
 /// A primary key with its hash.
+#[derive(Clone)]
 pub(crate) struct HashedKey {
     key: Key,
     hash: u32,
@@ -174,6 +175,20 @@ impl Table {
             (Some(slot), _) => self.update_entry(slot, timestamp, |entry| entry.count += diff),
             (None, Some(slot)) => self.replace_row(slot, row, timestamp, diff),
             (None, None) => self.insert_row(key, row, timestamp, diff),
+        }
+    }
+
+    /// Retracts `count` copies of the first of `rows` and inserts as many of the second. Both have `key`.
+    pub fn apply_replacement(&mut self, key: HashedKey, rows: (&RowRef, &RowRef), timestamp: Timestamp, count: Diff) {
+        let mut slots = self.iter_slots_with_hash(&key.key, key.hash);
+        let only_slot = slots.next().filter(|_| slots.next().is_none());
+        drop(slots);
+        match only_slot.filter(|slot| self.entries[*slot].count == count && self.entries[*slot].get_row() == rows.0) {
+            Some(slot) => self.replace_row(slot, rows.1, timestamp, count),
+            None => {
+                self.apply_diff(key.clone(), rows.0, timestamp, -count);
+                self.apply_diff(key, rows.1, timestamp, count);
+            }
         }
     }
 

@@ -229,7 +229,9 @@ impl Aggregation {
         let (mut columns, mut arguments) = (self.columns.take(), self.arguments.take());
         columns.extend(row);
         evaluate_all(&self.group_key, &columns, &self.arena, &mut arguments)?;
-        let key = self.key.pack(arguments.iter().copied());
+        // An unallocated buffer has a dangling pointer, which makes a vectorized `memcmp` very slow.
+        let is_global = arguments.is_empty();
+        let key = if is_global { &[0][..0] } else { self.key.pack(arguments.iter().copied()) };
         let group_row = self.group_row.pack(arguments.iter().copied());
         let (representative, accumulators) = self.groups.entry_ref(key).or_insert_with(|| {
             let accumulators = create_accumulators(&self.aggregates);
@@ -238,7 +240,7 @@ impl Aggregation {
             self.byte_count += accumulators.iter().map(Accumulator::get_heap_size).sum::<usize>();
             (group_row.to_row(), accumulators)
         });
-        if group_row < &**representative {
+        if !is_global && group_row < &**representative {
             *representative = group_row.to_row();
         }
         for (aggregate, accumulator) in self.aggregates.iter().zip(accumulators) {
