@@ -10,13 +10,26 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, RowRef};
 
+/// From this many updates, the table of a consolidation no longer fits the cache.
+const MIN_PRECHECKED_COUNT: usize = 1 << 16;
+
+/// Returns true only if all rows differ. Sorting their hashes reads memory sequentially, and needs a
+/// fifth of the memory of the table.
+fn has_distinct_hashes(updates: &RowBatchBuilder) -> bool {
+    let hasher = RandomState::default();
+    let mut hashes = Vec::with_capacity(updates.len());
+    hashes.extend(updates.iter().map(|(row, _)| hasher.hash_one(row)));
+    hashes.sort_unstable();
+    hashes.is_sorted_by(|left, right| left < right)
+}
+
 /// Empties `updates`, none of which has a zero diff. Returns one entry per row whose diffs do not
 /// sum to zero, in the order of first occurrence.
 pub(crate) fn take_consolidated(updates: &mut RowBatchBuilder) -> RowBatch {
     if updates.is_empty() {
         return RowBatch::default();
     }
-    if updates.len() == 1 {
+    if updates.len() == 1 || updates.len() >= MIN_PRECHECKED_COUNT && has_distinct_hashes(updates) {
         return updates.finish();
     }
     let hasher = RandomState::default();

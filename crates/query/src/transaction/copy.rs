@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use tidemark_expr::ScalarExpr;
-use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowPacker, RowRef, SqlResult};
+use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
 use tidemark_rpc::write::DELETE;
 use tidemark_sql::catalog::Table;
 use tidemark_sql::plan::{CopyFromPlan, OnConflict};
@@ -29,13 +29,8 @@ impl Transaction {
         self.check_writable("COPY FROM")?;
         let mut completer = RowCompleter::new(get_table(&plan.table)?, &plan.columns, context);
         if !plan.is_changes {
-            let mut completed = Vec::with_capacity(rows.len());
-            completer
-                .process_rows(rows, |row, _, _| {
-                    completed.push(row.to_row());
-                    Ok(())
-                })
-                .await?;
+            let completed = completer.complete_rows(rows).await?;
+            let completed: Vec<&RowRef> = completed.iter().map(|(row, _)| row).collect();
             let result = self.insert_rows(&plan.table, &completed, &OnConflict::Fail, &[], context, source).await?;
             return Ok(result.row_count);
         }
@@ -75,6 +70,19 @@ impl<'a> RowCompleter<'a> {
             buffer: DatumBuffer::default(),
             packer: RowPacker::new(),
         }
+    }
+
+    async fn complete_rows(&mut self, rows: &RowBatch) -> SqlResult<RowBatch> {
+        if self.is_complete {
+            return Ok(rows.clone());
+        }
+        let mut completed = RowBatchBuilder::with_capacity(rows.get_byte_size());
+        self.process_rows(rows, |row, _, diff| {
+            completed.push(row, diff);
+            Ok(())
+        })
+        .await?;
+        Ok(completed.finish())
     }
 
     /// Calls `process` with each completed row, its datums and its diff, and lets other tasks run in between.

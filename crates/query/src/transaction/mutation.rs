@@ -4,12 +4,16 @@
 //! same key then fails validation at commit. An upsert of all columns reads nothing.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, HashSet};
+use std::ops::Deref;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use tidemark_dataplane::Peek;
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
-use tidemark_repr::{Arena, Datum, Key, PartitionId, Row, RowRef, SqlError, SqlResult, SqlState, compute_partition};
+use tidemark_repr::{
+    Arena, Datum, DatumBuffer, Key, KeyPacker, PartitionId, Row, RowRef, SqlError, SqlResult, SqlState,
+    compute_partition,
+};
 use tidemark_sql::plan::{DeletePlan, InsertPlan, OnConflict, UpdatePlan};
 use tidemark_sql::{Catalog, Item};
 use tidemark_store::Selection;
@@ -97,6 +101,15 @@ struct KeyStates {
     written: HashSet<Key>,
 }
 
+/// The result of looking up the keys of some rows.
+#[derive(Default)]
+struct KeyLookup {
+    /// The rows that exist, own writes included.
+    rows: HashMap<Key, Row>,
+    /// Whether one key was looked up for several rows.
+    has_repeated_key: bool,
+}
+
 /// The progress of one statement.
 struct MutationWriter<'a> {
     writer: TableWriter<'a>,
@@ -139,7 +152,7 @@ impl Transaction {
     pub(super) async fn insert_rows(
         &mut self,
         item: &Item,
-        rows: &[Row],
+        rows: &[impl Deref<Target = RowRef> + Sync],
         on_conflict: &OnConflict,
         returning: &[ScalarExpr],
         context: &StatementContext<'_>,
@@ -150,12 +163,29 @@ impl Transaction {
         if let OnConflict::DoUpdate { new_row, filter } = &mut on_conflict {
             new_row.iter_mut().chain(filter).for_each(|expression| expression.bind(context.parameters, context.values));
         }
-        if on_conflict != OnConflict::Replace && writer.writer.table.hidden_key.is_none() {
-            writer.keys.rows = self.read_rows(item, rows, context, source).await?;
+        let has_conflict = match on_conflict {
+            _ if writer.writer.table.hidden_key.is_some() => false,
+            // Without a lookup, only `insert_row` finds a repeated key.
+            OnConflict::Replace => true,
+            _ => {
+                let lookup = self.look_up_keys(item, rows, context, source).await?;
+                writer.keys.rows = lookup.rows;
+                lookup.has_repeated_key || !writer.keys.rows.is_empty()
+            }
+        };
+        if !has_conflict {
+            let mut buffer = DatumBuffer::default();
+            process_rows(rows, |row| {
+                let mut datums = buffer.take();
+                datums.extend(row);
+                writer.write_row(row, &datums).map(|()| buffer.restore(datums))
+            })
+            .await?;
+            return self.finish_statement(writer);
         }
         if let OnConflict::DoUpdate { new_row, filter } = &on_conflict {
             let moved_rows = writer.list_moved_rows(rows, new_row, filter.as_ref())?;
-            writer.keys.rows.extend(self.read_rows(item, &moved_rows, context, source).await?);
+            writer.keys.rows.extend(self.look_up_keys(item, &moved_rows, context, source).await?.rows);
         }
         process_rows(rows, |row| writer.insert_row(row, &on_conflict)).await?;
         self.finish_statement(writer)
@@ -184,7 +214,7 @@ impl Transaction {
             writer.writer.delete_row(&old_row.unpack())
         })
         .await?;
-        writer.keys.rows = self.read_rows(&mutation.table, &moved_rows, context, source).await?;
+        writer.keys.rows = self.look_up_keys(&mutation.table, &moved_rows, context, source).await?.rows;
         vacated_keys.iter().for_each(|key| drop(writer.keys.rows.remove(key)));
         process_rows(&moved_rows, |row| writer.insert_row(row, &OnConflict::Fail)).await?;
         self.finish_statement(writer)
@@ -195,35 +225,39 @@ impl Transaction {
         Ok(writer.result)
     }
 
-    /// Returns the rows, own writes included, that have the same key as one of `rows`.
-    async fn read_rows(
+    /// Reads the rows that have the same key as one of `rows`.
+    async fn look_up_keys(
         &self,
         item: &Item,
-        rows: &[Row],
+        rows: &[impl Deref<Target = RowRef> + Sync],
         context: &StatementContext<'_>,
         source: &impl ReadSource,
-    ) -> SqlResult<HashMap<Key, Row>> {
+    ) -> SqlResult<KeyLookup> {
         if rows.is_empty() {
-            return Ok(HashMap::new());
+            return Ok(KeyLookup::default());
         }
-        let peeks = build_key_peeks(item, rows, context.memory_limit_bytes)?;
+        let (peeks, key_count) = build_key_peeks(item, rows, context.memory_limit_bytes)?;
         self.reads.lock().add_peeks(item, &peeks, context.timestamp, || None);
         let own_rows = self.writes.list_own_rows(item, &peeks);
         let mut found = concatenate_batches(source.peek_all(context, peeks, &|| None).await?.into_iter());
         if let Some(own_rows) = own_rows {
             found = self.writes.overlay_rows(item, &found, own_rows);
         }
-        Ok(found.iter().map(|(row, _)| (Key::from_columns(row, item.get_key_columns()), row.to_row())).collect())
+        let found = found.iter().map(|(row, _)| (Key::from_columns(row, item.get_key_columns()), row.to_row()));
+        Ok(KeyLookup { rows: found.collect(), has_repeated_key: key_count < rows.len() })
     }
 }
 
 /// Calls `process` on each row, and lets other tasks run in between.
-async fn process_rows(rows: &[Row], mut process: impl FnMut(&Row) -> SqlResult<()>) -> SqlResult<()> {
+async fn process_rows(
+    rows: &[impl Deref<Target = RowRef>],
+    mut process: impl FnMut(&RowRef) -> SqlResult<()>,
+) -> SqlResult<()> {
     for (index, chunk) in rows.chunks(ROWS_PER_YIELD).enumerate() {
         if index > 0 {
             tokio::task::yield_now().await;
         }
-        chunk.iter().try_for_each(&mut process)?;
+        chunk.iter().try_for_each(|row| process(row))?;
     }
     Ok(())
 }
@@ -234,19 +268,26 @@ fn fill_hidden_keys(item: &Item, rows: Vec<Row>) -> Vec<Row> {
     rows.iter().map(|row| row.iter().enumerate().map(fill).collect()).collect()
 }
 
-fn build_key_peeks(item: &Item, rows: &[Row], max_bytes: usize) -> SqlResult<Vec<Peek>> {
+/// Returns the peeks for the keys of `rows`, and the number of distinct keys.
+fn build_key_peeks(
+    item: &Item,
+    rows: &[impl Deref<Target = RowRef>],
+    max_bytes: usize,
+) -> SqlResult<(Vec<Peek>, usize)> {
     let table = get_table(item)?;
     let partition_count = item.get_partition_count();
     let mut partitions = vec![Vec::new(); partition_count as usize];
+    let mut packer = KeyPacker::new();
     for row in rows {
         let index =
             compute_partition(table.partition_columns.iter().map(|column| row.get_datum(*column)), partition_count);
-        partitions[index as usize].push(Key::from_columns(row, &table.key_columns));
+        partitions[index as usize].push(Key::from_bytes(packer.pack_columns(row, &table.key_columns)));
     }
-    let mut peeks = Vec::new();
+    let (mut peeks, mut key_count) = (Vec::new(), 0);
     for (index, mut keys) in (0..).zip(partitions) {
         keys.sort_unstable();
         keys.dedup();
+        key_count += keys.len();
         peeks.extend(keys.chunks(MAX_KEYS_PER_PEEK).map(|keys| Peek {
             partition: PartitionId { collection: item.id, index },
             unchanged_since: None,
@@ -255,7 +296,7 @@ fn build_key_peeks(item: &Item, rows: &[Row], max_bytes: usize) -> SqlResult<Vec
             max_bytes,
         }));
     }
-    Ok(peeks)
+    Ok((peeks, key_count))
 }
 
 impl<'a> MutationWriter<'a> {
@@ -341,7 +382,7 @@ impl<'a> MutationWriter<'a> {
     /// Returns the rows that `DO UPDATE` would write if it assigns a key column, so that their keys can be read.
     fn list_moved_rows(
         &self,
-        rows: &[Row],
+        rows: &[impl Deref<Target = RowRef>],
         new_row: &[ScalarExpr],
         filter: Option<&ScalarExpr>,
     ) -> SqlResult<Vec<Row>> {
