@@ -1,6 +1,10 @@
 //! Converts the input of `COPY FROM STDIN` to rows.
 //!
 //! Every error names the line, the column where there is one, and the cause.
+//!
+//! Large text and CSV input is decoded in parts, on several threads. A part starts after a line feed, which
+//! may be inside a quoted value. The parts are therefore used only if each ends exactly where the next
+//! starts, and none has an error. Otherwise one thread decodes the whole input, and reports the error.
 
 use std::borrow::Cow;
 
@@ -8,6 +12,7 @@ use tidemark_repr::{
     Arena, Column, Datum, Diff, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState, TimeZone,
     parse_binary, parse_text,
 };
+use tidemark_rpc::ThreadPriority;
 use tidemark_rpc::write::{DELETE, UPSERT};
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
@@ -15,6 +20,9 @@ use super::dates::DateOrder;
 use super::records::{Field, RecordReader};
 use super::{BINARY_SIGNATURE, build_format_error, resolve_encoding};
 use crate::protocol::Reader;
+
+const MIN_PART_BYTES: usize = 1 << 20;
+const MAX_PART_COUNT: usize = 4;
 
 /// The layout of the input.
 pub struct CopyInput<'a> {
@@ -33,15 +41,7 @@ pub struct CopyInput<'a> {
 /// Decodes `bytes` to one entry per record, in input order, with a datum for each column.
 /// The diff is [`DELETE`] for a `D` record, whose non-key columns are NULL, and otherwise [`UPSERT`].
 pub fn decode_rows(input: &CopyInput<'_>, bytes: &[u8]) -> SqlResult<RowBatch> {
-    let mut decoder = Decoder {
-        input,
-        line_number: 1,
-        column: None,
-        date_order: DateOrder::new(input.options.is_day_first),
-        arena: Arena::new(),
-        packer: RowPacker::new(),
-        rows: RowBatchBuilder::with_capacity(bytes.len()),
-    };
+    let mut decoder = Decoder::new(input, bytes.len());
     let result = match input.options.format {
         CopyFormat::Text | CopyFormat::Csv => decoder.decode_delimited(bytes),
         CopyFormat::Binary => decoder.decode_binary(bytes),
@@ -52,6 +52,35 @@ pub fn decode_rows(input: &CopyInput<'_>, bytes: &[u8]) -> SqlResult<RowBatch> {
         return Err(decoder.add_location(error));
     }
     Ok(decoder.rows.finish())
+}
+
+/// Returns the rows of the parts of `text`, about `part_count` of them, or `None` if those are not the
+/// result of decoding it as a whole.
+pub(super) fn decode_parts(input: &CopyInput<'_>, text: &str, part_count: usize) -> Option<Vec<RowBatch>> {
+    let find_line_start = |position| Some(position + memchr::memchr(b'\n', &text.as_bytes()[position..])? + 1);
+    let line_starts = (1..part_count).filter_map(|index| find_line_start(text.len() / part_count * index));
+    let bounds: Vec<usize> = [0].into_iter().chain(line_starts).chain([text.len()]).collect();
+    let decode_part = |start: usize, end: usize| {
+        ThreadPriority::Batch(0).apply_to_current_thread();
+        let mut reader = match start {
+            0 => RecordReader::new(text, input.options),
+            _ => RecordReader::new_after_line(text, start, input.options),
+        };
+        let mut decoder = Decoder::new(input, end - start);
+        decoder.decode_records(&mut reader, end, start == 0 && input.options.has_header).ok()?;
+        let is_aligned = reader.get_position() == end || end == text.len();
+        // A first part without rows may have left the header to the second.
+        let is_valid = is_aligned && !decoder.rows.is_empty() && decoder.date_order.find_ambiguity().is_none();
+        is_valid.then(|| decoder.rows.finish())
+    };
+    std::thread::scope(|scope| {
+        let spawn_thread = |part: &[usize]| {
+            let (start, end) = (part[0], part[1]);
+            std::thread::Builder::new().name("copy".into()).spawn_scoped(scope, move || decode_part(start, end))
+        };
+        let threads: Vec<_> = bounds.windows(2).map(spawn_thread).collect();
+        threads.into_iter().map(|thread| thread.ok()?.join().ok()?).collect()
+    })
 }
 
 /// One field of any format.
@@ -73,7 +102,19 @@ struct Decoder<'a> {
     rows: RowBatchBuilder,
 }
 
-impl Decoder<'_> {
+impl<'a> Decoder<'a> {
+    fn new(input: &'a CopyInput<'a>, capacity_bytes: usize) -> Self {
+        Self {
+            input,
+            line_number: 1,
+            column: None,
+            date_order: DateOrder::new(input.options.is_day_first),
+            arena: Arena::new(),
+            packer: RowPacker::new(),
+            rows: RowBatchBuilder::with_capacity(capacity_bytes),
+        }
+    }
+
     /// Returns the number of fields before the first column.
     fn count_leading_fields(&self) -> usize {
         usize::from(self.input.key_flags.is_some())
@@ -82,11 +123,22 @@ impl Decoder<'_> {
     fn decode_delimited(&mut self, bytes: &[u8]) -> SqlResult<()> {
         let options = self.input.options;
         let text = self.decode_characters(bytes)?;
-        let mut reader = RecordReader::new(&text, options);
+        let part_count = MAX_PART_COUNT.min(text.len() / MIN_PART_BYTES);
+        if part_count > 1
+            && let Some(parts) = decode_parts(self.input, &text, part_count)
+        {
+            parts.into_iter().for_each(|part| self.rows.push_batch(&part));
+            return Ok(());
+        }
+        self.decode_records(&mut RecordReader::new(&text, options), text.len(), options.has_header)
+    }
+
+    /// Decodes the records of `reader` that start before the byte position `end`.
+    fn decode_records(&mut self, reader: &mut RecordReader<'_>, end: usize, mut expects_header: bool) -> SqlResult<()> {
+        let options = self.input.options;
         let mut fields = Vec::new();
-        let mut expects_header = options.has_header;
         let leading_count = self.count_leading_fields();
-        loop {
+        while reader.get_position() < end {
             self.line_number = reader.get_line_number();
             let has_record = reader.read_record(&mut fields).inspect_err(|_| {
                 let index = fields.len().checked_sub(leading_count);
@@ -110,6 +162,7 @@ impl Decoder<'_> {
                 .map(|(index, field)| convert_field(field, index.wrapping_sub(leading_count), options));
             self.push_record(values).map_err(|error| self.add_layout_hint(error, &fields))?;
         }
+        Ok(())
     }
 
     /// Decodes the characters. A byte order mark selects the encoding and is removed.

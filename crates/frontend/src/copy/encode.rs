@@ -1,6 +1,6 @@
 //! Converts rows to the output of `COPY TO STDOUT`, one `CopyData` message per row.
 
-use tidemark_repr::{Column, RowRef, SqlError, SqlResult, TimeZone, write_text};
+use tidemark_repr::{Column, Datum, RowRef, SqlError, SqlResult, TimeZone, write_text};
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
 use super::{BINARY_SIGNATURE, get_wire_format, resolve_encoding};
@@ -15,6 +15,8 @@ pub struct CopyEncoder<'a> {
     /// The binary header until it is sent. Clients expect it in the message of the first row.
     pending_header: Vec<u8>,
     field_text: Vec<u8>,
+    /// Whether the options never quote or escape a number.
+    has_plain_numbers: bool,
 }
 
 impl<'a> CopyEncoder<'a> {
@@ -29,6 +31,7 @@ impl<'a> CopyEncoder<'a> {
             return Err(SqlError::unsupported("COPY TO with an encoding other than UTF8"));
         }
         let format = get_wire_format(options);
+        let is_in_number = |byte: &u8| b"0123456789-.Na".contains(byte);
         output.write_copy_out_response(format, columns.len());
         let mut encoder = Self {
             options,
@@ -37,6 +40,8 @@ impl<'a> CopyEncoder<'a> {
             time_zone,
             pending_header: Vec::new(),
             field_text: Vec::new(),
+            has_plain_numbers: options.force_quote.is_empty()
+                && ![options.delimiter, options.quote].iter().chain(options.null.as_bytes().first()).any(is_in_number),
         };
         if options.format == CopyFormat::Binary {
             encoder.pending_header = [BINARY_SIGNATURE, &[0; 8]].concat();
@@ -79,6 +84,13 @@ impl<'a> CopyEncoder<'a> {
             line.extend((index > 0).then_some(self.options.delimiter));
             if datum.is_null() {
                 line.extend_from_slice(self.options.null.as_bytes());
+                continue;
+            }
+            if self.has_plain_numbers
+                && matches!(datum, Datum::Int(_) | Datum::Numeric(_))
+                && !column.scalar_type.is_oid()
+            {
+                write_text(datum, column.scalar_type, self.time_zone, line);
                 continue;
             }
             self.field_text.clear();

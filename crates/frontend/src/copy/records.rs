@@ -36,6 +36,17 @@ impl<'a> RecordReader<'a> {
         Self { input, options, position: 0, completed_line_count: 0, has_bare_returns: None }
     }
 
+    /// Creates a reader at the byte `position` of `input`, which follows a line that ends with LF or CRLF.
+    /// It counts lines from there.
+    pub fn new_after_line(input: &'a str, position: usize, options: &'a CopyOptions) -> Self {
+        Self { position, has_bare_returns: Some(false), ..Self::new(input, options) }
+    }
+
+    /// Returns the byte position at which the next record starts.
+    pub fn get_position(&self) -> usize {
+        self.position
+    }
+
     /// Returns the one-based line on which the next record starts.
     pub fn get_line_number(&self) -> u64 {
         self.completed_line_count + 1

@@ -11,16 +11,18 @@ fn build_columns() -> [Column; 2] {
     [id, Column::new("note", ScalarType::Text)]
 }
 
-fn decode_bytes(options: &CopyOptions, is_changes: bool, bytes: &[u8]) -> SqlResult<Vec<(Row, i64)>> {
-    let columns = build_columns();
-    let input = CopyInput {
+fn build_input<'a>(columns: &'a [Column], options: &'a CopyOptions, is_changes: bool) -> CopyInput<'a> {
+    CopyInput {
         table_name: "docks",
         columns: columns.iter().collect(),
         key_flags: is_changes.then(|| vec![true, false]),
         options,
         time_zone: TimeZone::UTC,
-    };
-    let rows = decode_rows(&input, bytes)?;
+    }
+}
+
+fn decode_bytes(options: &CopyOptions, is_changes: bool, bytes: &[u8]) -> SqlResult<Vec<(Row, i64)>> {
+    let rows = decode_rows(&build_input(&build_columns(), options, is_changes), bytes)?;
     Ok(rows.iter().map(|(row, diff)| (row.to_row(), diff)).collect())
 }
 
@@ -41,6 +43,37 @@ fn encode_rows(options: &CopyOptions, rows: &[Row]) -> Vec<u8> {
         data.extend(body.iter().filter(|_| tag == b'd'));
     }
     data
+}
+
+/// The lines contain what a part could misread: line feeds in values, end markers, headers and bare CRs.
+#[test]
+fn parts_are_used_only_if_they_equal_the_whole_input() {
+    const LINES: [&str; 10] =
+        ["1,a\n", "2,b\r\n", "3,\"c\n", "4,d\"\n", "5,e\\\n", "6,f\r", "\\.\n", "\n", "id,note\n", "7,g"];
+    let (columns, mut accepted_count) = (build_columns(), 0);
+    for format in [CopyFormat::Text, CopyFormat::Csv] {
+        for sequence in 0..2 * LINES.len().pow(4) {
+            let text: String = (0..4).map(|digit| LINES[sequence / 2 / LINES.len().pow(digit) % LINES.len()]).collect();
+            let options = CopyOptions { delimiter: b',', has_header: sequence % 2 == 0, ..CopyOptions::new(format) };
+            let input = build_input(&columns, &options, false);
+            let Some(parts) = decode::decode_parts(&input, &text, 2 + sequence % 3 / 2) else { continue };
+            let expected = decode_rows(&input, text.as_bytes());
+            assert_eq!(Ok(parts.iter().flatten().collect()), expected, "{text:?} with {options:?}");
+            accepted_count += 1;
+        }
+    }
+    assert!(accepted_count > 100, "only {accepted_count} inputs are decoded in parts");
+}
+
+#[test]
+fn large_input_keeps_its_order_and_the_line_of_an_error() {
+    let rows: Vec<_> = (0..100_000).map(|id| build_row(id, Some("scanned at the dock without damage"))).collect();
+    let options = CopyOptions::new(CopyFormat::Text);
+    let mut bytes = encode_rows(&options, &rows);
+    assert!(decode_bytes(&options, false, &bytes).unwrap().iter().map(|(row, _)| row).eq(&rows));
+    bytes.extend_from_slice(b"x\ty\n");
+    let error = decode_bytes(&options, false, &bytes).unwrap_err();
+    assert!(error.message.starts_with("COPY docks, line 100001, column \"id\""), "{error}");
 }
 
 #[test]

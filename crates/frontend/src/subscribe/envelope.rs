@@ -37,6 +37,7 @@ impl Envelope {
     /// Appends the rows for the consolidated `changes` at `timestamp`.
     pub fn push_changes(&mut self, timestamp: Timestamp, changes: &RowBatch, output: &mut VecDeque<Row>) {
         let Some(key_count) = self.upsert_key_count else {
+            output.reserve(changes.len());
             output.extend(changes.iter().map(|(row, diff)| self.build_row(timestamp, Datum::Int(diff), row, 0)));
             return;
         };
