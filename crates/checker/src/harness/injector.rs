@@ -13,7 +13,8 @@ use super::cluster::*;
 use super::disk::{copy_directory, damage_log_tails};
 use super::network::{Condition, Link};
 use super::schedule::{FaultKind, Target};
-use crate::workload::RECOVERY_TIMEOUT;
+use super::witness::Witness;
+use crate::workload::{RECOVERY_TIMEOUT, Workload};
 
 const HOUR_MS: i64 = 3_600_000;
 /// Longer than an election.
@@ -55,6 +56,7 @@ pub async fn choose_node(
 /// One fault on one node.
 pub struct Injector<'a> {
     pub cluster: &'a Cluster,
+    pub workload: &'a Workload,
     pub node: usize,
     pub duration: Duration,
     pub random: StdRng,
@@ -121,7 +123,16 @@ impl Injector<'_> {
             }
             FaultKind::RegainedLeadership => self.rotate_leadership().await?,
             FaultKind::OracleSkew => self.skew_oracle().await,
-            FaultKind::StaleMajority => self.create_stale_majority().await?,
+            FaultKind::StaleMajority => {
+                let (leader_links, ()) = self.create_stale_majority(async { Ok(()) }).await?;
+                self.block_links(&leader_links).await;
+            }
+            FaultKind::StaleCatalog => {
+                let (leader_links, witness) = self.create_stale_majority(Witness::create(self.workload)).await?;
+                cluster.kill_node(FRONTENDS.start).await?;
+                cluster.start_node(FRONTENDS.start)?;
+                tokio::join!(self.block_links(&leader_links), witness.check_visibility(0)).1?;
+            }
             FaultKind::KillDuringHydration => {
                 cluster.kill_node(node).await?;
                 sleep(Duration::from_millis(self.random.random_range(REPLACEMENT_WAIT_MS))).await;
@@ -221,7 +232,13 @@ impl Injector<'_> {
 
     /// With four ingest workers, this hits the logs whose replicas are the three chosen ones. The other
     /// logs have at most one rolled-back replica too.
-    async fn create_stale_majority(&mut self) -> anyhow::Result<()> {
+    ///
+    /// `last_write` runs just before the leader is cut off. Returns its result, and the leader's links, which
+    /// are still blocked.
+    async fn create_stale_majority<T>(
+        &mut self,
+        last_write: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<(Vec<Link>, T)> {
         let (cluster, leader) = (self.cluster, self.node);
         let group = if COORDINATORS.contains(&leader) { COORDINATORS } else { INGEST_WORKERS };
         let mut choose_other = |excluded| {
@@ -236,6 +253,7 @@ impl Injector<'_> {
         cluster.network.set_condition(&lagging_links, Some(Condition::Blocked));
         self.save_disk(rolled_back).await?;
         sleep(FAILOVER_WAIT).await;
+        let result = last_write.await?;
         let leader_links = list_links(leader, ALL_NODES).concat();
         cluster.network.set_condition(&leader_links, Some(Condition::Blocked));
         cluster.kill_node(rolled_back).await?;
@@ -244,7 +262,6 @@ impl Injector<'_> {
         self.reset_links(&healed).await;
         cluster.start_node(rolled_back)?;
         self.duration += FAILOVER_WAIT;
-        self.block_links(&leader_links).await;
-        Ok(())
+        Ok((leader_links, result))
     }
 }

@@ -9,6 +9,7 @@ mod network;
 pub mod planted;
 pub mod saturation;
 pub mod schedule;
+mod witness;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -126,7 +127,8 @@ impl Run {
             previous_node = Some(node);
             self.log_event(format_args!("{fault:?} on {}", get_node_name(node)))?;
             let random = StdRng::from_rng(&mut self.random);
-            let injector = Injector { cluster: &self.cluster, node, duration: fault.duration, random };
+            let injector =
+                Injector { cluster: &self.cluster, workload: &self.workload, node, duration: fault.duration, random };
             injections.push(injector.inject_fault(fault.kind));
         }
         let started_at = self.workload.get_elapsed();

@@ -31,7 +31,7 @@ pub const PLANTED_BUGS: [PlantedBug; 8] = [
     PlantedBug { name: "skipped-upper-check", faults: &[(Delay, UnreplicatedCompute)] },
     PlantedBug { name: "resume-off-by-one", faults: &[(Kill, Frontend); 3] },
     PlantedBug { name: "skipped-validation", faults: &[(NoFault, Frontend)] },
-    PlantedBug { name: "stale-disk-vote", faults: &[(StaleMajority, CoordinatorLeader); 2] },
+    PlantedBug { name: "stale-disk-vote", faults: &[(StaleCatalog, CoordinatorLeader); 2] },
 ];
 
 impl PlantedBug {

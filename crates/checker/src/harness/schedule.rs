@@ -52,6 +52,9 @@ pub enum FaultKind {
     /// Entries commit without one follower. Then the leader is cut off and the other follower's disk is
     /// rolled back, so that a majority lacks them.
     StaleMajority,
+    /// The same on the coordinators, with DDL as the last of those entries. A frontend restarts meanwhile,
+    /// and its first answer must reflect that DDL.
+    StaleCatalog,
     /// The node is killed, and so is the worker that takes over its views.
     KillDuringHydration,
     /// Every node is killed at once.
@@ -144,6 +147,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[ClockForward, ClockBackward, RegainedLeadership], &[Target::CoordinatorLeader]);
     add_types(&[OracleSkew, StaleMajority, ClusterRestart], &[Target::CoordinatorLeader]);
     add_types(&[StaleMajority], &[Target::Ingest]);
+    add_types(&[StaleCatalog], &[Target::CoordinatorLeader]);
     add_types(&[KillDuringHydration], &[Target::UnreplicatedCompute]);
     types
 }
