@@ -56,3 +56,24 @@ the higher limit would let one large transaction or one newly lagging view break
 At `520ad53`: 1,157 faults over 21 seeds and 37 on separate machines, without a violation. `planted` found seven bugs as
 wrong answers. `stale-disk-vote`, found as a wrong answer at `1bf9406`, this time left the coordinators unable to serve,
 which the checker reported as a violation of availability and `planted` rejected. It was not run again.
+
+## Why `stale-disk-vote` was detected only at times
+
+The bug does its damage reliably: in the failing runs that I inspected, the stale majority elected a leader within 0.5 s.
+Nothing looked at the result. Running nodes ignore a catalog older than theirs, timestamps follow the wall clock and so
+do not decrease, and the old leader aborts on an assertion of `openraft` when the partition ends. The only wrong answer
+came from the schema changer, if it read its current view through the old catalog version that the oracle now named.
+
+| Concurrent clusters | Fault | Runs | Wrong answer found |
+|---|---|--:|--:|
+| 6 to 8, beside compilers | `StaleMajority` | 14 | 14 |
+| 3 | `StaleMajority` | 9 | 4 |
+| 3 | `StaleCatalog` | 12 | 12 |
+
+I expected load to cause the misses, and it prevents them. A frontend keeps 32 catalog versions. The failing runs lost
+about 12 rounds of the schema changer with four versions each, and then even connections timed out. That fits a frontend
+that waits for a version which it no longer has; I did not confirm it in a debugger. Under load fewer versions are lost.
+
+A shorter window would only have moved the odds. `StaleCatalog` removes them: it acknowledges a `CREATE SCHEMA` just
+before the leader is cut off, restarts a frontend so that it has only the new leader's catalog, and checks its first
+answer. `StaleMajority` is unchanged, and both are in the ordinary schedules.

@@ -36,9 +36,10 @@ reads/s of the 25,000.
   acknowledgment above that queues without bound in the driver. The runs now use 780.
 - I took 20 s read timeouts for a hang. They were TCP retransmission backoff on two frontends with saturated tunnels.
 
-## Open
+## Slow leaders
 
-A log whose leader is slow but alive keeps that leader, and its writers fall behind. `tidemark drain` moves it by hand.
+In these runs a log whose leader was slow but alive kept that leader, and its writers fell behind. `slow-leaders.md` has
+the remedy, which has not been run on separate machines.
 
 ## 1,800 nodes: a handshake storm
 

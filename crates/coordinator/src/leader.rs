@@ -14,6 +14,7 @@ use tidemark_timeline::{CutClock, CutSchedule, FrontierMerger, FrontierSummary, 
 use crate::config::{Config, to_millis};
 use crate::cut_builder::CutBuilder;
 use crate::history::HistoryPolicy;
+use crate::log_leaders::{LogLeaders, Observations};
 use crate::metadata_draft::{ChangeRequest, MetadataDraft};
 use crate::node_monitor::NodeMonitor;
 use crate::placement::{self, WorkerHealth};
@@ -38,6 +39,7 @@ pub(crate) struct Leader {
     frontiers: FrontierMerger,
     cut_builder: CutBuilder,
     monitor: NodeMonitor,
+    log_leaders: LogLeaders,
     history: HistoryPolicy,
     requests: BTreeMap<u128, ChangeRequest>,
     published: Timestamp,
@@ -63,6 +65,7 @@ impl Leader {
             frontiers: FrontierMerger::new(to_millis(config.pace_limit)),
             cut_builder: CutBuilder::new(state),
             monitor: NodeMonitor::default(),
+            log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
             requests: BTreeMap::new(),
             published: 0,
@@ -103,6 +106,7 @@ impl Leader {
             (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
             (Report::LogStatus(status), Some(record)) => drop(record.logs.insert(status.log, status)),
             (Report::Throttles(collections), Some(record)) => record.throttles = Some(collections),
+            (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => self.history.record_holds(node, summary, self.active_ms),
@@ -150,6 +154,13 @@ impl Leader {
             let timeout_ms = to_millis(self.config.node_timeout);
             draft.push_changes(self.monitor.update_statuses(draft.get_metadata(), timeout_ms, self.active_ms));
             draft.push_changes(self.monitor.update_throttles(draft.get_metadata()));
+            draft.push_changes(self.log_leaders.record_sample(&Observations {
+                metadata: draft.get_metadata(),
+                last_cut: state.last_cut,
+                frontiers: &self.frontiers,
+                monitor: &self.monitor,
+                now_ms: self.active_ms,
+            }));
             command.truncations = self.monitor.find_truncations(state);
             command.subscribed = self.history.find_subscription_change(state);
         }

@@ -8,11 +8,13 @@ mod config;
 mod cut_builder;
 mod history;
 mod leader;
+mod log_leaders;
 mod machine;
 mod metadata_draft;
 mod node_monitor;
 mod placement;
 mod register;
+mod slow_replicas;
 mod state;
 mod term;
 #[cfg(test)]

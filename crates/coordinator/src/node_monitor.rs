@@ -20,6 +20,8 @@ pub(crate) struct NodeRecord {
     pub(crate) logs: BTreeMap<LogId, LogStatus>,
     /// `None` until the node has reported them to this leader.
     pub(crate) throttles: Option<Vec<CollectionId>>,
+    /// The ingest workers that answer this frontend slowly.
+    pub(crate) round_trips_ms: BTreeMap<NodeId, u32>,
 }
 
 impl NodeRecord {

@@ -159,8 +159,7 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
         }
         let leader = leaders.add_replica(&replicas, &[]);
         replicas.sort_by_key(|node| Some(*node) != leader);
-        let log =
-            LogDescriptor { replicas, retiring: Vec::new(), created_at: metadata.timestamp, is_initialized: false };
+        let log = LogDescriptor { replicas, created_at: metadata.timestamp, ..LogDescriptor::default() };
         changes.push(MetadataChange::SetLog(id, log));
     }
     for (&id, log) in metadata.logs.iter() {

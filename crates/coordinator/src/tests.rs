@@ -147,6 +147,24 @@ fn a_lost_log_replica_retires_once_the_new_voters_are_reported() {
 }
 
 #[test]
+fn a_log_avoids_a_leader_that_a_frontend_cannot_reach_if_it_reaches_another() {
+    let (mut harness, [a, b, c]) = start_with_log();
+    let frontends = ["f", "g"].map(|name| harness.register_node(name, Role::Frontend));
+    let mut run_with_unreachable = |workers: [&[NodeId]; 2], duration_ms| {
+        for (frontend, workers) in frontends.iter().zip(workers) {
+            harness.send_report(*frontend, Report::RoundTrips(workers.iter().map(|node| (*node, u32::MAX)).collect()));
+        }
+        harness.run_for(duration_ms);
+        harness.state.metadata.logs[&LogId(0)].avoided_leaders.clone()
+    };
+    assert_eq!(run_with_unreachable([&[a, b, c], &[]], 5000), []);
+    assert_eq!(run_with_unreachable([&[a, b], &[c]], 5000), []);
+    assert_eq!(run_with_unreachable([&[a, b, c], &[a]], 2000), [a]);
+    assert_eq!(run_with_unreachable([&[b], &[a]], 2000), [a, b]);
+    assert_eq!(run_with_unreachable([&[], &[]], 6000), []);
+}
+
+#[test]
 fn preferred_leaders_spread_again_after_replacements() {
     let (mut harness, [a, b, _]) = start_with_log();
     harness.register_node("d", Role::Ingest);

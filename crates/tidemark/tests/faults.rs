@@ -36,6 +36,17 @@ async fn promises_hold_with_bad_disks() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_catalog_survives_a_stale_majority() {
+    check_faults(&[(StaleCatalog, CoordinatorLeader)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leadership_leaves_a_slow_or_unreachable_worker() {
+    let kinds = [FrontendPartition, SlowNetwork, SlowProcessor, CoordinatorPartition];
+    check_faults(&kinds.map(|kind| (kind, Ingest))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_across_restarts() {
     check_faults(&[
         (KillDuringHydration, UnreplicatedCompute),

@@ -1,9 +1,11 @@
 //! Applies a fault to a cluster and undoes it.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -21,6 +23,9 @@ const HOUR_MS: i64 = 3_600_000;
 const FAILOVER_WAIT: Duration = Duration::from_millis(1500);
 /// Longer than the silence after which views move.
 const REPLACEMENT_WAIT_MS: Range<u64> = 2000..2300;
+const SLOW_NETWORK_DELAY: Duration = Duration::from_millis(100);
+/// How long a slow processor is paused, and how long it runs.
+const SLOW_PROCESSOR_CYCLE: (Duration, Duration) = (Duration::from_millis(225), Duration::from_millis(25));
 const MAX_LEADER_CHANGES: usize = 8;
 const LEADERS_SQL: &str = "SELECT name FROM tidemark.nodes WHERE is_leader";
 
@@ -133,6 +138,19 @@ impl Injector<'_> {
                 cluster.start_node(FRONTENDS.start)?;
                 tokio::join!(self.block_links(&leader_links), witness.check_visibility(0)).1?;
             }
+            FaultKind::CoordinatorPartition => {
+                let peer = choose_node(cluster, Target::CoordinatorLeader, None, &mut self.random).await?;
+                self.impair_links(&list_links(node, [peer]).concat(), Condition::Blocked).await?;
+            }
+            FaultKind::FrontendPartition => {
+                let peer = self.random.random_range(FRONTENDS);
+                self.impair_links(&list_links(node, [peer]).concat(), Condition::Blocked).await?;
+            }
+            FaultKind::SlowNetwork => {
+                let links = list_links(node, ALL_NODES.filter(|peer| !INGEST_WORKERS.contains(peer))).concat();
+                self.impair_links(&links, Condition::Delayed(SLOW_NETWORK_DELAY)).await?;
+            }
+            FaultKind::SlowProcessor => self.slow_processor().await?,
             FaultKind::KillDuringHydration => {
                 cluster.kill_node(node).await?;
                 sleep(Duration::from_millis(self.random.random_range(REPLACEMENT_WAIT_MS))).await;
@@ -167,6 +185,41 @@ impl Injector<'_> {
         }
         sleep(self.duration).await;
         delays_ms.iter().for_each(|(links, _)| self.cluster.network.set_condition(links, None));
+    }
+
+    async fn impair_links(&self, links: &[Link], condition: Condition) -> anyhow::Result<()> {
+        self.cluster.network.set_condition(links, Some(condition));
+        let result = self.wait_until_replaced().await;
+        self.cluster.network.set_condition(links, None);
+        result
+    }
+
+    async fn slow_processor(&self) -> anyhow::Result<()> {
+        let is_done = Cell::new(false);
+        let pause_repeatedly = async {
+            while !is_done.get() {
+                self.cluster.pause_node(self.node).await?;
+                sleep(SLOW_PROCESSOR_CYCLE.0).await;
+                self.cluster.resume_node(self.node)?;
+                sleep(SLOW_PROCESSOR_CYCLE.1).await;
+            }
+            Ok(())
+        };
+        let (paused, replaced) =
+            tokio::join!(pause_repeatedly, self.wait_until_replaced().inspect(|_| is_done.set(true)));
+        replaced.and(paused)
+    }
+
+    /// Waits until the node leads no log, every session has succeeded since, and the duration has passed.
+    async fn wait_until_replaced(&self) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        while !self.cluster.query_nodes(0, LEADERS_SQL).await.is_ok_and(|leaders| !leaders.contains(&self.node)) {
+            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "{} still leads a log", get_node_name(self.node));
+            sleep(Duration::from_millis(50)).await;
+        }
+        self.workload.wait_until_recovered().await.context("the fault has not ended")?;
+        sleep(self.duration.saturating_sub(started_at.elapsed())).await;
+        Ok(())
     }
 
     async fn restart_nodes(&self, nodes: Vec<usize>) -> anyhow::Result<()> {

@@ -55,6 +55,15 @@ pub enum FaultKind {
     /// The same on the coordinators, with DDL as the last of those entries. A frontend restarts meanwhile,
     /// and its first answer must reflect that DDL.
     StaleCatalog,
+    /// A log leader and the coordinator leader cannot reach each other. This fault and the next three last at
+    /// least until the node leads no log and every session has succeeded.
+    CoordinatorPartition,
+    /// A log leader and one frontend cannot reach each other.
+    FrontendPartition,
+    /// The links of a log leader have a delay of 100 ms, except those to its followers, which thus keep it.
+    SlowNetwork,
+    /// A log leader runs for a tenth of the time, in pauses that are too short for an election.
+    SlowProcessor,
     /// The node is killed, and so is the worker that takes over its views.
     KillDuringHydration,
     /// Every node is killed at once.
@@ -148,6 +157,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[OracleSkew, StaleMajority, ClusterRestart], &[Target::CoordinatorLeader]);
     add_types(&[StaleMajority], &[Target::Ingest]);
     add_types(&[StaleCatalog], &[Target::CoordinatorLeader]);
+    add_types(&[CoordinatorPartition, FrontendPartition, SlowNetwork, SlowProcessor], &[Target::Ingest]);
     add_types(&[KillDuringHydration], &[Target::UnreplicatedCompute]);
     types
 }

@@ -7,13 +7,14 @@ use std::time::Duration;
 use tidemark_consensus::GroupStatus;
 use tidemark_repr::NodeId;
 use tidemark_rpc::{LogStatus, Metadata, NodeStatus};
-use tokio::time::Instant;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use super::ReplicaContext;
+use super::takeover::{Takeover, list_successors};
 use crate::worker::list_tables;
 
-/// How often a leader considers handing over to the preferred leader.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a leader considers handing over, and a follower taking over.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a successor must have been healthy before the first handover. It doubles with each
 /// recent attempt, so a preferred leader that keeps failing causes few interruptions.
 const MIN_HANDOVER_DELAY: Duration = Duration::from_secs(2);
@@ -27,7 +28,10 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
     let mut checkpoints = context.checkpoint_timestamp.subscribe();
     let mut handover = Handover { candidate: None, delay: MIN_HANDOVER_DELAY, attempted_at: Instant::now() };
     let (mut members, mut reported) = (Vec::new(), None);
-    let mut applied_timestamp = 0;
+    let (mut takeover, mut applied_timestamp) = (Takeover::default(), 0);
+    // Unlike a sleep in the loop, an interval is not postponed by frequent changes to the metadata.
+    let mut checks = tokio::time::interval(CHECK_INTERVAL);
+    checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let metadata = metadata_updates.borrow_and_update().clone();
         let status = status_updates.borrow_and_update().clone();
@@ -48,24 +52,25 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
             Ok(()) = metadata_updates.changed() => {}
             Ok(()) = status_updates.changed() => {}
             Ok(()) = checkpoints.changed() => {}
-            () = tokio::time::sleep(CHECK_INTERVAL) => {
+            _ = checks.tick() => {
                 let previous = std::mem::replace(&mut applied_timestamp, context.applied_timestamp.load(Ordering::Relaxed));
                 // Without new cuts, the metadata of this replica may be the stale one.
-                if applied_timestamp > previous && should_replace_leader(&metadata, &members, &status, control.get_node_id()) {
+                let rank = find_takeover_rank(&context, &metadata, &status).filter(|_| applied_timestamp > previous);
+                if takeover.record_check(rank) {
                     let result = context.group.request_leadership().await;
-                    tracing::info!(log = %context.log, ?result, "taking over from a leader that the coordinator cannot reach");
+                    tracing::info!(log = %context.log, ?result, "taking over from a slow or unreachable leader");
                 }
             }
         }
     }
 }
 
-/// Returns whether `node` is the first live member of a log whose leader is down for the coordinator.
-/// Such a leader may still reach its followers, so Raft keeps it, but no cut ever covers its entries.
-fn should_replace_leader(metadata: &Metadata, members: &[NodeId], status: &GroupStatus, node: NodeId) -> bool {
-    let is_up = |node: &NodeId| metadata.get_node(*node).is_some_and(|node| node.status == NodeStatus::Up);
-    let successor = members.iter().find(|member| is_up(member) && status.voters.contains(member));
-    status.leader.is_some_and(|leader| !is_up(&leader)) && successor == Some(&node)
+/// Returns this replica's index among the voters that should replace the leader.
+fn find_takeover_rank(context: &ReplicaContext, metadata: &Metadata, status: &GroupStatus) -> Option<usize> {
+    let is_up = |node: NodeId| metadata.get_node(node).is_some_and(|node| node.status == NodeStatus::Up);
+    let successors = list_successors(metadata.logs.get(&context.log)?, status.leader?, is_up);
+    let mut voters = successors.into_iter().filter(|node| status.voters.contains(node));
+    voters.position(|node| node == context.worker.control.get_node_id())
 }
 
 /// Returns the most preferred member that is fit to lead, if this replica leads and is less preferred.
@@ -73,13 +78,15 @@ fn find_successor(context: &ReplicaContext, metadata: &Metadata, status: &GroupS
     status.leading_term?;
     let control = &context.worker.control;
     let summary = control.get_summary();
+    let log = metadata.logs.get(&context.log)?;
     let is_fit = |node: NodeId| {
         status.voters.contains(&node)
+            && !log.avoided_leaders.contains(&node)
             && metadata.get_node(node).is_some_and(|node| node.status == NodeStatus::Up && !node.is_draining)
             && list_tables(metadata, context.log)
                 .all(|(partition, _)| summary.get_lagging_upper(partition, node).is_none())
     };
-    let members = metadata.logs.get(&context.log)?.replicas.iter().copied();
+    let members = log.replicas.iter().copied();
     members.take_while(|&member| member != control.get_node_id()).find(|&member| is_fit(member))
 }
 

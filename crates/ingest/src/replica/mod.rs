@@ -6,6 +6,7 @@ mod cut_reader;
 mod leadership;
 mod membership;
 mod served_tables;
+mod takeover;
 
 use std::pin::pin;
 use std::sync::Arc;

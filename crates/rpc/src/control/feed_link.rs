@@ -43,6 +43,7 @@ enum ReportKey {
     LogStatus(LogId),
     Holds,
     Throttles,
+    RoundTrips,
 }
 
 impl ReportKey {
@@ -54,6 +55,7 @@ impl ReportKey {
             Report::LogStatus(status) => Self::LogStatus(status.log),
             Report::Holds(_) => Self::Holds,
             Report::Throttles(_) => Self::Throttles,
+            Report::RoundTrips(_) => Self::RoundTrips,
         }
     }
 }

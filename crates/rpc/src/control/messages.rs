@@ -1,5 +1,6 @@
 //! The messages between nodes and the coordinator.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,8 @@ pub enum Report {
     Holds(HoldSummary),
     /// The collections whose retained history exceeds a worker's budget.
     Throttles(Vec<CollectionId>),
+    /// The milliseconds in which slow ingest workers answer a frontend; `u32::MAX` for no answer.
+    RoundTrips(BTreeMap<NodeId, u32>),
 }
 
 /// A starting node's description of itself.

@@ -74,7 +74,7 @@ impl NodeDescriptor {
 }
 
 /// The placement of a log.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LogDescriptor {
     /// The target membership. The first member is the preferred leader.
     pub replicas: Vec<NodeId>,
@@ -84,6 +84,9 @@ pub struct LogDescriptor {
     pub created_at: Timestamp,
     /// Whether a cut has named an entry of the log. From then on the group is never created again.
     pub is_initialized: bool,
+    /// The members that should not lead, because writes would be much slower than with another one.
+    #[serde(default)]
+    pub avoided_leaders: Vec<NodeId>,
 }
 
 /// One version of the metadata. A clone shares most of its memory.

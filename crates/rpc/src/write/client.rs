@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tidemark_repr::{LogId, LogPosition, PartitionId, SqlError, SqlState, Timestamp};
 use tokio::time::{Instant, timeout};
 
+use super::round_trips::report_round_trips;
 use super::route::{Delivery, LogRoute, Workers};
 use super::throttle::wait_until_admitted;
 use super::{CommitError, CommitRequest, MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteResponse};
@@ -25,6 +26,9 @@ const CROSS_LOG_LIFETIME_MS: u64 = 2_000;
 const BYTES_PER_MS: usize = 5_000;
 /// The longest wait for a newer published timestamp after an attempt has expired.
 const EXPIRY_BACKOFF: Duration = Duration::from_millis(100);
+
+/// The route of each log that has been written.
+pub(super) type Routes = Mutex<HashMap<LogId, Arc<LogRoute>>>;
 
 /// One log's part of a transaction.
 struct Part {
@@ -44,14 +48,16 @@ enum AttemptError {
 #[derive(Clone)]
 pub struct WriteClient {
     workers: Arc<Workers>,
-    routes: Arc<Mutex<HashMap<LogId, Arc<LogRoute>>>>,
+    routes: Arc<Routes>,
 }
 
 impl WriteClient {
-    /// Creates a client without connecting.
+    /// Creates a client without connecting, and starts its background task on the current runtime.
     pub fn new(network: Network, control: ControlClient) -> Self {
-        let workers = Workers { control, pool: RpcPool::new(&network, Service::Write) };
-        Self { workers: Arc::new(workers), routes: Arc::default() }
+        let create_workers = || Workers { control: control.clone(), pool: RpcPool::new(&network, Service::Write) };
+        let routes = Arc::default();
+        tokio::spawn(report_round_trips(create_workers(), Arc::downgrade(&routes)));
+        Self { workers: Arc::new(create_workers()), routes }
     }
 
     /// Commits `request` atomically and durably, and returns its timestamp. The caller must wait until

@@ -9,6 +9,7 @@ mod admin;
 mod client;
 mod protocol;
 mod request;
+mod round_trips;
 mod route;
 mod throttle;
 

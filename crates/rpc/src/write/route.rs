@@ -20,7 +20,7 @@ const SEARCH_TIMEOUT: Duration = Duration::from_millis(100);
 /// The pause between two searches.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest wait for one probe or abort.
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The connections to all ingest workers.
 pub(super) struct Workers {
@@ -29,7 +29,7 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    async fn call_node(&self, node: NodeId, request: WriteRequest) -> Result<WriteResponse, RpcError> {
+    pub async fn call_node(&self, node: NodeId, request: WriteRequest) -> Result<WriteResponse, RpcError> {
         let client = self.control.get_metadata().get_node(node).map(|node| self.pool.get_client(&node.address));
         client.ok_or_else(|| RpcError::NotSent(format!("node {node} is not registered")))?.call(request).await
     }
