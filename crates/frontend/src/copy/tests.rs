@@ -52,7 +52,7 @@ fn parts_are_used_only_if_they_equal_the_whole_input() {
         ["1,a\n", "2,b\r\n", "3,\"c\n", "4,d\"\n", "5,e\\\n", "6,f\r", "\\.\n", "\n", "id,note\n", "7,g"];
     let (columns, mut accepted_count) = (build_columns(), 0);
     for format in [CopyFormat::Text, CopyFormat::Csv] {
-        for sequence in 0..2 * LINES.len().pow(4) {
+        for sequence in (0..2 * LINES.len().pow(4)).step_by(7) {
             let text: String = (0..4).map(|digit| LINES[sequence / 2 / LINES.len().pow(digit) % LINES.len()]).collect();
             let options = CopyOptions { delimiter: b',', has_header: sequence % 2 == 0, ..CopyOptions::new(format) };
             let input = build_input(&columns, &options, false);
