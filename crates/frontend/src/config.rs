@@ -39,6 +39,9 @@ pub struct Config {
     /// The most memory that one query, or the snapshot of one subscription, may use for rows.
     #[arg(long, default_value_t = 1 << 30)]
     pub max_result_bytes: usize,
+    /// The most memory that the rows of all queries, cursors, subscriptions and uncommitted writes may use together.
+    #[arg(long, default_value_t = 4 << 30)]
+    pub max_memory_bytes: usize,
     /// The limits of the partition cache.
     #[command(flatten)]
     pub cache: tidemark_dataplane::CacheConfig,

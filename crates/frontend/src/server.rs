@@ -8,6 +8,7 @@ use anyhow::Context;
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_dataplane::{IntrospectionClient, PartitionCache, PeekClient, StreamClient};
 use tidemark_query::ClusterSource;
+use tidemark_repr::memory::PROCESS_MEMORY;
 use tidemark_rpc::write::WriteClient;
 use tidemark_rpc::{NodeContext, ReadCoordinator, ThreadPriority};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -56,6 +57,7 @@ pub struct Frontend {
 
 /// Starts serving SQL on the current runtime, and returns once the listener is bound.
 pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<FrontendHandle> {
+    PROCESS_MEMORY.set_limit_bytes(config.max_memory_bytes);
     let security = Security::load(&config, &node.control.get_metadata().catalog)?;
     let listener =
         bind_listener(config.sql_listen).with_context(|| format!("cannot listen on {}", config.sql_listen))?;

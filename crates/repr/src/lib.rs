@@ -9,6 +9,7 @@ mod error;
 mod id;
 pub mod jsonb;
 mod key;
+pub mod memory;
 mod numeric;
 pub mod planted;
 mod row;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{RowBatch, SqlError, SqlResult};
 
 use super::{Outcome, PeekRequest, PeekResponse};
@@ -26,6 +27,8 @@ pub(super) enum Delivery {
 struct Contents {
     results: Vec<Option<RowBatch>>,
     missing_count: usize,
+    result_bytes: usize,
+    memory: MemoryReservation,
     error: Option<SqlError>,
     events: Vec<Event>,
     waker: Option<Waker>,
@@ -40,6 +43,11 @@ impl Contents {
         let Some(result @ None) = self.results.get_mut(index as usize) else { return };
         match outcome {
             Outcome::Rows(rows) => {
+                self.result_bytes += rows.get_byte_size();
+                if let Err(error) = self.memory.grow_to(self.result_bytes) {
+                    self.error = Some(error);
+                    return;
+                }
                 *result = Some(rows);
                 self.missing_count -= 1;
             }
@@ -77,6 +85,7 @@ impl Mailbox {
         Poll::Ready(if let Some(error) = &contents.error {
             Delivery::Finished(Err(error.clone()))
         } else if contents.missing_count == 0 {
+            contents.memory = MemoryReservation::default();
             Delivery::Finished(Ok(std::mem::take(&mut contents.results)
                 .into_iter()
                 .map(Option::unwrap_or_default)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{NodeId, Timestamp, UpdateBatch};
 use tidemark_rpc::control::Metadata;
 use tidemark_timeline::FrontierSummary;
@@ -70,6 +71,8 @@ pub(super) struct ConsumerState {
     merger: Merger,
     sources: Vec<Source>,
     snapshot_limit_bytes: usize,
+    /// Covers the snapshot until it is delivered.
+    snapshot_memory: MemoryReservation,
     failure: Option<StreamError>,
     pub waker: Option<Waker>,
 }
@@ -88,6 +91,7 @@ impl ConsumerState {
             merger: Merger::new(sources.len(), start),
             sources: sources.into_iter().map(create_source).collect(),
             snapshot_limit_bytes,
+            snapshot_memory: MemoryReservation::default(),
             failure: None,
             waker: None,
         }
@@ -96,6 +100,7 @@ impl ConsumerState {
     /// Updates that were complete before a failure are returned before it.
     pub fn take_advance(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
         let Some(advance) = self.merger.take_advance() else { return self.failure.clone().map_or(Ok(None), Err) };
+        self.snapshot_memory = MemoryReservation::default();
         advance.updates.iter().for_each(|update| self.grant_credit(update.source));
         Ok(Some(advance))
     }
@@ -137,6 +142,9 @@ impl ConsumerState {
         self.merger.push_snapshot_chunk(index, batch);
         if self.merger.get_snapshot_bytes() > self.snapshot_limit_bytes {
             self.failure = Some(StreamError::SnapshotTooLarge { limit_bytes: self.snapshot_limit_bytes });
+            self.close_sources();
+        } else if let Err(error) = self.snapshot_memory.grow_to(self.merger.get_snapshot_bytes()) {
+            self.failure = Some(StreamError::Failed(error));
             self.close_sources();
         }
         self.grant_credit(index);

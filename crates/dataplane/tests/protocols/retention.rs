@@ -64,7 +64,7 @@ async fn requests_wait_for_history_that_is_being_restored() {
     assert_pending(stream.recv()).await;
 
     let change = build_batch(98, &[(0, 7, -1), (0, 100, 1)]);
-    hosted.get_store().restore_history(90, vec![change.clone().into()]);
+    hosted.get_store().restore_history(90, vec![change.clone()]);
     hosted.set_restoring_history(false);
     assert_eq!(unpack_rows(&run_with_timeout(call.wait()).await.unwrap()[0]), [(vec![0, 7], 1)]);
     assert_eq!(run_with_timeout(stream.recv()).await.unwrap().updates[0].batch, change);

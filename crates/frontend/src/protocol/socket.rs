@@ -4,6 +4,7 @@ use std::io;
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BytesMut};
+use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
@@ -27,6 +28,8 @@ pub struct Socket {
     input: BytesMut,
     max_frame_bytes: usize,
     has_large_buffer: bool,
+    /// Covers a large message.
+    memory: MemoryReservation,
     receive_count: u64,
 }
 
@@ -38,6 +41,7 @@ impl Socket {
             input: BytesMut::new(),
             max_frame_bytes: MAX_STARTUP_BYTES,
             has_large_buffer: false,
+            memory: MemoryReservation::default(),
             receive_count: 0,
         }
     }
@@ -148,6 +152,11 @@ impl Socket {
         if self.has_large_buffer && self.input.is_empty() {
             self.input = BytesMut::new();
             self.has_large_buffer = false;
+            self.memory = MemoryReservation::default();
+        }
+        // A refusal ends the connection, so smaller messages are never refused.
+        if missing_bytes > SMALL_RESERVATION_BYTES {
+            self.memory.grow_to(self.input.len() + missing_bytes)?;
         }
         self.has_large_buffer |= missing_bytes > INPUT_BUFFER_BYTES;
         let spare_bytes = self.input.capacity() - self.input.len();

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, SqlError, SqlResult};
 
 use super::Session;
@@ -86,6 +87,7 @@ impl Session {
             reads.iter().map(|read| QueryRequest { compiled: read.get_plan(), parameters: &read.parameters });
         let results = self.run_queries(requests, &snapshot, &[], scope).await;
         self.frontend.read_seconds.record(start.elapsed());
+        let _memory = MemoryReservation::reserve_rows(results.iter().flatten().flatten())?;
 
         let mut copied_size = 0;
         for (read, result) in reads.iter().zip(results) {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Column, Row, SqlError, SqlResult, SqlState};
 
 use super::Session;
@@ -54,6 +55,8 @@ impl Portal {
 pub struct RowSource {
     pub columns: Arc<[Column]>,
     pub rows: VecDeque<Row>,
+    /// Covers the rows of a query. A subscription covers its own.
+    pub memory: MemoryReservation,
     /// The origin of further rows.
     pub subscription: Option<Box<Subscription>>,
     pub tag: CommandTag,
@@ -68,6 +71,7 @@ impl RowSource {
         Self {
             columns: columns.unwrap_or_default(),
             rows: rows.into(),
+            memory: MemoryReservation::default(),
             subscription: None,
             tag,
             has_taken_effect: false,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
 use tidemark_sql::Catalog;
 use tidemark_sql::plan::{Effect, SubscribePlan};
@@ -103,7 +104,10 @@ impl Session {
             Action::Subscribe(plan) => {
                 rows.subscription = Some(self.start_subscription(prepared, plan, parameters).await?)
             }
-            _ => rows.rows = self.run_select(prepared, source.as_select()?, parameters).await?.into(),
+            _ => {
+                rows.rows = self.run_select(prepared, source.as_select()?, parameters).await?.into();
+                rows.memory = MemoryReservation::reserve_rows(&rows.rows)?;
+            }
         }
         Ok(rows)
     }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
 use tokio::time::Instant;
@@ -60,13 +61,14 @@ impl Session {
         let field_count = plan.columns.len() + usize::from(plan.is_changes);
         self.connection.output.write_copy_in_response(get_wire_format(&plan.options), field_count);
         self.connection.flush().await?;
-        let data = self.receive_copy_data().await?;
+        let memory = MemoryReservation::default();
+        let data = self.receive_copy_data(&memory).await?;
         let result = self.execute_write(prepared, &Row::EMPTY, &data, position).await?;
         self.connection.output.write_counted_completion("COPY", result.row_count);
         Ok(())
     }
 
-    async fn receive_copy_data(&mut self) -> SqlResult<Vec<u8>> {
+    async fn receive_copy_data(&mut self, memory: &MemoryReservation) -> SqlResult<Vec<u8>> {
         let max_copy_bytes = self.frontend.config.max_copy_bytes;
         let mut data = Vec::new();
         loop {
@@ -83,7 +85,11 @@ impl Session {
                     let error = build_limit_error("the input of COPY", "max_copy_bytes", max_copy_bytes);
                     return Err(error.with_hint("Split the input over several transactions."));
                 }
-                Request::CopyData(chunk) => data.extend_from_slice(chunk),
+                Request::CopyData(chunk) => {
+                    // The decoded rows will take about as much again.
+                    memory.grow_to(2 * (data.len() + chunk.len()))?;
+                    data.extend_from_slice(chunk);
+                }
                 Request::CopyDone => return Ok(data),
                 Request::CopyFail(reason) => {
                     return Err(SqlError::new(SqlState::QUERY_CANCELED, format!("COPY from stdin failed: {reason}")));

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_dataplane::{StreamAdvance, StreamSource, StreamStart, UpdateStream};
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, PartitionId, Row, RowBatch, SqlError, SqlResult, Timestamp, planted};
 use tidemark_sql::Catalog;
 use tidemark_sql::plan::SubscribePlan;
@@ -51,6 +52,9 @@ pub struct Subscription {
     sequencer: Sequencer,
     /// The error that every further call returns.
     failure: Option<SqlError>,
+    /// The size of the changes that were delivered since the caller last had no row left.
+    output_bytes: usize,
+    memory: MemoryReservation,
     _holds: Vec<SubscriptionHold>,
 }
 
@@ -95,6 +99,8 @@ impl Subscription {
             with_snapshot: plan.with_snapshot,
             sequencer: Sequencer::new(envelope, as_of, up_to),
             failure: None,
+            output_bytes: 0,
+            memory: MemoryReservation::default(),
             _holds: holds,
         })
     }
@@ -112,6 +118,9 @@ impl Subscription {
     /// Waits until it has appended at least one row to `output`, or has finished. Cancel safe.
     pub async fn produce_rows(&mut self, output: &mut VecDeque<Row>) -> SqlResult<()> {
         let initial_count = output.len();
+        if initial_count == 0 {
+            self.output_bytes = 0;
+        }
         while output.len() == initial_count && !self.is_finished() {
             match &self.failure {
                 Some(error) => return Err(error.clone()),
@@ -127,15 +136,26 @@ impl Subscription {
         if self.sequencer.get_upper() >= due_time {
             let published = self.access.wait_until_readable(due_time).await?;
             let input_bytes = self.sequencer.get_buffered_bytes();
-            return run_computation(input_bytes, || self.sequencer.deliver_rows(published, output));
+            let result = run_computation(input_bytes, || self.sequencer.deliver_rows(published, output));
+            self.output_bytes += input_bytes - self.sequencer.get_buffered_bytes();
+            return result;
         }
+        self.resize_memory(0)?;
         let advance = tokio::select! {
             biased;
             error = self.access.wait_until_revoked() => return Err(error),
             advance = self.stream.recv() => advance.map_err(|error| error.to_sql_error(&self.catalog))?,
         };
         let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
-        run_computation(input_bytes, || self.process_advance(&advance))
+        self.resize_memory(input_bytes)?;
+        run_computation(input_bytes, || self.process_advance(&advance))?;
+        self.resize_memory(0)
+    }
+
+    /// Reserves what the subscription holds, and `input_bytes` more.
+    fn resize_memory(&self, input_bytes: usize) -> SqlResult<()> {
+        let held_bytes = self.dataflow.get_state_bytes() + self.sequencer.get_buffered_bytes() + self.output_bytes;
+        self.memory.resize(held_bytes + input_bytes)
     }
 
     fn process_advance(&mut self, advance: &StreamAdvance) -> SqlResult<()> {

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use tidemark_dataflow::Limits;
+use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_rpc::ThreadPriority;
 use tokio::runtime::{Builder, Runtime};
@@ -16,6 +17,8 @@ pub(super) const INLINE_ROW_COUNT: usize = 4096;
 const TIME_SLICE: Duration = Duration::from_millis(5);
 /// How many steps may have started for each one that runs. Each has a thread and holds memory.
 const STARTED_PER_RUNNING: usize = 8;
+/// A dataflow operator is expected to need this multiple of its input.
+const OPERATOR_BYTES_FACTOR: usize = 2;
 /// Evaluation recurses over plans and expressions, so the pool's stacks are as large as those of sessions.
 const STACK_BYTES: usize = 32 << 20;
 
@@ -83,13 +86,17 @@ impl Budget {
         }
     }
 
-    /// Returns the limits for a dataflow operator that may use what `memory` has left.
-    pub(super) fn build_limits(&self, memory: MemoryAccount) -> Limits {
-        let memory_limit_bytes = memory.limit_bytes - memory.used_bytes;
-        Limits {
-            memory_limit_bytes,
+    /// Returns the limits for a dataflow operator with `input_bytes` of input. It may use what `memory` has left.
+    ///
+    /// An operator does not report its growth, so the process reserves an estimate of its state and output.
+    pub(super) fn build_limits(&self, memory: MemoryAccount<'_>, input_bytes: usize) -> SqlResult<Limits> {
+        let MemoryAccount { used_bytes, limit_bytes, reservation } = memory;
+        reservation.grow_to(limit_bytes.min(used_bytes + OPERATOR_BYTES_FACTOR * input_bytes))?;
+        let attainable_bytes = reservation.get_attainable_bytes().saturating_sub(used_bytes);
+        Ok(Limits {
+            memory_limit_bytes: (limit_bytes - used_bytes).min(attainable_bytes.max(SMALL_RESERVATION_BYTES)),
             is_cancelled: self.turn.as_ref().map(|turn| turn.is_canceled.clone()).unwrap_or_default(),
-        }
+        })
     }
 
     #[cold]
@@ -104,18 +111,21 @@ impl Budget {
 }
 
 /// The memory that the intermediate results of one query occupy.
-#[derive(Clone, Copy, Default)]
-pub(super) struct MemoryAccount {
+#[derive(Clone, Copy)]
+pub(super) struct MemoryAccount<'a> {
     pub(super) used_bytes: usize,
     pub(super) limit_bytes: usize,
+    /// The query's part of the process's limit. It keeps its peak until the query ends.
+    pub(super) reservation: &'a MemoryReservation,
 }
 
-impl MemoryAccount {
-    /// Fails if `byte_size` further bytes would exceed the limit.
+impl MemoryAccount<'_> {
+    /// Fails if `byte_size` further bytes would exceed the limit of the query or that of the process.
     #[inline]
     pub(super) fn check_room(&self, byte_size: usize) -> SqlResult<()> {
-        if self.used_bytes.saturating_add(byte_size) <= self.limit_bytes {
-            return Ok(());
+        let total_bytes = self.used_bytes.saturating_add(byte_size);
+        if total_bytes <= self.limit_bytes {
+            return self.reservation.grow_to(total_bytes);
         }
         Err(report_memory_limit(self.limit_bytes))
     }

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use tidemark_dataflow::evaluate_operator_with_limits;
 use tidemark_dataplane::Reduction;
 use tidemark_expr::{AggregateExpr, ContextValue, RelationExpr, ScalarExpr};
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
 
 use super::budget::{Budget, MemoryAccount};
@@ -21,12 +22,14 @@ use crate::scalar::is_unbound;
 const OPERATOR_COST_FACTOR: usize = 4;
 
 /// The state of one execution. It borrows nothing, so that it can move to the pool.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Execution {
     /// The statement parameters followed by the context values.
     pub(super) parameters: Row,
     pub(super) slots: SmallVec<[RowBatch; 2]>,
-    pub(super) memory: MemoryAccount,
+    used_bytes: usize,
+    pub(super) limit_bytes: usize,
+    reservation: MemoryReservation,
     round_index: usize,
     /// The first step of the current round that has not completed.
     step_index: usize,
@@ -83,11 +86,21 @@ impl Execution {
         Ok(Self {
             parameters,
             slots,
-            memory: MemoryAccount { used_bytes: 0, limit_bytes: context.memory_limit_bytes },
+            used_bytes: 0,
+            limit_bytes: context.memory_limit_bytes,
+            reservation: MemoryReservation::default(),
             round_index: 0,
             step_index: 0,
             result: Vec::new(),
         })
+    }
+
+    /// Accounts for `byte_size` bytes of fetched rows.
+    pub(super) fn charge_bytes(&mut self, byte_size: usize) -> SqlResult<()> {
+        let Self { used_bytes, limit_bytes, ref reservation, .. } = *self;
+        MemoryAccount { used_bytes, limit_bytes, reservation }.check_room(byte_size)?;
+        self.used_bytes += byte_size;
+        Ok(())
     }
 
     pub(super) fn begin_round(&mut self, round_index: usize) {
@@ -98,15 +111,26 @@ impl Execution {
     pub(super) fn run_round(&mut self, program: &Program, budget: &mut Budget) -> SqlResult<()> {
         let Program { rounds, finishing, output, .. } = program;
         let parameters = unpack_parameters(&self.parameters);
-        let mut runner = StepRunner { parameters: &parameters, slots: &mut self.slots, budget, memory: self.memory };
+        let memory = MemoryAccount {
+            used_bytes: self.used_bytes,
+            limit_bytes: self.limit_bytes,
+            reservation: &self.reservation,
+        };
+        let mut runner = StepRunner { parameters: &parameters, slots: &mut self.slots, budget, memory };
         for step in &rounds[self.round_index].steps[self.step_index..] {
             runner.run_step(step)?;
             self.step_index += 1;
-            self.memory = runner.memory;
+            self.used_bytes = runner.memory.used_bytes;
         }
         if self.round_index + 1 == rounds.len() {
             let window = RowWindow::evaluate(&finishing.limit, &finishing.offset, &parameters)?;
-            self.result = finish_rows(finishing, window, &self.slots[*output], budget, self.memory)?;
+            self.result = finish_rows(
+                finishing,
+                window,
+                &self.slots[*output],
+                budget,
+                MemoryAccount { used_bytes: self.used_bytes, ..memory },
+            )?;
         }
         Ok(())
     }
@@ -116,7 +140,7 @@ struct StepRunner<'a> {
     parameters: &'a [Datum<'a>],
     slots: &'a mut [RowBatch],
     budget: &'a mut Budget,
-    memory: MemoryAccount,
+    memory: MemoryAccount<'a>,
 }
 
 impl StepRunner<'_> {
@@ -186,7 +210,7 @@ impl StepRunner<'_> {
         if node.list_scalars().into_iter().any(is_unbound) {
             node.to_mut().list_scalars_mut().into_iter().for_each(|scalar| bind_parameters(scalar, self.parameters));
         }
-        evaluate_operator_with_limits(&node, &[input], self.budget.build_limits(self.memory))
+        evaluate_operator_with_limits(&node, &[input], self.budget.build_limits(self.memory, input.get_byte_size())?)
     }
 
     fn evaluate_recursion(&mut self, recursion: &Recursion) -> SqlResult<RowBatch> {

@@ -65,7 +65,7 @@ pub(super) fn finish_rows(
     window: RowWindow,
     batch: &RowBatch,
     budget: &mut Budget,
-    mut memory: MemoryAccount,
+    mut memory: MemoryAccount<'_>,
 ) -> SqlResult<Vec<Row>> {
     budget.charge_rows(batch.len())?;
     if finishing.order.is_empty() {
@@ -103,7 +103,7 @@ fn expand_rows<'a>(
     RowWindow { mut offset, limit }: RowWindow,
     mut project: impl FnMut(&'a RowRef) -> Row,
     budget: &mut Budget,
-    mut memory: MemoryAccount,
+    mut memory: MemoryAccount<'_>,
 ) -> SqlResult<Vec<Row>> {
     let mut rows = Vec::new();
     for (row, diff) in entries {

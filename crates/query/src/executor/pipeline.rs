@@ -80,7 +80,7 @@ struct Sink<'a> {
     /// Takes the rows instead of the batch in `scratch`, so that they are never all in memory.
     reducer: Option<Reducer>,
     budget: &'a mut Budget,
-    memory: MemoryAccount,
+    memory: MemoryAccount<'a>,
 }
 
 impl Sink<'_> {
@@ -111,7 +111,7 @@ impl Pipeline {
         parameters: &[Datum<'_>],
         reduction: Reduction,
         budget: &mut Budget,
-        memory: MemoryAccount,
+        memory: MemoryAccount<'_>,
     ) -> SqlResult<RowBatch> {
         let reducer = (!matches!(reduction, Reduction::None)).then(|| Reducer::new(reduction));
         use_scratch(|scratch| {

@@ -28,11 +28,12 @@ impl<'a> Job<'a> {
 
     /// Builds the peeks of a fetch with many keys, which must be encoded and sorted.
     async fn build_peeks_on_pool(&self, round_index: usize, fetch_index: usize) -> SqlResult<Vec<Peek>> {
-        let (program, execution) = (self.program.clone(), self.execution.clone());
+        let Execution { ref parameters, ref slots, limit_bytes, .. } = self.execution;
+        let (program, parameters, slots) = (self.program.clone(), parameters.clone(), slots.clone());
         run_on_pool(move |_| {
-            let (parameters, mut peeks) = (unpack_parameters(&execution.parameters), Vec::new());
+            let (parameters, mut peeks) = (unpack_parameters(&parameters), Vec::new());
             let fetch = &program.rounds[round_index].fetches[fetch_index];
-            fetch.build_peeks(&parameters, &execution.slots, execution.memory.limit_bytes, &mut peeks).map(|()| peeks)
+            fetch.build_peeks(&parameters, &slots, limit_bytes, &mut peeks).map(|()| peeks)
         })
         .await
     }
@@ -194,7 +195,7 @@ async fn run_fetches(
     for job in jobs.iter_mut() {
         for (fetch, peek_count) in job.list_fetches(round_index).iter().zip(&mut peek_counts) {
             let rows = concatenate_batches(batches.by_ref().take(peek_count as usize));
-            job.execution.memory.charge_bytes(rows.get_byte_size())?;
+            job.execution.charge_bytes(rows.get_byte_size())?;
             job.execution.slots[fetch.output] = rows;
         }
     }

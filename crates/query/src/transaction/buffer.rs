@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_dataplane::Peek;
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{
     CollectionId, Key, KeyPacker, PartitionId, Row, RowBatch, RowBatchBuilder, SqlError, SqlResult, SqlState,
 };
@@ -34,6 +35,7 @@ pub(crate) struct WriteBuffer {
     /// One entry per statement and partition, in statement order.
     log: Vec<PartitionWrites>,
     byte_size: usize,
+    memory: MemoryReservation,
     written_tables: Vec<CollectionId>,
     index: Mutex<KeyIndex>,
 }
@@ -59,6 +61,7 @@ impl WriteBuffer {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
                 .with_hint("Split it into several transactions."));
         }
+        self.memory.grow_to(byte_size)?;
         writes.into_iter().for_each(|writes| self.push_entry(writes));
         Ok(())
     }
@@ -74,7 +77,10 @@ impl WriteBuffer {
     /// Discards all but the first `length` log entries.
     pub(super) fn truncate(&mut self, length: usize) {
         if length < self.log.len() {
-            std::mem::take(self).log.into_iter().take(length).for_each(|writes| self.push_entry(writes));
+            let Self { log, memory, .. } = std::mem::take(self);
+            log.into_iter().take(length).for_each(|writes| self.push_entry(writes));
+            memory.resize(self.byte_size).ok();
+            self.memory = memory;
         }
     }
 

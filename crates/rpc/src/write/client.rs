@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{LogId, LogPosition, PartitionId, SqlError, SqlState, Timestamp};
 use tokio::time::{Instant, timeout};
 
@@ -71,6 +72,7 @@ impl WriteClient {
         if request.writes.is_empty() {
             return Ok(request.read_timestamp);
         }
+        let memory = MemoryReservation::reserve_bytes(request.get_byte_size()).map_err(CommitError::Refused)?;
         wait_until_admitted(&self.workers.control, &request).await.map_err(CommitError::Refused)?;
         let is_blind = request.reads.is_empty();
         let parts = split_request(request, &self.workers.control.get_metadata()).map_err(CommitError::Refused)?;
@@ -80,7 +82,10 @@ impl WriteClient {
         }
         // A task of its own finishes or aborts the prepares even if the caller is cancelled.
         let client = self.clone();
-        let task = tokio::spawn(async move { client.commit_parts(&parts, is_blind).await });
+        let task = tokio::spawn(async move {
+            let _memory = memory;
+            client.commit_parts(&parts, is_blind).await
+        });
         task.await.unwrap_or_else(|error| Err(CommitError::Unknown(error.to_string())))
     }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::PrometheusBuilder;
+use tidemark_repr::memory::PROCESS_MEMORY;
 use tidemark_rpc::control::ClusterDescription;
 use tidemark_rpc::{ControlClient, Metadata, NodeStatus, Role};
 
@@ -24,6 +25,9 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
         gauge!("tidemark_ready").set(u8::from(is_ready));
         gauge!("tidemark_timeline_stall_seconds").set(monitor.get_stall_duration());
         record_process(monitor);
+        if monitor.role == Role::Frontend {
+            gauge!("tidemark_sql_reserved_bytes").set(PROCESS_MEMORY.get_reserved_bytes() as f64);
+        }
         if let Some(control) = control {
             let metadata = control.get_metadata();
             record_nodes(&metadata);
