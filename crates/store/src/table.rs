@@ -219,7 +219,9 @@ impl Table {
             if old != new {
                 old.into_iter().for_each(|(row, count)| emit_diff(row, -count));
                 new.into_iter().for_each(|(row, count)| emit_diff(row, count));
-                for index in &mut self.indexes {
+                // An entry keeps its key, so an update does not move it in an index on the key.
+                let is_update = old.is_some() && new.is_some();
+                for index in self.indexes.iter_mut().filter(|index| !is_update || *index.columns != *self.key_columns) {
                     index.apply_change(record.slot, old.map(|(row, _)| row), new.map(|(row, _)| row), record.end);
                 }
             }

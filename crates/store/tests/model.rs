@@ -217,6 +217,12 @@ impl Simulation {
                 count.filter(|_| self.random.random_bool(0.7)).map_or(self.random.random_range(-1..3), |count| -count);
             self.updates.push((self.upper, values, diff));
             rows.push((pack_row(values), diff));
+            // An update of the last column, which keeps every key.
+            if diff < 0 && self.random.random_bool(0.5) {
+                let updated = [values[0], values[1], self.draw_values()[2]];
+                self.updates.push((self.upper, updated, -diff));
+                rows.push((pack_row(updated), -diff));
+            }
         }
         let mut batch = UpdateBatch::new(self.upper, rows.into_iter().collect());
         if self.random.random_bool(0.02) {

@@ -25,6 +25,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RECHECK_INTERVAL: Duration = Duration::from_secs(32);
 /// The snapshots that one round requests have about this size together, which spreads the load of admission.
 const ADMISSION_BYTES_PER_ROUND: usize = 16 << 20;
+/// The entries that one round adds to the ordered index of a copy.
+const INDEX_BUILD_ENTRY_COUNT: usize = 8192;
 /// A copy stays readable this far behind the published timestamp. Older transactions read from the workers.
 const HISTORY_MS: Timestamp = 100;
 /// A copy is compacted whenever its upper has advanced by this much.
@@ -59,7 +61,7 @@ struct PartitionState {
 impl PartitionState {
     fn new(key_columns: &[usize]) -> Self {
         Self {
-            entry: Entry { key_columns: key_columns.into(), lookup_count: Arc::default(), store: None },
+            entry: Entry { key_columns: key_columns.into(), usage: Arc::default(), store: None },
             lookups_per_second: 0.0,
             change_bytes_per_second: 0.0,
             cached: None,
@@ -69,13 +71,21 @@ impl PartitionState {
     }
 
     fn update_rates(&mut self, elapsed: Duration) {
-        let rate = f64::from(self.entry.lookup_count.swap(0, Ordering::Relaxed)) / elapsed.as_secs_f64();
+        let rate = f64::from(self.entry.usage.lookup_count.swap(0, Ordering::Relaxed)) / elapsed.as_secs_f64();
         self.lookups_per_second += RATE_WEIGHT * (rate - self.lookups_per_second);
         let rate = match &self.cached {
             Some(cached) => cached.store.get_change_bytes_per_second(HISTORY_MS) as f64,
             None => self.change_bytes_per_second * STALE_RATE_FACTOR,
         };
         self.change_bytes_per_second += RATE_WEIGHT * (rate - self.change_bytes_per_second);
+    }
+
+    /// Continues to build the copy's ordered index, once a range has needed it.
+    fn build_key_index(&self) {
+        if let Some(cached) = self.cached.as_ref().filter(|_| self.entry.usage.has_key_range.load(Ordering::Relaxed)) {
+            cached.store.set_indexes(&[self.entry.key_columns.to_vec()]);
+            cached.store.build_indexes(INDEX_BUILD_ENTRY_COUNT);
+        }
     }
 
     fn is_worthwhile(&self) -> bool {
@@ -143,6 +153,7 @@ impl Controller {
         let mut due_partitions = HashSet::new();
         for (partition, state) in &mut self.partitions {
             state.update_rates(elapsed);
+            state.build_key_index();
             if state.cached.is_none() && state.next_check_at <= now && state.is_worthwhile() {
                 due_partitions.insert(*partition);
             }

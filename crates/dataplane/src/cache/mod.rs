@@ -10,17 +10,22 @@ mod controller;
 mod policy;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
+use tidemark_expr::ScalarExpr;
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
 use tidemark_store::{Partition, Selection};
 
-use crate::{ClusterView, Peek};
+use crate::peek::read_bounded;
+use crate::{ClusterView, Peek, PeekPlan, Reduction};
 
-/// A peek with more keys goes to a worker, so that it does not occupy the caller's thread.
-const MAX_KEY_COUNT: usize = 128;
+/// A peek with more keys, or a higher limit, goes to a worker, so that it does not occupy the caller's thread.
+const MAX_ROW_COUNT: usize = 128;
+/// The same for the index entries of a range. A top-k rejects most rows at a glance, and may read more.
+const MAX_RANGE_ENTRY_COUNT: usize = 1024;
+const MAX_TOP_K_ENTRY_COUNT: usize = 8192;
 
 /// The limits of a [`PartitionCache`].
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -40,18 +45,27 @@ impl Default for CacheConfig {
     }
 }
 
+/// What readers ask of one partition.
+#[derive(Default)]
+struct Usage {
+    /// The lookups since the controller's last round.
+    lookup_count: AtomicU32,
+    /// Whether a range of the primary key was read, which needs an ordered index.
+    has_key_range: AtomicBool,
+}
+
 /// One partition of the catalog.
 #[derive(Clone)]
 struct Entry {
     key_columns: Arc<[usize]>,
-    /// The lookups since the controller's last round.
-    lookup_count: Arc<AtomicU32>,
+    usage: Arc<Usage>,
     store: Option<Arc<Partition>>,
 }
 
 type Entries = ArcSwap<HashMap<PartitionId, Entry>>;
 
-/// Answers lookups by primary key from local copies, and chooses the copies from the lookups that it sees.
+/// Answers lookups by primary key, short ranges of it and small top-k reads from local copies. It chooses the
+/// copies from the lookups that it sees.
 #[derive(Clone)]
 pub struct PartitionCache {
     entries: Arc<Entries>,
@@ -89,12 +103,28 @@ impl PartitionCache {
 
 impl Entry {
     fn answer_peek(&self, timestamp: Timestamp, peek: &Peek) -> Option<RowBatch> {
-        let Selection::Keys { columns, keys } = &peek.selection else { return None };
-        if peek.plan.is_some() || keys.len() > MAX_KEY_COUNT || **columns != *self.key_columns {
-            return None;
+        match (&peek.selection, peek.plan.as_deref()) {
+            (Selection::Keys { columns, keys }, None)
+                if keys.len() <= MAX_ROW_COUNT && **columns == *self.key_columns =>
+            {
+                self.usage.lookup_count.fetch_add(1, Ordering::Relaxed);
+                let rows = self.store.as_ref()?.try_lookup(timestamp, &peek.selection, MAX_ROW_COUNT).ok()??;
+                (rows.get_byte_size() <= peek.max_bytes).then_some(rows)
+            }
+            (Selection::Range(range), Some(PeekPlan { reduction: Reduction::Limit(..=MAX_ROW_COUNT), .. }))
+                if self.key_columns.starts_with(&range.columns) =>
+            {
+                self.usage.has_key_range.store(true, Ordering::Relaxed);
+                read_bounded(self.store.as_ref()?, timestamp, peek, MAX_RANGE_ENTRY_COUNT)
+            }
+            (Selection::All, Some(PeekPlan { reduction: Reduction::TopK { limit: ..=MAX_ROW_COUNT, .. }, mfp }))
+                if mfp
+                    .list_scalars()
+                    .all(|scalar| matches!(scalar, ScalarExpr::Column(_) | ScalarExpr::Literal(..))) =>
+            {
+                read_bounded(self.store.as_ref()?, timestamp, peek, MAX_TOP_K_ENTRY_COUNT)
+            }
+            _ => None,
         }
-        self.lookup_count.fetch_add(1, Ordering::Relaxed);
-        let rows = self.store.as_ref()?.try_lookup(timestamp, &peek.selection, MAX_KEY_COUNT).ok()??;
-        (rows.get_byte_size() <= peek.max_bytes).then_some(rows)
     }
 }

@@ -15,7 +15,7 @@ use tidemark_store::Selection;
 pub use client::{PeekCall, PeekClient};
 pub use evaluate::Reducer;
 pub use server::evaluate_peek;
-pub(crate) use server::serve_connection;
+pub(crate) use server::{read_bounded, serve_connection};
 
 use crate::host::Refusal;
 

@@ -184,6 +184,22 @@ fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: Peek) -> 
     })
 }
 
+/// Answers `peek` from `store` on the calling thread, unless that takes more than `entry_limit` index entries.
+/// An error gives `None` too.
+pub(crate) fn read_bounded(
+    store: &Arc<Partition>,
+    timestamp: Timestamp,
+    peek: &Peek,
+    entry_limit: usize,
+) -> Option<RowBatch> {
+    let mut job = ScanJob::new(store.scan(timestamp, peek.selection.clone()).ok()?, peek.plan.clone(), peek.max_bytes);
+    if job.scan.is_sequential() && store.get_stats().row_count > entry_limit {
+        return None;
+    }
+    while !job.scan.needs_long_undo() && job.entry_count <= entry_limit && job.run_step() {}
+    job.result?.ok()
+}
+
 async fn finish_peek(
     host: &HostState,
     timestamp: Timestamp,
