@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::IsNull;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
@@ -169,6 +169,14 @@ impl Connection {
             bail!("cannot encode the parameters of statement {name}");
         }
         Ok(frontend::execute("", 0, &mut self.output)?)
+    }
+
+    pub(crate) fn copy_queued_messages(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.output)
+    }
+
+    pub(crate) fn queue_messages(&mut self, messages: &[u8]) {
+        self.output.put_slice(messages);
     }
 
     pub(crate) fn queue_sync(&mut self) {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -46,11 +47,12 @@ impl Answer {
 
 /// A connection with the statements of its dashboards prepared.
 pub(super) struct Session {
-    index: usize,
     frontend: usize,
     connection: Connection,
     dashboards: [usize; 2],
     names: BTreeMap<Statement, String>,
+    /// The messages that prepare the statements, kept so that a reconnect costs the driver little.
+    preparation: Bytes,
     random: SmallRng,
 }
 
@@ -73,8 +75,27 @@ impl Session {
             connection.queue_prepare(sql, sql)?;
         }
         connection.queue_sync();
+        let preparation = connection.copy_queued_messages();
         limit_duration(connection.read_response(|_, _| Ok(()))).await?;
-        Ok(Self { index, frontend, connection, dashboards, names, random })
+        Ok(Self { frontend, connection, dashboards, names, preparation, random })
+    }
+
+    /// Connects to the next frontend that accepts, unless the run ends first.
+    async fn reconnect(self, run: &Run) -> Option<Self> {
+        drop(self.connection);
+        let frontend = self.frontend + 1;
+        while !run.is_over() {
+            let attempt = async {
+                let mut connection = run.workload.target.connect(frontend).await?;
+                connection.queue_messages(&self.preparation);
+                limit_duration(connection.read_response(|_, _| Ok(()))).await.map(|()| connection)
+            };
+            match attempt.await {
+                Ok(connection) => return Some(Self { frontend, connection, ..self }),
+                Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
+            }
+        }
+        None
     }
 
     async fn serve_requests(mut self, run: Arc<Run>, requests: async_channel::Receiver<Request>) {
@@ -94,15 +115,8 @@ impl Session {
                     run.record_error(&error);
                 }
             }
-            let Self { index, frontend, random, connection, .. } = self;
-            drop(connection);
-            self = loop {
-                match Self::open(&run.workload, index, frontend + 1).await {
-                    Ok(session) => break Self { random, ..session },
-                    Err(_) if run.is_over() => return,
-                    Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
-                }
-            };
+            let Some(session) = self.reconnect(&run).await else { return };
+            self = session;
             storm_at.inspect(|storm_at| run.record_latency(Measure::Disturbance, *storm_at, Some(Instant::now())));
         }
     }

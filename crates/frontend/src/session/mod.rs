@@ -83,10 +83,13 @@ impl Session {
             self.reset_transaction(false);
             self.connection.send_fatal_error(&error).await;
         }
+        // Closing thousands of sockets at once would delay the sessions that remain.
+        move_task(&self.frontend.node_runtime).await;
     }
 
     /// Returns an error only if it ends the session.
     async fn serve_messages(&mut self) -> SqlResult<()> {
+        // The first request stays on the node's runtime, because it often prepares many statements.
         self.send_ready().await?;
         loop {
             let frame = self.receive_frame().await?;
@@ -156,7 +159,11 @@ impl Session {
         if let Err(error) = result {
             Box::pin(self.report_error(error)).await?;
         }
-        self.send_ready().await
+        self.send_ready().await?;
+        if self.transaction.block == Block::Implicit {
+            move_task(&self.thread.runtime.handle).await;
+        }
+        Ok(())
     }
 
     async fn send_ready(&mut self) -> SqlResult<()> {
@@ -176,11 +183,7 @@ impl Session {
         }
         self.connection.output.write_ready(status);
         self.update_idle_timeout();
-        self.connection.flush().await?;
-        if status == TransactionStatus::Idle {
-            move_task(&self.thread.runtime.handle).await;
-        }
-        Ok(())
+        self.connection.flush().await
     }
 
     /// Sends `error` and fails the transaction. Returns the error if it ends the session.
