@@ -68,7 +68,7 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         let _context = background_runtime.handle.enter();
         StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY)
     };
-    let cache_runtime = OwnedRuntime::start_pool("cache", worker_count, ThreadPriority::Normal)?;
+    let cache_runtime = OwnedRuntime::start_pool("cache", worker_count, ThreadPriority::Interactive)?;
     let cache = {
         let _context = cache_runtime.handle.enter();
         PartitionCache::start(&node, config.cache)

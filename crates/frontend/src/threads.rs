@@ -76,6 +76,7 @@ impl SessionThread {
         let runtime = OwnedRuntime::start(Builder::new_current_thread(), "session")?;
         let handle = runtime.handle.clone();
         let _context = handle.enter();
+        tokio::spawn(async { ThreadPriority::Interactive.apply_to_current_thread() });
         Ok(Self {
             reads: frontend.reads.clone_with_own_oracle(&frontend.node.network),
             source: frontend.source.clone_with_peek_client(PeekClient::new(&frontend.node)),

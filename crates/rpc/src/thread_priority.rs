@@ -13,11 +13,17 @@ const BATCH_SLICE_NS: u64 = 20_000_000;
 #[cfg(target_os = "linux")]
 const NICE_BATCH_SLICE_NS: u64 = 4_000_000;
 
+/// The time slice of a [`ThreadPriority::Interactive`] thread, which is below that of every other.
+#[cfg(target_os = "linux")]
+const INTERACTIVE_SLICE_NS: u64 = 200_000;
+
 /// How a thread competes for a core. It has an effect on Linux only.
 ///
-/// New threads inherit it, and an unprivileged thread cannot raise its priority again.
+/// New threads inherit a lowered priority, and an unprivileged thread cannot raise its priority again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadPriority {
+    /// `interactive`: preempts normal threads when it wakes, without a larger share of the processor.
+    Interactive,
     /// `normal`: unchanged.
     Normal,
     /// `batch` or `batch+N`: never preempts when it wakes, and is preempted by normal threads. It keeps
@@ -32,19 +38,21 @@ impl ThreadPriority {
     pub fn apply_to_current_thread(self) {
         #[cfg(target_os = "linux")]
         {
-            let (policy, nice_increment) = match self {
+            let (policy, flags, nice_increment, slice_ns) = match self {
+                Self::Interactive => (libc::SCHED_OTHER, libc::SCHED_FLAG_RESET_ON_FORK, 0, INTERACTIVE_SLICE_NS),
                 Self::Normal => return,
-                Self::Batch(nice_increment) => (libc::SCHED_BATCH, nice_increment),
-                Self::Idle => (libc::SCHED_IDLE, 0),
+                Self::Batch(0) => (libc::SCHED_BATCH, 0, 0, BATCH_SLICE_NS),
+                Self::Batch(nice_increment) => (libc::SCHED_BATCH, 0, nice_increment, NICE_BATCH_SLICE_NS),
+                Self::Idle => (libc::SCHED_IDLE, 0, 0, BATCH_SLICE_NS),
             };
             let attributes = libc::sched_attr {
                 size: size_of::<libc::sched_attr>() as u32,
                 sched_policy: policy as u32,
-                sched_flags: 0,
+                sched_flags: flags as u64,
                 // SAFETY: `getpriority` takes no pointer, and cannot fail for the calling thread.
                 sched_nice: (unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) } + i32::from(nice_increment)).min(19),
                 sched_priority: 0,
-                sched_runtime: if nice_increment == 0 { BATCH_SLICE_NS } else { NICE_BATCH_SLICE_NS },
+                sched_runtime: slice_ns,
                 sched_deadline: 0,
                 sched_period: 0,
             };
@@ -62,12 +70,13 @@ impl FromStr for ThreadPriority {
 
     fn from_str(text: &str) -> Result<Self, String> {
         match text {
+            "interactive" => Ok(Self::Interactive),
             "normal" => Ok(Self::Normal),
             "batch" => Ok(Self::Batch(0)),
             "idle" => Ok(Self::Idle),
             _ => match text.strip_prefix("batch+").map(str::parse) {
                 Some(Ok(nice_increment @ 0..=19)) => Ok(Self::Batch(nice_increment)),
-                _ => Err(format!("{text} is not normal, batch, batch+N with N up to 19, or idle")),
+                _ => Err(format!("{text} is not interactive, normal, batch, batch+N with N up to 19, or idle")),
             },
         }
     }
@@ -76,6 +85,7 @@ impl FromStr for ThreadPriority {
 impl fmt::Display for ThreadPriority {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Interactive => formatter.write_str("interactive"),
             Self::Normal => formatter.write_str("normal"),
             Self::Batch(0) => formatter.write_str("batch"),
             Self::Batch(nice_increment) => write!(formatter, "batch+{nice_increment}"),
@@ -90,9 +100,13 @@ mod tests {
 
     #[test]
     fn priorities_parse_as_they_are_displayed() {
-        for priority in
-            [ThreadPriority::Normal, ThreadPriority::Batch(0), ThreadPriority::Batch(19), ThreadPriority::Idle]
-        {
+        for priority in [
+            ThreadPriority::Interactive,
+            ThreadPriority::Normal,
+            ThreadPriority::Batch(0),
+            ThreadPriority::Batch(19),
+            ThreadPriority::Idle,
+        ] {
             assert_eq!(priority.to_string().parse(), Ok(priority));
         }
         assert!(["batch+20", "batch+", "low"].iter().all(|text| text.parse::<ThreadPriority>().is_err()));

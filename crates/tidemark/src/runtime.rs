@@ -2,14 +2,20 @@
 
 use std::num::NonZeroUsize;
 
+use tidemark_rpc::ThreadPriority;
 use tokio::runtime::{Builder, Runtime};
 
 /// The binder's nesting limit is sized for this stack.
 const THREAD_STACK_BYTES: usize = 32 << 20;
 
 /// Creates a runtime with `thread_count` workers, by default one per core.
-pub fn build_runtime(thread_name: &str, thread_count: Option<NonZeroUsize>) -> std::io::Result<Runtime> {
+pub fn build_runtime(
+    thread_name: &str,
+    thread_count: Option<NonZeroUsize>,
+    priority: ThreadPriority,
+) -> std::io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
+    builder.on_thread_start(move || priority.apply_to_current_thread());
     if let Some(thread_count) = thread_count {
         builder.worker_threads(thread_count.get());
     }

@@ -50,7 +50,12 @@ fn run_role<RoleConfig: clap::Args>(
     initialize_process(&options);
     let _lock = files::lock_directory(&options.data_dir)?;
     let thread_count = options.threads.or((options.role == Role::Coordinator).then_some(NonZeroUsize::MIN));
-    let runtime = crate::runtime::build_runtime(&options.role.to_string(), thread_count)?;
+    // The network threads of these roles answer reads. Those of the others mostly carry writes.
+    let priority = match options.role {
+        Role::Coordinator | Role::Compute => tidemark_rpc::ThreadPriority::Interactive,
+        Role::Ingest | Role::Frontend => tidemark_rpc::ThreadPriority::Normal,
+    };
+    let runtime = crate::runtime::build_runtime(&options.role.to_string(), thread_count, priority)?;
     let result = runtime.block_on(async {
         let mut signals = StopSignals::install()?;
         let shutdown_timeout = options.shutdown_timeout;

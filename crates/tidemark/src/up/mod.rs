@@ -179,7 +179,8 @@ async fn wait_until_serving(
             self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
         }
     }
-    let runtime = crate::runtime::build_runtime("start-probe", Some(NonZeroUsize::MIN))?;
+    let runtime =
+        crate::runtime::build_runtime("start-probe", Some(NonZeroUsize::MIN), tidemark_rpc::ThreadPriority::Normal)?;
     let probe = runtime.spawn(wait_for_nodes(deployment, credentials, nodes));
     let _runtime = ProbeRuntime(Some(runtime));
     probe.await?
