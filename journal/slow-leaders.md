@@ -37,6 +37,8 @@ that was also compiling. The longest write gap without a fault was 191 to 341 ms
 The first three rows precede the weighting below, which does not affect a replica that is always slow. The partial
 partitions miss the 1 s target of a complete one. That is the price of 1.5 s of evidence.
 
+With all four faults three times each in one cluster, the longest write gaps were 1,858, 2,709, 598 and 519 ms.
+
 `saturate` for 50 s on 2, 4 and 8 cores moved nothing. The highest score of any replica was 2, and 30 avoids it.
 
 ## Wrong guesses

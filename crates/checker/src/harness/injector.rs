@@ -210,9 +210,14 @@ impl Injector<'_> {
         replaced.and(paused)
     }
 
-    /// Waits until the node leads no log, every session has succeeded since, and the duration has passed.
+    /// Waits until each frontend has written each log, the node leads none, every session has succeeded since,
+    /// and the duration has passed.
     async fn wait_until_replaced(&self) -> anyhow::Result<()> {
         let started_at = Instant::now();
+        // After earlier faults all writers can be on one frontend, and an idle one is no reason to move a leader.
+        for index in 0..FRONTENDS.len() {
+            self.workload.write_every_log(index).await.with_context(|| format!("frontend-{index} cannot write"))?;
+        }
         while !self.cluster.query_nodes(0, LEADERS_SQL).await.is_ok_and(|leaders| !leaders.contains(&self.node)) {
             ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "{} still leads a log", get_node_name(self.node));
             sleep(Duration::from_millis(50)).await;

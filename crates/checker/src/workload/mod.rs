@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 pub use connection::{Connection, Failure, Frontends};
-use session::{Session, list_activities};
+use session::{Session, list_activities, list_feed_buckets};
 
 use crate::gaps::{Gaps, Probe, find_longest_gap};
 use crate::history::{History, Outcome, Promise, ReadMode, Violation};
@@ -114,6 +114,19 @@ impl Workload {
     /// Opens a further connection in the schema of the run.
     pub async fn connect(&self, frontend_index: usize, statement_timeout: Duration) -> Result<Connection, Failure> {
         self.recorder.frontends.connect(frontend_index, &self.recorder.schema, statement_timeout).await
+    }
+
+    /// Writes one row that no check reads to each log, through the frontend `frontend_index`.
+    pub async fn write_every_log(&self, frontend_index: usize) -> Result<(), Failure> {
+        let connection = self.connect(frontend_index, RECOVERY_TIMEOUT).await?;
+        let partitions = list_feed_buckets().map(|bucket| ("padding", bucket));
+        for (table, bucket) in partitions.chain([("unpartitioned_padding", 0)]) {
+            let sql = format!(
+                "INSERT INTO {table} VALUES ({bucket}, '') ON CONFLICT (bucket) DO UPDATE SET payload = excluded.payload"
+            );
+            connection.execute_sql(&sql).await?;
+        }
+        Ok(())
     }
 
     /// Waits until every session has succeeded again, for at most [`RECOVERY_TIMEOUT`].

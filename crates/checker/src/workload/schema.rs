@@ -34,6 +34,7 @@ pub async fn create_schema(
             "CREATE TABLE padding (bucket bigint PRIMARY KEY, payload text) \
              PARTITION BY HASH (bucket) PARTITIONS {PARTITION_COUNT}"
         ),
+        "CREATE TABLE unpartitioned_padding (bucket bigint PRIMARY KEY, payload text)".into(),
         "CREATE TABLE alarms (bucket bigint, id bigint PRIMARY KEY, starts_at bigint, ends_at bigint)".into(),
         format!(
             "INSERT INTO alarms SELECT id % {BUCKET_COUNT}, id, id * {ALARM_INTERVAL_MS}, \
