@@ -14,6 +14,7 @@ mod fanout;
 mod merger;
 mod predicate_index;
 mod server;
+mod snapshot;
 mod transformer;
 
 use std::sync::Arc;

@@ -1,8 +1,8 @@
 //! The worker's side of update streams.
 //!
-//! Each stream has a task that sends its snapshot and catches up from the changelog. Once the stream is
-//! up to date the task hands it to the [fan-out](super::fanout) and sleeps, until the stream runs out of
-//! credit. Exactly one of the two sends at any time, and the frontier is handed over with the stream.
+//! Each stream has a task that waits for its [snapshot](super::snapshot) and catches up from the changelog.
+//! Once the stream is up to date the task hands it to the [fan-out](super::fanout) and sleeps, until the stream
+//! runs out of credit. Exactly one of them sends at any time, and the frontier is handed over with the stream.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,13 +11,13 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
-use tidemark_repr::{PartitionId, RowBatchBuilder, SqlError, SqlState, Timestamp, UpdateBatch};
+use tidemark_repr::{PartitionId, SqlError, SqlState, Timestamp, UpdateBatch};
 use tidemark_rpc::Connection;
-use tidemark_store::Selection;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use super::fanout::{LiveStream, OpenStream};
+use super::snapshot::SnapshotQueue;
 use super::transformer::{BatchTransformer, MAX_EXPANSION_BYTES};
 use super::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
 use crate::host::{HostState, Refusal, Replica, StreamHold, Urgency};
@@ -50,7 +50,7 @@ pub(crate) async fn serve_connection(
     (sender, mut receiver): Connection<StreamResponse, StreamRequest>,
 ) {
     let sender = Arc::new(sender);
-    let mut streams = HashMap::new();
+    let (mut streams, snapshots) = (HashMap::new(), SnapshotQueue::default());
     while let Ok(request) = receiver.receive().await {
         match request {
             StreamRequest::Open { id, source, start, credit_bytes } => {
@@ -63,9 +63,9 @@ pub(crate) async fn serve_connection(
                     is_closed: AtomicBool::new(false),
                     is_evicted: AtomicBool::new(false),
                 });
-                let (host, task_stream) = (host.clone(), stream.clone());
+                let (host, task_stream, snapshots) = (host.clone(), stream.clone(), snapshots.clone());
                 let task = tokio::spawn(async move {
-                    let Err(refusal) = serve_stream(&host, &task_stream, source.partition, start).await;
+                    let Err(refusal) = serve_stream(host, &snapshots, &task_stream, source.partition, start).await;
                     task_stream.sender.send(&StreamResponse::Refused { id, refusal }).ok();
                 });
                 streams.insert(id, StreamGuard { stream, task: task.abort_handle() });
@@ -90,17 +90,19 @@ pub(crate) async fn serve_connection(
 }
 
 async fn serve_stream(
-    host: &HostState,
+    host: Arc<HostState>,
+    snapshots: &SnapshotQueue,
     stream: &Arc<OpenStream>,
     partition: PartitionId,
     start: StreamStart,
 ) -> Result<Infallible, Refusal> {
     let replica = host.wait_for_replica(partition).await?;
-    let task = StreamTask { host, stream, hold: replica.create_stream_hold(start.get_since()), replica };
+    let mut task =
+        StreamTask { host, stream: stream.clone(), hold: replica.create_stream_hold(start.get_since()), replica };
     // Fails at once if the changes after the start are gone.
     task.replica.read_store(|store| store.get_changes(start.get_since(), 0))?;
     if let StreamStart::Snapshot { as_of } = start {
-        task.send_snapshot(as_of).await?;
+        task = snapshots.send_snapshot(task, as_of).await?;
     }
     let mut frontier = start.get_since().saturating_add(1);
     let mut evicted_until = Instant::now();
@@ -124,15 +126,15 @@ async fn serve_stream(
     }
 }
 
-struct StreamTask<'a> {
-    host: &'a HostState,
-    stream: &'a OpenStream,
-    replica: Arc<Replica>,
-    hold: StreamHold,
+pub(super) struct StreamTask {
+    pub host: Arc<HostState>,
+    pub stream: Arc<OpenStream>,
+    pub replica: Arc<Replica>,
+    pub hold: StreamHold,
 }
 
-impl StreamTask<'_> {
-    async fn wait_for_credit(&self) {
+impl StreamTask {
+    pub async fn wait_for_credit(&self) {
         while self.stream.credit_bytes.load(Ordering::Acquire) <= 0 {
             self.stream.has_credit.notified().await;
         }
@@ -140,7 +142,7 @@ impl StreamTask<'_> {
     }
 
     /// Waits for the connection first, so that bulk data delays other streams by one message at most.
-    async fn send_message(&self, message: StreamResponse, byte_count: i64) -> Result<(), Refusal> {
+    pub async fn send_message(&self, message: StreamResponse, byte_count: i64) -> Result<(), Refusal> {
         if byte_count > MAX_MESSAGE_BYTES {
             return Err(build_limit_refusal(format!(
                 "the changes of one timestamp have {byte_count} bytes; the limit is {MAX_MESSAGE_BYTES}"
@@ -151,52 +153,33 @@ impl StreamTask<'_> {
         self.stream.sender.send(&message).map_err(|_| Refusal::Unavailable)
     }
 
-    fn create_transformer(&self) -> Option<BatchTransformer> {
-        self.stream.mfp.as_deref().map(|mfp| BatchTransformer::new(vec![mfp.clone()]))
+    pub fn create_transformation(&self) -> Transformation {
+        let transformer = self.stream.mfp.as_deref().map(|mfp| BatchTransformer::new(vec![mfp.clone()]));
+        Transformation { transformer, outputs: SmallVec::new(), output_bytes: 0, has_failed: false }
     }
 
-    async fn send_advance(&self, batches: SmallVec<[UpdateBatch; 1]>, upper: Timestamp) -> Result<(), Refusal> {
+    pub async fn send_advance(&self, batches: SmallVec<[UpdateBatch; 1]>, upper: Timestamp) -> Result<(), Refusal> {
         let byte_count = measure_credit_bytes(&batches);
         let groups = vec![StreamGroup { ids: smallvec![self.stream.id], batches }];
         self.send_message(StreamResponse::Advance { upper, groups }, byte_count).await
-    }
-
-    async fn send_snapshot(&self, as_of: Timestamp) -> Result<(), Refusal> {
-        self.replica.wait_until_complete(as_of).await?;
-        let scan = self.replica.start_scan(as_of, Selection::All)?;
-        let mut errors = scan.get_errors().to_vec();
-        let inputs = scan.map(move |rows| UpdateBatch::new(as_of, rows));
-        let mut job = TransformJob::new(inputs, self.create_transformer());
-        while !job.is_finished {
-            self.wait_for_credit().await;
-            self.hold.renew(as_of);
-            job = self.host.scan_pool.run_slice(Urgency::Background, job, |job| job.run_step()).await;
-            let mut rows = RowBatchBuilder::with_capacity(job.output_bytes);
-            for output in job.take_outputs()? {
-                rows.push_batch(&output.rows);
-                errors.extend(output.errors);
-            }
-            let batch = UpdateBatch { timestamp: as_of, rows: rows.finish(), errors: std::mem::take(&mut errors) };
-            let byte_count = measure_credit_bytes(std::slice::from_ref(&batch));
-            self.send_message(StreamResponse::SnapshotChunk { id: self.stream.id, batch }, byte_count).await?;
-        }
-        self.send_advance(SmallVec::new(), as_of + 1).await
     }
 
     /// Sends one message of the changes from `frontier` onwards, and returns the new frontier.
     async fn send_changes(&self, frontier: Timestamp) -> Result<Timestamp, Refusal> {
         let changes = self.replica.read_store(|store| store.get_changes(frontier - 1, CHUNK_BYTES))?;
         let input_bytes: usize = changes.batches.iter().map(|batch| batch.get_byte_size()).sum();
-        let transformer = self.create_transformer();
-        let is_inline = transformer
-            .as_ref()
-            .is_none_or(|transformer| input_bytes == 0 || input_bytes < INLINE_BYTES && !transformer.has_builtin());
-        let mut job = TransformJob::new(changes.batches.into_iter(), transformer);
+        let transformation = self.create_transformation();
+        let is_inline = self.stream.mfp.is_none()
+            || input_bytes == 0
+            || input_bytes < INLINE_BYTES && !transformation.has_builtin();
+        let mut job =
+            Box::new(TransformJob { inputs: changes.batches.into_iter(), transformation, last_input_timestamp: 0 });
         // Output that grows ends the message early, at the next timestamp.
         let upper = loop {
             let next_timestamp = job.inputs.as_slice().first().map_or(changes.upper, |input| input.timestamp);
-            let is_full = job.output_bytes >= CHUNK_BYTES && job.last_input_timestamp < next_timestamp;
-            if job.inputs.len() == 0 || job.is_finished || job.output_bytes as i64 > MAX_MESSAGE_BYTES || is_full {
+            let Transformation { output_bytes, has_failed, .. } = job.transformation;
+            let is_full = output_bytes >= CHUNK_BYTES && job.last_input_timestamp < next_timestamp;
+            if job.inputs.len() == 0 || has_failed || output_bytes as i64 > MAX_MESSAGE_BYTES || is_full {
                 break next_timestamp;
             } else if is_inline {
                 job.run_step();
@@ -204,7 +187,7 @@ impl StreamTask<'_> {
                 job = self.host.scan_pool.run_slice(Urgency::Background, job, |job| job.run_step()).await;
             }
         };
-        self.send_advance(job.take_outputs()?, upper).await.map(|()| upper)
+        self.send_advance(job.transformation.take_outputs()?, upper).await.map(|()| upper)
     }
 }
 
@@ -212,52 +195,40 @@ fn build_limit_refusal(message: String) -> Refusal {
     Refusal::Failed(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
-/// Applies a stream's `Mfp`, if it has one, to a sequence of batches.
-struct TransformJob<Inputs> {
-    inputs: Inputs,
+/// Applies a stream's `Mfp`, if it has one, to batches, and collects the outputs.
+pub(super) struct Transformation {
     transformer: Option<BatchTransformer>,
     outputs: SmallVec<[UpdateBatch; 1]>,
-    output_bytes: usize,
-    last_input_timestamp: Timestamp,
-    is_finished: bool,
+    pub output_bytes: usize,
     has_failed: bool,
 }
 
-impl<Inputs: Iterator<Item = UpdateBatch>> TransformJob<Inputs> {
-    fn new(inputs: Inputs, transformer: Option<BatchTransformer>) -> Box<Self> {
-        Box::new(Self {
-            inputs,
-            transformer,
-            outputs: SmallVec::new(),
-            output_bytes: 0,
-            last_input_timestamp: 0,
-            is_finished: false,
-            has_failed: false,
-        })
+impl Transformation {
+    /// See [`BatchTransformer::has_builtin`].
+    pub fn has_builtin(&self) -> bool {
+        self.transformer.as_ref().is_some_and(BatchTransformer::has_builtin)
     }
 
-    /// Transforms one batch, and returns whether the job has more input and room for more output.
-    fn run_step(&mut self) -> bool {
-        let Some(input) = self.inputs.next() else {
-            self.is_finished = true;
-            return false;
-        };
-        self.last_input_timestamp = input.timestamp;
+    /// Returns whether it takes more input before the outputs are sent.
+    pub fn has_room(&self) -> bool {
+        !self.has_failed && self.output_bytes < CHUNK_BYTES
+    }
+
+    pub fn push_input(&mut self, input: &UpdateBatch) {
         let mut push_output = |_, result: Result<UpdateBatch, _>| match result {
             Ok(output) => {
                 self.output_bytes += output.get_byte_size();
                 self.outputs.push(output);
             }
-            Err(_) => (self.has_failed, self.is_finished) = (true, true),
+            Err(_) => self.has_failed = true,
         };
         match &mut self.transformer {
-            Some(transformer) => transformer.transform_batch(&input, Duration::MAX, push_output),
-            None => push_output(0, Ok(input)),
+            Some(transformer) => transformer.transform_batch(input, Duration::MAX, push_output),
+            None => push_output(0, Ok(input.clone())),
         }
-        !self.is_finished && self.output_bytes < CHUNK_BYTES
     }
 
-    fn take_outputs(&mut self) -> Result<SmallVec<[UpdateBatch; 1]>, Refusal> {
+    pub fn take_outputs(&mut self) -> Result<SmallVec<[UpdateBatch; 1]>, Refusal> {
         if self.has_failed {
             return Err(build_limit_refusal(format!(
                 "the expressions of a view or subscription enlarge one batch of rows by more than {MAX_EXPANSION_BYTES} bytes"
@@ -265,5 +236,22 @@ impl<Inputs: Iterator<Item = UpdateBatch>> TransformJob<Inputs> {
         }
         self.output_bytes = 0;
         Ok(std::mem::take(&mut self.outputs))
+    }
+}
+
+/// Transforms a part of the changelog.
+struct TransformJob {
+    inputs: std::vec::IntoIter<UpdateBatch>,
+    transformation: Transformation,
+    last_input_timestamp: Timestamp,
+}
+
+impl TransformJob {
+    /// Transforms one batch, and returns whether the job may have more input and room for more output.
+    fn run_step(&mut self) -> bool {
+        let Some(input) = self.inputs.next() else { return false };
+        self.last_input_timestamp = input.timestamp;
+        self.transformation.push_input(&input);
+        self.transformation.has_room()
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_dataplane::{StreamClient, StreamError, StreamSource, StreamStart, UpdateStream};
+use tidemark_dataplane::{HostConfig, StreamClient, StreamError, StreamSource, StreamStart, UpdateStream};
 use tidemark_expr::{Comparison, Mfp, ScalarExpr, resolve_function};
 use tidemark_repr::{Datum, Diff, NodeId, PartitionId, ScalarType, SqlState, TimeZone, Timestamp};
 use tidemark_timeline::FrontierException;
@@ -105,6 +105,28 @@ async fn a_consumer_that_stops_reading_delays_no_other_and_catches_up() {
     assert!(slow.upper < 150, "the worker sent through {} without credit", slow.upper);
     slow.follow_through(200).await;
     filtered.follow_through(200).await;
+}
+
+/// The partition is large enough for shared scans, and the only scan thread gives all streams one scan.
+#[tokio::test]
+async fn streams_of_one_scan_are_exact_while_others_close_or_are_not_read() {
+    const ROW_COUNT: i64 = 150_000;
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker_with_config(1, HostConfig { scan_threads: 1, ..HostConfig::default() }).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, ROW_COUNT);
+    let client = StreamClient::new(deployment.client_view.clone());
+    let [mut whole, mut unread, mut filtered, closed] =
+        [0, 1, 100_000, 2].map(|first_key| Follower::open(&client, partition, first_key..ROW_COUNT, 10, AS_OF));
+    let source = StreamSource { partition, mfp: None };
+    // This stream closes when its first chunk arrives.
+    let mut limited = client.open_with_snapshot_limit(vec![source], StreamStart::Snapshot { as_of: AS_OF }, 1);
+    drop(closed);
+    rewrite_rows(&hosted, 101, 10);
+    assert_eq!(run_with_timeout(limited.recv()).await, Err(StreamError::SnapshotTooLarge { limit_bytes: 1 }));
+    for follower in [&mut whole, &mut filtered, &mut unread] {
+        follower.follow_through(101).await;
+    }
 }
 
 #[tokio::test]
