@@ -11,6 +11,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use tidemark_repr::Key;
 
+use super::paged_vec::PagedVec;
 use super::prefetch_value;
 
 /// The index of an entry in a [`KeyTable`]. It is valid until the entry is removed or the table is
@@ -49,7 +50,7 @@ pub(crate) struct KeyTable<V> {
     hasher: RandomState,
     /// A power of two of them, at most half in use.
     buckets: Vec<Bucket>,
-    slots: Vec<Slot<V>>,
+    slots: PagedVec<Slot<V>>,
     free_slots: Vec<SlotIndex>,
     key_bytes: usize,
 }
@@ -59,7 +60,7 @@ impl<V: Default> KeyTable<V> {
         Self {
             hasher: RandomState::default(),
             buckets: vec![Bucket::EMPTY; MIN_BUCKET_COUNT],
-            slots: Vec::new(),
+            slots: PagedVec::default(),
             free_slots: Vec::new(),
             key_bytes: 0,
         }
@@ -73,12 +74,12 @@ impl<V: Default> KeyTable<V> {
     /// Moves the entries of `shards`, which come from [`Self::create_shard`], here. No key is in two tables.
     pub fn merge_shards(&mut self, shards: Vec<Self>) {
         self.resize_buckets(self.get_entry_count() + shards.iter().map(Self::get_entry_count).sum::<usize>());
-        self.slots.reserve(shards.iter().map(|shard| shard.slots.len()).sum());
         for shard in shards {
-            let offset = self.slots.len() as SlotIndex;
+            let old_length = self.slots.len() as SlotIndex;
+            let offset = self.slots.append_pages(shard.slots) as SlotIndex;
+            self.free_slots.extend(old_length..offset);
             self.insert_buckets(shard.buckets, offset);
             self.free_slots.extend(shard.free_slots.iter().map(|slot_index| slot_index + offset));
-            self.slots.extend(shard.slots);
             self.key_bytes += shard.key_bytes;
         }
     }
@@ -192,7 +193,7 @@ impl<V: Default> KeyTable<V> {
         if self.slots.len() < MIN_COMPACTED_SLOT_COUNT || self.get_entry_count() * 4 > self.slots.len() {
             return;
         }
-        let mut slots = Vec::with_capacity(self.get_entry_count());
+        let mut slots = PagedVec::default();
         for bucket in self.buckets.iter_mut().filter(|bucket| !bucket.is_empty()) {
             slots.push(std::mem::take(&mut self.slots[bucket.slot_index as usize]));
             bucket.slot_index = (slots.len() - 1) as SlotIndex;

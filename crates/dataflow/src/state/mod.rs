@@ -6,6 +6,7 @@
 mod equal_rows;
 mod key_table;
 mod ordered_multiset;
+mod paged_vec;
 mod row_multiset;
 mod sort_entry;
 
