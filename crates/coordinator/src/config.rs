@@ -15,6 +15,9 @@ pub struct Config {
     /// The interval between cuts.
     #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
     pub tick: Duration,
+    /// The interval between cuts after a second without writes, if it is longer than --tick.
+    #[arg(long, default_value = "40ms", value_parser = humantime::parse_duration)]
+    pub idle_tick: Duration,
     /// How long a cut waits for healthy views before it is published; 0ms publishes at once.
     #[arg(long, default_value = "25ms", value_parser = humantime::parse_duration)]
     pub pace_limit: Duration,

@@ -60,7 +60,7 @@ impl Leader {
         let mut leader = Self {
             config: config.clone(),
             clock: CutClock::new(state.last_cut, now_ms),
-            schedule: CutSchedule::new(to_millis(config.tick)),
+            schedule: CutSchedule::new(to_millis(config.tick), to_millis(config.idle_tick)),
             pacer: Pacer::new(to_millis(config.pace_limit)),
             frontiers: FrontierMerger::new(to_millis(config.pace_limit)),
             cut_builder: CutBuilder::new(state),

@@ -65,7 +65,7 @@ fn spawn_coordinator(options: Options, directory: &Path, index: usize) -> anyhow
     let binary = executable.ancestors().map(|parent| parent.join("tidemark")).find(|path| path.is_file());
     let addresses = list_addresses(options.port);
     let mut command = Command::new(binary.context("no tidemark binary; run cargo build --release")?);
-    command.args(["node", "--role=coordinator", "--initialize", "--exit-with-stdin"]);
+    command.args(["node", "--role=coordinator", "--initialize", "--idle-tick=0ms", "--exit-with-stdin"]);
     command.args(["--name", &format!("coordinator-{index}"), "--coordinators", &addresses.join(",")]);
     command.args(["--listen", &addresses[index], "--http-listen", &list_addresses(options.port + 3)[index]]);
     command.arg("--data-dir").arg(directory.join(index.to_string())).env("RUST_LOG", "error");

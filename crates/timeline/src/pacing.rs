@@ -8,6 +8,8 @@ use crate::{CutClock, OracleValue};
 
 /// After overlapping writes, cuts keep to the tick for this long.
 const BUSY_PERIOD_MS: u64 = 200;
+/// After this long without work, cuts keep to the idle tick.
+const IDLE_DELAY_MS: u64 = 1000;
 
 /// Holds committed cuts back until the healthy views have passed them, or until the pace limit.
 ///
@@ -47,10 +49,13 @@ impl Pacer {
 /// Cuts once per tick, and earlier for a write that waits on an otherwise idle system.
 ///
 /// Every cut costs work on every worker, so concurrent writes share one tick. They are recognized by
-/// arriving before the previous write is published, which a lone sequential client never does.
+/// arriving before the previous write is published, which a lone sequential client never does. Cuts
+/// without work only move time forward, and become less frequent.
 #[derive(Debug)]
 pub struct CutSchedule {
     tick_ms: u64,
+    idle_tick_ms: u64,
+    last_work_ms: u64,
     last_cut_ms: u64,
     busy_until_ms: u64,
     has_pending_work: bool,
@@ -59,8 +64,17 @@ pub struct CutSchedule {
 
 impl CutSchedule {
     /// Creates a schedule whose first cut is due at once.
-    pub fn new(tick_ms: u64) -> Self {
-        Self { tick_ms, last_cut_ms: 0, busy_until_ms: 0, has_pending_work: true, unpublished_write: None }
+    pub fn new(tick_ms: u64, idle_tick_ms: u64) -> Self {
+        let idle_tick_ms = idle_tick_ms.max(tick_ms);
+        Self {
+            tick_ms,
+            idle_tick_ms,
+            last_work_ms: 0,
+            last_cut_ms: 0,
+            busy_until_ms: 0,
+            has_pending_work: true,
+            unpublished_write: None,
+        }
     }
 
     /// Notes that a write or a metadata change waits for the next cut.
@@ -78,6 +92,7 @@ impl CutSchedule {
         self.last_cut_ms = if (tick_ms..tick_ms + 3).contains(&now_ms) { tick_ms } else { now_ms };
         if std::mem::take(&mut self.has_pending_work) {
             self.unpublished_write = Some(timestamp);
+            self.last_work_ms = now_ms;
         }
     }
 
@@ -90,7 +105,8 @@ impl CutSchedule {
     pub fn get_deadline_ms(&self) -> u64 {
         let tick_ms = self.last_cut_ms + self.tick_ms;
         if !self.has_pending_work {
-            return tick_ms;
+            let is_idle = self.last_cut_ms >= self.last_work_ms + IDLE_DELAY_MS;
+            return if is_idle { self.last_cut_ms + self.idle_tick_ms } else { tick_ms };
         }
         (self.last_cut_ms + CutClock::MIN_STEP_MS).max(self.busy_until_ms).min(tick_ms)
     }
@@ -118,7 +134,7 @@ mod tests {
 
     #[test]
     fn only_a_lone_write_gets_an_early_cut() {
-        let mut schedule = CutSchedule::new(10);
+        let mut schedule = CutSchedule::new(10, 40);
         schedule.record_cut(1000, 100);
         schedule.record_publication(1001);
         assert_eq!(schedule.get_deadline_ms(), 110);
@@ -127,5 +143,18 @@ mod tests {
         schedule.record_cut(1002, 102);
         schedule.record_work(103);
         assert_eq!(schedule.get_deadline_ms(), 112);
+    }
+
+    #[test]
+    fn an_idle_system_ticks_slowly_and_cuts_at_once_for_a_write() {
+        let mut schedule = CutSchedule::new(10, 40);
+        schedule.record_cut(1000, 100);
+        schedule.record_publication(1001);
+        schedule.record_cut(2000, 1100);
+        assert_eq!(schedule.get_deadline_ms(), 1140);
+        schedule.record_work(1120);
+        assert!(schedule.get_deadline_ms() <= 1120);
+        schedule.record_cut(2020, 1120);
+        assert_eq!(schedule.get_deadline_ms(), 1130);
     }
 }
