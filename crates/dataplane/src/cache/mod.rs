@@ -87,6 +87,13 @@ impl PartitionCache {
         }
     }
 
+    /// Returns the upper of the copy of `partition`, if there is one that has loaded its snapshot.
+    pub fn get_upper(&self, partition: PartitionId) -> Option<Timestamp> {
+        let entries = self.entries.load();
+        let store = entries.get(&partition)?.store.as_ref()?;
+        Some(store.get_upper()).filter(|upper| *upper > store.get_as_of())
+    }
+
     /// Returns the answer of each of `peeks` that a copy can give at `timestamp` without waiting.
     pub fn answer_peeks(&self, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Option<RowBatch>> {
         let entries = self.entries.load();

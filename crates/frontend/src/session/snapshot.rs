@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use tidemark_repr::{CollectionId, Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_rpc::ReadSnapshot;
 use tidemark_sql::Catalog;
 use tidemark_timeline::{
@@ -22,6 +22,10 @@ use super::transaction::Block;
 use crate::introspection::{estimate_frontier, format_collection_name};
 use crate::settings::format_isolation;
 use crate::statement::{Action, Compiled, Select};
+
+/// A `serializable` read waits for no cached partition that is less than this behind. The frontier summary reports a
+/// stalled worker within this time.
+const MAX_CACHE_LAG_MS: Timestamp = 150;
 
 /// What a session remembers between transactions.
 pub struct SessionTimeline {
@@ -234,11 +238,11 @@ impl Session {
             match result {
                 Ok(Selection { timestamp, .. }) => {
                     if timestamp != snapshot.timestamp {
-                        (snapshot.timestamp, snapshot.hold) = (timestamp, self.frontend.reads.hold_snapshot(timestamp));
-                        if request.as_of.is_none() {
+                        if request.as_of.is_none() && timestamp + MAX_CACHE_LAG_MS < snapshot.timestamp {
                             // The next stale read needs the other inputs at this time, or a little later.
                             self.frontend.reads.renew_ranges(request.collections.iter().copied(), timestamp);
                         }
+                        (snapshot.timestamp, snapshot.hold) = (timestamp, self.frontend.reads.hold_snapshot(timestamp));
                     }
                     self.timeline.raise_floor(timestamp);
                     return Ok(snapshot);
@@ -259,7 +263,10 @@ impl Session {
         self.timeline.raise_floor(requested_floor.min(read_timestamp));
         let floor =
             self.timeline.floor.max(self.timeline.connection_floor).max(self.settings.min_timestamp.unwrap_or(0));
-        let inputs = self.estimate_inputs(&oracle_answer, request.collections);
+        let mut inputs = self.estimate_inputs(&oracle_answer, request.collections);
+        if request.isolation == Isolation::Serializable {
+            inputs.iter_mut().for_each(|input| self.apply_cached_uppers(input, &oracle_answer));
+        }
         let TimestampRequest { isolation, as_of, .. } = *request;
         let mut result = select_timestamp(&SelectionRequest {
             isolation,
@@ -292,6 +299,16 @@ impl Session {
     fn estimate_inputs(&self, snapshot: &ReadSnapshot, collections: &BTreeSet<CollectionId>) -> Vec<InputFrontier> {
         let items = collections.iter().filter_map(|&id| snapshot.catalog.get_item(id));
         items.map(|item| estimate_frontier(&self.frontend.node.control, item, snapshot.timestamp)).collect()
+    }
+
+    /// Lowers the upper of `input` to that of its cached partitions, unless they are far behind. They then
+    /// answer a stale read at once, also before the frontier summary reports that their worker has stalled.
+    fn apply_cached_uppers(&self, input: &mut InputFrontier, snapshot: &ReadSnapshot) {
+        let partition_count = snapshot.catalog.get_item(input.collection).map_or(0, |item| item.get_partition_count());
+        let partitions = (0..partition_count).map(|index| PartitionId { collection: input.collection, index });
+        let uppers = partitions.filter_map(|partition| self.frontend.cache.get_upper(partition));
+        let is_recent = |upper: &Timestamp| upper.saturating_add(MAX_CACHE_LAG_MS) > snapshot.timestamp;
+        input.upper = uppers.filter(is_recent).fold(input.upper, Ord::min);
     }
 
     /// Returns the text of `EXPLAIN TIMESTAMP`. It pins no snapshot and waits for no input.
