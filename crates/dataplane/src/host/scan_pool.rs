@@ -30,7 +30,7 @@ impl ScanPool {
         let background_runtime = Builder::new_current_thread()
             .thread_name("scan")
             .thread_stack_size(32 << 20)
-            .on_thread_start(|| ThreadPriority::Batch(0).apply_to_current_thread())
+            .on_thread_start(|| ThreadPriority::Batch(5).apply_to_current_thread())
             .build()?;
         let create_permits = || Arc::new(Semaphore::new(thread_count));
         Ok(Self {

@@ -15,7 +15,7 @@ use tidemark_store::{Partition, Scan, Selection};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::evaluate::{PlanEvaluator, check_size};
-use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse};
+use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, Reduction};
 use crate::host::{HostState, Refusal, Replica, Urgency, is_old_read};
 
 /// The most index entries that one peek reads at a time, and on a network thread.
@@ -217,8 +217,8 @@ async fn finish_peek(
             }
             Progress::Scanning(job) => {
                 slice_count += 1;
-                let urgency =
-                    if slice_count <= INTERACTIVE_SLICE_COUNT { Urgency::Interactive } else { Urgency::Background };
+                let is_interactive = slice_count <= INTERACTIVE_SLICE_COUNT && !job.is_full_aggregation;
+                let urgency = if is_interactive { Urgency::Interactive } else { Urgency::Background };
                 let mut job = host.scan_pool.run_slice(urgency, job, |job| job.run_step()).await;
                 if reported_at.elapsed() >= PROGRESS_REPORT_INTERVAL {
                     reported_at = Instant::now();
@@ -249,13 +249,23 @@ struct ScanJob {
     evaluator: PlanEvaluator,
     /// The most entries that the steps so far can have read.
     entry_count: usize,
+    /// Whether it aggregates a scan of all rows, as analytical queries do.
+    is_full_aggregation: bool,
     result: Option<SqlResult<RowBatch>>,
 }
 
 impl ScanJob {
     fn new(scan: Scan, plan: Option<Arc<PeekPlan>>, max_bytes: usize) -> Self {
         let result = scan.get_errors().first().map(|(error, _)| Err(error.clone()));
-        Self { scan, evaluator: PlanEvaluator::new(plan.map(Arc::unwrap_or_clone), max_bytes), entry_count: 0, result }
+        let is_aggregation = plan.as_ref().is_some_and(|plan| matches!(plan.reduction, Reduction::Aggregate { .. }));
+        let is_full_aggregation = is_aggregation && scan.is_sequential();
+        Self {
+            scan,
+            is_full_aggregation,
+            evaluator: PlanEvaluator::new(plan.map(Arc::unwrap_or_clone), max_bytes),
+            entry_count: 0,
+            result,
+        }
     }
 
     /// Processes one chunk, and returns whether there is more to do.

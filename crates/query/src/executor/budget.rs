@@ -39,7 +39,7 @@ static POOL: LazyLock<Pool> = LazyLock::new(|| {
         runtime: Builder::new_current_thread()
             .thread_name("query")
             .thread_stack_size(STACK_BYTES)
-            .on_thread_start(|| ThreadPriority::Batch(0).apply_to_current_thread())
+            .on_thread_start(|| ThreadPriority::Batch(5).apply_to_current_thread())
             .build(),
     }
 });
