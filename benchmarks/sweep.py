@@ -98,12 +98,13 @@ def main() -> None:
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--cluster", default="", help=f"flags of `tidemark up`, added to {DEFAULT_CLUSTER}")
     parser.add_argument("--workload", default="", help=f"flags of the workload, added to {DEFAULT_WORKLOAD}")
+    parser.add_argument("--server-binary", help="runs the cluster with another build than the driver")
     parser.add_argument("--output-directory", help="keeps the JSON report of each case")
     options = parser.parse_args()
     cluster_flags = format_flags(merge_flags(DEFAULT_CLUSTER, options.cluster))
     with (
         tempfile.TemporaryDirectory() as directory,
-        LocalCluster(options.binary, f"{directory}/data", cluster_flags) as cluster,
+        LocalCluster(options.server_binary or options.binary, f"{directory}/data", cluster_flags) as cluster,
     ):
         workload = f"{DEFAULT_WORKLOAD} {options.workload} --addresses={','.join(cluster.list_sql_addresses())}"
         subprocess.run([options.binary, "bench", "install", *format_flags(merge_flags(workload))], check=True)

@@ -36,6 +36,7 @@
 //! assert!(partition.read(13, &Selection::All, |_, _| {}).is_err());
 //! ```
 
+mod chain_shortcuts;
 mod changelog;
 mod cursor;
 mod entry;

@@ -13,6 +13,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use tidemark_repr::{Diff, Key, RowRef, Timestamp};
 
+use crate::chain_shortcuts::ChainShortcuts;
 use crate::entry::{Entry, Slab, Slot};
 use crate::ordered_index::{LIVE, OrderedIndex};
 use crate::pinned_versions::{PinnedVersion, PinnedVersions, find_pinning_snapshot};
@@ -47,6 +48,7 @@ pub(crate) struct Table {
     primary: PrimaryIndex,
     hasher: RandomState,
     undo_log: UndoLog,
+    shortcuts: ChainShortcuts,
     /// The first record of the write in progress, or the end of the undo log.
     first_unsealed: Sequence,
     /// Every version that ended through this time has left the undo log.
@@ -117,8 +119,8 @@ impl Table {
         // The chain of a hot key is long, so a time that is older than most of it tries the pins first.
         let find_pinned = || self.pinned.find_version(slot, timestamp).map(|version| (version.row, version.count));
         let find_in_chain = || {
-            let mut chain = self.undo_log.iter_chain(self.entries[slot].previous);
-            chain.find(|(record, _)| record.begin <= timestamp).map(|(record, row)| (row, record.count))
+            let version = self.shortcuts.find_record(&self.undo_log, (slot, &self.entries[slot]), timestamp);
+            version.map(|(record, row)| (row, record.count))
         };
         if timestamp < self.expired_time {
             find_pinned().or_else(find_in_chain)
