@@ -35,5 +35,30 @@ restart delay of 1 s.
 | 4 million, 200,000 | 37 or 38 | 4.89, 6.71, 4.90 |
 
 In the logs of the loaded run, most views received their snapshots after 0.9 to 1.0 s and spent 0.01 to 0.3 s in the
-operators. The bottleneck is therefore the transfer: each view scans its inputs separately on the ingest workers. One
-shared scan for all views of a worker is the next step, and was not built.
+operators. The bottleneck is therefore the transfer: each view scans its inputs separately on the ingest workers.
+
+## Shared scans
+
+A profile showed why each scan is slow. The snapshot is 5 s old and the indexes reach back 0.6 s, so every scan first
+undoes over 4 s of changes in a hash map, and then looks up each row in it. That was about half of the scan threads' time,
+and it is the same for all views, which start at one timestamp.
+
+Streams that one node opens within 10 ms now share scans. There is one scan per scan thread, not one in all, so that
+streams with cheap scans and large outputs are never slower than before. The transfer of most views fell from 0.7 to 0.8 s
+to 0.25 to 0.4 s. The binaries ran alternately, with `--interval-seconds 7`:
+
+| Run | Separate scans, gaps (s) | Shared scans, gaps (s) |
+|---|---|---|
+| 1 | 1.79, 1.89, 1.57 | 1.69, 1.64, 1.74 |
+| 2 | 1.60, 2.35, 2.06 | 1.84, 1.69, 1.93 |
+| 3, on a machine at load 63 | 1.78, 3.71, 5.23 | 7.22, 3.79, 8.03 |
+| 4 | 1.68, 1.93, 1.91 | 1.58, 1.57, 1.51 |
+
+With [parallel snapshots](parallel-snapshots.md) and all other changes of that day, the gaps at 4 million rows fell from
+4.92 and 5.18 s to 3.15 and 2.68 s, in one run each.
+
+The cost is the delay: a lone snapshot of 30,000 rows or more starts 10 ms later. A subscription to 50,000 rows took 34
+to 40 ms instead of 24 to 33 ms.
+
+Sending the negated changes instead of undoing them was rejected without being built: every view would process the
+5 s of changes twice. Of the remaining gap at 1 million rows, 1 s is the restart delay, and about 0.2 s the operators.
