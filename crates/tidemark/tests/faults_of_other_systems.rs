@@ -4,7 +4,7 @@ mod common;
 
 use std::time::{Duration, Instant};
 
-use common::{TIMEOUT, TestCluster, query_error, query_rows, wait_until_rows};
+use common::{TIMEOUT, TestCluster, query_error, query_integer, query_rows, wait_until_rows};
 use tokio_postgres::{Client, NoTls};
 
 const SHORT_HISTORY: [&str; 2] = ["--set=coordinator.default-history=500ms", "--set=coordinator.resume-history=1s"];
@@ -24,10 +24,6 @@ async fn start_with_schema(flags: &[&str]) -> (TestCluster, Client) {
     );
     query_rows(&client, &sql).await;
     (cluster, client)
-}
-
-async fn query_integer(client: &Client, sql: &str) -> i64 {
-    query_rows(client, sql).await[0].parse().unwrap()
 }
 
 /// Waits until the sinces of `docks` and `total` have passed the present.

@@ -1,9 +1,10 @@
-//! The four steps for a strict read of a lagging view. A paused worker makes its views lag without bound,
-//! so a read that returns at all did not wait for them.
+//! The four steps for a strict read of a lagging view, and the holds of reads behind one. A paused worker makes
+//! its views lag without bound, so a read that returns at all did not wait for them. The partition cache is off,
+//! because it would answer some of these reads.
 
 mod common;
 
-use common::{Node, TestCluster, query_error, query_rows};
+use common::{Node, TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
 use tokio_postgres::Client;
 
 const SCHEMA: [&str; 6] = [
@@ -16,7 +17,8 @@ const SCHEMA: [&str; 6] = [
 ];
 
 async fn start_cluster(flags: &[&str]) -> (TestCluster, Client) {
-    let cluster = TestCluster::start(&[&["--coordinators=1", "--frontends=1", "--ingest-workers=1"], flags].concat());
+    let common_flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--set=frontend.cache-bytes=0"];
+    let cluster = TestCluster::start(&[&common_flags, flags].concat());
     let client = cluster.connect(0).await;
     for sql in SCHEMA {
         query_rows(&client, sql).await;
@@ -85,6 +87,80 @@ async fn any_other_read_waits_and_its_timeout_names_the_view() {
     let resume = async { worker.send_signal(libc::SIGCONT) };
     let (rows, ()) = tokio::join!(query_rows(&client, "SELECT sum(total) FROM dock_load"), resume);
     assert_eq!(rows, ["4950"]);
+}
+
+/// Starts a cluster with a short default history. `docks` and `unread` are no inputs of a view that will lag.
+async fn start_with_short_history() -> (TestCluster, Client) {
+    let (cluster, client) = start_cluster(&["--workers-per-cluster=1", "--set=coordinator.default-history=4s"]).await;
+    for sql in [
+        "CREATE TABLE unread (id int); CREATE TABLE docks (id int PRIMARY KEY, name text)",
+        "INSERT INTO docks SELECT n, 'old' FROM generate_series(0, 3) AS n",
+        "CREATE MATERIALIZED VIEW dock_names IN CLUSTER cluster_1 AS SELECT id, upper(name) AS name FROM docks",
+        "SELECT * FROM dock_names",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    (cluster, client)
+}
+
+/// Pauses the worker of `dock_load`, and removes dock 0 from the view `heavy`, which then lags.
+async fn make_views_lag(cluster: &TestCluster, client: &Client) -> Node {
+    let worker = pause_first_replica(cluster, client, "dock_load").await;
+    query_rows(client, "DELETE FROM scans WHERE id = 100").await;
+    let sql = "SELECT name FROM tidemark.frontiers WHERE is_lagging AND lag_ms > 500 ORDER BY name";
+    wait_until_rows(client, sql, &["dock_load", "heavy"]).await;
+    worker
+}
+
+/// Renames the docks, and returns a query for whether the default history no longer has their old names.
+async fn rename_docks(client: &Client) -> String {
+    query_rows(client, "UPDATE docks SET name = 'new'").await;
+    let timestamp = query_integer(client, "SHOW last_commit_timestamp").await;
+    format!("SELECT since > {timestamp} + 1000 FROM tidemark.frontiers WHERE name = 'unread'")
+}
+
+const READ_HOLDS_SQL: &str = "SELECT collection FROM tidemark.holds WHERE kind = 'read' ORDER BY collection";
+
+#[tokio::test]
+async fn a_parked_statement_holds_its_inputs_past_the_default_history() {
+    let (cluster, client) = start_with_short_history().await;
+    let worker = make_views_lag(&cluster, &client).await;
+    let reader = cluster.connect(0).await;
+    // The key of the lookup in `docks` is known only once `dock_load` has answered.
+    let sql = "SELECT id, name FROM docks WHERE id = (SELECT dock FROM dock_load ORDER BY total DESC LIMIT 1)";
+    let resume = async {
+        wait_until_rows(&client, READ_HOLDS_SQL, &["dock_load", "docks"]).await;
+        wait_until_rows(&client, &rename_docks(&client).await, &["t"]).await;
+        worker.send_signal(libc::SIGCONT);
+    };
+    assert_eq!(tokio::join!(query_rows(&reader, sql), resume).0, ["3|old"]);
+    wait_until_rows(&client, READ_HOLDS_SQL, &[]).await;
+}
+
+#[tokio::test]
+async fn stale_reads_keep_a_healthy_view_readable_at_the_upper_of_a_lagging_one() {
+    let (cluster, client) = start_with_short_history().await;
+    let reader = cluster.connect(0).await;
+    query_rows(&reader, "SET transaction_isolation = 'serializable'; SET statement_timeout = '60s'").await;
+    let sql = "SELECT dock, name FROM heavy JOIN dock_names ON id = dock ORDER BY dock";
+    let floor = query_integer(&reader, "SELECT mz_now()").await;
+    wait_until_rows(&client, &format!("SELECT upper > {floor} FROM tidemark.frontiers WHERE name = 'heavy'"), &["t"])
+        .await;
+    let worker = make_views_lag(&cluster, &client).await;
+    assert_eq!(query_rows(&reader, sql).await, ["0|OLD", "3|OLD"]);
+
+    let is_compacted_sql = rename_docks(&client).await;
+    wait_until(async || {
+        let is_compacted = query_rows(&client, &is_compacted_sql).await == ["t"];
+        assert_eq!(query_rows(&reader, sql).await, ["0|OLD", "3|OLD"]);
+        is_compacted.then_some(()).ok_or_else(|| format!("{is_compacted_sql} is false"))
+    })
+    .await;
+    assert_eq!(query_rows(&client, READ_HOLDS_SQL).await, ["dock_names", "heavy"]);
+
+    worker.send_signal(libc::SIGCONT);
+    wait_until_rows(&reader, sql, &["3|NEW"]).await;
+    wait_until_rows(&client, READ_HOLDS_SQL, &[]).await;
 }
 
 /// Definitions for which SQL allows several answers. The first column is the key.

@@ -17,10 +17,11 @@ const WRITER_COUNT: u64 = 4;
 /// Damages a node's log directory.
 type DiskFault<'a> = &'a dyn Fn(&Path);
 
-/// Starts a cluster whose logs take a checkpoint after a few kilobytes.
+/// Starts a cluster whose logs take a checkpoint after a few kilobytes. Every read goes to a log's replica.
 fn start_cluster(extra_flags: &[&str]) -> TestCluster {
     let flags = ["--coordinators=1", "--frontends=1", "--clusters=1", "--workers-per-cluster=1"];
-    TestCluster::start(&[&flags[..], &["--set=ingest.checkpoint-bytes=4096"], extra_flags].concat())
+    let settings = ["--set=ingest.checkpoint-bytes=4096", "--set=frontend.cache-bytes=0"];
+    TestCluster::start(&[&flags[..], &settings, extra_flags].concat())
 }
 
 async fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {

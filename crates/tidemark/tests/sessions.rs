@@ -4,7 +4,7 @@ mod common;
 
 use std::time::Duration;
 
-use common::{TestCluster, query_error, query_rows, wait_until_rows};
+use common::{TestCluster, query_error, query_integer, query_rows, wait_until_rows};
 use futures::{SinkExt, TryStreamExt};
 use tokio_postgres::{Client, NoTls};
 
@@ -24,10 +24,6 @@ async fn connect_with_options(cluster: &TestCluster, options: &str) -> Client {
     let (client, connection) = config.options(options).connect(NoTls).await.unwrap();
     tokio::spawn(connection);
     client
-}
-
-async fn query_integer(client: &Client, sql: &str) -> i64 {
-    query_rows(client, sql).await[0].parse().unwrap()
 }
 
 async fn copy_text(client: &Client, sql: &str, text: &str) -> Result<u64, tokio_postgres::Error> {

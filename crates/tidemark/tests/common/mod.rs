@@ -1,6 +1,8 @@
 //! A real local cluster for end-to-end tests.
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
+pub mod http;
+
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -26,6 +28,13 @@ impl Node {
     pub fn send_signal(&self, signal: i32) {
         // SAFETY: `kill` has no memory preconditions.
         unsafe { libc::kill(self.pid, signal) };
+    }
+
+    /// Returns the value of `series`, a metric's name with its labels. A series that is absent counts as 0.
+    pub async fn fetch_metric(&self, series: &str) -> f64 {
+        let metrics = http::HttpClient::new(&self.http_address).wait_for_response("/metrics", 200, "").await;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        value.map_or(0.0, |value| value.parse().unwrap())
     }
 }
 
@@ -150,15 +159,28 @@ pub async fn query_error(client: &Client, sql: &str) -> (String, String) {
     (error.code().code().into(), error.message().into())
 }
 
-/// Repeats `sql` until it returns `expected`.
-pub async fn wait_until_rows(client: &Client, sql: &str, expected: &[&str]) {
+/// Runs `sql` and returns its only value.
+pub async fn query_integer(client: &Client, sql: &str) -> i64 {
+    query_rows(client, sql).await[0].parse().unwrap()
+}
+
+/// Calls `check` until it succeeds, and panics with its last error after the timeout.
+pub async fn wait_until<T>(mut check: impl AsyncFnMut() -> Result<T, String>) -> T {
     let started_at = Instant::now();
     loop {
-        let rows = query_rows(client, sql).await;
-        if rows == expected {
-            return;
+        match check().await {
+            Ok(value) => return value,
+            Err(error) => assert!(started_at.elapsed() < TIMEOUT, "timeout: {error}"),
         }
-        assert!(started_at.elapsed() < TIMEOUT, "{sql} returned {rows:?}, expected {expected:?}");
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+}
+
+/// Repeats `sql` until it returns `expected`.
+pub async fn wait_until_rows(client: &Client, sql: &str, expected: &[&str]) {
+    wait_until(async || {
+        let rows = query_rows(client, sql).await;
+        if rows == expected { Ok(()) } else { Err(format!("{sql} returned {rows:?}, expected {expected:?}")) }
+    })
+    .await;
 }

@@ -11,8 +11,8 @@ use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 use tokio::sync::{Mutex, MutexGuard};
 
+use crate::common::http::HttpClient;
 use crate::common::{BINARY, TIMEOUT};
-use crate::http::HttpClient;
 use crate::{expect_success, wait_until};
 
 pub const PASSWORD: &str = "correct: horse";

@@ -4,7 +4,6 @@ mod backup;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
-mod http;
 mod membership;
 mod monitoring;
 mod page;
@@ -12,23 +11,12 @@ mod security;
 mod signals;
 
 use std::process::Output;
-use std::time::{Duration, Instant};
+
+use common::wait_until;
 
 /// The flags of `tidemark up` for one node of each role.
 const SMALL_CLUSTER: [&str; 5] =
     ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
-
-/// Calls `check` until it succeeds, and panics with its last error after the timeout.
-async fn wait_until<T>(mut check: impl AsyncFnMut() -> Result<T, String>) -> T {
-    let started_at = Instant::now();
-    loop {
-        match check().await {
-            Ok(value) => return value,
-            Err(error) => assert!(started_at.elapsed() < common::TIMEOUT, "timeout: {error}"),
-        }
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-}
 
 /// Returns the standard output of a command that must have succeeded.
 #[track_caller]

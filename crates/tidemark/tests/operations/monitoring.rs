@@ -1,7 +1,7 @@
 //! `/readyz`, `/metrics` and the diagnosis of lag.
 
+use crate::common::http::HttpClient;
 use crate::common::{TestCluster, query_rows};
-use crate::http::HttpClient;
 use crate::{SMALL_CLUSTER, expect_success};
 
 #[tokio::test]

@@ -4,9 +4,9 @@ use std::process::Command;
 
 use tidemark_checker::workload::Frontends;
 
+use crate::common::http::HttpClient;
 use crate::common::{BINARY, TIMEOUT, TestCluster, query_rows};
 use crate::deployment::{PASSWORD, SecureDeployment};
-use crate::http::HttpClient;
 use crate::{SMALL_CLUSTER, expect_failure, expect_success};
 
 #[test]

@@ -4,8 +4,8 @@ use std::process::Stdio;
 
 use tokio::process::Command;
 
+use crate::common::http::HttpClient;
 use crate::common::{BINARY, TIMEOUT, TestCluster, query_rows};
-use crate::http::HttpClient;
 use crate::{SMALL_CLUSTER, wait_until};
 
 #[tokio::test]
