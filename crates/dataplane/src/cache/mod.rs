@@ -111,11 +111,16 @@ impl PartitionCache {
 impl Entry {
     fn answer_peek(&self, timestamp: Timestamp, peek: &Peek) -> Option<RowBatch> {
         match (&peek.selection, peek.plan.as_deref()) {
-            (Selection::Keys { columns, keys }, None)
+            (Selection::Keys { columns, keys }, plan)
                 if keys.len() <= MAX_ROW_COUNT && **columns == *self.key_columns =>
             {
                 self.usage.lookup_count.fetch_add(1, Ordering::Relaxed);
-                let rows = self.store.as_ref()?.try_lookup(timestamp, &peek.selection, MAX_ROW_COUNT).ok()??;
+                let store = self.store.as_ref()?;
+                // A lookup has a plan if it needs the default of an added column, for example.
+                if plan.is_some() {
+                    return read_bounded(store, timestamp, peek, MAX_ROW_COUNT);
+                }
+                let rows = store.try_lookup(timestamp, &peek.selection, MAX_ROW_COUNT).ok()??;
                 (rows.get_byte_size() <= peek.max_bytes).then_some(rows)
             }
             (Selection::Range(range), Some(PeekPlan { reduction: Reduction::Limit(..=MAX_ROW_COUNT), .. }))
