@@ -10,7 +10,7 @@ use tidemark_rpc::control::Metadata;
 use tidemark_store::{Partition, Retention};
 use tokio::task::JoinHandle;
 
-use super::policy::{Candidate, compute_gain, get_partition_limit_bytes, select_partitions};
+use super::policy::{Candidate, Coverage, get_partition_limit_bytes, select_partitions};
 use super::{CacheConfig, Entries, Entry};
 use crate::{ClusterView, IntrospectionClient, PartitionStatus, StreamClient, StreamSource, StreamStart, UpdateStream};
 
@@ -51,7 +51,7 @@ impl Drop for CachedPartition {
 struct PartitionState {
     entry: Entry,
     lookups_per_second: f64,
-    /// Without a copy, this is the worker's latest figure. It decays, so that it is checked again.
+    /// Without a copy, this is the worker's latest figure. It decays while it excludes the partition.
     change_bytes_per_second: f64,
     cached: Option<CachedPartition>,
     next_check_at: Instant,
@@ -75,6 +75,7 @@ impl PartitionState {
         self.lookups_per_second += RATE_WEIGHT * (rate - self.lookups_per_second);
         let rate = match &self.cached {
             Some(cached) => cached.store.get_change_bytes_per_second(HISTORY_MS) as f64,
+            None if self.is_worthwhile() => self.change_bytes_per_second,
             None => self.change_bytes_per_second * STALE_RATE_FACTOR,
         };
         self.change_bytes_per_second += RATE_WEIGHT * (rate - self.change_bytes_per_second);
@@ -89,7 +90,7 @@ impl PartitionState {
     }
 
     fn is_worthwhile(&self) -> bool {
-        compute_gain(self.lookups_per_second, self.change_bytes_per_second) >= 1.0
+        Coverage::Complete.compute_gain(self.lookups_per_second, self.change_bytes_per_second) >= 1.0
     }
 
     /// Drops the copy, if there is one, and postpones the next check.
@@ -120,6 +121,7 @@ struct Controller {
     /// The partitions that have a primary key, as of `catalog_version`.
     partitions: HashMap<PartitionId, PartitionState>,
     catalog_version: Option<u64>,
+    coverage: Coverage,
     /// Whether readers have yet to see a change of `partitions`.
     has_changed: bool,
 }
@@ -130,6 +132,7 @@ pub(super) async fn run_controller(cluster: ClusterView, config: CacheConfig, en
         workers: IntrospectionClient::new(cluster.clone()),
         partitions: HashMap::new(),
         catalog_version: None,
+        coverage: Coverage::default(),
         has_changed: false,
         cluster,
         config,
@@ -163,8 +166,11 @@ impl Controller {
             let state = self.partitions.get_mut(&status.partition);
             state.into_iter().for_each(|state| state.change_bytes_per_second = status.change_bytes_per_second as f64);
         }
+        let popular = self.partitions.values().filter(|state| state.is_worthwhile());
+        self.coverage =
+            self.coverage.choose_next(popular.map(|state| (state.lookups_per_second, state.change_bytes_per_second)));
         let candidates = self.partitions.iter().filter_map(|(id, state)| state.build_candidate(*id, statuses.get(id)));
-        let selected = select_partitions(candidates.collect(), &self.config);
+        let selected = select_partitions(candidates.collect(), self.coverage, &self.config);
         let is_selected: HashSet<_> = selected.iter().copied().collect();
         for (partition, state) in &mut self.partitions {
             let is_rejected = match &state.cached {

@@ -2,17 +2,23 @@
 //!
 //! A cached partition costs the application of its changes. An uncached one costs an exchange with a
 //! worker per lookup. Both are expressed in bytes of changes; `journal/partition-cache.md` derives the rates.
+//!
+//! The lookups of a query share their exchanges, so each one that is cached saves little, until the last
+//! saves the whole round trip. If caching all popular partitions pays in total, each is therefore valued as
+//! that last one. Otherwise each must pay by itself.
 
 use tidemark_repr::PartitionId;
 
 use super::CacheConfig;
 
-/// Applying this many bytes of changes costs as much processor time as one remote lookup.
-const BYTES_PER_LOOKUP: f64 = 24_000.0;
+/// Applying this many bytes of changes costs as much processor time as an average remote lookup.
+const BYTES_PER_SHARED_LOOKUP: f64 = 2_500.0;
+/// The value of a query's only remote lookup, with its latency.
+const BYTES_PER_LONE_LOOKUP: f64 = 24_000.0;
 /// The cost of following the upper of a partition that does not change.
 const PROGRESS_BYTES_PER_SECOND: f64 = 60_000.0;
 /// A cached partition counts as this much more valuable, so that noise does not replace it.
-const RETENTION_FACTOR: f64 = 3.0;
+const RETENTION_FACTOR: f64 = 1.5;
 /// One partition may use this fraction of the capacity.
 const PARTITION_SHARE_DIVISOR: usize = 8;
 
@@ -26,16 +32,34 @@ pub(super) struct Candidate {
     pub is_cached: bool,
 }
 
-impl Candidate {
-    fn compute_priority(&self) -> f64 {
-        let gain = compute_gain(self.lookups_per_second, self.change_bytes_per_second as f64);
-        if self.is_cached { gain * RETENTION_FACTOR } else { gain }
-    }
+/// Which partitions are worth a copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Coverage {
+    /// All that are read often for their rate of changes, so that queries need no worker at all.
+    #[default]
+    Complete,
+    /// Only those that save more than they cost by themselves.
+    Selective,
 }
 
-/// Returns the ratio of the time that caching saves to the time that it costs.
-pub(super) fn compute_gain(lookups_per_second: f64, change_bytes_per_second: f64) -> f64 {
-    lookups_per_second * BYTES_PER_LOOKUP / (PROGRESS_BYTES_PER_SECOND + change_bytes_per_second)
+impl Coverage {
+    /// Returns the ratio of the time that a copy saves to the time that it costs.
+    pub fn compute_gain(self, lookups_per_second: f64, change_bytes_per_second: f64) -> f64 {
+        let bytes_per_lookup = if self == Self::Complete { BYTES_PER_LONE_LOOKUP } else { BYTES_PER_SHARED_LOOKUP };
+        lookups_per_second * bytes_per_lookup / (PROGRESS_BYTES_PER_SECOND + change_bytes_per_second)
+    }
+
+    /// Returns the next coverage, given the lookup and change rates of all partitions that a complete one caches.
+    pub fn choose_next(self, rates: impl Iterator<Item = (f64, f64)>) -> Self {
+        let (lookup_rate, change_rate) = rates.fold((0.0, 0.0), |sum, rate| (sum.0 + rate.0, sum.1 + rate.1));
+        let factor = if self == Self::Complete { RETENTION_FACTOR } else { 1.0 };
+        if change_rate <= lookup_rate * BYTES_PER_SHARED_LOOKUP * factor { Self::Complete } else { Self::Selective }
+    }
+
+    fn compute_priority(self, candidate: &Candidate) -> f64 {
+        let gain = self.compute_gain(candidate.lookups_per_second, candidate.change_bytes_per_second as f64);
+        if candidate.is_cached { gain * RETENTION_FACTOR } else { gain }
+    }
 }
 
 /// Returns the size above which a partition is not cached.
@@ -44,11 +68,15 @@ pub(super) fn get_partition_limit_bytes(config: &CacheConfig) -> usize {
 }
 
 /// Returns the candidates to cache: those with the highest gain, within the limits of `config`.
-pub(super) fn select_partitions(mut candidates: Vec<Candidate>, config: &CacheConfig) -> Vec<PartitionId> {
-    candidates.sort_by(|left, right| right.compute_priority().total_cmp(&left.compute_priority()));
+pub(super) fn select_partitions(
+    mut candidates: Vec<Candidate>,
+    coverage: Coverage,
+    config: &CacheConfig,
+) -> Vec<PartitionId> {
+    candidates.sort_by(|left, right| coverage.compute_priority(right).total_cmp(&coverage.compute_priority(left)));
     let (mut free_bytes, mut free_bytes_per_second) = (config.cache_bytes, config.cache_change_bytes_per_second);
     let mut selected = Vec::new();
-    for candidate in candidates.iter().take_while(|candidate| candidate.compute_priority() >= 1.0) {
+    for candidate in candidates.iter().take_while(|candidate| coverage.compute_priority(candidate) >= 1.0) {
         if candidate.live_bytes <= get_partition_limit_bytes(config).min(free_bytes)
             && candidate.change_bytes_per_second <= free_bytes_per_second
         {
@@ -75,7 +103,10 @@ mod tests {
             let partition = PartitionId { collection: CollectionId(1), index };
             Candidate { partition, lookups_per_second, change_bytes_per_second, live_bytes, is_cached }
         });
-        select_partitions(candidates.collect(), &CONFIG).iter().map(|partition| partition.index).collect()
+        select_partitions(candidates.collect(), Coverage::Complete, &CONFIG)
+            .iter()
+            .map(|partition| partition.index)
+            .collect()
     }
 
     #[test]
@@ -85,7 +116,17 @@ mod tests {
 
     #[test]
     fn a_cached_partition_is_kept_below_the_admission_rate() {
-        assert_eq!(select_indexes(&[(10.0, 400_000, 1, true), (1.0, 400_000, 1, true)]), [0]);
+        assert_eq!(select_indexes(&[(10.0, 250_000, 1, true), (10.0, 250_000, 1, false)]), [0]);
+    }
+
+    #[test]
+    fn coverage_is_complete_while_it_pays_in_total() {
+        let choose_next = |coverage: Coverage, bytes| coverage.choose_next([(90.0, 0.0), (10.0, bytes)].into_iter());
+        assert_eq!(choose_next(Coverage::Selective, 200_000.0), Coverage::Complete);
+        assert_eq!(choose_next(Coverage::Selective, 300_000.0), Coverage::Selective);
+        assert_eq!(choose_next(Coverage::Complete, 300_000.0), Coverage::Complete);
+        assert_eq!(choose_next(Coverage::Complete, 400_000.0), Coverage::Selective);
+        assert!(Coverage::Selective.compute_gain(10.0, 0.0) < 1.0);
     }
 
     #[test]
