@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use tidemark_dataplane::PartitionHost;
 use tidemark_repr::{LogId, PartitionId, Timestamp};
 use tidemark_rpc::ControlClient;
 use tidemark_timeline::WorkerFrontiers;
@@ -23,13 +24,14 @@ struct ReporterState {
 /// Sends a report whenever the frontiers of the worker as a whole have changed.
 pub struct FrontierReporter {
     control: ControlClient,
+    host: PartitionHost,
     state: Mutex<ReporterState>,
 }
 
 impl FrontierReporter {
     /// Creates a reporter without logs.
-    pub fn new(control: ControlClient) -> Self {
-        Self { control, state: Mutex::default() }
+    pub fn new(control: ControlClient, host: PartitionHost) -> Self {
+        Self { control, host, state: Mutex::default() }
     }
 
     /// Sets the local logs and their partitions as of `metadata_version`.
@@ -72,6 +74,7 @@ impl FrontierReporter {
         update(&mut state);
         // Sending under the lock keeps the reports in order.
         if let Some(report) = state.frontiers.take_report() {
+            self.host.flush_streams();
             self.control.report_frontiers(report);
         }
     }

@@ -53,7 +53,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
     let host = PartitionHost::start(&node, config.host.clone())?;
     tokio::spawn(host.report_throttles(control.clone()));
     let (failures, mut failure) = mpsc::channel(1);
-    let frontiers = FrontierReporter::new(control.clone());
+    let frontiers = FrontierReporter::new(control.clone(), host.clone());
     let context = Arc::new(WorkerContext { config, control, host, frontiers, failures });
     let log_directory = node.data_directory.join("logs");
     let worker = Arc::new(Worker { context: context.clone(), raft, log_directory, replicas: RwLock::default() });
