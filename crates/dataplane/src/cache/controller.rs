@@ -1,18 +1,19 @@
-//! Admits and evicts the copies of a [`PartitionCache`](super::PartitionCache), and keeps them current.
+//! Admits and evicts the copies of a [`PartitionCache`](super::PartitionCache).
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use hashbrown::{HashMap, HashSet};
-use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_repr::PartitionId;
 use tidemark_rpc::control::Metadata;
-use tidemark_store::{Partition, Retention};
+use tidemark_store::Partition;
 use tokio::task::JoinHandle;
 
 use super::policy::{Candidate, Coverage, get_partition_limit_bytes, select_partitions};
+use super::writer::{CopyWriter, HISTORY_MS};
 use super::{CacheConfig, Entries, Entry};
-use crate::{ClusterView, IntrospectionClient, PartitionStatus, StreamClient, StreamSource, StreamStart, UpdateStream};
+use crate::{ClusterView, IntrospectionClient, PartitionStatus, StreamClient, StreamSource, StreamStart};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// The weight of the latest round in the moving averages of rates.
@@ -21,16 +22,12 @@ const RATE_WEIGHT: f64 = 0.2;
 const STALE_RATE_FACTOR: f64 = 0.95;
 /// A partition that was evicted, or exceeded a limit, is considered again after this long.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval doubles with each refusal or eviction, up to this.
+/// The interval doubles with each refusal or eviction, up to this. It resets after this long without one.
 const MAX_RECHECK_INTERVAL: Duration = Duration::from_secs(32);
 /// The snapshots that one round requests have about this size together, which spreads the load of admission.
 const ADMISSION_BYTES_PER_ROUND: usize = 16 << 20;
 /// The entries that one round adds to the ordered index of a copy.
 const INDEX_BUILD_ENTRY_COUNT: usize = 8192;
-/// A copy stays readable this far behind the published timestamp. Older transactions read from the workers.
-const HISTORY_MS: Timestamp = 100;
-/// A copy is compacted whenever its upper has advanced by this much.
-const COMPACTION_INTERVAL_MS: Timestamp = 50;
 /// A worker gathers the changes of its views for this long, unless it completes the timestamp earlier.
 const WRITE_DELAY: Duration = Duration::from_millis(1);
 
@@ -96,6 +93,9 @@ impl PartitionState {
     /// Drops the copy, if there is one, and postpones the next check.
     fn reject_partition(&mut self, now: Instant) {
         self.cached = None;
+        if now > self.next_check_at + MAX_RECHECK_INTERVAL {
+            self.recheck_interval = RECHECK_INTERVAL;
+        }
         self.next_check_at = now + self.recheck_interval;
         self.recheck_interval = MAX_RECHECK_INTERVAL.min(2 * self.recheck_interval);
     }
@@ -231,7 +231,7 @@ impl Controller {
         let stream = self.streams.open_with_snapshot_limit(vec![source], StreamStart::Snapshot { as_of }, limit_bytes);
         let store = Arc::new(Partition::new(state.entry.key_columns.to_vec(), as_of));
         state.cached = Some(CachedPartition {
-            task: tokio::spawn(apply_updates(self.cluster.clone(), stream, store.clone(), limit_bytes)),
+            task: tokio::spawn(CopyWriter::new(store.clone(), limit_bytes).follow_stream(stream, self.cluster.clone())),
             store,
             initial_bytes: status.live_bytes,
         });
@@ -247,20 +247,19 @@ impl Controller {
     }
 }
 
-/// Fills `store` until `stream` fails or the rows and their history exceed twice `limit_bytes`.
-async fn apply_updates(cluster: ClusterView, mut stream: UpdateStream, store: Arc<Partition>, limit_bytes: usize) {
-    let mut compacted_upper = 0;
-    while let Ok(advance) = stream.recv().await {
-        advance.updates.into_iter().for_each(|update| store.append(update.batch));
-        store.advance_upper(advance.upper);
-        if advance.upper - compacted_upper >= COMPACTION_INTERVAL_MS {
-            compacted_upper = advance.upper;
-            let since = cluster.get_published_timestamp().min(advance.upper).saturating_sub(HISTORY_MS);
-            store.compact(&Retention { since, index_since: since, snapshots: Vec::new() });
-            let stats = store.get_stats();
-            if (stats.live_bytes + stats.get_history_bytes()) / 2 > limit_bytes {
-                return;
-            }
-        }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_recheck_interval_doubles_and_resets_after_a_period_without_rejections() {
+        let mut state = PartitionState::new(&[0]);
+        let mut reject_after = |delay: Duration| {
+            let now = state.next_check_at + delay;
+            state.reject_partition(now);
+            (state.next_check_at - now).as_secs()
+        };
+        assert_eq!([ROUND_INTERVAL; 7].map(&mut reject_after), [1, 2, 4, 8, 16, 32, 32]);
+        assert_eq!([2 * MAX_RECHECK_INTERVAL, ROUND_INTERVAL].map(reject_after), [1, 2]);
     }
 }

@@ -8,6 +8,7 @@
 
 mod controller;
 mod policy;
+mod writer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
