@@ -113,6 +113,26 @@ async fn a_subscription_ends_when_its_role_loses_a_privilege() {
 }
 
 #[tokio::test]
+async fn a_subscription_continues_if_its_privilege_is_granted_again_before_the_next_fetch() {
+    let cluster = TestCluster::start_small();
+    let owner = cluster.connect(0).await;
+    query_rows(&owner, "CREATE ROLE analyst LOGIN; CREATE TABLE notes (body text); GRANT SELECT ON notes TO analyst")
+        .await;
+    query_rows(&owner, "INSERT INTO notes VALUES ('before')").await;
+    let analyst = connect_as(&cluster, "analyst").await.unwrap();
+    query_rows(&analyst, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE notes").await;
+    assert!(query_rows(&analyst, "FETCH 1 changes").await[0].ends_with("|1|before"));
+    for sql in [
+        "REVOKE SELECT ON notes FROM analyst",
+        "INSERT INTO notes VALUES ('between')",
+        "GRANT SELECT ON notes TO analyst",
+    ] {
+        query_rows(&owner, sql).await;
+    }
+    assert!(query_rows(&analyst, "FETCH 1 changes").await[0].ends_with("|1|between"));
+}
+
+#[tokio::test]
 #[ignore = "needs tests/clients/run"]
 async fn psql_verifies_the_certificate_and_proves_the_superuser_password() {
     let directory = tempfile::tempdir().unwrap();
