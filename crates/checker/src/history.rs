@@ -36,7 +36,7 @@ pub struct Snapshot {
     pub mode: ReadMode,
     /// The value of `mz_now()`.
     pub timestamp: Timestamp,
-    /// Each query with its sorted rows.
+    /// Each query with its rows, which are sorted unless it has an order.
     pub results: Vec<(Query, Vec<Row>)>,
 }
 

@@ -79,6 +79,9 @@ struct SuiteOptions {
     /// The number of faults for each seed.
     #[arg(long, default_value_t = 55)]
     fault_count: usize,
+    /// Retain more history than the ingest workers' budget, so that they throttle writes and revoke holds.
+    #[arg(long)]
+    exceed_history_budget: bool,
     /// The number of clusters that run at once. Each needs about two cores.
     #[arg(long, default_value = "5")]
     parallel: NonZeroUsize,
@@ -170,7 +173,8 @@ fn format_longest_gaps(steps: &[(Step, Gaps)]) -> String {
 
 async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
     let runs = futures::stream::iter(options.seed..options.seed + options.seed_count).map(|seed| {
-        let (run_options, fault_count) = (options.server.build_run_options(seed), options.fault_count);
+        let (exceeds_history_budget, fault_count) = (options.exceed_history_budget, options.fault_count);
+        let run_options = RunOptions { exceeds_history_budget, ..options.server.build_run_options(seed) };
         async move { (seed, run_schedule(&run_options, &generate_schedule(seed, fault_count)).await) }
     });
     let mut runs = runs.buffer_unordered(options.parallel.get());

@@ -18,13 +18,21 @@ pub const ALARM_INTERVAL_MS: i64 = 700;
 /// An alarm lasts this many intervals.
 pub const ALARM_LENGTH: i64 = 3;
 
-/// The contents of the tables that no session writes.
+/// [`Relation::LargeTotals`] reads its input this many times, which exceeds a worker's scan threads.
+const LARGE_INPUT_COUNT: i64 = 6;
+
+/// The version and amount of the constant rows of [`Table::Large`]. Wide values make its snapshot exceed 2 MiB.
+pub const FILLER_VALUE: i64 = 1 << 40;
+
+/// The rows that no session writes.
 #[derive(Clone, Debug, Default)]
 pub struct Constants {
     /// The input of [`Relation::Backlog`] has the ids `0..backlog_row_count`.
     pub backlog_row_count: i64,
     /// The ids in the input of [`Relation::ActiveAlarms`].
     pub alarm_ids: Range<i64>,
+    /// Each bucket of [`Table::Large`] has this many rows with negative ids.
+    pub filler_rows_per_bucket: i64,
 }
 
 /// A table with the columns `(bucket, id, version, amount)`. `version` is the id of the last writer.
@@ -36,11 +44,13 @@ pub enum Table {
     Unpartitioned,
     /// In the default log, and seldom written.
     Quiet,
+    /// In the default log, and large enough for shared and parallel snapshots. Only a view reads it.
+    Large,
 }
 
 impl Table {
     /// All tables.
-    pub const ALL: [Self; 3] = [Self::Partitioned, Self::Unpartitioned, Self::Quiet];
+    pub const ALL: [Self; 4] = [Self::Partitioned, Self::Unpartitioned, Self::Quiet, Self::Large];
 
     /// Returns the SQL name.
     pub fn get_name(self) -> &'static str {
@@ -48,6 +58,7 @@ impl Table {
             Self::Partitioned => "partitioned",
             Self::Unpartitioned => "unpartitioned",
             Self::Quiet => "quiet",
+            Self::Large => "large",
         }
     }
 }
@@ -80,11 +91,13 @@ pub enum Relation {
     QuietCopy,
     /// A temporal filter of a constant table, on the unreplicated cluster.
     ActiveAlarms,
+    /// An aggregate of several differently filtered reads of the large table, on the unreplicated cluster.
+    LargeTotals,
 }
 
 impl Relation {
     /// All relations that sessions read, each after its inputs.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Table(Table::Partitioned),
         Self::Table(Table::Unpartitioned),
         Self::Totals,
@@ -93,6 +106,7 @@ impl Relation {
         Self::Backlog,
         Self::QuietCopy,
         Self::ActiveAlarms,
+        Self::LargeTotals,
     ];
 
     /// Returns the SQL name.
@@ -105,6 +119,16 @@ impl Relation {
             Self::Backlog => "backlog",
             Self::QuietCopy => "quiet_copy",
             Self::ActiveAlarms => "active_alarms",
+            Self::LargeTotals => "large_totals",
+        }
+    }
+
+    /// Returns the columns that identify a row.
+    pub fn get_key_columns(self) -> &'static [&'static str] {
+        match self {
+            Self::Table(_) | Self::Pairs | Self::QuietCopy => &["bucket", "id"],
+            Self::Totals | Self::Leaders | Self::Backlog | Self::LargeTotals => &["bucket"],
+            Self::ActiveAlarms => &["id"],
         }
     }
 
@@ -127,8 +151,29 @@ impl Relation {
                 "SELECT bucket, count(*) AS row_count, min(id) AS first_id, max(id) AS last_id \
                  FROM backlog_rows GROUP BY bucket"
             }
+            Self::LargeTotals => {
+                "SELECT bucket, count(*) AS row_count, sum(version)::bigint AS version, sum(amount)::bigint AS amount \
+                 FROM (SELECT * FROM large WHERE bucket <> 0 UNION ALL SELECT * FROM large WHERE bucket <> 1 \
+                 UNION ALL SELECT * FROM large WHERE bucket <> 2 UNION ALL SELECT * FROM large WHERE bucket <> 3 \
+                 UNION ALL SELECT * FROM large WHERE bucket <> 4 UNION ALL SELECT * FROM large WHERE bucket <> 5) l \
+                 GROUP BY bucket"
+            }
         })
     }
+}
+
+/// The `ORDER BY` and `LIMIT` of a query. Each order is total.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    /// The first rows by bucket and key.
+    KeyRange {
+        /// The lowest bucket that is selected.
+        first_bucket: i64,
+        /// The most rows that are returned.
+        row_count: usize,
+    },
+    /// This many rows, with the highest values in the last column.
+    TopK(usize),
 }
 
 /// A read of a relation.
@@ -138,30 +183,54 @@ pub struct Query {
     pub relation: Relation,
     /// Selects one bucket.
     pub bucket: Option<i64>,
-    /// Selects one id of a table. It requires `bucket`.
+    /// Selects one value of the column `id`.
     pub id: Option<i64>,
+    /// Orders and truncates the rows.
+    pub limit: Option<Limit>,
 }
 
 impl Query {
     /// Reads all rows of `relation`.
     pub fn for_relation(relation: Relation) -> Self {
-        Self { relation, bucket: None, id: None }
+        Self { relation, bucket: None, id: None, limit: None }
+    }
+
+    /// Reads one bucket of `relation`.
+    pub const fn for_bucket(relation: Relation, bucket: i64) -> Self {
+        Self { relation, bucket: Some(bucket), id: None, limit: None }
     }
 
     /// Reads one table row.
     pub fn for_key(key: Key) -> Self {
-        Self { relation: Relation::Table(key.table), bucket: Some(key.bucket), id: Some(key.id) }
+        Self { id: Some(key.id), ..Self::for_bucket(Relation::Table(key.table), key.bucket) }
     }
 
     /// Returns the `WHERE` clause, or an empty string.
     pub fn format_filter(&self) -> String {
-        let bucket = self.bucket.map(|bucket| format!(" WHERE bucket = {bucket}"));
-        bucket.into_iter().chain(self.id.map(|id| format!(" AND id = {id}"))).collect()
+        let mut conditions = Vec::from_iter(self.bucket.map(|bucket| format!("bucket = {bucket}")));
+        conditions.extend(self.id.map(|id| format!("id = {id}")));
+        if let Some(Limit::KeyRange { first_bucket, .. }) = self.limit {
+            conditions.push(format!("bucket >= {first_bucket}"));
+        }
+        if conditions.is_empty() { String::new() } else { format!(" WHERE {}", conditions.join(" AND ")) }
     }
 
     /// Returns the `SELECT` statement.
     pub fn format_sql(&self) -> String {
-        format!("SELECT * FROM {}{}", self.relation.get_name(), self.format_filter())
+        self.format_sql_for(self.relation.get_name())
+    }
+
+    /// Returns the `SELECT` statement for the collection `name`, which has the rows of the relation.
+    pub fn format_sql_for(&self, name: &str) -> String {
+        let order = match self.limit {
+            None => String::new(),
+            Some(Limit::KeyRange { row_count, .. }) => {
+                let columns = if self.relation.get_key_columns().contains(&"id") { "bucket, id" } else { "bucket" };
+                format!(" ORDER BY {columns} LIMIT {row_count}")
+            }
+            Some(Limit::TopK(row_count)) => format!(" ORDER BY 4 DESC, 1, 2 LIMIT {row_count}"),
+        };
+        format!("SELECT * FROM {name}{}{order}", self.format_filter())
     }
 
     /// Returns whether every change of the row `key` changes the result.
@@ -210,12 +279,14 @@ impl Model {
         versions[..versions.partition_point(|version| version.0 <= timestamp)].last()?.1
     }
 
-    /// Returns the sorted result of `query` at `timestamp`.
+    /// Returns the result of `query` at `timestamp`, in the order of its limit or else sorted.
     pub fn evaluate_query(&self, query: &Query, timestamp: Timestamp) -> Vec<Row> {
         let buckets = query.bucket.map_or(0..BUCKET_COUNT, |bucket| bucket..bucket + 1);
         let mut rows: Vec<Row> = match query.relation {
             Relation::Table(table) => buckets.flat_map(|bucket| self.scan_bucket(table, bucket, timestamp)).collect(),
-            Relation::Totals => buckets.filter_map(|bucket| self.compute_total(bucket, timestamp)).collect(),
+            Relation::Totals => {
+                buckets.filter_map(|bucket| self.compute_total(Table::Partitioned, bucket, timestamp)).collect()
+            }
             Relation::Pairs => buckets.flat_map(|bucket| self.compute_pairs(bucket, timestamp)).collect(),
             Relation::Leaders => {
                 let mut totals = self.evaluate_query(&Query::for_relation(Relation::Totals), timestamp);
@@ -227,9 +298,21 @@ impl Model {
             }
             Relation::ActiveAlarms => self.list_alarms(timestamp).filter(|row| buckets.contains(&row[0])).collect(),
             Relation::Backlog => buckets.filter_map(|bucket| self.compute_backlog(bucket)).collect(),
+            Relation::LargeTotals => buckets.filter_map(|bucket| self.compute_large_total(bucket, timestamp)).collect(),
         };
         rows.retain(|row| query.id.is_none_or(|id| id == row[1]));
         rows.sort_unstable();
+        match query.limit {
+            None => {}
+            Some(Limit::KeyRange { first_bucket, row_count }) => {
+                rows.retain(|row| row[0] >= first_bucket);
+                rows.truncate(row_count);
+            }
+            Some(Limit::TopK(row_count)) => {
+                rows.sort_by_key(|row| -row[3]);
+                rows.truncate(row_count);
+            }
+        }
         rows
     }
 
@@ -238,9 +321,18 @@ impl Model {
         self.versions.range(keys).filter_map(move |(key, _)| self.get_row(*key, timestamp))
     }
 
-    fn compute_total(&self, bucket: i64, timestamp: Timestamp) -> Option<Row> {
-        let rows = self.scan_bucket(Table::Partitioned, bucket, timestamp);
+    fn compute_total(&self, table: Table, bucket: i64, timestamp: Timestamp) -> Option<Row> {
+        let rows = self.scan_bucket(table, bucket, timestamp);
         let total = rows.fold([bucket, 0, 0, 0], |sum, row| [bucket, sum[1] + 1, sum[2] + row[2], sum[3] + row[3]]);
+        (total[1] > 0).then_some(total)
+    }
+
+    fn compute_large_total(&self, bucket: i64, timestamp: Timestamp) -> Option<Row> {
+        let input_count = LARGE_INPUT_COUNT - i64::from(bucket < LARGE_INPUT_COUNT);
+        let written = self.compute_total(Table::Large, bucket, timestamp).unwrap_or_default();
+        let compute_sum =
+            |index: usize, filler| input_count * (written[index] + filler * self.constants.filler_rows_per_bucket);
+        let total = [bucket, compute_sum(1, 1), compute_sum(2, FILLER_VALUE), compute_sum(3, FILLER_VALUE)];
         (total[1] > 0).then_some(total)
     }
 

@@ -9,7 +9,8 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tokio::process::{Child, Command};
 
-use super::network::{Link, NODE_PORT, Network, PROXY_PORT, SQL_PORT};
+use super::RunOptions;
+use super::network::{HTTP_PORT, Link, NODE_PORT, Network, PROXY_PORT, SQL_PORT};
 use crate::workload::{Frontends, RECOVERY_TIMEOUT};
 
 pub const COORDINATORS: Range<usize> = 0..3;
@@ -19,6 +20,9 @@ pub const REPLICATED_WORKERS: Range<usize> = 7..9;
 pub const UNREPLICATED_WORKERS: Range<usize> = 9..11;
 pub const FRONTENDS: Range<usize> = 11..13;
 pub const ALL_NODES: Range<usize> = 0..13;
+
+/// About half of what [`Workload::retain_bulk_history`](crate::workload::Workload::retain_bulk_history) retains.
+const SMALL_HISTORY_BUDGET_BYTES: usize = 24 << 20;
 
 fn get_role(node: usize) -> (&'static str, usize) {
     let roles = [("frontend", FRONTENDS), ("compute", REPLICATED_WORKERS), ("ingest", INGEST_WORKERS)];
@@ -38,9 +42,8 @@ pub fn list_links(node: usize, peers: impl IntoIterator<Item = usize>) -> [Vec<L
 
 /// Dropping it kills every node.
 pub struct Cluster {
-    binary: PathBuf,
+    options: RunOptions,
     directory: PathBuf,
-    planted_bug: Option<&'static str>,
     processes: Vec<Mutex<Option<Child>>>,
     clock_offsets_ms: Mutex<[i64; COORDINATORS.end]>,
     pub network: Network,
@@ -48,11 +51,10 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts all nodes, with their data and logs under `directory`, and waits until they are up.
-    pub async fn start(binary: &Path, directory: &Path, planted_bug: Option<&'static str>) -> anyhow::Result<Self> {
+    pub async fn start(options: &RunOptions, directory: &Path) -> anyhow::Result<Self> {
         let cluster = Self {
-            binary: binary.into(),
+            options: options.clone(),
             directory: directory.into(),
-            planted_bug,
             processes: ALL_NODES.map(|_| Mutex::default()).collect(),
             clock_offsets_ms: Mutex::default(),
             network: Network::start(ALL_NODES.len()).await?,
@@ -91,6 +93,7 @@ impl Cluster {
             format!("--coordinators={}", COORDINATORS.map(get_proxy).collect::<Vec<_>>().join(",")),
             format!("--listen={}", self.network.get_address(node, NODE_PORT)),
             format!("--advertise={}", get_proxy(node)),
+            format!("--http-listen={}", self.network.get_address(node, HTTP_PORT)),
         ];
         // Short history and small checkpoints make faults coincide with compaction and checkpoints.
         arguments.extend(match role {
@@ -103,13 +106,16 @@ impl Cluster {
             _ => ["--cluster=unreplicated".into(), "--replication-factor=1".into()],
         });
         arguments.extend((role == "compute").then(|| "--threads=2".into()));
+        if role == "ingest" && self.options.exceeds_history_budget {
+            arguments.push(format!("--history-budget-bytes={SMALL_HISTORY_BUDGET_BYTES}"));
+        }
         arguments
     }
 
     fn spawn_process(&self, node: usize, should_initialize: bool) -> anyhow::Result<()> {
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(&self.options.binary);
         command.arg("node").args(self.list_arguments(node)).args(should_initialize.then_some("--initialize"));
-        command.envs(self.planted_bug.map(|name| ("TIDEMARK_PLANTED_BUG", name)));
+        command.envs(self.options.planted_bug.map(|name| ("TIDEMARK_PLANTED_BUG", name)));
         // SAFETY: these calls are async-signal-safe.
         unsafe {
             command.pre_exec(|| {
@@ -122,7 +128,7 @@ impl Cluster {
         };
         let child =
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn();
-        let mut child = child.with_context(|| format!("cannot start {}", self.binary.display()))?;
+        let mut child = child.with_context(|| format!("cannot start {}", self.options.binary.display()))?;
         // Through a pipe, the log is exempt from the node's file size limit.
         let mut output = child.stderr.take().context("the node has no stderr")?;
         let log = std::fs::File::options().create(true).append(true).open(self.get_log_path(node))?;
@@ -147,7 +153,7 @@ impl Cluster {
         status.map_or(Ok(()), |status| Err(anyhow::anyhow!("{} exited by itself ({status})", get_node_name(node))))
     }
 
-    fn get_pid(&self, node: usize) -> anyhow::Result<libc::pid_t> {
+    pub fn get_pid(&self, node: usize) -> anyhow::Result<libc::pid_t> {
         self.check_running(node)?;
         let pid = self.processes[node].lock().as_ref().and_then(Child::id);
         Ok(pid.with_context(|| format!("{} is not running", get_node_name(node)))?.try_into()?)

@@ -23,6 +23,8 @@ const HOUR_MS: i64 = 3_600_000;
 const FAILOVER_WAIT: Duration = Duration::from_millis(1500);
 /// Longer than the silence after which views move.
 const REPLACEMENT_WAIT_MS: Range<u64> = 2000..2300;
+/// Longer than the last operations of the writers and the second after which the idle tick starts.
+const IDLE_WAIT: Duration = Duration::from_millis(2500);
 const SLOW_NETWORK_DELAY: Duration = Duration::from_millis(100);
 /// How long a slow processor is paused, and how long it runs.
 const SLOW_PROCESSOR_CYCLE: (Duration, Duration) = (Duration::from_millis(225), Duration::from_millis(25));
@@ -157,6 +159,14 @@ impl Injector<'_> {
                 let others = UNREPLICATED_WORKERS.filter(|other| *other != node);
                 self.restart_nodes(others.collect()).await?;
                 cluster.start_node(node)?;
+            }
+            FaultKind::KillWhileIdle => {
+                self.workload.set_idle(true);
+                sleep(IDLE_WAIT).await;
+                let result = self.restart_node(FaultKind::Kill).await;
+                sleep(FAILOVER_WAIT).await;
+                self.workload.set_idle(false);
+                result?;
             }
             FaultKind::ClusterRestart => self.restart_nodes(ALL_NODES.collect()).await?,
         }

@@ -3,6 +3,7 @@
 //! A seed fixes the schedule and the sessions' choices, but not the timing of the processes.
 
 mod cluster;
+mod coverage;
 mod disk;
 mod injector;
 mod network;
@@ -23,6 +24,7 @@ use crate::gaps::Gaps;
 use crate::history::Promise;
 use crate::workload::{RECOVERY_TIMEOUT, Report, Workload};
 use cluster::{Cluster, get_node_name};
+use coverage::Coverage;
 use injector::{Injector, choose_node};
 use schedule::Step;
 
@@ -41,6 +43,8 @@ pub struct RunOptions {
     pub planted_bug: Option<&'static str>,
     /// Leaves the writes of megabytes out of the workload.
     pub omits_bulk_writes: bool,
+    /// Gives the ingest workers a history budget that retained history exceeds, so that they throttle writes.
+    pub exceeds_history_budget: bool,
     /// Keeps the logs and data of a passing run too.
     pub should_keep_files: bool,
 }
@@ -56,6 +60,7 @@ impl RunOptions {
             settle_time,
             planted_bug: None,
             omits_bulk_writes: false,
+            exceeds_history_budget: false,
             should_keep_files: false,
         }
     }
@@ -92,6 +97,7 @@ struct Run {
     cluster: Cluster,
     directory: tempfile::TempDir,
     random: StdRng,
+    coverage: Coverage,
     steps: Vec<(Step, Gaps)>,
 }
 
@@ -99,7 +105,7 @@ impl Run {
     async fn start(options: &RunOptions) -> anyhow::Result<Self> {
         let mut directory = tempfile::Builder::new().prefix(&format!("tidemark-faults-{}-", options.seed)).tempdir()?;
         let start = async |path: &Path| {
-            let cluster = Cluster::start(&options.binary, path, options.planted_bug).await?;
+            let cluster = Cluster::start(options, path).await?;
             let workload = Workload::start(cluster.get_frontends()?, options.seed, options.backlog_row_count.into());
             anyhow::Ok((workload.await?, cluster))
         };
@@ -109,7 +115,11 @@ impl Run {
         if options.omits_bulk_writes {
             workload.stop_bulk_writes();
         }
-        Ok(Self { workload, cluster, directory, random: StdRng::seed_from_u64(options.seed), steps: Vec::new() })
+        if options.exceeds_history_budget {
+            workload.retain_bulk_history().await?;
+        }
+        let (random, coverage) = (StdRng::seed_from_u64(options.seed), Coverage::default());
+        Ok(Self { workload, cluster, directory, random, coverage, steps: Vec::new() })
     }
 
     /// Appends to `faults.log`, with both the nodes' clock and the history's.
@@ -139,6 +149,7 @@ impl Run {
         tokio::time::sleep(settle_time).await;
         let gaps = self.workload.measure_gaps(started_at);
         self.steps.push((step.clone(), gaps));
+        self.coverage.record_step(&self.cluster).await?;
         self.log_event(format_args!("recovered; gaps {:?}", gaps.map(|gap| gap.as_millis())))
     }
 
@@ -162,7 +173,8 @@ impl Run {
         if let Err(error) = result {
             self.workload.report_violation(Promise::Availability, format!("{error:#}"));
         }
-        let report = self.workload.finish_run().await;
+        let mut report = self.workload.finish_run().await;
+        report.counts.extend(self.coverage.list_counts());
         drop(self.cluster);
         let kept_directory =
             (options.should_keep_files || !report.violations.is_empty()).then(|| self.directory.keep());
@@ -178,7 +190,8 @@ pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Re
         for step in schedule {
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;
         }
-        run.wait_until_compacted().await
+        run.wait_until_compacted().await?;
+        run.coverage.check_paths(options.exceeds_history_budget)
     };
     let result = result.await;
     Ok(run.finish_run(options, result).await)

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 pub const NODE_PORT: u16 = 7400;
 pub const PROXY_PORT: u16 = 7401;
 pub const SQL_PORT: u16 = 7402;
+pub const HTTP_PORT: u16 = 7403;
 const CHUNK_BYTES: usize = 32 << 10;
 const MAX_QUEUED_CHUNKS: usize = 256;
 

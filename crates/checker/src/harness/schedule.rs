@@ -66,6 +66,8 @@ pub enum FaultKind {
     SlowProcessor,
     /// The node is killed, and so is the worker that takes over its views.
     KillDuringHydration,
+    /// The node is killed and restarted while nothing is written, so that cuts are less frequent.
+    KillWhileIdle,
     /// Every node is killed at once.
     ClusterRestart,
 }
@@ -159,6 +161,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[StaleCatalog], &[Target::CoordinatorLeader]);
     add_types(&[CoordinatorPartition, FrontendPartition, SlowNetwork, SlowProcessor], &[Target::Ingest]);
     add_types(&[KillDuringHydration], &[Target::UnreplicatedCompute]);
+    add_types(&[KillWhileIdle], &[Target::CoordinatorLeader, Target::Ingest, Target::UnreplicatedCompute]);
     types
 }
 

@@ -10,7 +10,7 @@ use crate::model::*;
 const FIRST: Key = Key { table: Table::Partitioned, bucket: 0, id: 0 };
 const SECOND: Key = Key { table: Table::Unpartitioned, bucket: 1, id: 0 };
 const FIRST_ROW: Row = [0, 0, 1, 5];
-const TOTALS: Query = Query { relation: Relation::Totals, bucket: Some(0), id: None };
+const TOTALS: Query = Query::for_bucket(Relation::Totals, 0);
 
 fn build_span(session: usize, start_ms: u64) -> Span {
     Span { session, started_at: Duration::from_millis(start_ms), finished_at: Duration::from_millis(start_ms + 1) }
@@ -78,6 +78,28 @@ fn an_unknown_outcome_may_be_either_but_reads_must_agree() {
             history.transactions[0].outcome = Outcome::Unknown;
             history.receipts.retain(|_| has_receipts);
             add_read(history, build_span(1, 20), ReadMode::Strict, 20, if is_visible { &[[0, 1, 1, 5]] } else { &[] });
+        });
+    }
+}
+
+#[test]
+fn a_limited_read_must_return_the_first_rows_in_order() {
+    let (second_row, third_row) = ([1, 0, 2, 5], [2, 0, 2, 9]);
+    let (range, top_k) = (Limit::KeyRange { first_bucket: 1, row_count: 1 }, Limit::TopK(2));
+    let cases: [(Limit, &[Row], &[Promise]); 6] = [
+        (range, &[second_row], &[]),
+        (range, &[FIRST_ROW], &[Promise::Recomputation]),
+        (range, &[second_row, third_row], &[Promise::Recomputation]),
+        (top_k, &[third_row, FIRST_ROW], &[]),
+        (top_k, &[FIRST_ROW, third_row], &[Promise::Recomputation]),
+        (top_k, &[third_row, second_row], &[Promise::Recomputation]),
+    ];
+    for (limit, rows, expected) in cases {
+        assert_violations(expected, |history| {
+            commit_write(history, 15, &[], &[1, 2].map(|bucket| Key { bucket, ..FIRST }));
+            history.transactions[1].writes[1].1 = Some(9);
+            let query = Query { limit: Some(limit), ..Query::for_relation(Relation::Table(Table::Partitioned)) };
+            history.snapshots.push(build_snapshot(build_span(1, 20), ReadMode::Strict, 20, &[(query, rows)]));
         });
     }
 }

@@ -1,5 +1,6 @@
 //! Concurrent sessions that record a [`History`].
 
+mod cache_reader;
 mod connection;
 mod reader;
 mod schema;
@@ -30,6 +31,8 @@ pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_MEAN_SUCCESS_INTERVAL: Duration = Duration::from_secs(20);
 /// The alarms outlast a clock jump of an hour.
 const ALARM_COUNT: i64 = 8000;
+/// Workers share the scans of partitions with 30,000 rows or more.
+const FILLER_ROWS_PER_BUCKET: i64 = 2600;
 const PRINTED_VIOLATIONS_PER_PROMISE: usize = 3;
 
 /// The state that all sessions share.
@@ -40,6 +43,10 @@ struct Recorder {
     started_at: Instant,
     is_stopping: AtomicBool,
     has_bulk_feed: AtomicBool,
+    /// Suspends the sessions that write or run DDL.
+    is_idle: AtomicBool,
+    /// Workers above their history budget may revoke the holds of subscriptions.
+    exceeds_history_budget: AtomicBool,
     next_id: AtomicI64,
     history: Mutex<History>,
     /// The times of each session's successes.
@@ -75,7 +82,11 @@ impl Workload {
         let connection = frontends.connect(0, &schema, RECOVERY_TIMEOUT).await.context("cannot connect")?;
         let clusters = schema::choose_clusters(&connection).await?;
         let first_alarm_id = connection.query_integer("SELECT mz_now()").await? / ALARM_INTERVAL_MS;
-        let constants = Constants { backlog_row_count, alarm_ids: first_alarm_id..first_alarm_id + ALARM_COUNT };
+        let constants = Constants {
+            backlog_row_count,
+            alarm_ids: first_alarm_id..first_alarm_id + ALARM_COUNT,
+            filler_rows_per_bucket: FILLER_ROWS_PER_BUCKET,
+        };
         let start_timestamp = schema::create_schema(&connection, &schema, &clusters, &constants).await?;
         let activities = list_activities();
         let recorder = Arc::new(Recorder {
@@ -85,6 +96,8 @@ impl Workload {
             started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
             has_bulk_feed: AtomicBool::new(true),
+            is_idle: AtomicBool::new(false),
+            exceeds_history_budget: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
             history: Mutex::new(History { constants, ..History::default() }),
             successes: Mutex::new(vec![Vec::new(); activities.len()]),
@@ -104,6 +117,17 @@ impl Workload {
     /// Makes the feed that writes megabytes write single rows instead.
     pub fn stop_bulk_writes(&self) {
         self.recorder.has_bulk_feed.store(false, Ordering::Relaxed);
+    }
+
+    /// Suspends or resumes the sessions that write or run DDL. Running operations finish.
+    pub fn set_idle(&self, is_idle: bool) {
+        self.recorder.is_idle.store(is_idle, Ordering::Relaxed);
+    }
+
+    /// Retains 8 s of the writes of megabytes, about 50 MiB. From then on a resume may fail with 72000.
+    pub async fn retain_bulk_history(&self) -> Result<(), Failure> {
+        self.recorder.exceeds_history_budget.store(true, Ordering::Relaxed);
+        self.connect(0, RECOVERY_TIMEOUT).await?.execute_sql("ALTER TABLE padding SET (RETAIN HISTORY FOR '8s')").await
     }
 
     /// Adds a violation that was observed outside the sessions.

@@ -18,6 +18,12 @@ async fn query_sorted_rows(connection: &Connection, sql: &str) -> Result<Vec<Row
     Ok(rows)
 }
 
+/// Sets the session's isolation `level`, and returns the mode of its reads.
+pub async fn set_isolation(connection: &Connection, level: &str) -> Result<ReadMode, Failure> {
+    connection.execute_sql(&format!("SET transaction_isolation = '{level}'")).await?;
+    Ok(if level == "strict serializable" { ReadMode::Strict } else { ReadMode::Stale })
+}
+
 /// Runs `query` in the open transaction and adds its result to `snapshot`.
 pub async fn extend_snapshot(connection: &Connection, snapshot: &mut Snapshot, query: Query) -> Result<(), Failure> {
     snapshot.results.push((query, query_sorted_rows(connection, &query.format_sql()).await?));
@@ -28,10 +34,10 @@ impl Session {
     fn choose_query(&mut self) -> Query {
         let relation = Relation::ALL[self.random.random_range(0..Relation::ALL.len())];
         let bucket = self.random.random_bool(0.8).then(|| self.random.random_range(0..BUCKET_COUNT));
-        Query { relation, bucket, id: None }
+        Query { bucket, ..Query::for_relation(relation) }
     }
 
-    fn record_snapshot(&self, snapshot: Snapshot) {
+    pub fn record_snapshot(&self, snapshot: Snapshot) {
         self.recorder.history.lock().snapshots.push(snapshot);
     }
 
@@ -83,8 +89,7 @@ impl Session {
         level: &str,
         pause: Duration,
     ) -> Result<(), Failure> {
-        let mode = if level == "strict serializable" { ReadMode::Strict } else { ReadMode::Stale };
-        connection.execute_sql(&format!("SET transaction_isolation = '{level}'")).await?;
+        let mode = set_isolation(connection, level).await?;
         if self.random.random_bool(0.3) {
             let relation = self.choose_query().relation;
             self.read_in_autocommit(connection, relation, relation.get_name(), mode).await?;
@@ -133,7 +138,7 @@ impl Session {
             let (_, mut results, timestamps, _) = result?;
             let [[timestamp]] = timestamps[..] else { return Err(Failure::from_malformed(timestamps)) };
             results.iter_mut().for_each(|rows| rows.sort_unstable());
-            let queries = relations.iter().map(|&relation| Query { relation, bucket: Some(bucket[0]), id: None });
+            let queries = relations.iter().map(|&relation| Query::for_bucket(relation, bucket[0]));
             self.record_snapshot(Snapshot {
                 span,
                 mode: ReadMode::Strict,

@@ -6,7 +6,8 @@ use super::connection::Connection;
 use super::reader::extend_snapshot;
 use crate::history::{Receipt, Snapshot};
 use crate::model::{
-    ALARM_INTERVAL_MS, ALARM_LENGTH, BUCKET_COUNT, Constants, PARTITION_COUNT, Query, Relation, Table, Timestamp,
+    ALARM_INTERVAL_MS, ALARM_LENGTH, BUCKET_COUNT, Constants, FILLER_VALUE, PARTITION_COUNT, Query, Relation, Table,
+    Timestamp,
 };
 
 const BACKLOG_BATCH_ROW_COUNT: i64 = 50_000;
@@ -25,7 +26,7 @@ pub async fn create_schema(
     clusters: &[String; 2],
     constants: &Constants,
 ) -> anyhow::Result<Timestamp> {
-    let &Constants { backlog_row_count, ref alarm_ids } = constants;
+    let &Constants { backlog_row_count, ref alarm_ids, filler_rows_per_bucket } = constants;
     let mut statements = vec![
         format!("CREATE SCHEMA {schema}"),
         "CREATE TABLE counter (id bigint PRIMARY KEY, value bigint)".into(),
@@ -49,7 +50,7 @@ pub async fn create_schema(
             Table::Partitioned => {
                 format!("PRIMARY KEY (bucket, id)) PARTITION BY HASH (bucket) PARTITIONS {PARTITION_COUNT}")
             }
-            Table::Unpartitioned | Table::Quiet => "PRIMARY KEY (bucket, id))".into(),
+            Table::Unpartitioned | Table::Quiet | Table::Large => "PRIMARY KEY (bucket, id))".into(),
         };
         let name = table.get_name();
         statements.extend([
@@ -58,6 +59,12 @@ pub async fn create_schema(
             format!("ALTER TABLE {name}_receipts SET (RETAIN HISTORY FOR '24h')"),
         ]);
     }
+    statements.push(format!(
+        "INSERT INTO large SELECT id % {BUCKET_COUNT}, -id, {FILLER_VALUE}, {FILLER_VALUE} \
+         FROM generate_series(1, {}) id \
+         ON CONFLICT (bucket, id) DO UPDATE SET version = excluded.version, amount = excluded.amount",
+        filler_rows_per_bucket * BUCKET_COUNT
+    ));
     for first_id in (0..backlog_row_count).step_by(BACKLOG_BATCH_ROW_COUNT as usize) {
         let last_id = (first_id + BACKLOG_BATCH_ROW_COUNT).min(backlog_row_count) - 1;
         statements.push(format!(

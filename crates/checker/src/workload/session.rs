@@ -28,6 +28,8 @@ pub enum Activity {
     Reader(&'static str),
     /// Pipelined transactions that look one bucket up in each of these relations.
     PipelineReader(&'static [Relation]),
+    /// Pipelined transactions at this isolation level, of the reads that a frontend's cache can answer.
+    CacheReader(&'static str),
     /// Read-only transactions that stay open for seconds.
     LongReader,
     /// `AS OF` reads on both sides of the since.
@@ -47,6 +49,15 @@ pub enum Activity {
     QuerySubscriber(Relation, usize),
     /// Creates, reads and drops views and indexes.
     SchemaChanger,
+    /// Replaces a view with another of the same name, after enough lookups for a frontend to cache it.
+    ViewReplacer,
+}
+
+impl Activity {
+    fn is_read_only(self) -> bool {
+        use Activity::*;
+        !matches!(self, Feed(..) | BulkFeed | Transactor | Incrementer | SchemaChanger | ViewReplacer)
+    }
 }
 
 /// Returns the first bucket of each partition, by the documented partitioning function.
@@ -89,6 +100,8 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
         Feed(Table::Quiet, 0),
     ];
     let others = readers.into_iter().chain(lag_tolerant).chain(subscribers).chain(others).chain([Transactor; 5]);
+    let levels = ["strict serializable", "strict serializable", "serializable", "serializable", "bounded staleness 5s"];
+    let others = others.chain(levels.map(CacheReader)).chain([ViewReplacer, Feed(Table::Large, 1)]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -149,10 +162,15 @@ impl Session {
     }
 
     async fn run_operation(&mut self, connection: &Connection, activity: Activity) -> Result<(), Failure> {
+        if !activity.is_read_only() && self.recorder.is_idle.load(Ordering::Relaxed) {
+            tokio::time::sleep(RETRY_DELAY).await;
+            return Ok(());
+        }
         match activity {
             Activity::ReadProbe(relations) => self.probe_relations(connection, relations).await,
             Activity::Reader(isolation) => self.read_snapshot(connection, isolation, Duration::ZERO).await,
             Activity::PipelineReader(relations) => self.read_pipelines(connection, relations).await,
+            Activity::CacheReader(isolation) => self.read_cacheable(connection, isolation).await,
             Activity::LongReader => {
                 let pause = Duration::from_millis(self.random.random_range(0..400));
                 self.read_snapshot(connection, "strict serializable", pause).await
@@ -180,6 +198,7 @@ impl Session {
                 self.subscribe_to(connection, relation, &query, fetch_limit).await
             }
             Activity::SchemaChanger => self.change_schema(connection).await,
+            Activity::ViewReplacer => self.replace_view(connection).await,
         }
     }
 

@@ -15,7 +15,7 @@ use crate::history::{Increment, Outcome, ReadMode, Snapshot, Transaction};
 use crate::model::{BUCKET_COUNT, Key, Query, Relation, Table};
 
 /// The number of ids in a bucket that transactions share, and that each feed owns.
-const ID_COUNT: i64 = 3;
+pub const ID_COUNT: i64 = 3;
 
 type Write = (Key, Option<i64>);
 
@@ -84,7 +84,7 @@ impl Session {
             key.bucket = list_feed_buckets().last().unwrap_or(0);
         }
         match self.random.random_range(0..5) {
-            0 => Query { relation: Relation::Totals, bucket: Some(key.bucket), id: None },
+            0 => Query::for_bucket(Relation::Totals, key.bucket),
             1 | 2 => Query { id: None, ..Query::for_key(key) },
             _ => Query::for_key(key),
         }
