@@ -82,7 +82,7 @@ struct SuiteOptions {
     /// Retain more history than the ingest workers' budget, so that they throttle writes and revoke holds.
     #[arg(long)]
     exceed_history_budget: bool,
-    /// The number of clusters that run at once. Each needs about two cores.
+    /// The number of clusters that run at once. Each needs about four cores.
     #[arg(long, default_value = "5")]
     parallel: NonZeroUsize,
 }

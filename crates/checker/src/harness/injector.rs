@@ -228,6 +228,7 @@ impl Injector<'_> {
         for index in 0..FRONTENDS.len() {
             self.workload.write_every_log(index).await.with_context(|| format!("frontend-{index} cannot write"))?;
         }
+        ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "writing every log took {:?}", started_at.elapsed());
         while !self.cluster.query_nodes(0, LEADERS_SQL).await.is_ok_and(|leaders| !leaders.contains(&self.node)) {
             ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "{} still leads a log", get_node_name(self.node));
             sleep(Duration::from_millis(50)).await;

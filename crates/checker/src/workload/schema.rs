@@ -53,8 +53,15 @@ pub async fn create_schema(
             Table::Unpartitioned | Table::Quiet | Table::Large => "PRIMARY KEY (bucket, id))".into(),
         };
         let name = table.get_name();
+        if table == Table::Unpartitioned {
+            // Every lookup of a table with an added default carries a plan, which takes another path in the cache.
+            statements.push(format!("CREATE TABLE {name} (bucket bigint, id bigint, version bigint, {key}"));
+            statements.push(format!("ALTER TABLE {name} ADD COLUMN amount bigint DEFAULT 1"));
+        } else {
+            statements
+                .push(format!("CREATE TABLE {name} (bucket bigint, id bigint, version bigint, amount bigint, {key}"));
+        }
         statements.extend([
-            format!("CREATE TABLE {name} (bucket bigint, id bigint, version bigint, amount bigint, {key}"),
             format!("CREATE TABLE {name}_receipts (bucket bigint, id bigint, filler bigint, {key}"),
             format!("ALTER TABLE {name}_receipts SET (RETAIN HISTORY FOR '24h')"),
         ]);

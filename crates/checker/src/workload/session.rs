@@ -138,7 +138,7 @@ impl Session {
         while !self.recorder.is_stopping() {
             match self.connect_frontend(self.frontend_index).await {
                 Ok(connection) => self.use_connection(&connection, activity).await,
-                Err(failure) => self.handle_failure(failure).await,
+                Err(failure) => self.handle_failure(failure, activity).await,
             }
             self.frontend_index += 1;
         }
@@ -154,7 +154,7 @@ impl Session {
             self.operation_count += 1;
             if let Err(failure) = self.run_operation(connection, activity).await {
                 let is_conflict = failure.code == "40001";
-                self.handle_failure(failure).await;
+                self.handle_failure(failure, activity).await;
                 self.should_reconnect |= !is_conflict || connection.execute_sql("ROLLBACK").await.is_err();
             }
             tokio::time::sleep(Duration::from_millis(self.random.random_range(0..4))).await;
@@ -206,7 +206,7 @@ impl Session {
         tokio::time::sleep(Duration::from_millis(self.random.random_range(0..1000))).await;
     }
 
-    async fn handle_failure(&self, failure: Failure) {
+    async fn handle_failure(&self, failure: Failure, activity: Activity) {
         // Connection, rollback, resource, operator and I/O classes, and compaction.
         let is_documented = ["08", "40", "53", "57", "58", "72000", Failure::NO_RESPONSE]
             .iter()
@@ -216,7 +216,11 @@ impl Session {
         } else if !is_documented {
             self.report_violation(Promise::Availability, format!("undocumented error {failure}"));
         }
-        let Failure { code, message } = failure;
+        let Failure { mut code, message } = failure;
+        // Only `AS OF` reads ask for compacted times. For any other session this error shows a lost hold.
+        if code == "72000" && !matches!(activity, Activity::HistoricalReader) {
+            code = format!("72000 in {activity:?}");
+        }
         self.recorder.history.lock().errors.entry(code).or_insert((0, message)).0 += 1;
         tokio::time::sleep(RETRY_DELAY).await;
     }
