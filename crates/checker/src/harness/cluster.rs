@@ -52,6 +52,7 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all nodes, with their data and logs under `directory`, and waits until they are up.
     pub async fn start(options: &RunOptions, directory: &Path) -> anyhow::Result<Self> {
+        ensure!(options.binary.is_file(), "the executable {} does not exist", options.binary.display());
         let cluster = Self {
             options: options.clone(),
             directory: directory.into(),
@@ -113,22 +114,17 @@ impl Cluster {
     }
 
     fn spawn_process(&self, node: usize, should_initialize: bool) -> anyhow::Result<()> {
-        let mut command = Command::new(&self.options.binary);
+        // SAFETY: ignoring a signal has no preconditions. The node inherits it, so a full disk gives it errors.
+        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+        // In the caller's process group, a paused node would get SIGHUP when the shell exits. Both wrappers keep the
+        // process id. A `pre_exec` hook would need `fork`, which stalls all sessions while it maps a large history.
+        let mut command = Command::new("setsid");
+        command.args(["setpriv", "--pdeathsig=KILL", "--"]).arg(&self.options.binary);
         command.arg("node").args(self.list_arguments(node)).args(should_initialize.then_some("--initialize"));
         command.envs(self.options.planted_bug.map(|name| ("TIDEMARK_PLANTED_BUG", name)));
-        // SAFETY: these calls are async-signal-safe.
-        unsafe {
-            command.pre_exec(|| {
-                // In the caller's process group, a paused node would get SIGHUP when the shell exits.
-                libc::setsid();
-                libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
-                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
-                Ok(())
-            })
-        };
         let child =
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn();
-        let mut child = child.with_context(|| format!("cannot start {}", self.options.binary.display()))?;
+        let mut child = child.context("cannot start setsid, which is part of util-linux")?;
         // Through a pipe, the log is exempt from the node's file size limit.
         let mut output = child.stderr.take().context("the node has no stderr")?;
         let log = std::fs::File::options().create(true).append(true).open(self.get_log_path(node))?;

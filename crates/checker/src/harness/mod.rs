@@ -1,4 +1,4 @@
-//! Runs the workload on real processes while it injects faults. It requires Linux.
+//! Runs the workload on real processes while it injects faults. It requires Linux and util-linux.
 //!
 //! A seed fixes the schedule and the sessions' choices, but not the timing of the processes.
 
