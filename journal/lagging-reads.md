@@ -81,3 +81,31 @@ collections once its statement has waited for a while.
 
 Wrong guess: the pins were first blamed on stale reads that choose the since of another input. A change to
 `select_timestamp` was built before it turned out that the frontend already moves such a read to the read timestamp.
+
+## Why an expensive view slowed everyone
+
+The cause was not the view. A profile by thread showed the workers' scan threads in `Selection::matches_row`, for about two cores: stale reads had begun after the index's since
+had passed their timestamp, so each of their 29 lookups undid the changelog in between and decoded every key in it. The extra cores saturated the machine in the second with
+twice the write rate.
+
+| Change | Compute cores above the run without lag |
+|---|---|
+| `read` holds, so that stale reads stay at the lagging time past 10 s (55113ac) | 4.5 to 5.1 |
+| A hash per changed key, built by the first lookup that undoes a batch (72ffa8f) | 1.8 to 2.0 |
+| Shortcuts into version chains (bfd8c22) | 1.9 to 2.0, in runs that lag by 23 s instead of 15 s |
+
+One of those cores is the view itself. The shortcuts lowered the stale p99 from 13.0 to 15.4 ms to 10.9 to 14.7 ms, in runs that were not alternated.
+
+Options that were not built: a second copy of each input that follows the lagging time, which needs a copy per lagging view and is too large for big inputs; and skip
+pointers in the undo log, which cost every write 8 bytes per row for a rare read.
+
+## Parked statements and their holds
+
+Snapshot holds scoped to collections would put 30 lists of 1,000 timestamps into every compaction command. Keeping all versions whenever snapshots are dense would cost about 2.6 GB
+on `host`. A range hold per collection is one number, and the changelog exists anyway. It is renewed instead of counted, so 4,000 statements need no registry. With a worker paused
+throughout, the other dashboards' p99 no longer rises after the sixth second: 3 ms throughout, where c3abb49 goes from 5 to 8 to 11 ms.
+
+A `serializable` read now takes a cached copy's upper as its view's upper, if that is less than 150 ms old. Before, each pause cost stale reads the 20 ms hedge delay until the summary
+reported it. Their p99 with 5 s pauses went from 10.9 ms in one quiet run to 6.2 to 8.2 ms.
+
+`docs/benchmarks.md` has the alternated runs. What remains beside an expensive view is 1.4 to 1.6x, from 3.4 more cores on a machine that is nearly full at peak.

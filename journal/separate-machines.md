@@ -41,6 +41,29 @@ reads/s of the 25,000.
 In these runs a log whose leader was slow but alive kept that leader, and its writers fell behind. `slow-leaders.md` has
 the remedy, which has not been run on separate machines.
 
+## Second attempt: 75 machines
+
+Four driver machines had carried all client packets through their own tunnels, which explains part of the 165 ms of `SELECT 1`. This time each of 12 frontends had its
+driver on the same machine, and an ICMP probe measured the bare round trip to a majority of the coordinators. One run of 7 to 24 s each, at full load unless stated.
+
+| Configuration | Dashboard p50, p99 (ms) | Echo p99 (ms), by frontend |
+|---|---|---|
+| All views cached | 9.8, 107 | |
+| The same with three cache threads | 10, 143 | 6 to 33 |
+| The same at 200,000 changes/s | 5.7, 38 | 5 to 19 |
+| No cache | 19, 59 | 7 to 14 |
+| Selective cache, one session thread, one frontend with 2 of its 8 cores withheld | 33, 7,569 | 6 to 59 |
+| The same with each driver on the next frontend's machine | 77, 19,137; 20,300 reads/s | 9 to 56 |
+| Selective cache, two session threads, two machines replaced | 26, 69 | 6 to 22 |
+| The same for 10 minutes | 27, 125 | 9 to 18 |
+
+I expected the cache to reach the target, because it leaves one round trip. Even then the median was twice the echo's or more, since a caller waits for a round to start and some rounds
+need a write-back, and applying 2 MB per tick made `SELECT 1` itself take 18 to 27 ms at p99. The probe settles the question for this network: the one round trip that strictness
+needs is already at or above 10 ms at p99.
+
+With a 20 ms tick, the driver's 10 ms sampling window can fall between the timestamps for a whole run. The report then fails with "no read completed at a sampled timestamp", as it did for
+the three short runs with a selective cache, whose answers are therefore not recomputed. An interval of 5,010 ms shifts the window.
+
 ## 1,800 nodes: a handshake storm
 
 When 1,684 workers started within 20 s, the coordinator leader went to 100 % of its one thread and stayed there, and lost
