@@ -40,3 +40,52 @@ A passing run says nothing about paths that it never takes, so the nodes' log me
   loads, 36 membership changes and 2 rebuilds of a view from a newer snapshot.
 - Every table changed at every cut, so a strict read of a lagging but unchanged view was right trivially or never
   taken. A table with about two writes per second, and a temporal filter, were added for that path.
+
+## Covering the cache and the other read shortcuts
+
+The workload had no key range, no top-k read, no idle period, and no changing input above the 30,000 rows and 2 MiB at
+which snapshots are shared and parallel. Sessions and a fault were added for each. The cache's metric has no label for
+the kind of read, so a temporary build of `bfd8c22` counted each path, in 60 faults:
+
+| Path | Count |
+|---|---|
+| Hits of lookups, ranges and top-k | At least 4,000 of each on each relation; the temporal view's key allows no range on `bucket` |
+| Admissions, evictions, drops of a cached view | 406, 55, 259 |
+| `serializable` selections that a cached upper lowered; range holds of stale reads | 500; 200 |
+| Oracle rounds to a majority only | 34,870 of 187,820 |
+| Shortcuts into version chains; idle cuts; shared scans | 31,110; 170; 29 |
+| Parallel snapshots | 0 |
+
+The last row was a wrong guess about row sizes: 170,000 projected rows of small integers stay below 2 MiB. With values of
+2^40, 13 faults gave 3 parallel snapshots. The cache metric alone would have hidden this, as it would a kind of read that
+is never cached.
+
+The same build had seven mutations, each run once for 13 faults:
+
+| Mutation | Violations | Detected as |
+|---|--:|---|
+| A lookup reads the copy's latest time if the copy is behind | 32 | Wrong results, commits whose reads had changed |
+| The same for ranges | 32 | Wrong results |
+| The same for top-k | 30 | Wrong results |
+| A copy's upper is 2 ms ahead | 7 | Wrong results |
+| A copy loses one advance in 500 | 11,328 | Wrong results, XX000 |
+| Selection ignores the session floor | 62 | A session's timestamp decreases |
+| A shortcut is used for a later timestamp | 713 | Only XX000 and lost availability |
+
+## The harness measured its own fork
+
+`gaps` missed the coordinators' 50 ms only for kills, and the kill of a compute worker stalled table reads and all writers
+alike. The harness started nodes with a `pre_exec` hook, which makes the standard library use `fork`. The checker held
+1.2 GiB of history halfway through the run, and a fork of 0.5 to 2 GiB took 24 to 74 ms in a separate test. Nodes now
+start through `setsid` and `setpriv`, which allows `posix_spawn`.
+
+| Longest gap of table reads under a kill, in ms | `fork` | `posix_spawn` |
+|---|--:|--:|
+| Coordinator leader | 119 | 14 |
+| Coordinator follower | 179 | 69 |
+| Ingest worker | 129 | 84 |
+| Compute worker, RF 2 | 207 | 28 |
+| Compute worker, RF 1 | 238 | 20 |
+| Coordinator leader and follower, without bulk writes | 118, 79 | 12, 15 |
+
+Each column is one run with three repetitions. The second ran only the kills, so its history was a quarter of the size.
