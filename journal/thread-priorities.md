@@ -33,6 +33,12 @@ The driver generated batches and parsed 400 streams on the runtime of its reader
 short slices. With the servers of c3abb49, the new driver measures a dashboard p99 of 5.1 ms in two quiet runs, where the old one measured 5.6 to 6.4 ms on another day. Comparisons
 therefore run both builds under one driver.
 
+## Hydration
+
+Beside a loop of `CREATE` and `DROP` of a large view, the dashboards' p99 is also raised outside the second with twice the writes. One profile had the session threads at
+3.4 cores against 2.75 in an earlier undisturbed one, with 0.16 cores in the binder and the optimizer themselves and 0.13 more in the allocator: any DDL invalidates every plan, and a 30-way join
+is compiled again on the session thread, in front of other sessions. Not tried yet: compiling on another thread, or keeping a plan whose dependencies, indexes and privileges are unchanged.
+
 ## Reconnect storms
 
 A session's first request and its closing now stay off the session threads, and the driver keeps its prepared messages. The storm's p99 went from 34 ms in one earlier run to 23 ms
