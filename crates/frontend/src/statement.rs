@@ -1,11 +1,12 @@
 //! Parsed and compiled statements, which all sessions share.
 //!
-//! A [`Compiled`] statement is valid for exactly one catalog and one bind context, and every
-//! execution checks both. A cached plan therefore never outlives a schema change or a `REVOKE`.
+//! A [`Compiled`] statement is valid for one bind context, and for the catalogs in which its [`Footprint`] is unchanged.
+//! Every execution checks both, so a plan never outlives a schema change or a `REVOKE` that affects it.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
+use arc_swap::ArcSwapWeak;
 use parking_lot::Mutex;
 use tidemark_expr::ScalarExpr;
 use tidemark_query::{PreparedMutation, PreparedQuery};
@@ -13,7 +14,7 @@ use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult};
 use tidemark_sql::plan::{
     CopyFromPlan, CopyOptions, DdlPlan, Effect, ExplainPlan, SelectPlan, SessionCommand, SubscribePlan,
 };
-use tidemark_sql::{BindContext, BoundStatement, Catalog, CatalogOp, ItemKind, Plan, Statement};
+use tidemark_sql::{BindContext, BoundStatement, Catalog, CatalogOp, Footprint, ItemKind, Plan, Statement};
 
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
@@ -111,7 +112,13 @@ impl Parsed {
         // DDL is rarely repeated, and its plan can depend on the time or on a random salt.
         if !matches!(compiled.action, Action::Ddl(_)) {
             let mut variants = self.variants.lock();
-            variants.retain(|variant| variant.compiled.catalog.strong_count() > 0);
+            let is_replaced = |variant: &Variant| {
+                let Compiled { catalog, context: bound_context, .. } = &*variant.compiled;
+                variant.parameter_hints == parameter_hints
+                    && bound_context == context
+                    && catalog.load().strong_count() == 0
+            };
+            variants.retain(|variant| !is_replaced(variant));
             variants.truncate(MAX_VARIANT_COUNT - 1);
             variants.insert(0, Variant { parameter_hints: parameter_hints.to_vec(), compiled: compiled.clone() });
         }
@@ -131,8 +138,10 @@ pub struct Compiled {
     pub dependencies: BTreeSet<CollectionId>,
     /// The text for `pg_stat_activity`.
     pub activity_text: Arc<str>,
-    /// Compared by address, because uncommitted DDL creates catalogs whose version numbers collide.
-    catalog: Weak<Catalog>,
+    /// The catalog for which the plan was last found valid. It is compared by address, because uncommitted DDL creates
+    /// catalogs whose version numbers collide.
+    catalog: ArcSwapWeak<Catalog>,
+    footprint: Option<Footprint>,
     context: Arc<BindContext>,
 }
 
@@ -145,14 +154,25 @@ impl Compiled {
             columns: None,
             dependencies: BTreeSet::new(),
             activity_text: Arc::default(),
-            catalog: Weak::new(),
+            catalog: ArcSwapWeak::new(Weak::new()),
+            footprint: None,
             context: Arc::default(),
         }
     }
 
-    /// Returns whether the plan was made for `catalog` and `context`.
+    /// Returns whether the plan is the one that `catalog` and `context` would give.
     pub fn is_valid(&self, catalog: &Arc<Catalog>, context: &Arc<BindContext>) -> bool {
-        std::ptr::eq(self.catalog.as_ptr(), Arc::as_ptr(catalog)) && self.context == *context
+        if self.context != *context {
+            return false;
+        }
+        if std::ptr::eq(self.catalog.load().as_ptr(), Arc::as_ptr(catalog)) {
+            return true;
+        }
+        let is_unchanged = self.footprint.as_ref().is_some_and(|footprint| footprint.is_unchanged(catalog, context));
+        if is_unchanged {
+            self.catalog.store(Arc::downgrade(catalog));
+        }
+        is_unchanged
     }
 
     /// Returns the command if the statement concerns only the session.
@@ -267,7 +287,8 @@ impl Compiler<'_> {
             columns: bound.columns.map(Arc::from),
             dependencies: bound.dependencies,
             activity_text: activity_text.into(),
-            catalog: Arc::downgrade(self.catalog),
+            catalog: ArcSwapWeak::new(Arc::downgrade(self.catalog)),
+            footprint: bound.footprint,
             context: self.context.clone(),
         }))
     }

@@ -11,7 +11,7 @@ use crate::executor::{LoweringMode, Program, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
 use crate::optimize;
 
-/// An optimized and lowered query. It is valid for the catalog version that it was prepared with.
+/// An optimized and lowered query. It is valid while the collections that it reads and their indexes do not change.
 #[derive(Debug)]
 pub struct PreparedQuery {
     plan: RelationExpr,

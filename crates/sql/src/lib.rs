@@ -24,7 +24,7 @@ mod parser;
 pub mod plan;
 mod system;
 
-pub use binder::bind;
+pub use binder::{Footprint, bind};
 pub use catalog::{Catalog, CatalogOp, Item, ItemKind};
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};

@@ -9,7 +9,7 @@ use tidemark_repr::{CollectionId, Column, ScalarType, TimeZone};
 use crate::Statement;
 use crate::catalog::{CatalogOp, DEFAULT_ROLE, DEFAULT_SCHEMA, Item};
 
-/// The session state that binding depends on. A cached plan is valid for one context and one catalog version.
+/// The session state that binding depends on. A cached plan is valid for one context only.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct BindContext {
     /// The role whose privileges the binder checks.
@@ -20,6 +20,13 @@ pub struct BindContext {
     pub cluster: Option<String>,
     /// The zone in which `timestamptz` values are converted. A view keeps the zone of its creation.
     pub time_zone: TimeZone,
+}
+
+impl BindContext {
+    /// Returns the names of the search path, whether or not their schemas exist.
+    pub(crate) fn list_schema_names(&self) -> impl Iterator<Item = &str> {
+        self.search_path.iter().map(|name| if name == "$user" { &self.user } else { name }.as_str())
+    }
 }
 
 impl Default for BindContext {
@@ -45,6 +52,8 @@ pub struct BoundStatement {
     pub columns: Option<Vec<Column>>,
     /// The items that the statement names directly.
     pub dependencies: BTreeSet<CollectionId>,
+    /// The part of the catalog that the plan depends on, or `None` if that may be all of it.
+    pub footprint: Option<crate::Footprint>,
 }
 
 /// What a statement does.

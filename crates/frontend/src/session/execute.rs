@@ -143,7 +143,7 @@ impl Session {
     ) -> SqlResult<()> {
         let rows = self.open_rows(prepared, parameters).await?;
         let cursor = Portal {
-            prepared: Arc::new(Prepared { parsed: None, compiled: source.clone() }),
+            prepared: Prepared::new(None, source.clone()),
             parameters: Row::EMPTY,
             formats: Formats::default(),
             state: PortalState::Running(rows),

@@ -25,7 +25,7 @@ impl Session {
         let parameter_hints = oids.map(convert_type_oid).collect::<SqlResult<Vec<_>>>()?;
         self.check_statement_size(text)?;
         let prepared = match &*self.frontend.statements.parse_script(text)? {
-            [] => Arc::new(Prepared { parsed: None, compiled: Arc::new(Compiled::new_empty()) }),
+            [] => Prepared::new(None, Arc::new(Compiled::new_empty())),
             [parsed] => self.prepare_statement(parsed, &parameter_hints).await?,
             _ => {
                 let message = "cannot insert multiple commands into a prepared statement";

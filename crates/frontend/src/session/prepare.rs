@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 use tidemark_sql::Catalog;
 use tidemark_sql::plan::SessionCommand;
@@ -18,6 +19,15 @@ pub struct Prepared {
     /// `None` for an empty SQL string and for a cursor, which are never compiled again.
     pub parsed: Option<Arc<Parsed>>,
     pub compiled: Arc<Compiled>,
+    /// The latest plan, once `compiled` has been found invalid.
+    replacement: Mutex<Option<Arc<Compiled>>>,
+}
+
+impl Prepared {
+    /// Pairs `parsed` with its first plan.
+    pub fn new(parsed: Option<Arc<Parsed>>, compiled: Arc<Compiled>) -> Arc<Self> {
+        Arc::new(Self { parsed, compiled, replacement: Mutex::default() })
+    }
 }
 
 /// The prepared statements of a session. The unnamed statement has the empty name.
@@ -89,7 +99,7 @@ impl Session {
                 }
             }
         };
-        Ok(Arc::new(Prepared { parsed: Some(parsed.clone()), compiled }))
+        Ok(Prepared::new(Some(parsed.clone()), compiled))
     }
 
     /// Returns the plan of `prepared` for `catalog`, or `None` if its own plan is still valid.
@@ -99,15 +109,19 @@ impl Session {
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Option<Arc<Compiled>>> {
         let (original, context) = (&prepared.compiled, &self.settings.bind_context);
-        let Some(parsed) = prepared.parsed.as_ref().filter(|_| !original.is_valid(catalog, context)) else {
-            return Ok(None);
-        };
+        let Some(parsed) = &prepared.parsed else { return Ok(None) };
+        let mut replacement = prepared.replacement.lock();
+        if replacement.as_ref().unwrap_or(original).is_valid(catalog, context) {
+            return Ok(replacement.clone());
+        }
         let hints: smallvec::SmallVec<[_; 8]> = original.parameter_types.iter().copied().map(Some).collect();
         let compiled = parsed.compile(catalog, context, &hints)?;
         if !list_column_types(&compiled).eq(list_column_types(original)) {
             let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
             return Err(error.with_hint("Prepare the statement again."));
         }
+        // The plan of DDL can depend on the time or on a random salt.
+        *replacement = Some(compiled.clone()).filter(|compiled| !matches!(compiled.action, Action::Ddl(_)));
         Ok(Some(compiled))
     }
 

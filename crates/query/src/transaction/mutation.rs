@@ -26,7 +26,7 @@ use crate::{PreparedQuery, ReadSource, StatementContext};
 /// The number of rows that a statement processes before it lets other tasks run.
 pub(super) const ROWS_PER_YIELD: usize = 2048;
 
-/// A planned `INSERT`, `UPDATE` or `DELETE`. It is valid for the catalog version that it was prepared with.
+/// A planned `INSERT`, `UPDATE` or `DELETE`. It is valid while its table and its query are unchanged.
 #[derive(Debug)]
 pub struct PreparedMutation {
     table: Arc<Item>,

@@ -8,7 +8,7 @@ pub(crate) use query::*;
 pub(crate) use statement::*;
 
 /// A possibly schema-qualified name.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ObjectName {
     pub schema: Option<String>,
     pub name: String,

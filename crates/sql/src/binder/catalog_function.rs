@@ -4,7 +4,7 @@
 use tidemark_expr::{CastContext, Function, ScalarExpr};
 use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState};
 
-use super::names::Relation;
+use super::footprint::Relation;
 use super::scope::{Frame, Scope};
 use super::{Binder, Typed};
 use crate::ast::{FunctionCall, ObjectName, Query};
@@ -226,7 +226,7 @@ impl Binder<'_> {
         let name = parse_object_name(text)?;
         match target {
             RegClass => self.resolve_relation_oid(&name),
-            RegNamespace => find_schema_oid(self.catalog, &name.name).ok_or_else(|| {
+            RegNamespace => find_schema_oid(self.catalog.read_all(), &name.name).ok_or_else(|| {
                 SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
             }),
             _ => find_procedure_oid(&name.name).ok_or_else(|| {

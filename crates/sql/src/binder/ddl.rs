@@ -109,7 +109,7 @@ impl Binder<'_> {
                 self.check_superuser("alter a cluster")?;
                 Ok(CatalogOp::AlterCluster { id: self.resolve_cluster(name)?.id, replication_factor }.into())
             }
-            Ddl::AlterItem { name, if_exists: true, .. } if self.find_relation(name).is_none() => {
+            Ddl::AlterItem { name, if_exists: true, .. } if self.catalog.find_relation(name).is_none() => {
                 Ok(Changes::new_skipped(format_args!("relation \"{name}\" does not exist")))
             }
             Ddl::AlterItem { item_type, name, actions, .. } => self.bind_alter_item(*item_type, name, actions),
@@ -134,7 +134,7 @@ impl Binder<'_> {
 
     /// Returns the operation that creates an item with the dependencies that were bound so far.
     pub(super) fn build_create_item(&self, name: QualifiedName, kind: ItemKind, if_not_exists: bool) -> Changes {
-        if if_not_exists && self.catalog.find_item(&name.schema, &name.item).is_some() {
+        if if_not_exists && self.catalog.read_all().find_item(&name.schema, &name.item).is_some() {
             return Changes::new_skipped(format_args!("relation \"{}\" already exists", name.item));
         }
         Changes::from(CatalogOp::CreateItem {
@@ -164,7 +164,7 @@ impl Binder<'_> {
         self.check_item_ownership(item)?;
         self.dependencies.insert(item.id);
         let schema = item.name.schema.clone();
-        let is_used = |name: &str| self.catalog.find_item(&schema, name).is_some();
+        let is_used = |name: &str| self.catalog.read_all().find_item(&schema, name).is_some();
         let name = name.map_or_else(
             || generate_name(&format!("{}_{}", item.name.item, columns.join("_")), "idx", is_used),
             str::to_owned,

@@ -5,8 +5,8 @@ use std::ops::Range;
 use tidemark_expr::{JoinKind, RelationExpr, ScalarExpr, is_table_function};
 use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 
+use super::footprint::Relation;
 use super::function::refuse_aggregate_clauses;
-use super::names::Relation;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, ScopeRelation, Step, attach_steps, find_column, list_ids};
 use super::{Binder, ColumnFacts, count_plan_nodes};
 use crate::ast::{Alias, Expr, FunctionCall, Join, JoinCondition, JoinOperator, ObjectName, Query, TableRef};
@@ -77,7 +77,7 @@ impl Binder<'_> {
             Some(instance) => instance,
             None => match self.resolve_relation_name(&name)? {
                 Relation::Item(item) => {
-                    self.check_item_privilege(item, Privilege::Select)?;
+                    self.catalog.check_item_privilege(item, Privilege::Select)?;
                     return self.bind_item(item, alias);
                 }
                 Relation::System(relation) => {

@@ -1,7 +1,7 @@
 //! Name resolution, type checking and privilege checks, by PostgreSQL's rules.
 //!
 //! The binder builds a [`Node`](crate::logical::Node) and lowers it to a positional plan. Its result depends only
-//! on the statement, the catalog version, the [`BindContext`] and the parameter hints, so it can be cached.
+//! on the statement, the catalog, the [`BindContext`] and the parameter hints, so it can be cached.
 
 mod aggregate;
 mod catalog_function;
@@ -9,6 +9,7 @@ mod comparison;
 mod copy;
 mod ddl;
 mod expression;
+mod footprint;
 mod from;
 mod function;
 mod grouping;
@@ -29,6 +30,8 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use footprint::CatalogReader;
+pub use footprint::Footprint;
 use scope::{Frame, ScopeColumn};
 use size::{check_expression_height, check_plan_size, count_nodes, count_plan_nodes};
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
@@ -48,7 +51,7 @@ pub fn bind(
     parameter_hints: &[Option<ScalarType>],
 ) -> SqlResult<BoundStatement> {
     let mut binder = Binder {
-        catalog,
+        catalog: CatalogReader::new(catalog, context),
         context,
         statement_text: &statement.text,
         parameter_types: parameter_hints.iter().map(|hint| hint.unwrap_or(ScalarType::Unknown)).collect(),
@@ -96,7 +99,7 @@ struct ColumnFacts {
 }
 
 struct Binder<'a> {
-    catalog: &'a Catalog,
+    catalog: CatalogReader<'a>,
     context: &'a BindContext,
     statement_text: &'a str,
     /// `Unknown` until a use decides the type.

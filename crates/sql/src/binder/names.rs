@@ -5,16 +5,9 @@ use std::sync::Arc;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
+use super::footprint::Relation;
 use crate::ast::ObjectName;
 use crate::catalog::{Cluster, Item, ItemType, Privilege, QualifiedName, SYSTEM_SCHEMAS};
-use crate::system::{SystemRelation, find_system_relation};
-
-/// What a relation name refers to.
-#[derive(Clone, Copy)]
-pub(super) enum Relation<'a> {
-    Item(&'a Arc<Item>),
-    System(&'static SystemRelation),
-}
 
 pub(super) fn build_permission_error(message: String) -> SqlError {
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
@@ -27,29 +20,19 @@ pub(super) fn build_undefined_relation_error(name: &ObjectName) -> SqlError {
 impl<'a> Binder<'a> {
     /// Returns the schemas of the search path that exist.
     pub(super) fn list_search_path(&self) -> impl Iterator<Item = &'a str> + use<'a> {
-        let (catalog, context) = (self.catalog, self.context);
-        let names = context.search_path.iter().map(|name| if name == "$user" { &context.user } else { name });
-        names.map(String::as_str).filter(|name| catalog.get_schema(name).is_some() || SYSTEM_SCHEMAS.contains(name))
-    }
-
-    pub(super) fn find_relation(&self, name: &ObjectName) -> Option<Relation<'a>> {
-        let find_in = |schema: &str| match self.catalog.find_item(schema, &name.name) {
-            Some(item) => Some(Relation::Item(item)),
-            None => find_system_relation(schema, &name.name).map(Relation::System),
-        };
-        match &name.schema {
-            Some(schema) => find_in(schema),
-            None => std::iter::once("pg_catalog").chain(self.list_search_path()).find_map(find_in),
-        }
+        let catalog = self.catalog.read_all();
+        self.context
+            .list_schema_names()
+            .filter(|name| catalog.get_schema(name).is_some() || SYSTEM_SCHEMAS.contains(name))
     }
 
     pub(super) fn resolve_relation_name(&self, name: &ObjectName) -> SqlResult<Relation<'a>> {
-        self.find_relation(name).ok_or_else(|| build_undefined_relation_error(name))
+        self.catalog.find_relation(name).ok_or_else(|| build_undefined_relation_error(name))
     }
 
     /// Returns the item `name`, if it exists. A system relation is an error.
     pub(super) fn find_item(&self, name: &ObjectName) -> SqlResult<Option<&'a Arc<Item>>> {
-        match self.find_relation(name) {
+        match self.catalog.find_relation(name) {
             Some(Relation::Item(item)) => Ok(Some(item)),
             Some(Relation::System(_)) => {
                 Err(build_permission_error(format!("permission denied: \"{name}\" is a system catalog")))
@@ -79,7 +62,7 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn resolve_cluster(&self, name: &str) -> SqlResult<&'a Cluster> {
-        let cluster = self.catalog.find_cluster(name);
+        let cluster = self.catalog.read_all().find_cluster(name);
         cluster.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, format!("cluster \"{name}\" does not exist")))
     }
 
@@ -93,15 +76,11 @@ impl<'a> Binder<'a> {
     }
 
     fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
-        self.catalog.check_schema_privilege(&self.context.user, name, privilege)
-    }
-
-    pub(super) fn check_item_privilege(&self, item: &Item, privilege: Privilege) -> SqlResult<()> {
-        self.catalog.check_item_privilege(&self.context.user, item, privilege)
+        self.catalog.read_all().check_schema_privilege(&self.context.user, name, privilege)
     }
 
     pub(super) fn check_item_ownership(&self, item: &Item) -> SqlResult<()> {
-        if !self.catalog.has_ownership(&self.context.user, &item.owner) {
+        if !self.catalog.read_all().has_ownership(&self.context.user, &item.owner) {
             return Err(build_permission_error(format!(
                 "must be owner of {} {}",
                 item.kind.get_type(),
@@ -112,14 +91,18 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn check_schema_ownership(&self, name: &str) -> SqlResult<()> {
-        if !self.catalog.has_ownership(&self.context.user, &self.catalog.require_schema(name)?.owner) {
+        if !self
+            .catalog
+            .read_all()
+            .has_ownership(&self.context.user, &self.catalog.read_all().require_schema(name)?.owner)
+        {
             return Err(build_permission_error(format!("must be owner of schema {name}")));
         }
         Ok(())
     }
 
     pub(super) fn check_superuser(&self, action: &str) -> SqlResult<()> {
-        if !self.catalog.is_superuser(&self.context.user) {
+        if !self.catalog.read_all().is_superuser(&self.context.user) {
             return Err(build_permission_error(format!("must be superuser to {action}")));
         }
         Ok(())

@@ -39,7 +39,7 @@ impl Binder<'_> {
 
     pub(super) fn bind_drop_role(&self, name: &str) -> SqlResult<CatalogOp> {
         self.check_superuser("drop a role")?;
-        self.catalog.require_role(name)?;
+        self.catalog.read_all().require_role(name)?;
         if name == self.context.user {
             return Err(SqlError::new(SqlState(*b"55006"), "current user cannot be dropped"));
         }
@@ -97,9 +97,10 @@ impl Binder<'_> {
                 .map(|name| self.check_schema_ownership(name).map(|()| GrantTarget::Schema(name.clone())))
                 .collect(),
             GrantObjects::AllRelationsInSchemas(names) => {
-                names.iter().try_for_each(|name| self.catalog.require_schema(name).map(drop))?;
+                names.iter().try_for_each(|name| self.catalog.read_all().require_schema(name).map(drop))?;
                 let items = self
                     .catalog
+                    .read_all()
                     .list_items()
                     .filter(|item| item.as_index().is_none() && names.contains(&item.name.schema));
                 items.map(|item| to_target(item)).collect()

@@ -77,7 +77,10 @@ impl Binder<'_> {
     pub(super) fn bind_statement(&mut self, statement: &StatementKind) -> SqlResult<BoundStatement> {
         let (plan, columns) = self.bind_plan(statement)?;
         let parameter_types = self.parameter_types.iter().copied().map(to_stored_type).collect();
-        Ok(BoundStatement { plan, parameter_types, columns, dependencies: self.dependencies.clone() })
+        // Planning these reads items that the statement does not name.
+        let footprint =
+            if matches!(plan, Plan::Ddl(_) | Plan::Explain(_)) { None } else { self.catalog.build_footprint() };
+        Ok(BoundStatement { plan, parameter_types, columns, dependencies: self.dependencies.clone(), footprint })
     }
 
     fn bind_plan(&mut self, statement: &StatementKind) -> SqlResult<Described> {
@@ -224,7 +227,7 @@ impl Binder<'_> {
 
     fn bind_explain_view(&mut self, name: &ObjectName) -> SqlResult<ExplainPlan> {
         let item = self.resolve_typed_item(name, ItemType::MaterializedView)?;
-        self.check_item_privilege(item, Privilege::Select)?;
+        self.catalog.check_item_privilege(item, Privilege::Select)?;
         self.dependencies.insert(item.id);
         let plan = item.as_materialized_view().map_or_else(|| item.build_get(), |view| view.plan.clone());
         Ok(ExplainPlan::Dataflow(plan))
@@ -232,7 +235,7 @@ impl Binder<'_> {
 
     fn bind_prepare(&mut self, name: &str, declared: &[ScalarType], statement: &Arc<Statement>) -> SqlResult<Plan> {
         let hints: Vec<_> = declared.iter().map(|declared| Some(declared.without_modifier())).collect();
-        let bound = super::bind(self.catalog, self.context, statement, &hints)?;
+        let bound = super::bind(self.catalog.read_all(), self.context, statement, &hints)?;
         Ok(Plan::Prepare {
             name: name.to_owned(),
             statement: Arc::clone(statement),
@@ -248,7 +251,7 @@ impl Binder<'_> {
             Show::Roles => "SELECT rolname::text AS name FROM pg_catalog.pg_roles ORDER BY 1".to_owned(),
             Show::Items { item_type, schema } => {
                 let schema = schema.as_deref().or_else(|| self.list_search_path().next()).unwrap_or_default();
-                self.catalog.require_schema(schema)?;
+                self.catalog.read_all().require_schema(schema)?;
                 let columns = if *item_type == ItemType::MaterializedView { "name, cluster" } else { "name" };
                 let schema = quote(schema);
                 format!(

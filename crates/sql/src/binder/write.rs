@@ -105,7 +105,7 @@ impl<'a> Binder<'a> {
         let table = item.as_table().ok_or_else(|| {
             SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("cannot change {} \"{name}\"", item.kind.get_type()))
         })?;
-        privileges.iter().try_for_each(|privilege| self.check_item_privilege(item, *privilege))?;
+        privileges.iter().try_for_each(|privilege| self.catalog.check_item_privilege(item, *privilege))?;
         self.dependencies.insert(item.id);
         Ok(Destination { item, table, time_zone: self.context.time_zone })
     }

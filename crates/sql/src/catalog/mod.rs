@@ -89,7 +89,7 @@ impl Default for Catalog {
 }
 
 impl Catalog {
-    /// Returns the number of operations applied so far. Plans bound at one version are valid at that version.
+    /// Returns the number of operations applied so far.
     pub fn get_version(&self) -> u64 {
         self.version
     }
@@ -122,12 +122,19 @@ impl Catalog {
 
     /// Returns `id` and every item that it depends on, transitively.
     pub fn list_transitive_dependencies(&self, id: CollectionId) -> Vec<&Arc<Item>> {
+        self.list_reachable_items(id, |_| true)
+    }
+
+    /// Returns `id` and, transitively, the dependencies of each returned item for which `is_expanded` holds.
+    pub(crate) fn list_reachable_items(&self, id: CollectionId, is_expanded: fn(&Item) -> bool) -> Vec<&Arc<Item>> {
         let mut pending = BTreeSet::from([id]);
         let mut items = Vec::new();
         // Dependencies have smaller identifiers, so descending order visits each item once.
         while let Some(next) = pending.pop_last() {
             if let Some(item) = self.items.get(&next) {
-                pending.extend(&item.dependencies);
+                if is_expanded(item) {
+                    pending.extend(&item.dependencies);
+                }
                 items.push(item);
             }
         }

@@ -3,6 +3,7 @@
 
 mod catalog;
 mod extensions;
+mod footprints;
 mod limits;
 mod plans;
 mod privileges;

@@ -1,0 +1,124 @@
+//! The part of the catalog that a statement's plan depends on, so that unrelated DDL does not invalidate the plan.
+//!
+//! Invariant: if [`Footprint::is_unchanged`] holds for another catalog, binding and planning the statement there
+//! gives the same plan. The binder reaches the catalog only through [`CatalogReader`], which either records a lookup
+//! or gives up the footprint. The planner reads only the collections of the bound plan and their indexes. Those are
+//! the items that were looked up, and what the plain views among them name.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidemark_repr::SqlResult;
+
+use crate::BindContext;
+use crate::ast::ObjectName;
+use crate::catalog::{Catalog, Item, ItemKind, Privilege};
+use crate::system::{SystemRelation, find_system_relation};
+
+const ITEM_PRIVILEGES: [Privilege; 4] = [Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete];
+
+/// What a relation name refers to.
+#[derive(Clone, Copy)]
+pub(super) enum Relation<'a> {
+    Item(&'a Arc<Item>),
+    System(&'static SystemRelation),
+}
+
+/// The binder's access to the catalog.
+pub(super) struct CatalogReader<'a> {
+    catalog: &'a Catalog,
+    context: &'a BindContext,
+    /// The names that were looked up, or `None` once anything else was read.
+    names: RefCell<Option<BTreeSet<ObjectName>>>,
+}
+
+impl<'a> CatalogReader<'a> {
+    pub(super) fn new(catalog: &'a Catalog, context: &'a BindContext) -> Self {
+        Self { catalog, context, names: RefCell::new(Some(BTreeSet::new())) }
+    }
+
+    /// Returns the whole catalog. The statement then has no footprint.
+    pub(super) fn read_all(&self) -> &'a Catalog {
+        self.names.take();
+        self.catalog
+    }
+
+    pub(super) fn find_relation(&self, name: &ObjectName) -> Option<Relation<'a>> {
+        if let Some(names) = &mut *self.names.borrow_mut() {
+            names.insert(name.clone());
+        }
+        find_relation(self.catalog, self.context, name)
+    }
+
+    /// Checks one of [`ITEM_PRIVILEGES`] on an `item` that [`Self::find_relation`] returned.
+    pub(super) fn check_item_privilege(&self, item: &Item, privilege: Privilege) -> SqlResult<()> {
+        self.catalog.check_item_privilege(&self.context.user, item, privilege)
+    }
+
+    /// Returns the footprint of the lookups so far.
+    pub(super) fn build_footprint(&self) -> Option<Footprint> {
+        let resolve = |name: &ObjectName| (name.clone(), Resolution::new(self.catalog, self.context, name));
+        Some(Footprint(self.names.borrow().as_ref()?.iter().map(resolve).collect()))
+    }
+}
+
+fn find_relation<'a>(catalog: &'a Catalog, context: &BindContext, name: &ObjectName) -> Option<Relation<'a>> {
+    let find_in = |schema: &str| match catalog.find_item(schema, &name.name) {
+        Some(item) => Some(Relation::Item(item)),
+        None => find_system_relation(schema, &name.name).map(Relation::System),
+    };
+    match &name.schema {
+        Some(schema) => find_in(schema),
+        None => std::iter::once("pg_catalog").chain(context.list_schema_names()).find_map(find_in),
+    }
+}
+
+/// The relation names of a statement, with what each resolved to.
+#[derive(Clone, Debug)]
+pub struct Footprint(Arc<[(ObjectName, Resolution)]>);
+
+impl Footprint {
+    /// Returns whether the statement has the same plan in `catalog`. `context` must be the one that it was bound in.
+    pub fn is_unchanged(&self, catalog: &Catalog, context: &BindContext) -> bool {
+        self.0.iter().all(|(name, resolution)| *resolution == Resolution::new(catalog, context, name))
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Resolution {
+    Undefined,
+    System { oid: u32 },
+    Item { has_privileges: [bool; ITEM_PRIVILEGES.len()], definitions: Vec<Definition> },
+}
+
+impl Resolution {
+    fn new(catalog: &Catalog, context: &BindContext, name: &ObjectName) -> Self {
+        match find_relation(catalog, context, name) {
+            None => Self::Undefined,
+            Some(Relation::System(relation)) => Self::System { oid: relation.oid },
+            Some(Relation::Item(item)) => Self::Item {
+                has_privileges: ITEM_PRIVILEGES
+                    .map(|privilege| catalog.check_item_privilege(&context.user, item, privilege).is_ok()),
+                definitions: list_definitions(catalog, item),
+            },
+        }
+    }
+}
+
+/// One version of an item. The catalog copies an item that it changes while this reference exists.
+#[derive(Debug)]
+struct Definition(Arc<Item>);
+
+impl PartialEq for Definition {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+/// Returns `root`, the items that inlining its plain views reaches, and the indexes of all these.
+fn list_definitions(catalog: &Catalog, root: &Item) -> Vec<Definition> {
+    let items = catalog.list_reachable_items(root.id, |item| matches!(item.kind, ItemKind::View(_)));
+    let indexes = items.iter().flat_map(|item| catalog.list_indexes(item.id)).map(|(index, _)| index);
+    items.iter().copied().chain(indexes).cloned().map(Definition).collect()
+}

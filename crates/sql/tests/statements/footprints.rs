@@ -1,0 +1,68 @@
+//! Which DDL invalidates a plan.
+
+use super::Session;
+
+const SETUP: &str = "
+    CREATE MATERIALIZED VIEW loads AS SELECT carrier, count(*) FROM shipments GROUP BY carrier;
+    CREATE VIEW names AS SELECT name FROM carriers;
+    CREATE VIEW short_names AS SELECT name FROM names WHERE length(name) < 3;
+    CREATE INDEX by_name ON carriers (name);
+    CREATE ROLE readers; CREATE ROLE analyst; GRANT readers TO analyst;
+    GRANT SELECT ON loads, short_names, carriers TO readers; GRANT INSERT ON notes TO analyst";
+
+/// Returns whether the plan that the role `analyst` has for `query` survives `ddl`.
+fn is_plan_kept(query: &str, ddl: &str) -> bool {
+    let mut session = Session::new();
+    session.execute(SETUP).unwrap();
+    session.context.search_path.insert(0, "$user".to_owned());
+    let owner = std::mem::replace(&mut session.context.user, "analyst".to_owned());
+    let (footprint, context) = (session.bind_statement(query).footprint, session.context.clone());
+    session.context.user = owner;
+    session.execute(ddl).unwrap();
+    footprint.is_some_and(|footprint| footprint.is_unchanged(&session.catalog, &context))
+}
+
+#[test]
+fn unrelated_ddl_keeps_a_plan() {
+    for query in ["TABLE loads", "TABLE short_names", "INSERT INTO notes VALUES (1, 'a')", "SELECT 1", "BEGIN"] {
+        for ddl in [
+            "CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM loads, carriers, notes",
+            "CREATE INDEX ON shipments (carrier)",
+            "ALTER TABLE shipments ADD COLUMN extra int",
+            "CREATE SCHEMA analyst; CREATE SCHEMA other; CREATE TABLE other.loads (id int)",
+            "CREATE ROLE other; GRANT SELECT ON shipments TO analyst",
+        ] {
+            assert!(is_plan_kept(query, ddl), "{query} after {ddl}");
+        }
+    }
+}
+
+#[test]
+fn ddl_that_can_change_a_plan_or_its_privileges_invalidates_it() {
+    for (query, ddl) in [
+        ("TABLE loads", "DROP MATERIALIZED VIEW loads"),
+        (
+            "TABLE loads",
+            "DROP MATERIALIZED VIEW loads; CREATE VIEW loads AS SELECT 1; GRANT SELECT ON loads TO readers",
+        ),
+        ("TABLE loads", "CREATE INDEX ON loads (count)"),
+        ("TABLE loads", "REVOKE SELECT ON loads FROM readers"),
+        ("TABLE loads", "REVOKE readers FROM analyst"),
+        ("TABLE loads", "DROP ROLE analyst"),
+        ("TABLE loads", "REVOKE USAGE ON SCHEMA public FROM public"),
+        ("TABLE loads", "CREATE SCHEMA analyst; CREATE TABLE analyst.loads (id int)"),
+        ("SELECT (SELECT max(count) FROM loads)", "CREATE INDEX ON loads (count)"),
+        ("COPY (TABLE loads) TO STDOUT", "REVOKE readers FROM analyst"),
+        ("SUBSCRIBE loads", "REVOKE readers FROM analyst"),
+        ("TABLE carriers", "ALTER TABLE carriers ADD COLUMN extra int"),
+        ("TABLE short_names", "DROP INDEX by_name"),
+        ("TABLE short_names", "ALTER TABLE carriers ADD COLUMN extra int"),
+        ("INSERT INTO notes VALUES (1, 'a')", "ALTER TABLE notes ADD COLUMN extra int DEFAULT 1"),
+        ("INSERT INTO notes VALUES (1, 'a')", "REVOKE INSERT ON notes FROM analyst"),
+        ("SELECT 'notes'::regclass", "DROP TABLE notes; CREATE TABLE notes (id int)"),
+        ("SELECT current_schema()", "CREATE SCHEMA analyst"),
+        ("EXPLAIN MATERIALIZED VIEW loads", "ALTER TABLE shipments ADD COLUMN extra int"),
+    ] {
+        assert!(!is_plan_kept(query, ddl), "{query} after {ddl}");
+    }
+}
