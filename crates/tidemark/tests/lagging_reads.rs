@@ -203,3 +203,32 @@ async fn a_recomputed_answer_equals_the_view_also_where_sql_allows_several() {
         assert_eq!(actual, expected, "{}", AMBIGUOUS_VIEWS[index]);
     }
 }
+
+#[tokio::test]
+async fn a_first_statement_outlives_a_rebuild_that_starts_after_its_timestamp() {
+    let (cluster, client) = start_cluster(&["--workers-per-cluster=1", "--set=compute.rebuild-lookback=0s"]).await;
+    query_rows(&client, "CREATE TABLE totals (total bigint)").await;
+    let node = pause_first_replica(&cluster, &client, "dock_load").await;
+    query_rows(&client, "DELETE FROM scans WHERE id = 100").await;
+    let mut reads = Vec::new();
+    for sql in [
+        "SELECT sum(total) FROM dock_load",
+        "BEGIN; SELECT sum(total) FROM dock_load; COMMIT",
+        "INSERT INTO totals SELECT sum(total) FROM dock_load RETURNING total",
+    ] {
+        let reader = cluster.connect(0).await;
+        reads.push(tokio::spawn(async move { query_rows(&reader, sql).await }));
+    }
+    let reader = cluster.connect(0).await;
+    reads.push(tokio::spawn(async move {
+        vec![reader.query_one("SELECT sum(total)::text FROM dock_load", &[]).await.unwrap().get(0)]
+    }));
+    let parked_sql =
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE '%FROM dock' || '_load%'";
+    wait_until_rows(&client, parked_sql, &["4"]).await;
+    node.send_signal(libc::SIGKILL);
+    for read in reads {
+        assert_eq!(read.await.unwrap(), ["4950"]);
+    }
+    assert_eq!(query_rows(&client, "TABLE totals").await, ["4950"]);
+}

@@ -7,6 +7,7 @@ mod commands;
 mod context;
 mod execute;
 mod extended;
+mod lost_snapshot;
 mod parked_reads;
 mod pipeline;
 mod portal;

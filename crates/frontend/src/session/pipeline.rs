@@ -74,18 +74,25 @@ impl Session {
         result
     }
 
-    async fn run_reads(&mut self, reads: &mut Vec<PendingRead>, is_final: bool) -> SqlResult<()> {
+    async fn run_reads(&mut self, reads: &mut [PendingRead], is_final: bool) -> SqlResult<()> {
         let start = Instant::now();
         self.mark_active(&reads[0].prepared.compiled);
         let base_offset = reads[0].output_offset;
         let later_output = self.connection.output.split_off(base_offset);
-        let plans = reads.iter().map(|read| read.prepared.compiled.as_ref());
-        let snapshot = self.select_read_snapshot(plans, is_final).await?;
-        let failure = self.recompile_reads(reads, &snapshot.catalog);
         let scope = if is_final { ReadScope::FinalStatements } else { ReadScope::Transaction };
-        let requests =
-            reads.iter().map(|read| QueryRequest { compiled: read.get_plan(), parameters: &read.parameters });
-        let results = self.run_queries(requests, &snapshot, &[], scope).await;
+        let mut retries = self.count_snapshot_retries();
+        let (results, failure) = loop {
+            let plans = reads.iter().map(|read| read.prepared.compiled.as_ref());
+            let snapshot = self.select_read_snapshot(plans, is_final).await?;
+            let failure = self.recompile_reads(reads, &snapshot.catalog);
+            let valid_reads = &reads[..failure.as_ref().map_or(reads.len(), |(index, _)| *index)];
+            let requests =
+                valid_reads.iter().map(|read| QueryRequest { compiled: read.get_plan(), parameters: &read.parameters });
+            let results = self.run_queries(requests, &snapshot, &[], scope).await;
+            if !self.discard_lost_snapshot(&mut retries, results.iter().find_map(|result| result.as_ref().err())) {
+                break (results, failure);
+            }
+        };
         self.frontend.read_seconds.record(start.elapsed());
         let _memory = MemoryReservation::reserve_rows(results.iter().flatten().flatten())?;
 
@@ -96,25 +103,21 @@ impl Session {
             copied_size = end;
             self.send_result(read, result?).await?;
         }
-        let end = failure.as_ref().map_or(later_output.len(), |(output_offset, _)| output_offset - base_offset);
+        let end = failure.as_ref().map_or(later_output.len(), |(index, _)| reads[*index].output_offset - base_offset);
         self.connection.output.write_encoded(&later_output[copied_size..end]);
         failure.map_or(Ok(()), |(_, error)| Err(error))
     }
 
-    /// Makes every plan valid for `catalog`. If one fails, it removes that read and the later ones,
-    /// and returns its output offset and error.
+    /// Makes every plan valid for `catalog`. It stops at the first that fails, and returns its index and error.
     fn recompile_reads(
         &self,
-        reads: &mut Vec<PendingRead>,
+        reads: &mut [PendingRead],
         catalog: &Arc<tidemark_sql::Catalog>,
     ) -> Option<(usize, SqlError)> {
-        let (index, error) = reads.iter_mut().enumerate().find_map(|(index, read)| {
+        reads.iter_mut().enumerate().find_map(|(index, read)| {
             let result = self.recompile_statement(&read.prepared, catalog);
             result.map(|recompiled| read.recompiled = recompiled).err().map(|error| (index, error))
-        })?;
-        let output_offset = reads[index].output_offset;
-        reads.truncate(index);
-        Some((output_offset, error))
+        })
     }
 
     async fn send_result(&mut self, read: &PendingRead, rows: Vec<Row>) -> SqlResult<()> {

@@ -105,7 +105,13 @@ impl Session {
                 rows.subscription = Some(self.start_subscription(prepared, plan, parameters).await?)
             }
             _ => {
-                rows.rows = self.run_select(prepared, source.as_select()?, parameters).await?.into();
+                let mut retries = self.count_snapshot_retries();
+                rows.rows = loop {
+                    let result = self.run_select(prepared, source.as_select()?, parameters).await;
+                    if !self.discard_lost_snapshot(&mut retries, result.as_ref().err()) {
+                        break result?.into();
+                    }
+                };
                 rows.memory = MemoryReservation::reserve_rows(&rows.rows)?;
             }
         }

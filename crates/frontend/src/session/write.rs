@@ -149,6 +149,21 @@ impl Session {
         parameters: &Row,
         copy_data: &[u8],
     ) -> SqlResult<MutationResult> {
+        let mut retries = self.count_snapshot_retries();
+        loop {
+            let result = self.buffer_write_at_snapshot(prepared, parameters, copy_data).await;
+            if !self.discard_lost_snapshot(&mut retries, result.as_ref().err()) {
+                return result;
+            }
+        }
+    }
+
+    async fn buffer_write_at_snapshot(
+        &mut self,
+        prepared: &Prepared,
+        parameters: &Row,
+        copy_data: &[u8],
+    ) -> SqlResult<MutationResult> {
         let snapshot = self.ensure_snapshot().await?;
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
         let system_rows = match &compiled.action {
