@@ -89,3 +89,31 @@ start through `setsid` and `setpriv`, which allows `posix_spawn`.
 | Coordinator leader and follower, without bulk writes | 118, 79 | 12, 15 |
 
 Each column is one run with three repetitions. The second ran only the kills, so its history was a quarter of the size.
+
+## Statements that outlive DDL
+
+The workload prepared its statements again after each `CREATE`, and ran an old one only after a `DROP`, where a stale plan
+mostly fails with the expected 42P01 anyway. A session now keeps a query or an upsert prepared across 18 or 7 steps of DDL.
+Two temporary mutations of the frontend ran for four steps each:
+
+| A prepared statement keeps its plan | Violations before | One statement per scenario | One more after each step |
+|---|--:|--:|--:|
+| Always | 3 | 420 | Not run |
+| While the relations that it names exist | 0 | 0 | 434 |
+
+The middle column was a wrong guess. The second step drops the first view, so the only statement was compiled again at every
+later execution. A plan that ignores a new index returns the right rows, so no check of results can find it.
+
+## Why reads without AS OF got 72000
+
+The three affected seeds each have a kill of the worker that takes over a dead worker's views, and the distance between the
+read and the since was the length of that outage less the 3 s of history. A rebuilt view starts at its since or 5 s before
+the present, so a waiting read needs a range hold. Five processes and `psql` showed three ways to lack one:
+
+| Scenario | Cause |
+|---|---|
+| The view moves to a worker that has just died, with 3 s of history | The view's hold follows its current placement only. A read that was in flight at the first kill is below the dead worker's upper, so it took no hold of its own, and neither does a statement that is not the last of its transaction. |
+| The only worker is down for 7 or 9 s, with the default 10 s of history | A hold within the default history is not listed, and a view restores only listed history. Outages of 5.5 and 12 s ended without that error. |
+| The only worker is down for 12 s | The view's hold ends when it has caught up, which can precede the next attempt of a waiting peek. |
+
+The first guess was the lookback of 5 s alone. It cannot explain the fault runs, whose statements time out after 5 s.

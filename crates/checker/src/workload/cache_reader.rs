@@ -7,7 +7,7 @@ use futures::future::{try_join_all, try_join4};
 use rand::RngExt;
 use tokio_postgres::Statement;
 
-use super::connection::{Connection, Failure};
+use super::connection::{Connection, Failure, ReadScope};
 use super::reader::{UNDEFINED_TABLE, set_isolation};
 use super::session::Session;
 use super::writer::ID_COUNT;
@@ -89,8 +89,9 @@ impl Session {
 
     async fn run_pipeline(&self, connection: &Connection, pipeline: &Pipeline) -> Result<(), Failure> {
         let Pipeline { mode, frame: [begin, read_timestamp, commit], reads } = pipeline;
-        let run_read = async |(query, statement): &(Query, Statement)| {
-            let mut rows: Vec<Row> = connection.query_prepared(statement, &[]).await?;
+        let run_read = async |(index, (query, statement)): (usize, &(Query, Statement))| {
+            let rows = connection.query_prepared(statement, &[]).await;
+            let mut rows: Vec<Row> = rows.map_err(|failure| failure.with_scope(ReadScope::from_read_index(index)))?;
             if query.limit.is_none() {
                 rows.sort_unstable();
             }
@@ -98,7 +99,7 @@ impl Session {
         };
         let responses = try_join4(
             connection.query_prepared::<0>(begin, &[]),
-            try_join_all(reads.iter().map(run_read).collect::<Vec<_>>()),
+            try_join_all(reads.iter().enumerate().map(run_read).collect::<Vec<_>>()),
             connection.query_prepared(read_timestamp, &[]),
             connection.query_prepared::<0>(commit, &[]),
         );

@@ -15,6 +15,36 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How much longer than `statement_timeout` the client waits before it drops the connection.
 const RESPONSE_MARGIN: Duration = Duration::from_secs(3);
 
+/// Where a failed statement stood in its transaction. It decides whether the server could have chosen another timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadScope {
+    /// The statement was its own transaction.
+    Autocommit,
+    /// The statement was the first of its transaction to need a timestamp.
+    FirstRead,
+    /// An earlier statement of the transaction had returned a result.
+    OpenTransaction,
+}
+
+impl ReadScope {
+    /// All scopes.
+    pub const ALL: [Self; 3] = [Self::Autocommit, Self::FirstRead, Self::OpenTransaction];
+
+    /// Returns the scope of the read `read_index` of an explicit transaction.
+    pub fn from_read_index(read_index: usize) -> Self {
+        if read_index == 0 { Self::FirstRead } else { Self::OpenTransaction }
+    }
+
+    /// Returns the name under which a report counts the error 72000 in this scope.
+    pub fn get_count_name(self) -> &'static str {
+        match self {
+            Self::Autocommit => "72000 in autocommit",
+            Self::FirstRead => "72000 in first reads",
+            Self::OpenTransaction => "72000 in open transactions",
+        }
+    }
+}
+
 /// A statement that did not succeed.
 #[derive(Clone, Debug)]
 pub struct Failure {
@@ -22,11 +52,23 @@ pub struct Failure {
     pub code: String,
     /// The server's or the driver's message.
     pub message: String,
+    /// `None` for statements that choose their own timestamp or read no collection.
+    pub scope: Option<ReadScope>,
 }
 
 impl Failure {
     /// The code for a lost connection or a client-side timeout.
     pub const NO_RESPONSE: &str = "no response";
+
+    /// Creates a failure without a scope.
+    pub fn new(code: impl Into<String>, message: impl Into<String>) -> Self {
+        Self { code: code.into(), message: message.into(), scope: None }
+    }
+
+    /// Sets the scope of the failed statement.
+    pub fn with_scope(self, scope: ReadScope) -> Self {
+        Self { scope: Some(scope), ..self }
+    }
 
     /// Returns whether a commit that failed in this way may have taken effect.
     pub fn is_outcome_unknown(&self) -> bool {
@@ -35,7 +77,7 @@ impl Failure {
 
     /// Reports a response that does not have the requested shape.
     pub fn from_malformed(response: impl std::fmt::Debug) -> Self {
-        Self { code: "malformed".into(), message: format!("{response:?}") }
+        Self::new("malformed", format!("{response:?}"))
     }
 }
 
@@ -59,7 +101,7 @@ async fn await_response<T>(
         },
         Err(_) => (Failure::NO_RESPONSE.into(), format!("timeout after {timeout:?}")),
     };
-    Err(Failure { code, message })
+    Err(Failure::new(code, message))
 }
 
 /// The frontends of a deployment.
@@ -90,10 +132,24 @@ impl Frontends {
         Ok(Self { configs: configs.collect::<Result<_, _>>()?, tls: MakeRustlsConnect::new(tls) })
     }
 
-    /// Connects to the frontend `index`, modulo their count, with `schema` as the search path.
-    pub async fn connect(&self, index: usize, schema: &str, timeout: Duration) -> Result<Connection, Failure> {
+    /// Creates `role` through `connection`, and returns the frontends for it. It gets a random password if `postgres`
+    /// has one.
+    pub async fn create_login_role(&self, connection: &Connection, role: &str) -> Result<Self, Failure> {
+        let needs_password = self.configs[0].get_password().is_some_and(|password| !password.is_empty());
+        let password = if needs_password { format!("{:032x}", rand::random::<u128>()) } else { String::new() };
+        let clause = if needs_password { format!(" PASSWORD '{password}'") } else { String::new() };
+        connection.execute_sql(&format!("CREATE ROLE {role} LOGIN{clause}")).await?;
+        let mut frontends = self.clone();
+        for config in &mut frontends.configs {
+            config.user(role).password(&password);
+        }
+        Ok(frontends)
+    }
+
+    /// Connects to the frontend `index`, modulo their count.
+    pub async fn connect(&self, index: usize, search_path: &str, timeout: Duration) -> Result<Connection, Failure> {
         let mut config = self.configs[index % self.configs.len()].clone();
-        config.options(format!("-c search_path={schema} -c statement_timeout={}", timeout.as_millis()));
+        config.options(format!("-c search_path={search_path} -c statement_timeout={}", timeout.as_millis()));
         let (client, driver) = await_response(CONNECT_TIMEOUT, config.connect(self.tls.clone())).await?;
         Ok(Connection { client, driver: tokio::spawn(driver).abort_handle(), timeout: timeout + RESPONSE_MARGIN })
     }

@@ -2,6 +2,7 @@
 
 mod cache_reader;
 mod connection;
+mod plan_reuser;
 mod reader;
 mod schema;
 mod session;
@@ -17,7 +18,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-pub use connection::{Connection, Failure, Frontends};
+pub use connection::{Connection, Failure, Frontends, ReadScope};
 use session::{Session, list_activities, list_feed_buckets};
 
 use crate::gaps::{Gaps, Probe, find_longest_gap};
@@ -239,6 +240,10 @@ impl Report {
             ("subscription rows", history.subscriptions.iter().map(|item| item.events.len()).sum()),
             ("resumes", history.subscriptions.iter().filter(|item| item.resumed_at.is_some()).count()),
         ]);
+        for name in ReadScope::ALL.map(ReadScope::get_count_name) {
+            let errors = history.errors.iter().filter(|(code, _)| code.starts_with(name));
+            counts.insert(name, errors.map(|(_, (count, _))| count).sum());
+        }
         for transaction in &history.transactions {
             let name = match transaction.outcome {
                 Outcome::Committed(_) => "commits",

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::connection::{Connection, Failure};
+use super::connection::{Connection, Failure, ReadScope};
 use super::session::Session;
 use crate::history::{Promise, ReadMode, Snapshot};
 use crate::model::{BUCKET_COUNT, Query, Relation, Row, Table};
@@ -26,7 +26,8 @@ pub async fn set_isolation(connection: &Connection, level: &str) -> Result<ReadM
 
 /// Runs `query` in the open transaction and adds its result to `snapshot`.
 pub async fn extend_snapshot(connection: &Connection, snapshot: &mut Snapshot, query: Query) -> Result<(), Failure> {
-    snapshot.results.push((query, query_sorted_rows(connection, &query.format_sql()).await?));
+    let rows = query_sorted_rows(connection, &query.format_sql()).await;
+    snapshot.results.push((query, rows.map_err(|failure| failure.with_scope(ReadScope::OpenTransaction))?));
     Ok(())
 }
 
@@ -69,7 +70,7 @@ impl Session {
     ) -> Result<(), Failure> {
         let sql = format!("SELECT mz_now()::bigint, * FROM {name} UNION ALL SELECT mz_now()::bigint, -1, 0, 0, 0");
         let (span, rows) = self.measure_span(connection.query_integers::<5>(&sql)).await;
-        let mut rows = rows?;
+        let mut rows = rows.map_err(|failure| failure.with_scope(ReadScope::Autocommit))?;
         rows.sort_unstable();
         let (Some(&[timestamp, -1, ..]), Some(last)) = (rows.first(), rows.last()) else {
             return Err(Failure::from_malformed((sql, rows)));
@@ -128,9 +129,13 @@ impl Session {
         }
         for _ in 0..PIPELINES_PER_PREPARATION {
             let bucket = [self.random.random_range(0..BUCKET_COUNT)];
+            let run_lookup = async |(index, lookup)| {
+                let rows = connection.query_prepared(lookup, &bucket).await;
+                rows.map_err(|failure| failure.with_scope(ReadScope::from_read_index(index)))
+            };
             let pipeline = futures::future::try_join4(
                 connection.query_prepared::<0>(&begin, &[]),
-                futures::future::try_join_all(lookups.iter().map(|lookup| connection.query_prepared(lookup, &bucket))),
+                futures::future::try_join_all(lookups.iter().enumerate().map(run_lookup).collect::<Vec<_>>()),
                 connection.query_prepared(&read_timestamp, &[]),
                 connection.query_prepared::<0>(&commit, &[]),
             );

@@ -8,14 +8,14 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::Recorder;
-use super::connection::{Connection, Failure};
+use super::connection::{Connection, Failure, ReadScope};
 use super::reader::UNDEFINED_TABLE;
 use super::subscriber::ResumePoint;
 use crate::gaps::Probe;
 use crate::history::{Promise, Span};
 use crate::model::{BUCKET_COUNT, PARTITION_COUNT, Relation, Table};
 
-const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PADDING_BYTES: usize = 3 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
@@ -51,12 +51,14 @@ pub enum Activity {
     SchemaChanger,
     /// Replaces a view with another of the same name, after enough lookups for a frontend to cache it.
     ViewReplacer,
+    /// Keeps a statement prepared across DDL that replaces, indexes, shadows or revokes its relation.
+    PlanReuser,
 }
 
 impl Activity {
     fn is_read_only(self) -> bool {
         use Activity::*;
-        !matches!(self, Feed(..) | BulkFeed | Transactor | Incrementer | SchemaChanger | ViewReplacer)
+        !matches!(self, Feed(..) | BulkFeed | Transactor | Incrementer | SchemaChanger | ViewReplacer | PlanReuser)
     }
 }
 
@@ -101,7 +103,7 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     ];
     let others = readers.into_iter().chain(lag_tolerant).chain(subscribers).chain(others).chain([Transactor; 5]);
     let levels = ["strict serializable", "strict serializable", "serializable", "serializable", "bounded staleness 5s"];
-    let others = others.chain(levels.map(CacheReader)).chain([ViewReplacer, Feed(Table::Large, 1)]);
+    let others = others.chain(levels.map(CacheReader)).chain([ViewReplacer, Feed(Table::Large, 1), PlanReuser]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -199,6 +201,7 @@ impl Session {
             }
             Activity::SchemaChanger => self.change_schema(connection).await,
             Activity::ViewReplacer => self.replace_view(connection).await,
+            Activity::PlanReuser => self.reuse_plans(connection).await,
         }
     }
 
@@ -216,10 +219,10 @@ impl Session {
         } else if !is_documented {
             self.report_violation(Promise::Availability, format!("undocumented error {failure}"));
         }
-        let Failure { mut code, message } = failure;
+        let Failure { mut code, message, scope } = failure;
         // Only `AS OF` reads ask for compacted times. For any other session this error shows a lost hold.
         if code == "72000" && !matches!(activity, Activity::HistoricalReader) {
-            code = format!("72000 in {activity:?}");
+            code = format!("{} of {activity:?}", scope.map_or("72000 in other statements", ReadScope::get_count_name));
         }
         self.recorder.history.lock().errors.entry(code).or_insert((0, message)).0 += 1;
         tokio::time::sleep(RETRY_DELAY).await;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use rand::RngExt;
 
-use super::connection::{Connection, Failure};
+use super::connection::{Connection, Failure, ReadScope};
 use super::reader::extend_snapshot;
 use super::session::{Session, list_feed_buckets};
 use crate::history::{Increment, Outcome, ReadMode, Snapshot, Transaction};
@@ -117,7 +117,8 @@ impl Session {
             sql += &statement;
             writes.push((key, amount));
         }
-        connection.execute_sql(&(sql + &format_receipts(id, &writes))).await?;
+        let result = connection.execute_sql(&(sql + &format_receipts(id, &writes))).await;
+        result.map_err(|failure| failure.with_scope(ReadScope::OpenTransaction))?;
         if self.random.random_bool(0.05) {
             return connection.execute_sql("ROLLBACK").await;
         }
@@ -150,6 +151,6 @@ impl Session {
         if result.as_ref().err().is_none_or(Failure::is_outcome_unknown) {
             self.recorder.history.lock().increments.push(Increment { span, value: result.clone().ok() });
         }
-        result.map(|_| self.record_success())
+        result.map(|_| self.record_success()).map_err(|failure| failure.with_scope(ReadScope::Autocommit))
     }
 }
