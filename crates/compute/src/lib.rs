@@ -10,6 +10,7 @@
 
 mod frontiers;
 mod history;
+mod input_sinces;
 mod pipeline;
 pub mod scheduler;
 mod view;

@@ -215,12 +215,9 @@ impl View {
         }
         loop {
             tokio::time::sleep(INPUT_CHECK_INTERVAL).await;
-            let statuses = self.worker.introspection.fetch_statuses().await;
-            for &collection in &input_views {
-                let replicas = statuses.iter().filter(|status| status.partition.collection == collection);
-                if let Some(since) = replicas.map(|status| status.since).min().filter(|since| *since > as_of) {
-                    return StreamError::Compacted { collection, timestamp: as_of, since };
-                }
+            let newer_input = self.worker.input_sinces.find_newer_input(&input_views, as_of, INPUT_CHECK_INTERVAL);
+            if let Some((collection, since)) = newer_input.await {
+                return StreamError::Compacted { collection, timestamp: as_of, since };
             }
         }
     }

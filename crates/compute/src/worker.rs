@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
 use crate::frontiers::FrontierReporter;
+use crate::input_sinces::InputSinces;
 use crate::scheduler::{Scheduler, Task};
 use crate::view::View;
 
@@ -29,7 +30,7 @@ pub(crate) struct Worker {
     pub control: ControlClient,
     pub host: PartitionHost,
     pub streams: StreamClient,
-    pub introspection: IntrospectionClient,
+    pub input_sinces: InputSinces,
     pub scheduler: Scheduler,
     pub reporter: FrontierReporter,
     /// Each view holds a receiver until it has loaded its snapshot.
@@ -97,7 +98,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     let worker = Arc::new(Worker {
         host: host.clone(),
         streams: StreamClient::new(&context),
-        introspection: IntrospectionClient::new(&context),
+        input_sinces: InputSinces::new(IntrospectionClient::new(&context)),
         scheduler: Scheduler::new(&config.scheduler, tokio::runtime::Handle::current()),
         reporter: FrontierReporter::new(control.clone(), host),
         hydrating_views: watch::Sender::new(()),

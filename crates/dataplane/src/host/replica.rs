@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use super::old_reads::OldReads;
 use crate::PartitionStatus;
-use crate::stream::{Fanout, LiveStream};
+use crate::stream::{CatchUpQueue, Fanout, LiveStream};
 
 /// The hold of a stream that is behind expires after this long without progress.
 const STREAM_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -59,6 +59,7 @@ pub(crate) struct Replica {
     /// Set while the history budget forbids further changes.
     pub is_paused: AtomicBool,
     pub old_reads: OldReads,
+    pub catch_up_queue: CatchUpQueue,
     /// Set once a read would have used an ordered index on the primary key, which most never need.
     needs_key_index: AtomicBool,
     has_key_index: AtomicBool,
@@ -77,6 +78,7 @@ impl Replica {
             store,
             is_restoring_history: AtomicBool::new(false),
             old_reads: OldReads::default(),
+            catch_up_queue: CatchUpQueue::default(),
             is_paused: AtomicBool::new(false),
             needs_key_index: AtomicBool::new(false),
             has_key_index: AtomicBool::new(false),

@@ -8,6 +8,7 @@
 //! Flow control is by credit in bytes, per stream. A stream without credit costs its worker no memory:
 //! it is only a position in the changelog.
 
+mod catch_up;
 mod client;
 mod consumer;
 mod fanout;
@@ -15,6 +16,7 @@ mod merger;
 mod predicate_index;
 mod server;
 mod snapshot;
+mod transformation;
 mod transformer;
 
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use tidemark_expr::Mfp;
 use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlState, Timestamp, UpdateBatch};
 use tidemark_sql::catalog::Catalog;
 
+pub(crate) use catch_up::CatchUpQueue;
 pub use client::{StreamClient, UpdateStream};
 pub(crate) use fanout::{Fanout, LiveStream};
 pub(crate) use server::serve_connection;

@@ -1,6 +1,6 @@
 //! The worker's side of update streams.
 //!
-//! Each stream has a task that waits for its [snapshot](super::snapshot) and catches up from the changelog.
+//! Each stream has a task that waits for its [snapshot](super::snapshot) and [catches up](super::catch_up).
 //! Once the stream is up to date the task hands it to the [fan-out](super::fanout) and sleeps, until the stream
 //! runs out of credit. Exactly one of them sends at any time, and the frontier is handed over with the stream.
 
@@ -11,26 +11,20 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
-use tidemark_repr::{PartitionId, SqlError, SqlState, Timestamp, UpdateBatch};
+use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
 use tidemark_rpc::Connection;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
+use super::catch_up::read_changes;
 use super::fanout::{LiveStream, OpenStream};
 use super::snapshot::SnapshotQueue;
-use super::transformer::{BatchTransformer, MAX_EXPANSION_BYTES};
+use super::transformation::{CHUNK_BYTES, check_message_size};
 use super::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
-use crate::host::{HostState, Refusal, Replica, StreamHold, Urgency};
-
-/// The target size of a snapshot chunk, and of the changelog that one catch-up message covers.
-const CHUNK_BYTES: usize = 256 << 10;
-/// Less input than this is transformed on the network thread.
-const INLINE_BYTES: usize = 32 << 10;
+use crate::host::{HostState, Refusal, Replica, StreamHold};
 
 /// How long a stream that the fan-out has evicted is served by its task.
 const EVICTION_DURATION: Duration = Duration::from_secs(10);
-/// A larger message would not fit a frame, and so close the connection of other streams.
-const MAX_MESSAGE_BYTES: i64 = 900 << 20;
 
 /// Ends a stream when it is dropped.
 struct StreamGuard {
@@ -143,19 +137,10 @@ impl StreamTask {
 
     /// Waits for the connection first, so that bulk data delays other streams by one message at most.
     pub async fn send_message(&self, message: StreamResponse, byte_count: i64) -> Result<(), Refusal> {
-        if byte_count > MAX_MESSAGE_BYTES {
-            return Err(build_limit_refusal(format!(
-                "the changes of one timestamp have {byte_count} bytes; the limit is {MAX_MESSAGE_BYTES}"
-            )));
-        }
+        check_message_size(byte_count)?;
         self.stream.sender.wait_for_capacity(CHUNK_BYTES).await;
         self.stream.consume_credit(byte_count);
         self.stream.sender.send(&message).map_err(|_| Refusal::Unavailable)
-    }
-
-    pub fn create_transformation(&self) -> Transformation {
-        let transformer = self.stream.mfp.as_deref().map(|mfp| BatchTransformer::new(vec![mfp.clone()]));
-        Transformation { transformer, outputs: SmallVec::new(), output_bytes: 0, has_failed: false }
     }
 
     pub async fn send_advance(&self, batches: SmallVec<[UpdateBatch; 1]>, upper: Timestamp) -> Result<(), Refusal> {
@@ -166,92 +151,7 @@ impl StreamTask {
 
     /// Sends one message of the changes from `frontier` onwards, and returns the new frontier.
     async fn send_changes(&self, frontier: Timestamp) -> Result<Timestamp, Refusal> {
-        let changes = self.replica.read_store(|store| store.get_changes(frontier - 1, CHUNK_BYTES))?;
-        let input_bytes: usize = changes.batches.iter().map(|batch| batch.get_byte_size()).sum();
-        let transformation = self.create_transformation();
-        let is_inline = self.stream.mfp.is_none()
-            || input_bytes == 0
-            || input_bytes < INLINE_BYTES && !transformation.has_builtin();
-        let mut job =
-            Box::new(TransformJob { inputs: changes.batches.into_iter(), transformation, last_input_timestamp: 0 });
-        // Output that grows ends the message early, at the next timestamp.
-        let upper = loop {
-            let next_timestamp = job.inputs.as_slice().first().map_or(changes.upper, |input| input.timestamp);
-            let Transformation { output_bytes, has_failed, .. } = job.transformation;
-            let is_full = output_bytes >= CHUNK_BYTES && job.last_input_timestamp < next_timestamp;
-            if job.inputs.len() == 0 || has_failed || output_bytes as i64 > MAX_MESSAGE_BYTES || is_full {
-                break next_timestamp;
-            } else if is_inline {
-                job.run_step();
-            } else {
-                job = self.host.scan_pool.run_slice(Urgency::Background, job, |job| job.run_step()).await;
-            }
-        };
-        self.send_advance(job.transformation.take_outputs()?, upper).await.map(|()| upper)
-    }
-}
-
-fn build_limit_refusal(message: String) -> Refusal {
-    Refusal::Failed(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
-}
-
-/// Applies a stream's `Mfp`, if it has one, to batches, and collects the outputs.
-pub(super) struct Transformation {
-    transformer: Option<BatchTransformer>,
-    outputs: SmallVec<[UpdateBatch; 1]>,
-    pub output_bytes: usize,
-    has_failed: bool,
-}
-
-impl Transformation {
-    /// See [`BatchTransformer::has_builtin`].
-    pub fn has_builtin(&self) -> bool {
-        self.transformer.as_ref().is_some_and(BatchTransformer::has_builtin)
-    }
-
-    /// Returns whether it takes more input before the outputs are sent.
-    pub fn has_room(&self) -> bool {
-        !self.has_failed && self.output_bytes < CHUNK_BYTES
-    }
-
-    pub fn push_input(&mut self, input: &UpdateBatch) {
-        let mut push_output = |_, result: Result<UpdateBatch, _>| match result {
-            Ok(output) => {
-                self.output_bytes += output.get_byte_size();
-                self.outputs.push(output);
-            }
-            Err(_) => self.has_failed = true,
-        };
-        match &mut self.transformer {
-            Some(transformer) => transformer.transform_batch(input, Duration::MAX, push_output),
-            None => push_output(0, Ok(input.clone())),
-        }
-    }
-
-    pub fn take_outputs(&mut self) -> Result<SmallVec<[UpdateBatch; 1]>, Refusal> {
-        if self.has_failed {
-            return Err(build_limit_refusal(format!(
-                "the expressions of a view or subscription enlarge one batch of rows by more than {MAX_EXPANSION_BYTES} bytes"
-            )));
-        }
-        self.output_bytes = 0;
-        Ok(std::mem::take(&mut self.outputs))
-    }
-}
-
-/// Transforms a part of the changelog.
-struct TransformJob {
-    inputs: std::vec::IntoIter<UpdateBatch>,
-    transformation: Transformation,
-    last_input_timestamp: Timestamp,
-}
-
-impl TransformJob {
-    /// Transforms one batch, and returns whether the job may have more input and room for more output.
-    fn run_step(&mut self) -> bool {
-        let Some(input) = self.inputs.next() else { return false };
-        self.last_input_timestamp = input.timestamp;
-        self.transformation.push_input(&input);
-        self.transformation.has_room()
+        let (batches, upper) = read_changes(self, frontier).await?;
+        self.send_advance(batches, upper).await.map(|()| upper)
     }
 }

@@ -1,7 +1,8 @@
 //! Sends the snapshots of streams. Those that open together share scans.
 //!
 //! A worker that starts opens a stream for each input of each view, all at one timestamp. That time is
-//! older than the indexes, so most of a scan's cost is undoing changes, which is the same for all of them.
+//! older than the indexes, so a scan must undo changes, which is the same for all of them. They also
+//! share one index of their filters.
 //!
 //! The streams of a scan advance together. They have one connection, and a client grants credit for a
 //! snapshot whether or not its consumer reads. A stream whose functions may be slow gets its own scan.
@@ -16,7 +17,9 @@ use tidemark_repr::{Diff, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
 use tidemark_store::{Scan, Selection};
 use tokio::sync::oneshot;
 
-use super::server::{StreamTask, Transformation};
+use super::server::StreamTask;
+use super::transformation::Transformation;
+use super::transformer::has_builtin;
 use super::{StreamResponse, measure_credit_bytes};
 use crate::host::{Refusal, Urgency};
 
@@ -28,7 +31,6 @@ const MIN_SHARED_ROW_COUNT: usize = 30_000;
 /// A stream during its snapshot.
 struct Member {
     task: StreamTask,
-    transformation: Transformation,
     /// Returns `task`. It is closed when the stream is.
     reply: oneshot::Sender<Result<StreamTask, Refusal>>,
 }
@@ -45,8 +47,9 @@ impl SnapshotQueue {
     pub async fn send_snapshot(&self, task: StreamTask, as_of: Timestamp) -> Result<StreamTask, Refusal> {
         task.replica.wait_until_complete(as_of).await?;
         let (reply, result) = oneshot::channel();
-        let member = Member { transformation: task.create_transformation(), task, reply };
-        if member.transformation.has_builtin() || member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT
+        let member = Member { task, reply };
+        if member.task.stream.mfp.as_deref().is_some_and(has_builtin)
+            || member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT
         {
             tokio::spawn(serve_members(vec![member], as_of));
         } else {
@@ -81,7 +84,7 @@ impl SnapshotQueue {
 struct SharedScan {
     scan: Scan,
     as_of: Timestamp,
-    members: Vec<Member>,
+    transformation: Transformation,
 }
 
 impl SharedScan {
@@ -89,8 +92,8 @@ impl SharedScan {
     fn run_step(&mut self) -> bool {
         let Some(rows) = self.scan.next() else { return false };
         let input = UpdateBatch::new(self.as_of, rows);
-        self.members.iter_mut().for_each(|member| member.transformation.push_input(&input));
-        self.members.iter().all(|member| member.transformation.has_room())
+        self.transformation.push_input(&input);
+        self.transformation.has_room()
     }
 }
 
@@ -102,18 +105,21 @@ async fn serve_members(members: Vec<Member>, as_of: Timestamp) {
         Err(refusal) => return members.into_iter().for_each(|member| drop(member.reply.send(Err(refusal.clone())))),
     };
     let mut errors = scan.get_errors().to_vec();
-    let mut job = SharedScan { scan, as_of, members };
-    while !job.members.is_empty() {
+    let transformation = Transformation::new(members.iter().map(|member| member.task.stream.mfp.as_deref()));
+    let mut job = SharedScan { scan, as_of, transformation };
+    // A member that has left keeps its index, and its output is discarded.
+    let mut members: Vec<_> = members.into_iter().map(Some).collect();
+    while members.iter().any(Option::is_some) {
         job = host.scan_pool.run_slice(Urgency::Background, job, SharedScan::run_step).await;
-        for Member { task, mut transformation, mut reply } in std::mem::take(&mut job.members) {
+        for (index, member) in members.iter_mut().enumerate() {
+            let outputs = job.transformation.take_outputs(index);
+            let Some(Member { task, mut reply }) = member.take() else { continue };
             let result = tokio::select! {
-                result = send_chunk(&task, &mut transformation, as_of, errors.clone()) => result,
+                result = send_chunk(&task, outputs, as_of, errors.clone()) => result,
                 () = reply.closed() => continue,
             };
             match result {
-                Ok(()) if !job.scan.is_exhausted() && !reply.is_closed() => {
-                    job.members.push(Member { task, transformation, reply })
-                }
+                Ok(()) if !job.scan.is_exhausted() && !reply.is_closed() => *member = Some(Member { task, reply }),
                 result => drop(reply.send(result.map(|()| task))),
             }
         }
@@ -121,17 +127,18 @@ async fn serve_members(members: Vec<Member>, as_of: Timestamp) {
     }
 }
 
-/// Sends `errors` and the outputs of `transformation` as one chunk. An empty one shows that the scan runs.
+/// Sends `errors` and `outputs` as one chunk. An empty one shows that the scan runs.
 async fn send_chunk(
     task: &StreamTask,
-    transformation: &mut Transformation,
+    outputs: Result<SmallVec<[UpdateBatch; 1]>, Refusal>,
     as_of: Timestamp,
     mut errors: Vec<(SqlError, Diff)>,
 ) -> Result<(), Refusal> {
     task.wait_for_credit().await;
     task.hold.renew(as_of);
-    let mut rows = RowBatchBuilder::with_capacity(transformation.output_bytes);
-    for output in transformation.take_outputs()? {
+    let outputs = outputs?;
+    let mut rows = RowBatchBuilder::with_capacity(outputs.iter().map(|output| output.rows.get_byte_size()).sum());
+    for output in outputs {
         rows.push_batch(&output.rows);
         errors.extend(output.errors);
     }

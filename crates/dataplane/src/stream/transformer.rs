@@ -48,6 +48,14 @@ impl<'a> ColumnOffsets<'a> {
     }
 }
 
+/// Returns whether `mfp` may take long for a small input.
+pub(super) fn has_builtin(mfp: &Mfp) -> bool {
+    let is_builtin = |scalar: &ScalarExpr| {
+        matches!(scalar, ScalarExpr::Call { function: Function::Builtin(_) | Function::Any(_) | Function::All(_), .. })
+    };
+    mfp.list_scalars().any(|scalar| scalar.contains(is_builtin))
+}
+
 enum Program {
     /// Runs of input columns.
     Project(Vec<Range<usize>>),
@@ -61,13 +69,7 @@ impl Program {
             && mfp.padding.is_empty()
             && mfp.projection.iter().all(|column| *column < mfp.input_arity);
         if !is_projection {
-            let is_builtin = |scalar: &ScalarExpr| {
-                matches!(
-                    scalar,
-                    ScalarExpr::Call { function: Function::Builtin(_) | Function::Any(_) | Function::All(_), .. }
-                )
-            };
-            let has_builtin = mfp.list_scalars().any(|scalar| scalar.contains(is_builtin));
+            let has_builtin = has_builtin(&mfp);
             return Self::Evaluate { evaluator: Box::new(MfpEvaluator::new(mfp)), has_builtin };
         }
         let runs = mfp.projection.chunk_by(|left, right| left + 1 == *right);
@@ -154,11 +156,6 @@ impl BatchTransformer {
             remaining_time: Duration::ZERO,
         };
         Self { index, outputs: filters.into_iter().map(create_output).collect(), ..Self::default() }
-    }
-
-    /// Returns whether a small input may take long.
-    pub fn has_builtin(&self) -> bool {
-        self.outputs.iter().any(|output| matches!(output.program, Program::Evaluate { has_builtin: true, .. }))
     }
 
     /// Calls `emit` with the position of each [`Mfp`] whose output for `input` is not empty, or which

@@ -1,0 +1,49 @@
+//! The sinces of all collections, for the views that wait for their snapshots.
+//!
+//! A fetch lists every partition of the deployment, so the views of a worker share one.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tidemark_dataplane::IntrospectionClient;
+use tidemark_repr::{CollectionId, Timestamp};
+use tokio::sync::Mutex;
+
+#[derive(Default)]
+struct FetchedSinces {
+    /// The least since among the replicas of each collection.
+    sinces: BTreeMap<CollectionId, Timestamp>,
+    completed_at: Option<Instant>,
+}
+
+pub(crate) struct InputSinces {
+    introspection: IntrospectionClient,
+    latest: Mutex<FetchedSinces>,
+}
+
+impl InputSinces {
+    pub fn new(introspection: IntrospectionClient) -> Self {
+        Self { introspection, latest: Mutex::default() }
+    }
+
+    /// Returns one of `collections` whose replicas all start after `as_of`, with their least since. The
+    /// sinces are fetched again if they are older than `max_age`.
+    pub async fn find_newer_input(
+        &self,
+        collections: &[CollectionId],
+        as_of: Timestamp,
+        max_age: Duration,
+    ) -> Option<(CollectionId, Timestamp)> {
+        let mut latest = self.latest.lock().await;
+        if latest.completed_at.is_none_or(|time| time.elapsed() >= max_age) {
+            let mut sinces = BTreeMap::new();
+            for status in self.introspection.fetch_statuses().await {
+                let since = sinces.entry(status.partition.collection).or_insert(Timestamp::MAX);
+                *since = status.since.min(*since);
+            }
+            *latest = FetchedSinces { sinces, completed_at: Some(Instant::now()) };
+        }
+        let mut sinces = collections.iter().filter_map(|id| Some((*id, *latest.sinces.get(id)?)));
+        sinces.find(|(_, since)| *since > as_of)
+    }
+}

@@ -1,0 +1,134 @@
+//! Reads the changelog for streams that are behind. Those of one partition share passes over it.
+//!
+//! A pass per stream would cost a thousand filtered views a thousand times the rate of changes, and they
+//! would never catch up. Requests therefore wait in one queue per partition, which is served in rounds. A
+//! round splits its requests into disjoint ranges of the changelog, and gives each request one message, so a
+//! stream that is far behind delays the others by one range. A stream whose functions may be slow gets its
+//! own pass.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tidemark_expr::Mfp;
+use tidemark_repr::{Timestamp, UpdateBatch};
+use tidemark_store::Changes;
+use tokio::sync::oneshot;
+
+use super::server::StreamTask;
+use super::transformation::{CHUNK_BYTES, Transformation};
+use super::transformer::has_builtin;
+use crate::host::{HostState, Refusal, Replica, Urgency};
+
+/// The size of the changelog that one pass covers, unless a message is full earlier.
+const PASS_BYTES: usize = 2 << 20;
+
+/// The batches of a stream from its frontier to an upper, and that upper.
+type CatchUpResult = Result<(SmallVec<[UpdateBatch; 1]>, Timestamp), Refusal>;
+
+struct Request {
+    /// It is below the partition's upper.
+    frontier: Timestamp,
+    mfp: Arc<Mfp>,
+    reply: oneshot::Sender<CatchUpResult>,
+}
+
+/// The requests for the next round, at most one per stream. It is `None` while no task runs rounds.
+#[derive(Default)]
+pub(crate) struct CatchUpQueue(Mutex<Option<Vec<Request>>>);
+
+impl CatchUpQueue {
+    /// Returns whether the caller must start the task that runs rounds.
+    fn push_request(&self, request: Request) -> bool {
+        let mut requests = self.0.lock();
+        let is_idle = requests.is_none();
+        requests.get_or_insert_default().push(request);
+        is_idle
+    }
+
+    /// After `None`, the calling task must end.
+    fn take_requests(&self) -> Option<Vec<Request>> {
+        let mut requests = self.0.lock();
+        requests.take_if(|requests| requests.is_empty());
+        requests.as_mut().map(std::mem::take)
+    }
+}
+
+/// Returns the next message of the stream of `task`, whose `frontier` is a complete time.
+pub(super) async fn read_changes(task: &StreamTask, frontier: Timestamp) -> CatchUpResult {
+    let changes = task.replica.read_store(|store| store.get_changes(frontier - 1, CHUNK_BYTES))?;
+    let Some(mfp) = task.stream.mfp.clone().filter(|_| !changes.batches.is_empty()) else {
+        return Ok((changes.batches.into(), changes.upper));
+    };
+    let (reply, result) = oneshot::channel();
+    let request = Request { frontier, mfp, reply };
+    if has_builtin(&request.mfp) {
+        run_pass(&task.host, changes, &mut vec![request]).await;
+    } else if task.replica.catch_up_queue.push_request(request) {
+        tokio::spawn(run_rounds(task.host.clone(), task.replica.clone()));
+    }
+    result.await.unwrap_or(Err(Refusal::Unavailable))
+}
+
+async fn run_rounds(host: Arc<HostState>, replica: Arc<Replica>) {
+    while let Some(mut requests) = replica.catch_up_queue.take_requests() {
+        requests.sort_unstable_by_key(|request| Reverse(request.frontier));
+        while let Some(oldest) = requests.last() {
+            match replica.read_store(|store| store.get_changes(oldest.frontier - 1, PASS_BYTES)) {
+                Ok(changes) => run_pass(&host, changes, &mut requests).await,
+                Err(refusal) => drop(requests.pop().map(|oldest| oldest.reply.send(Err(refusal)))),
+            }
+        }
+        // The streams that were answered last can join the next round.
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Answers and removes those of `requests` that the pass over `changes` reaches. They are ordered by
+/// descending frontier. The last one is at the start of `changes`, and is always answered.
+async fn run_pass(host: &HostState, changes: Changes, requests: &mut Vec<Request>) {
+    let first_index = requests.partition_point(|request| request.frontier >= changes.upper);
+    let mut pass = Box::new(Pass {
+        transformation: Transformation::new(requests[first_index..].iter().map(|request| Some(&*request.mfp))),
+        inputs: changes.batches.into_iter(),
+        last_input_timestamp: None,
+    });
+    while !pass.is_complete() {
+        pass = host.scan_pool.run_slice(Urgency::Background, pass, |pass| pass.run_step()).await;
+    }
+    let upper = pass.inputs.as_slice().first().map_or(changes.upper, |input| input.timestamp);
+    // A refusal ends the pass after the timestamp that caused it, so every request that is answered needs that time.
+    let end = pass.last_input_timestamp.filter(|_| !pass.transformation.has_room()).map_or(upper, |time| time + 1);
+    while let Some(request) = requests.pop_if(|request| request.frontier < end) {
+        let result = pass.transformation.take_outputs(requests.len() - first_index).map(|mut batches| {
+            batches.retain(|batch| batch.timestamp >= request.frontier);
+            (batches, upper)
+        });
+        request.reply.send(result).ok();
+    }
+}
+
+/// Transforms a part of the changelog.
+struct Pass {
+    inputs: std::vec::IntoIter<UpdateBatch>,
+    transformation: Transformation,
+    last_input_timestamp: Option<Timestamp>,
+}
+
+impl Pass {
+    /// A full message ends the pass early, at the next timestamp.
+    fn is_complete(&self) -> bool {
+        let Some(next_input) = self.inputs.as_slice().first() else { return true };
+        self.last_input_timestamp != Some(next_input.timestamp) && !self.transformation.has_room()
+    }
+
+    /// Transforms one batch, and returns whether the pass continues.
+    fn run_step(&mut self) -> bool {
+        if let Some(input) = self.inputs.next() {
+            self.last_input_timestamp = Some(input.timestamp);
+            self.transformation.push_input(&input);
+        }
+        !self.is_complete()
+    }
+}
