@@ -24,7 +24,8 @@ pub(crate) trait Route: Sized + Send + 'static {
     type Request: Message;
     type Response: Message;
 
-    fn dispatch_response(link: &Link<Self>, response: Self::Response);
+    /// Receives all messages that one read from the socket has completed, in order.
+    fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = Self::Response>);
 
     /// Called once if the link fails while the route is registered under `id`.
     fn report_disconnect(self, id: u64);
@@ -119,7 +120,10 @@ impl<R: Route> Link<R> {
             if self.is_unresponsive.load(Ordering::Relaxed) {
                 self.is_unresponsive.store(false, Ordering::Relaxed);
             }
-            R::dispatch_response(self, receiver.receive().await?);
+            let first = receiver.receive().await?;
+            // An error is final, so the next call of `receive` returns it.
+            let buffered = std::iter::from_fn(|| receiver.try_receive().ok().flatten());
+            R::dispatch_responses(self, std::iter::once(first).chain(buffered));
             self.response_count.fetch_add(1, Ordering::Relaxed);
         }
     }

@@ -3,9 +3,8 @@
 use std::ops::{Index, IndexMut};
 
 use smallvec::SmallVec;
-use tidemark_repr::{Diff, Key, RowRef, Timestamp};
+use tidemark_repr::{Diff, Key, RowRef, Timestamp, prefetch_value};
 
-use crate::prefetch::prefetch_value;
 use crate::undo_log::Sequence;
 
 const PAGE_ENTRY_COUNT: usize = 256;

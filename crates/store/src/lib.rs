@@ -44,7 +44,6 @@ mod error_history;
 mod ordered_index;
 mod partition;
 mod pinned_versions;
-mod prefetch;
 mod primary_index;
 mod retention;
 mod scan;

@@ -82,8 +82,6 @@ pub(crate) struct State {
     pub changelog: Changelog,
     pub errors: ErrorHistory,
     pub retention: Retention,
-    /// The timestamp of the latest write.
-    written_timestamp: Timestamp,
 }
 
 /// The rows of one partition at every readable time. See the crate documentation for the invariant.
@@ -95,6 +93,8 @@ pub struct Partition {
     key_columns: Vec<usize>,
     as_of: Timestamp,
     upper: AtomicU64,
+    /// The timestamp of the latest write, or `as_of`. It changes only under the state's lock.
+    written_timestamp: AtomicU64,
     /// The timestamps of running scans. One is added only under the state's lock.
     pub(crate) pins: Mutex<Vec<Timestamp>>,
     /// Serializes compactions, each of which works from its own list of snapshots.
@@ -110,13 +110,13 @@ impl Partition {
             changelog: Changelog::default(),
             errors: ErrorHistory::default(),
             retention: Retention { since: as_of, index_since: as_of, snapshots: Vec::new() },
-            written_timestamp: as_of,
         };
         Self {
             state: RwLock::new(state),
             key_columns,
             as_of,
             upper: AtomicU64::new(as_of),
+            written_timestamp: AtomicU64::new(as_of),
             pins: Mutex::default(),
             compaction_lock: Mutex::default(),
         }
@@ -135,6 +135,11 @@ impl Partition {
     /// Returns the first incomplete time.
     pub fn get_upper(&self) -> Timestamp {
         self.upper.load(Ordering::Acquire)
+    }
+
+    /// Returns a time after which the partition has no update, without taking its lock.
+    pub fn get_written_timestamp(&self) -> Timestamp {
+        self.written_timestamp.load(Ordering::Acquire)
     }
 
     /// Returns the time after which the changelog has every update.
@@ -161,10 +166,10 @@ impl Partition {
     }
 
     fn begin_write(&self, timestamp: Timestamp) -> RwLockWriteGuard<'_, State> {
-        let mut state = self.state.write();
-        let lower = state.written_timestamp.max(self.get_upper());
+        let state = self.state.write();
+        let lower = self.get_written_timestamp().max(self.get_upper());
         assert!(timestamp >= lower, "a write at {timestamp} is below the write frontier {lower}");
-        state.written_timestamp = timestamp;
+        self.written_timestamp.store(timestamp, Ordering::Release);
         state
     }
 

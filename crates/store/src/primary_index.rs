@@ -3,8 +3,9 @@
 //! It uses linear probing over one array, so a lookup has one cache miss, at an address that a writer
 //! can prefetch. Buckets keep their hash, so neither a resize nor a removal reads an entry.
 
+use tidemark_repr::prefetch_value;
+
 use crate::entry::Slot;
-use crate::prefetch::prefetch_value;
 
 const EMPTY: Bucket = Bucket { hash: 0, slot: Slot::MAX };
 const MIN_BUCKET_COUNT: usize = 16;

@@ -11,13 +11,12 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use tidemark_repr::{Diff, Key, RowRef, Timestamp};
+use tidemark_repr::{Diff, Key, RowRef, Timestamp, prefetch_value};
 
 use crate::chain_shortcuts::ChainShortcuts;
 use crate::entry::{Entry, Slab, Slot};
 use crate::ordered_index::{LIVE, OrderedIndex};
 use crate::pinned_versions::{PinnedVersion, PinnedVersions, find_pinning_snapshot};
-use crate::prefetch::prefetch_value;
 use crate::primary_index::PrimaryIndex;
 use crate::selection::{Columns, extract_key};
 use crate::undo_log::{Sequence, UndoLog};

@@ -7,13 +7,13 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tidemark_expr::{Accumulator, AggregateExpr, AggregateFunction, ScalarExpr};
-use tidemark_repr::{Arena, Datum, KeyPacker, Row, RowPacker, SqlError, SqlResult};
+use tidemark_repr::{Arena, Datum, KeyPacker, Row, RowPacker, SqlError, SqlResult, prefetch_value};
 
 use super::RETAINED_LIST_CAPACITY;
 use super::decoder::{KeyEvaluator, RowDecoder};
 use super::keyed::{KeyedOperator, Update};
 use crate::graph::Output;
-use crate::state::{EqualRows, KeyTable, SlotIndex, prefetch_value};
+use crate::state::{EqualRows, KeyTable, SlotIndex};
 
 #[derive(Default)]
 pub(crate) struct Group {

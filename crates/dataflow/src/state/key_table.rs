@@ -9,10 +9,9 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use tidemark_repr::Key;
+use tidemark_repr::{Key, prefetch_value};
 
 use super::paged_vec::PagedVec;
-use super::prefetch_value;
 
 /// The index of an entry in a [`KeyTable`]. It is valid until the entry is removed or the table is
 /// compacted.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_repr::{Diff, Key};
+use tidemark_repr::{Diff, Key, prefetch_value};
 
-use super::{ELEMENT_OVERHEAD_BYTES, prefetch_value};
+use super::ELEMENT_OVERHEAD_BYTES;
 
 /// The largest number of distinct elements that is kept in a sorted vector.
 const MAX_VECTOR_LENGTH: usize = 24;

@@ -5,9 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use tidemark_repr::{Diff, Row, RowRef};
-
-use super::prefetch_value;
+use tidemark_repr::{Diff, Row, RowRef, prefetch_value};
 
 /// The largest number of distinct rows that is searched linearly.
 const MAX_VECTOR_LENGTH: usize = 8;

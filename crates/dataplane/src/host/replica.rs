@@ -102,7 +102,7 @@ impl Replica {
         let joining_streams = std::mem::take(&mut waiters.joining_streams);
         drop(waiters);
         fanout.add_streams(joining_streams);
-        fanout.send_changes(&self.store, lower);
+        fanout.send_changes(&self.store, lower, upper);
         self.streamed_upper.store(upper, Ordering::Release);
     }
 

@@ -110,17 +110,19 @@ impl Route for PeekRoute {
     type Request = PeekRequest;
     type Response = PeekResponse;
 
-    fn dispatch_response(link: &Link<Self>, PeekResponse { id, outcomes }: PeekResponse) {
-        let final_count = outcomes.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Running)).count();
-        let mailbox = link.routes.lock().as_mut().and_then(|routes| {
-            let route = routes.get_mut(&id)?;
-            route.open_count = route.open_count.saturating_sub(final_count);
-            if route.open_count > 0 { Some(route.mailbox.clone()) } else { Some(routes.remove(&id)?.mailbox) }
-        });
-        if let Some(mailbox) = mailbox {
-            mailbox.update(|contents| {
-                outcomes.into_iter().for_each(|(index, outcome)| contents.record_outcome(id, index, outcome));
+    fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = PeekResponse>) {
+        for PeekResponse { id, outcomes } in responses {
+            let final_count = outcomes.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Running)).count();
+            let mailbox = link.routes.lock().as_mut().and_then(|routes| {
+                let route = routes.get_mut(&id)?;
+                route.open_count = route.open_count.saturating_sub(final_count);
+                if route.open_count > 0 { Some(route.mailbox.clone()) } else { Some(routes.remove(&id)?.mailbox) }
             });
+            if let Some(mailbox) = mailbox {
+                mailbox.update(|contents| {
+                    outcomes.into_iter().for_each(|(index, outcome)| contents.record_outcome(id, index, outcome));
+                });
+            }
         }
     }
 

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tidemark_rpc::Service;
 use tokio::time::MissedTickBehavior;
 
-use super::consumer::{CheckContext, Consumer, ConsumerState, StreamRoute};
+use super::consumer::{CheckContext, Consumer, ConsumerState};
+use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError, StreamSource, StreamStart};
 use crate::ClusterView;
 use crate::link::LinkPool;

@@ -8,17 +8,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{NodeId, Timestamp, UpdateBatch};
+use tidemark_repr::{NodeId, Timestamp, UpdateBatch, prefetch_value};
 use tidemark_rpc::control::Metadata;
 use tidemark_timeline::FrontierSummary;
 
 use super::merger::Merger;
-use super::{
-    StreamAdvance, StreamError, StreamRequest, StreamResponse, StreamSource, StreamStart, measure_credit_bytes,
-};
+use super::route::StreamRoute;
+use super::{StreamAdvance, StreamError, StreamRequest, StreamSource, StreamStart, measure_credit_bytes};
 use crate::cluster::find_final_refusal;
 use crate::host::Refusal;
-use crate::link::{Link, LinkPool, Route};
+use crate::link::{Link, LinkPool};
 
 /// The most bytes of one source that are in flight or buffered, apart from one message and a snapshot.
 const WINDOW_BYTES: i64 = 1 << 20;
@@ -38,6 +37,14 @@ pub(super) struct CheckContext<'a> {
     pub metadata: Arc<Metadata>,
     pub summary: Arc<FrontierSummary>,
     pub published: Timestamp,
+}
+
+/// What one message means for one stream.
+#[derive(Clone, Copy)]
+pub(super) enum SourceEvent<'a> {
+    SnapshotChunk(&'a UpdateBatch),
+    Advance { batches: &'a [UpdateBatch], upper: Timestamp },
+    Refused(&'a Refusal),
 }
 
 /// A source's stream on one replica. Dropping it closes that stream.
@@ -70,6 +77,8 @@ struct Source {
 pub(super) struct ConsumerState {
     merger: Merger,
     sources: Vec<Source>,
+    /// False only if every source has an attempt.
+    may_lack_attempt: bool,
     snapshot_limit_bytes: usize,
     /// Covers the snapshot until it is delivered.
     snapshot_memory: MemoryReservation,
@@ -90,6 +99,7 @@ impl ConsumerState {
         Self {
             merger: Merger::new(sources.len(), start),
             sources: sources.into_iter().map(create_source).collect(),
+            may_lack_attempt: true,
             snapshot_limit_bytes,
             snapshot_memory: MemoryReservation::default(),
             failure: None,
@@ -127,6 +137,33 @@ impl ConsumerState {
         }
     }
 
+    /// Starts loading what a message for the source at `index` changes.
+    pub fn prefetch_source(&self, index: usize) {
+        if let Some(source) = self.sources.get(index) {
+            prefetch_value(source);
+            self.merger.prefetch_source(index);
+        }
+    }
+
+    /// Applies `event` of the stream `id` to the source at `index`. Returns the waker to wake once the
+    /// consumer is unlocked.
+    pub fn apply_event(&mut self, index: usize, id: u64, event: SourceEvent<'_>) -> Option<Waker> {
+        match event {
+            SourceEvent::SnapshotChunk(batch) => {
+                if self.accept_message(index, id, measure_credit_bytes(std::slice::from_ref(batch))) {
+                    self.push_snapshot_chunk(index, batch.clone());
+                }
+            }
+            SourceEvent::Advance { batches, upper } => {
+                if self.accept_message(index, id, measure_credit_bytes(batches)) {
+                    self.merger.push_advance(index, batches, upper);
+                }
+            }
+            SourceEvent::Refused(refusal) => self.record_refusal(index, id, refusal.clone()),
+        }
+        self.take_waker_if_ready()
+    }
+
     /// Accounts for a message of `byte_count` bytes. Returns false if it is for an abandoned attempt.
     fn accept_message(&mut self, index: usize, id: u64, byte_count: i64) -> bool {
         let Some(source) = self.sources.get_mut(index) else { return false };
@@ -150,18 +187,23 @@ impl ConsumerState {
         self.grant_credit(index);
     }
 
-    fn record_refusal(&mut self, index: usize, id: u64, refusal: Refusal) {
+    pub fn record_refusal(&mut self, index: usize, id: u64, refusal: Refusal) {
         if let Some(source) = self.sources.get_mut(index)
             && let Some(attempt) = source.attempt.take_if(|attempt| attempt.id == id)
         {
             source.refusals.retain(|(node, _)| *node != attempt.link.node);
             source.refusals.push((attempt.link.node, refusal));
+            self.may_lack_attempt = true;
         }
     }
 
     /// Opens the sources that have no stream, and moves those that have stalled. Returns the waker to
     /// wake once `consumer`, which must contain `self`, is unlocked.
     pub fn check_sources(&mut self, consumer: &Arc<Consumer>, context: &CheckContext<'_>) -> Option<Waker> {
+        // No source is behind the delivered upper, so none is stalled.
+        if !self.may_lack_attempt && self.merger.get_delivered_upper() > context.published {
+            return None;
+        }
         for index in 0..self.sources.len() {
             let node = match self.sources[index].attempt {
                 Some(_) => self.find_better_replica(index, context),
@@ -175,6 +217,7 @@ impl ConsumerState {
                 break;
             }
         }
+        self.may_lack_attempt = self.sources.iter().any(|source| source.attempt.is_none());
         self.take_waker_if_ready()
     }
 
@@ -253,58 +296,5 @@ impl ConsumerState {
         if !is_open {
             self.record_refusal(index, id, Refusal::Unavailable);
         }
-    }
-}
-
-/// Leads the messages of one stream to its source in a consumer.
-#[derive(Clone)]
-pub(super) struct StreamRoute {
-    consumer: Arc<Consumer>,
-    index: usize,
-}
-
-impl StreamRoute {
-    /// Runs `update` for the route `id`. The link's lock is released first, because consumers take it.
-    fn update_consumer(link: &Link<Self>, id: u64, update: impl FnOnce(&mut ConsumerState, usize)) {
-        let Some(route) = link.routes.lock().as_ref().and_then(|routes| routes.get(&id).cloned()) else { return };
-        let mut state = route.consumer.lock();
-        update(&mut state, route.index);
-        let waker = state.take_waker_if_ready();
-        drop(state);
-        waker.into_iter().for_each(Waker::wake);
-    }
-}
-
-impl Route for StreamRoute {
-    type Request = StreamRequest;
-    type Response = StreamResponse;
-
-    fn dispatch_response(link: &Link<Self>, response: StreamResponse) {
-        match response {
-            StreamResponse::SnapshotChunk { id, batch } => Self::update_consumer(link, id, |state, index| {
-                if state.accept_message(index, id, measure_credit_bytes(std::slice::from_ref(&batch))) {
-                    state.push_snapshot_chunk(index, batch);
-                }
-            }),
-            StreamResponse::Advance { upper, groups } => {
-                for group in groups {
-                    let byte_count = measure_credit_bytes(&group.batches);
-                    for id in group.ids {
-                        Self::update_consumer(link, id, |state, index| {
-                            if state.accept_message(index, id, byte_count) {
-                                state.merger.push_advance(index, &group.batches, upper);
-                            }
-                        });
-                    }
-                }
-            }
-            StreamResponse::Refused { id, refusal } => {
-                Self::update_consumer(link, id, |state, index| state.record_refusal(index, id, refusal));
-            }
-        }
-    }
-
-    fn report_disconnect(self, id: u64) {
-        self.consumer.lock().record_refusal(self.index, id, Refusal::Unavailable);
     }
 }

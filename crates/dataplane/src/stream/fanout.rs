@@ -26,7 +26,7 @@ const EVALUATION_TIME_LIMIT: Duration = Duration::from_millis(2);
 const COMPILATION_DUTY_DIVISOR: u32 = 200;
 const MAX_COMPILATION_PAUSE: Duration = Duration::from_secs(1);
 /// A larger advance is left to the streams' tasks, which send one copy at a time.
-const MAX_ADVANCE_BYTES: usize = 16 << 20;
+const MAX_ADVANCE_BYTES: i64 = 16 << 20;
 
 /// The state of a stream that its connection, its task and the fan-out share.
 pub(super) struct OpenStream {
@@ -51,6 +51,9 @@ impl OpenStream {
 /// A stream in the care of the fan-out. Dropping it returns it to its task.
 pub(crate) struct LiveStream {
     stream: Arc<OpenStream>,
+    /// Copies of the id and of the address of the sender, so that an advance need not read `stream`.
+    id: u64,
+    connection_key: usize,
     frontier: Timestamp,
     is_out_of_credit: bool,
     return_frontier: Option<oneshot::Sender<Timestamp>>,
@@ -60,7 +63,11 @@ impl LiveStream {
     /// Also returns the receiver of the stream's frontier at the time it is dropped.
     pub(super) fn new(stream: Arc<OpenStream>, frontier: Timestamp) -> (Self, oneshot::Receiver<Timestamp>) {
         let (sender, receiver) = oneshot::channel();
-        (Self { stream, frontier, is_out_of_credit: false, return_frontier: Some(sender) }, receiver)
+        let (id, connection_key) = (stream.id, Arc::as_ptr(&stream.sender).addr());
+        (
+            Self { stream, id, connection_key, frontier, is_out_of_credit: false, return_frontier: Some(sender) },
+            receiver,
+        )
     }
 
     pub fn is_closed(&self) -> bool {
@@ -115,7 +122,7 @@ impl Fanout {
             self.compile_transformer();
         }
         self.outputs.resize(self.output_indexes.len() + 1, Output::new());
-        self.streams.sort_by_key(|(live, output_index)| (Arc::as_ptr(&live.stream.sender), *output_index));
+        self.streams.sort_by_key(|(live, output_index)| (live.connection_key, *output_index));
     }
 
     /// Gives streams with equal transformations the same output, and drops the unused ones.
@@ -136,26 +143,26 @@ impl Fanout {
             Some(started_at + MAX_COMPILATION_PAUSE.min(started_at.elapsed() * COMPILATION_DUTY_DIVISOR));
     }
 
-    /// Sends the changes from `lower`, the frontier of every stream, to the upper of `store`.
-    pub fn send_changes(&mut self, store: &Partition, lower: Timestamp) {
+    /// Sends the changes from `lower`, the frontier of every stream, to `upper`, the upper of `store`.
+    pub fn send_changes(&mut self, store: &Partition, lower: Timestamp, upper: Timestamp) {
         if self.streams.is_empty() {
             return;
         }
-        let is_small = |changes: &Changes| {
-            changes.batches.iter().map(|batch| batch.get_byte_size()).sum::<usize>() <= MAX_ADVANCE_BYTES
-        };
-        let Some(changes) = store.get_changes(lower - 1, usize::MAX).ok().filter(is_small) else {
-            return *self = Self::default();
-        };
         let stream_count = self.streams.len();
-        changes.batches.iter().for_each(|input| self.transform_batch(input));
-        let is_same_connection = |left: &(LiveStream, _), right: &(LiveStream, _)| {
-            Arc::ptr_eq(&left.0.stream.sender, &right.0.stream.sender)
-        };
-        for streams in self.streams.chunk_by_mut(is_same_connection) {
-            send_advance(streams, &self.outputs, changes.upper);
+        let has_changes = store.get_written_timestamp() >= lower;
+        if has_changes {
+            let is_small = |changes: &Changes| measure_credit_bytes(&changes.batches) <= MAX_ADVANCE_BYTES;
+            let Some(changes) = store.get_changes(lower - 1, usize::MAX).ok().filter(is_small) else {
+                return *self = Self::default();
+            };
+            changes.batches.iter().for_each(|input| self.transform_batch(input));
         }
-        self.outputs.iter_mut().for_each(Output::clear);
+        for streams in self.streams.chunk_by_mut(|left, right| left.0.connection_key == right.0.connection_key) {
+            send_advance(streams, has_changes.then_some(&self.outputs), upper);
+        }
+        if has_changes {
+            self.outputs.iter_mut().for_each(Output::clear);
+        }
         self.streams.retain(|(live, _)| !live.is_out_of_credit && !live.is_closed());
         self.may_have_unused_outputs |= self.streams.len() < stream_count;
     }
@@ -176,22 +183,21 @@ impl Fanout {
     }
 }
 
-/// Sends one message to the connection of `streams`.
-fn send_advance(streams: &mut [(LiveStream, usize)], outputs: &[Output], upper: Timestamp) {
-    let mut groups = vec![StreamGroup { ids: SmallVec::new(), batches: SmallVec::new() }];
+/// Sends one message to the connection of `streams`. `outputs` is `None` if the partition has no changes.
+fn send_advance(streams: &mut [(LiveStream, usize)], outputs: Option<&[Output]>, upper: Timestamp) {
+    let (mut groups, mut unchanged_ids) = (SmallVec::new(), SmallVec::new());
     for streams in streams.chunk_by_mut(|left, right| left.1 == right.1) {
-        let batches = &outputs[streams[0].1];
-        let ids = streams.iter().map(|(live, _)| live.stream.id);
-        if batches.is_empty() {
-            groups[0].ids.extend(ids);
-        } else {
-            groups.push(StreamGroup { ids: ids.collect(), batches: batches.clone() });
-        }
+        let ids = streams.iter().map(|(live, _)| live.id);
+        let Some(batches) = outputs.map(|outputs| &outputs[streams[0].1]).filter(|batches| !batches.is_empty()) else {
+            unchanged_ids.extend(ids);
+            continue;
+        };
+        groups.push(StreamGroup { ids: ids.collect(), batches: batches.clone() });
         let byte_count = measure_credit_bytes(batches);
-        for (live, _) in streams {
-            live.frontier = upper;
-            live.is_out_of_credit = !live.stream.consume_credit(byte_count);
-        }
+        streams.iter_mut().for_each(|(live, _)| live.is_out_of_credit = !live.stream.consume_credit(byte_count));
     }
+    // The consumers with changes come first, because they have work to start.
+    groups.extend((!unchanged_ids.is_empty()).then(|| StreamGroup { ids: unchanged_ids, batches: SmallVec::new() }));
+    streams.iter_mut().for_each(|(live, _)| live.frontier = upper);
     streams[0].0.stream.sender.send(&StreamResponse::Advance { upper, groups }).ok();
 }

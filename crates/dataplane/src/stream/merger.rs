@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_repr::{Timestamp, UpdateBatch};
+use tidemark_repr::{Timestamp, UpdateBatch, prefetch_value};
 
 use super::{SourceUpdate, StreamAdvance, StreamStart};
 
@@ -36,6 +36,14 @@ impl Merger {
         };
         let sources = (0..source_count).map(|_| Source { frontier, ..Source::default() }).collect();
         Self { start, sources, delivered_upper: frontier, blocking_count: source_count }
+    }
+
+    pub fn get_delivered_upper(&self) -> Timestamp {
+        self.delivered_upper
+    }
+
+    pub fn prefetch_source(&self, source: usize) {
+        prefetch_value(&self.sources[source]);
     }
 
     pub fn get_frontier(&self, source: usize) -> Timestamp {
@@ -83,9 +91,10 @@ impl Merger {
         if upper <= source.frontier {
             return;
         }
-        source
-            .batches
-            .extend(std::mem::take(&mut source.partial_snapshot).into_iter().filter(|batch| !batch.is_empty()));
+        if !source.partial_snapshot.is_empty() {
+            let chunks = std::mem::take(&mut source.partial_snapshot);
+            source.batches.extend(chunks.into_iter().filter(|batch| !batch.is_empty()));
+        }
         for batch in batches.iter().filter(|batch| batch.timestamp >= source.frontier) {
             source.buffered_bytes += batch.get_byte_size();
             source.batches.push_back(batch.clone());

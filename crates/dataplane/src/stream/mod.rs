@@ -14,6 +14,7 @@ mod consumer;
 mod fanout;
 mod merger;
 mod predicate_index;
+mod route;
 mod server;
 mod snapshot;
 mod transformation;
@@ -161,7 +162,7 @@ pub(crate) enum StreamResponse {
     /// A part of the snapshot, possibly empty. The next `Advance` completes it.
     SnapshotChunk { id: u64, batch: UpdateBatch },
     /// Moves the frontier of streams of one partition to `upper`.
-    Advance { upper: Timestamp, groups: Vec<StreamGroup> },
+    Advance { upper: Timestamp, groups: SmallVec<[StreamGroup; 1]> },
     /// Ends the stream.
     Refused { id: u64, refusal: Refusal },
 }

@@ -145,7 +145,7 @@ impl StreamTask {
 
     pub async fn send_advance(&self, batches: SmallVec<[UpdateBatch; 1]>, upper: Timestamp) -> Result<(), Refusal> {
         let byte_count = measure_credit_bytes(&batches);
-        let groups = vec![StreamGroup { ids: smallvec![self.stream.id], batches }];
+        let groups = smallvec![StreamGroup { ids: smallvec![self.stream.id], batches }];
         self.send_message(StreamResponse::Advance { upper, groups }, byte_count).await
     }
 

@@ -1,0 +1,70 @@
+//! Delivery of a connection's messages to the consumers that they name.
+//!
+//! One cut moves every stream of a connection, and no consumer has been in the processor's cache since
+//! the previous cut. The messages of one read are therefore delivered together, and each level of
+//! the consumers' state is prefetched for a group of streams before the next one is read.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use tidemark_repr::prefetch_value;
+
+use super::consumer::{Consumer, SourceEvent};
+use super::{StreamRequest, StreamResponse};
+use crate::host::Refusal;
+use crate::link::{Link, Route};
+
+/// The number of streams whose cache misses overlap.
+const GROUP_LENGTH: usize = 32;
+
+/// Leads the messages of one stream to its source in a consumer.
+#[derive(Clone)]
+pub(super) struct StreamRoute {
+    pub consumer: Arc<Consumer>,
+    pub index: usize,
+}
+
+/// Returns what `responses` mean for each stream, with the stream's id, in order.
+fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
+    let mut events = Vec::new();
+    for response in responses {
+        match response {
+            StreamResponse::SnapshotChunk { id, batch } => events.push((*id, SourceEvent::SnapshotChunk(batch))),
+            StreamResponse::Advance { upper, groups } => {
+                for group in groups {
+                    let event = SourceEvent::Advance { batches: &group.batches, upper: *upper };
+                    events.extend(group.ids.iter().map(|id| (*id, event)));
+                }
+            }
+            StreamResponse::Refused { id, refusal } => events.push((*id, SourceEvent::Refused(refusal))),
+        }
+    }
+    events
+}
+
+impl Route for StreamRoute {
+    type Request = StreamRequest;
+    type Response = StreamResponse;
+
+    fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = StreamResponse>) {
+        let responses: Vec<_> = responses.collect();
+        let mut deliveries = Vec::with_capacity(GROUP_LENGTH);
+        for events in list_events(&responses).chunks(GROUP_LENGTH) {
+            // The link's lock is released before any consumer is locked, because consumers take it.
+            if let Some(routes) = link.routes.lock().as_ref() {
+                let routed = events.iter().filter_map(|(id, event)| Some((routes.get(id)?, *id, *event)));
+                routed.clone().for_each(|(route, ..)| prefetch_value(&*route.consumer));
+                deliveries.extend(routed.map(|(route, id, event)| (route.clone(), id, event)));
+            }
+            deliveries.iter().for_each(|(route, ..)| route.consumer.lock().prefetch_source(route.index));
+            for (route, id, event) in deliveries.drain(..) {
+                let waker = route.consumer.lock().apply_event(route.index, id, event);
+                waker.into_iter().for_each(Waker::wake);
+            }
+        }
+    }
+
+    fn report_disconnect(self, id: u64) {
+        self.consumer.lock().record_refusal(self.index, id, Refusal::Unavailable);
+    }
+}
