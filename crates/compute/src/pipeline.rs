@@ -77,14 +77,22 @@ impl Pipeline {
         Ok(Self { dataflow, stream, source_indexes, as_of, remainder: None, plan, limits, worker: view.worker.clone() })
     }
 
+    /// From now on, [`Pipeline::receive_advance`] passes the uppers that need no step to `handle_progress`.
+    /// See [`UpdateStream::set_progress_handler`].
+    pub fn set_progress_handler(&mut self, handle_progress: impl FnMut(Timestamp) + Send + 'static) {
+        self.stream.set_progress_handler(handle_progress);
+    }
+
     /// Waits for the next complete timestamps of all inputs. Cancel safe.
     pub async fn receive_advance(&mut self) -> Result<StreamAdvance, StreamError> {
+        // A temporal filter changes the output at this time without any input.
+        let wakeup = self.dataflow.get_next_wakeup().unwrap_or(Timestamp::MAX);
         let mut advance = match self.remainder.take() {
             Some(advance) => advance,
-            None => self.stream.recv().await?,
+            None => self.stream.recv_changes(wakeup).await?,
         };
-        let limit = self.dataflow.get_next_wakeup().map(|wakeup| wakeup.saturating_add(MAX_TEMPORAL_ADVANCE_MS));
-        if let Some(limit) = limit.filter(|limit| *limit < advance.upper) {
+        let limit = wakeup.saturating_add(MAX_TEMPORAL_ADVANCE_MS);
+        if limit < advance.upper {
             let update_count = advance.updates.partition_point(|update| update.batch.timestamp < limit);
             let updates = advance.updates.split_off(update_count);
             self.remainder = Some(StreamAdvance { updates, upper: std::mem::replace(&mut advance.upper, limit) });

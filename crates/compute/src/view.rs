@@ -3,6 +3,8 @@
 //! A view starts from a snapshot of its inputs shortly before the present, so that current reads
 //! come back first. The lookback covers the consumers that were live when an earlier replica
 //! failed. Older history is restored separately (see [`crate::history`]).
+//!
+//! A view's task runs only when it has a step to do. While it waits, the network thread advances its upper.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -152,6 +154,8 @@ impl View {
         let priority = Priority::default();
         let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of, priority.clone());
         let _restoration_task = self.worker.scheduler.spawn_task(priority, restoration);
+        let (view, idle_partition) = (self.clone(), partition.clone());
+        pipeline.set_progress_handler(move |upper| view.advance_upper(&idle_partition, upper));
         loop {
             partition.wait_for_history_room().await;
             let advance = pipeline.receive_advance().await?;

@@ -9,7 +9,7 @@ use crate::{ClusterView, StreamAdvance, UpdateStream};
 
 /// A copy stays readable this far behind the published timestamp. Older transactions read from the workers.
 pub(super) const HISTORY_MS: Timestamp = 100;
-/// A copy is compacted whenever its upper has advanced by this much.
+/// A copy that has history is compacted whenever its upper has advanced by this much.
 const COMPACTION_INTERVAL_MS: Timestamp = 50;
 
 pub(super) struct CopyWriter {
@@ -17,20 +17,29 @@ pub(super) struct CopyWriter {
     /// The limit on the rows. With their history, they may have twice that size.
     limit_bytes: usize,
     compacted_upper: Timestamp,
+    compacted_since: Timestamp,
 }
 
 impl CopyWriter {
     pub fn new(store: Arc<Partition>, limit_bytes: usize) -> Self {
-        Self { store, limit_bytes, compacted_upper: 0 }
+        Self { store, limit_bytes, compacted_upper: 0, compacted_since: 0 }
     }
 
     /// Fills the copy until `stream` fails or an advance does not fit.
     pub async fn follow_stream(mut self, mut stream: UpdateStream, cluster: ClusterView) {
-        while let Ok(advance) = stream.recv().await
+        let store = self.store.clone();
+        stream.set_progress_handler(move |upper| store.advance_upper(upper));
+        while let Ok(advance) = stream.recv_changes(self.get_max_progress_upper()).await
             && self.has_room(&advance)
         {
             self.apply_advance(advance, cluster.get_published_timestamp());
         }
+    }
+
+    /// Returns the upper through which the copy can advance without a compaction.
+    fn get_max_progress_upper(&self) -> Timestamp {
+        let has_history = self.store.get_written_timestamp() >= self.compacted_since;
+        if has_history { self.compacted_upper.saturating_add(COMPACTION_INTERVAL_MS) } else { Timestamp::MAX }
     }
 
     fn has_room(&self, advance: &StreamAdvance) -> bool {
@@ -47,6 +56,7 @@ impl CopyWriter {
         if advance.upper - self.compacted_upper >= COMPACTION_INTERVAL_MS {
             self.compacted_upper = advance.upper;
             let since = published.min(advance.upper).saturating_sub(HISTORY_MS);
+            self.compacted_since = since;
             self.store.compact(&Retention { since, index_since: since, snapshots: Vec::new() });
         }
     }

@@ -3,14 +3,15 @@
 use std::future::poll_fn;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, Waker};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_repr::Timestamp;
 use tidemark_rpc::Service;
 use tokio::time::MissedTickBehavior;
 
-use super::consumer::{CheckContext, Consumer, ConsumerState};
+use super::consumer::{CheckContext, Consumer, ConsumerState, WaitingReader};
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError, StreamSource, StreamStart};
 use crate::ClusterView;
@@ -119,17 +120,28 @@ pub struct UpdateStream {
 impl UpdateStream {
     /// Waits until the merged upper advances. Cancel safe. An error is final.
     pub async fn recv(&mut self) -> Result<StreamAdvance, StreamError> {
-        poll_fn(|context| self.poll_recv(context)).await
+        self.recv_changes(0).await
     }
 
-    /// The polling form of [`UpdateStream::recv`]. The waker is woken only when it would be ready.
-    pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<Result<StreamAdvance, StreamError>> {
-        let mut state = self.consumer.lock();
-        let result = state.take_advance().transpose();
-        if result.is_none() {
-            state.waker = Some(context.waker().clone());
-        }
-        result.map_or(Poll::Pending, Poll::Ready)
+    /// Sets the function that [`UpdateStream::recv_changes`] calls. It runs on a network thread while the
+    /// stream is locked, so it must be short and must not use the stream.
+    pub fn set_progress_handler(&mut self, handle_progress: impl FnMut(Timestamp) + Send + 'static) {
+        self.consumer.lock().progress_handler = Some(Box::new(handle_progress));
+    }
+
+    /// Like [`UpdateStream::recv`], but an advance that arrives during the wait, has no updates and ends at
+    /// or before `max_progress_upper` wakes no task: the progress handler receives its upper instead. That
+    /// continues until the next advance is returned, even if this call is cancelled.
+    pub async fn recv_changes(&mut self, max_progress_upper: Timestamp) -> Result<StreamAdvance, StreamError> {
+        poll_fn(|context| {
+            let mut state = self.consumer.lock();
+            let result = state.take_advance().transpose();
+            if result.is_none() {
+                state.waiting_reader = Some(WaitingReader { waker: context.waker().clone(), max_progress_upper });
+            }
+            result.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
     }
 
     /// Returns the next advance if there is one already.
@@ -140,6 +152,9 @@ impl UpdateStream {
 
 impl Drop for UpdateStream {
     fn drop(&mut self) {
-        self.consumer.lock().close_sources();
+        let mut state = self.consumer.lock();
+        state.close_sources();
+        // A network thread may still reference the consumer.
+        state.progress_handler = None;
     }
 }

@@ -74,6 +74,16 @@ struct Source {
     stall_check_limit: u32,
 }
 
+/// See [`UpdateStream::set_progress_handler`](super::UpdateStream::set_progress_handler).
+pub(super) type ProgressHandler = Box<dyn FnMut(Timestamp) + Send>;
+
+/// The reader of a stream while it waits. It has processed every advance that it has taken.
+pub(super) struct WaitingReader {
+    pub waker: Waker,
+    /// The greatest upper that the progress handler may receive.
+    pub max_progress_upper: Timestamp,
+}
+
 pub(super) struct ConsumerState {
     merger: Merger,
     sources: Vec<Source>,
@@ -83,7 +93,8 @@ pub(super) struct ConsumerState {
     /// Covers the snapshot until it is delivered.
     snapshot_memory: MemoryReservation,
     failure: Option<StreamError>,
-    pub waker: Option<Waker>,
+    pub waiting_reader: Option<WaitingReader>,
+    pub progress_handler: Option<ProgressHandler>,
 }
 
 pub(super) type Consumer = Mutex<ConsumerState>;
@@ -103,12 +114,14 @@ impl ConsumerState {
             snapshot_limit_bytes,
             snapshot_memory: MemoryReservation::default(),
             failure: None,
-            waker: None,
+            waiting_reader: None,
+            progress_handler: None,
         }
     }
 
     /// Updates that were complete before a failure are returned before it.
     pub fn take_advance(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
+        self.waiting_reader = None;
         let Some(advance) = self.merger.take_advance() else { return self.failure.clone().map_or(Ok(None), Err) };
         self.snapshot_memory = MemoryReservation::default();
         advance.updates.iter().for_each(|update| self.grant_credit(update.source));
@@ -119,8 +132,14 @@ impl ConsumerState {
         self.sources.clear();
     }
 
-    fn take_waker_if_ready(&mut self) -> Option<Waker> {
-        self.waker.take_if(|_| self.merger.has_advance() || self.failure.is_some())
+    /// Passes an advance without updates to the progress handler. Returns the waker if the reader has work.
+    fn notify_reader(&mut self) -> Option<Waker> {
+        if let (Some(reader), Some(handle_progress)) = (&self.waiting_reader, &mut self.progress_handler)
+            && let Some(upper) = self.merger.take_progress(reader.max_progress_upper)
+        {
+            handle_progress(upper);
+        }
+        self.waiting_reader.take_if(|_| self.merger.has_advance() || self.failure.is_some()).map(|reader| reader.waker)
     }
 
     fn get_free_bytes(&self, index: usize) -> i64 {
@@ -161,7 +180,7 @@ impl ConsumerState {
             }
             SourceEvent::Refused(refusal) => self.record_refusal(index, id, refusal.clone()),
         }
-        self.take_waker_if_ready()
+        self.notify_reader()
     }
 
     /// Accounts for a message of `byte_count` bytes. Returns false if it is for an abandoned attempt.
@@ -218,7 +237,7 @@ impl ConsumerState {
             }
         }
         self.may_lack_attempt = self.sources.iter().any(|source| source.attempt.is_none());
-        self.take_waker_if_ready()
+        self.notify_reader()
     }
 
     /// Returns the best replica, preferring those that have not refused, or records the final failure.

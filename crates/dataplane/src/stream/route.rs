@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use tidemark_repr::prefetch_value;
+use tidemark_rpc::batch_writes;
 
 use super::consumer::{Consumer, SourceEvent};
 use super::{StreamRequest, StreamResponse};
@@ -42,14 +43,10 @@ fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
     events
 }
 
-impl Route for StreamRoute {
-    type Request = StreamRequest;
-    type Response = StreamResponse;
-
-    fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = StreamResponse>) {
-        let responses: Vec<_> = responses.collect();
+impl StreamRoute {
+    fn deliver_events(link: &Link<Self>, events: &[(u64, SourceEvent<'_>)]) {
         let mut deliveries = Vec::with_capacity(GROUP_LENGTH);
-        for events in list_events(&responses).chunks(GROUP_LENGTH) {
+        for events in events.chunks(GROUP_LENGTH) {
             // The link's lock is released before any consumer is locked, because consumers take it.
             if let Some(routes) = link.routes.lock().as_ref() {
                 let routed = events.iter().filter_map(|(id, event)| Some((routes.get(id)?, *id, *event)));
@@ -62,6 +59,17 @@ impl Route for StreamRoute {
                 waker.into_iter().for_each(Waker::wake);
             }
         }
+    }
+}
+
+impl Route for StreamRoute {
+    type Request = StreamRequest;
+    type Response = StreamResponse;
+
+    fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = StreamResponse>) {
+        let responses: Vec<_> = responses.collect();
+        // Progress handlers send to the next views.
+        batch_writes(|| Self::deliver_events(link, &list_events(&responses)));
     }
 
     fn report_disconnect(self, id: u64) {
