@@ -5,7 +5,7 @@
 
 use parking_lot::Mutex;
 use tidemark_dataplane::PartitionHost;
-use tidemark_rpc::ControlClient;
+use tidemark_rpc::{ControlClient, batch_writes};
 use tidemark_timeline::WorkerFrontiers;
 
 /// The frontiers of one worker, shared by its views.
@@ -22,11 +22,14 @@ impl FrontierReporter {
 
     /// Applies `update` and sends the report that it makes due. The lock orders the reports.
     pub fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers)) {
-        let mut frontiers = self.frontiers.lock();
-        update(&mut frontiers);
-        if let Some(report) = frontiers.take_report() {
-            self.host.flush_streams();
-            self.control.report_frontiers(report);
-        }
+        // The system calls follow the release of the lock.
+        batch_writes(|| {
+            let mut frontiers = self.frontiers.lock();
+            update(&mut frontiers);
+            if let Some(report) = frontiers.take_report() {
+                self.host.flush_streams();
+                self.control.report_frontiers(report);
+            }
+        });
     }
 }

@@ -30,7 +30,7 @@ pub(crate) const COMPACTED_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// How often a view that waits for its snapshot checks the sinces of the views that it reads.
 const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Work that takes longer than this reports its progress and is rescheduled.
+/// Work that takes longer than this reports its progress.
 const TIME_SLICE: Duration = Duration::from_millis(5);
 
 /// One materialized view that is placed on this worker.
@@ -78,10 +78,12 @@ impl View {
     }
 
     fn advance_upper(&self, partition: &HostedPartition, upper: Timestamp) {
-        tidemark_rpc::batch_writes(|| {
-            partition.advance_upper(upper);
-            self.update_frontiers(|frontiers, id| frontiers.advance_partition(id, upper));
-        });
+        partition.advance_upper(upper);
+        self.report_upper(upper);
+    }
+
+    fn report_upper(&self, upper: Timestamp) {
+        self.update_frontiers(|frontiers, id| frontiers.advance_partition(id, upper));
     }
 
     /// Builds the view, and rebuilds it after each failure. Returns once the view is cancelled.
@@ -146,7 +148,7 @@ impl View {
             self.priority.move_to_background().await;
         }
         pipeline.load_snapshot(&mut advance, Some(partition.get_store()))?;
-        self.apply_advance(&mut pipeline, advance, &partition).await?;
+        self.apply_advance(&mut pipeline, advance, &partition)?;
         drop(hydration_guard);
         let total_ms = started_at.elapsed().as_millis();
         tracing::info!(view = %self.item.name, as_of, transfer_ms, total_ms, "hydrated the view");
@@ -158,8 +160,8 @@ impl View {
         pipeline.set_progress_handler(move |upper| view.advance_upper(&idle_partition, upper));
         loop {
             partition.wait_for_history_room().await;
-            let advance = pipeline.receive_advance().await?;
-            self.apply_advance(&mut pipeline, advance, &partition).await?;
+            let advance = run_in_later_poll(pipeline.receive_advance()).await?;
+            self.apply_advance(&mut pipeline, advance, &partition)?;
         }
     }
 
@@ -170,7 +172,7 @@ impl View {
         partition
     }
 
-    async fn apply_advance(
+    fn apply_advance(
         &self,
         pipeline: &mut Pipeline,
         advance: StreamAdvance,
@@ -187,14 +189,11 @@ impl View {
                 reported_at = Instant::now();
             }
         })?;
-        self.advance_upper(partition, upper);
-        let elapsed = started_at.elapsed();
+        // The views that one cut wakes share their system calls.
+        self.worker.scheduler.get_deferred_writes().defer_writes(|| partition.advance_upper(upper));
+        self.report_upper(upper);
         if has_input {
-            self.worker.step_histogram.record(elapsed);
-        }
-        if elapsed > TIME_SLICE {
-            // A view that never catches up never waits, so it must yield to get its priority.
-            futures_lite::future::yield_now().await;
+            self.worker.step_histogram.record(started_at.elapsed());
         }
         Ok(())
     }
@@ -225,4 +224,20 @@ impl View {
             }
         }
     }
+}
+
+/// Waits for `future`, and yields if it is ready at once. With one step per poll, the scheduler flushes a
+/// view's writes and sets its priority between any two steps, even if the view never catches up.
+async fn run_in_later_poll<T>(future: impl Future<Output = T>) -> T {
+    let mut future = std::pin::pin!(future);
+    let mut poll_count = 0;
+    let result = std::future::poll_fn(|context| {
+        poll_count += 1;
+        future.as_mut().poll(context)
+    })
+    .await;
+    if poll_count == 1 {
+        futures_lite::future::yield_now().await;
+    }
+    result
 }

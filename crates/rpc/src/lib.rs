@@ -13,8 +13,8 @@ pub use control::{
 };
 pub use thread_priority::ThreadPriority;
 pub use transport::{
-    Connection, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver, RpcClient, RpcError,
-    RpcPool, Sender, Service, batch_writes, create_crypto_provider, serve_requests,
+    Connection, DeferredWrites, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver, RpcClient,
+    RpcError, RpcPool, Sender, Service, batch_writes, create_crypto_provider, serve_requests,
 };
 
 /// What a role needs from its process.

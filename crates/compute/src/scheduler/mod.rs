@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use pool::{Pool, PoolConfig};
-use tidemark_rpc::ThreadPriority;
+use tidemark_rpc::{DeferredWrites, ThreadPriority};
 
 /// The settings of a [`Scheduler`].
 #[derive(Clone, Debug, clap::Args)]
@@ -71,17 +71,20 @@ pub struct Scheduler {
     foreground: Arc<Pool<async_task::Runnable>>,
     background: Arc<Pool<async_task::Runnable>>,
     expensive_step_threshold: Duration,
+    deferred_writes: Arc<DeferredWrites>,
 }
 
 impl Scheduler {
     /// Creates a scheduler whose tasks may use the timers and sockets of `runtime`.
     pub fn new(config: &SchedulerConfig, runtime: tokio::runtime::Handle) -> Self {
+        let deferred_writes = Arc::<DeferredWrites>::default();
         let create_pool = |thread_name, thread_priority| {
             Pool::new(PoolConfig {
                 thread_name,
                 stall_threshold: config.view_stall_threshold.into(),
                 thread_priority,
                 runtime: runtime.clone(),
+                deferred_writes: deferred_writes.clone(),
                 run_task: |runnable: async_task::Runnable| {
                     runnable.run();
                 },
@@ -91,7 +94,14 @@ impl Scheduler {
             foreground: create_pool("view", config.view_priority),
             background: create_pool("view-background", config.expensive_view_priority),
             expensive_step_threshold: config.expensive_step_threshold.into(),
+            deferred_writes,
         }
+    }
+
+    /// Returns the writes that are flushed between polls. A task that defers a write must end its poll
+    /// without further long work.
+    pub fn get_deferred_writes(&self) -> &Arc<DeferredWrites> {
+        &self.deferred_writes
     }
 
     /// Runs `future`, and updates `priority` after each of its polls.

@@ -9,16 +9,22 @@
 //! otherwise when the queue has been stalled for `stall_threshold`; it then appoints a successor.
 //! A long step therefore delays the other tasks by at most `stall_threshold`. A task is queued or
 //! running at most once, so the thread count is bounded by the task count plus one.
+//!
+//! Tasks may defer their writes. The pool flushes them when a thread starts or stops draining the queue,
+//! before the last queued task, because no standby follows that one, and every [`MAX_WRITE_DELAY`].
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tidemark_rpc::ThreadPriority;
+use tidemark_rpc::{DeferredWrites, ThreadPriority};
 
 /// How long a thread without work lives.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long a backlog of short tasks may delay their writes.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(2);
 
 /// The stack of a pool thread. Rows are pushed through a plan by nested calls.
 const STACK_SIZE_BYTES: usize = 32 << 20;
@@ -31,6 +37,7 @@ pub(super) struct PoolConfig<T> {
     /// Gives tasks access to timers and sockets, and starts the pool's threads.
     pub runtime: tokio::runtime::Handle,
     pub run_task: fn(T),
+    pub deferred_writes: Arc<DeferredWrites>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -154,11 +161,25 @@ impl<T: Send + 'static> Pool<T> {
     }
 
     fn drain_queue(self: &Arc<Self>, state: &mut MutexGuard<State<T>>) {
+        let PoolConfig { run_task, deferred_writes, .. } = &self.config;
+        let mut flush_deadline = Instant::now();
         while let Some((task, _)) = state.queue.pop_front() {
             state.last_dequeue = Instant::now();
             state.running_count += 1;
             self.request_standby(state);
-            MutexGuard::unlocked(state, || (self.config.run_task)(task));
+            let needs_flush = state.queue.is_empty() || state.last_dequeue >= flush_deadline;
+            if needs_flush {
+                flush_deadline = state.last_dequeue + MAX_WRITE_DELAY;
+            }
+            MutexGuard::unlocked(state, || {
+                if needs_flush {
+                    deferred_writes.flush();
+                }
+                run_task(task);
+            });
+            if state.queue.is_empty() {
+                MutexGuard::unlocked(state, || deferred_writes.flush());
+            }
             state.running_count -= 1;
         }
     }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use network::{Connection, Listener, Network, NetworkConfig};
 pub use receiver::Receiver;
 pub use request::{RpcClient, RpcPool, serve_requests};
-pub use sender::{Frame, Sender, batch_writes};
+pub use sender::{DeferredWrites, Frame, Sender, batch_writes};
 pub use tls::{NodeCredentials, create_crypto_provider};
 
 /// The largest frame, and the most bytes that may wait to be written to one connection.

@@ -239,6 +239,34 @@ pub fn batch_writes<T>(send_messages: impl FnOnce() -> T) -> T {
     send_messages()
 }
 
+/// Connections whose queued messages wait for [`DeferredWrites::flush`], which any thread may call. A
+/// series of jobs shares its system calls that way, even if one of them blocks its thread.
+#[derive(Default)]
+pub struct DeferredWrites(Mutex<Vec<Arc<Outbox>>>);
+
+impl DeferredWrites {
+    /// Like [`batch_writes`], but leaves the writes to the next flush. Any other write to one of the
+    /// connections takes the messages along.
+    pub fn defer_writes(&self, send_messages: impl FnOnce()) {
+        batch_writes(|| {
+            send_messages();
+            for outbox in BATCH.with_borrow_mut(|batch| batch.as_mut().map(std::mem::take)).into_iter().flatten() {
+                outbox.queue.lock().is_batched = false;
+                let mut outboxes = self.0.lock();
+                if !outboxes.iter().any(|deferred| Arc::ptr_eq(deferred, &outbox)) {
+                    outboxes.push(outbox);
+                }
+            }
+        });
+    }
+
+    /// Writes the deferred messages on the calling thread.
+    pub fn flush(&self) {
+        let outboxes = std::mem::take(&mut *self.0.lock());
+        outboxes.iter().for_each(|outbox| outbox.write_batch());
+    }
+}
+
 /// Ends the connection, after the queued frames, when the last sender is dropped.
 struct FinishOnDrop(Arc<Outbox>);
 
