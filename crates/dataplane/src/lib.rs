@@ -23,5 +23,7 @@ pub use cluster::ClusterView;
 pub use host::{HostConfig, HostedPartition, PartitionHost};
 pub use introspection::{IntrospectionClient, PartitionStatus};
 pub use peek::{Peek, PeekCall, PeekClient, PeekPlan, Reducer, Reduction, evaluate_peek};
-pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamSource, StreamStart, UpdateStream};
+pub use stream::{
+    SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, StreamSource, StreamStart, UpdateStream,
+};
 pub use tidemark_store::{Columns, KeyRange, ScanOrder, Selection};

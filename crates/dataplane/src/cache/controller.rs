@@ -11,9 +11,11 @@ use tidemark_store::Partition;
 use tokio::task::JoinHandle;
 
 use super::policy::{Candidate, Coverage, get_partition_limit_bytes, select_partitions};
-use super::writer::{CopyWriter, HISTORY_MS};
+use super::writer::{CopyWriter, HISTORY_LIMIT_FACTOR, HISTORY_MS};
 use super::{CacheConfig, Entries, Entry};
-use crate::{ClusterView, IntrospectionClient, PartitionStatus, StreamClient, StreamSource, StreamStart};
+use crate::{
+    ClusterView, IntrospectionClient, PartitionStatus, StreamClient, StreamOptions, StreamSource, StreamStart,
+};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// The weight of the latest round in the moving averages of rates.
@@ -127,8 +129,12 @@ struct Controller {
 }
 
 pub(super) async fn run_controller(cluster: ClusterView, config: CacheConfig, entries: Weak<Entries>) {
+    let max_message_bytes = HISTORY_LIMIT_FACTOR * get_partition_limit_bytes(&config);
     let mut controller = Controller {
-        streams: StreamClient::with_write_delay(cluster.clone(), WRITE_DELAY),
+        streams: StreamClient::with_options(
+            cluster.clone(),
+            StreamOptions { write_delay: WRITE_DELAY, max_message_bytes },
+        ),
         workers: IntrospectionClient::new(cluster.clone()),
         partitions: HashMap::new(),
         catalog_version: None,

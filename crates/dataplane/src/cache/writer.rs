@@ -9,12 +9,14 @@ use crate::{ClusterView, StreamAdvance, UpdateStream};
 
 /// A copy stays readable this far behind the published timestamp. Older transactions read from the workers.
 pub(super) const HISTORY_MS: Timestamp = 100;
+/// A copy with its history, and so one message to it, may have this multiple of the limit on its rows.
+pub(super) const HISTORY_LIMIT_FACTOR: usize = 2;
 /// A copy that has history is compacted whenever its upper has advanced by this much.
 const COMPACTION_INTERVAL_MS: Timestamp = 50;
 
 pub(super) struct CopyWriter {
     store: Arc<Partition>,
-    /// The limit on the rows. With their history, they may have twice that size.
+    /// The limit on the rows, without their history.
     limit_bytes: usize,
     compacted_upper: Timestamp,
     compacted_since: Timestamp,
@@ -46,7 +48,7 @@ impl CopyWriter {
         let advance_bytes: usize = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
         advance_bytes == 0 || {
             let stats = self.store.get_stats();
-            (stats.live_bytes + stats.get_history_bytes() + advance_bytes) / 2 <= self.limit_bytes
+            (stats.live_bytes + stats.get_history_bytes() + advance_bytes) / HISTORY_LIMIT_FACTOR <= self.limit_bytes
         }
     }
 

@@ -20,10 +20,26 @@ use crate::link::LinkPool;
 /// How often lost streams are reopened and stalls are counted.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
+/// What a client asks of the workers that serve its streams.
+#[derive(Clone, Copy, Debug)]
+pub struct StreamOptions {
+    /// See [`StreamClient::with_write_delay`].
+    pub write_delay: Duration,
+    /// A worker fails a stream with 54000 instead of sending it a larger message. A message has whole
+    /// timestamps, so credit alone does not bound it.
+    pub max_message_bytes: usize,
+}
+
+impl Default for StreamOptions {
+    fn default() -> Self {
+        Self { write_delay: Duration::ZERO, max_message_bytes: usize::MAX }
+    }
+}
+
 struct ClientState {
     cluster: ClusterView,
     links: LinkPool<StreamRoute>,
-    write_delay: Duration,
+    options: StreamOptions,
     next_stream_id: AtomicU64,
     consumers: Mutex<Vec<Weak<Consumer>>>,
 }
@@ -31,7 +47,7 @@ struct ClientState {
 impl ClientState {
     fn check_consumers(&self, consumers: &[Arc<Consumer>]) {
         let context = CheckContext {
-            write_delay: self.write_delay,
+            options: self.options,
             links: &self.links,
             next_stream_id: &self.next_stream_id,
             metadata: self.cluster.get_metadata(),
@@ -68,18 +84,23 @@ pub struct StreamClient(Arc<ClientState>);
 impl StreamClient {
     /// Creates a client whose connections run on the current runtime.
     pub fn new(cluster: impl Into<ClusterView>) -> Self {
-        Self::with_write_delay(cluster, Duration::ZERO)
+        Self::with_options(cluster, StreamOptions::default())
     }
 
     /// Creates a client for consumers that use a timestamp only once it is published. The views of a worker
     /// finish a cut at different times, and it gathers their messages for up to `write_delay`.
     pub fn with_write_delay(cluster: impl Into<ClusterView>, write_delay: Duration) -> Self {
+        Self::with_options(cluster, StreamOptions { write_delay, ..StreamOptions::default() })
+    }
+
+    /// Creates a client whose streams all have `options`.
+    pub fn with_options(cluster: impl Into<ClusterView>, options: StreamOptions) -> Self {
         let cluster = cluster.into();
         let links = LinkPool::new(&cluster, Service::Stream);
         let state = Arc::new(ClientState {
             cluster,
             links,
-            write_delay,
+            options,
             next_stream_id: AtomicU64::new(0),
             consumers: Mutex::default(),
         });

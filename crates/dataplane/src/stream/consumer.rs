@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -14,7 +13,9 @@ use tidemark_timeline::FrontierSummary;
 
 use super::merger::Merger;
 use super::route::StreamRoute;
-use super::{StreamAdvance, StreamError, StreamRequest, StreamSource, StreamStart, measure_credit_bytes};
+use super::{
+    StreamAdvance, StreamError, StreamOptions, StreamRequest, StreamSource, StreamStart, measure_credit_bytes,
+};
 use crate::cluster::find_final_refusal;
 use crate::host::Refusal;
 use crate::link::{Link, LinkPool};
@@ -31,7 +32,7 @@ const SWITCH_LAG_MS: u64 = 200;
 
 /// What the checks of all consumers share in one round.
 pub(super) struct CheckContext<'a> {
-    pub write_delay: Duration,
+    pub options: StreamOptions,
     pub links: &'a LinkPool<StreamRoute>,
     pub next_stream_id: &'a AtomicU64,
     pub metadata: Arc<Metadata>,
@@ -306,10 +307,12 @@ impl ConsumerState {
         self.merger.discard_partial_snapshot(index);
         let (source, start) = (self.sources[index].description.clone(), self.merger.get_resume_point(index));
         let route = StreamRoute { consumer: consumer.clone(), index };
-        if !context.write_delay.is_zero() {
-            link.send(&StreamRequest::AllowDelay { delay: context.write_delay });
+        let StreamOptions { write_delay, max_message_bytes } = context.options;
+        if !write_delay.is_zero() {
+            link.send(&StreamRequest::AllowDelay { delay: write_delay });
         }
-        let is_open = link.open_route(id, route, &StreamRequest::Open { id, source, start, credit_bytes }).is_ok();
+        let request = StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes };
+        let is_open = link.open_route(id, route, &request).is_ok();
         self.sources[index].attempt =
             Some(Attempt { id, link, credit_bytes, silent_check_count: 0, link_response_count: 0 });
         if !is_open {

@@ -34,6 +34,7 @@ pub(super) struct OpenStream {
     pub mfp: Option<Arc<Mfp>>,
     /// The same allocation for all streams of a connection.
     pub sender: Arc<Sender<StreamResponse>>,
+    pub max_message_bytes: usize,
     pub credit_bytes: AtomicI64,
     pub has_credit: Notify,
     pub is_closed: AtomicBool,
@@ -156,6 +157,11 @@ impl Fanout {
                 return *self = Self::default();
             };
             changes.batches.iter().for_each(|input| self.transform_batch(input));
+            // The task of a stream splits or refuses a message that exceeds the stream's limit.
+            self.streams.retain(|(live, output_index)| {
+                let byte_count = measure_credit_bytes(&self.outputs[*output_index]) as usize;
+                byte_count == 0 || byte_count <= live.stream.max_message_bytes
+            });
         }
         for streams in self.streams.chunk_by_mut(|left, right| left.0.connection_key == right.0.connection_key) {
             send_advance(streams, has_changes.then_some(&self.outputs), upper);

@@ -30,7 +30,7 @@ use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlState, Timestamp, Up
 use tidemark_sql::catalog::Catalog;
 
 pub(crate) use catch_up::CatchUpQueue;
-pub use client::{StreamClient, UpdateStream};
+pub use client::{StreamClient, StreamOptions, UpdateStream};
 pub(crate) use fanout::{Fanout, LiveStream};
 pub(crate) use server::serve_connection;
 
@@ -141,6 +141,8 @@ pub(crate) enum StreamRequest {
         source: StreamSource,
         start: StreamStart,
         credit_bytes: i64,
+        /// The stream is refused instead of receiving a larger message.
+        max_message_bytes: usize,
     },
     /// The consumers of this connection need nothing before it is published, so writes may wait for
     /// `delay`, or until the worker reports its upper.

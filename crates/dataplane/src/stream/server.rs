@@ -47,11 +47,12 @@ pub(crate) async fn serve_connection(
     let (mut streams, snapshots) = (HashMap::new(), SnapshotQueue::default());
     while let Ok(request) = receiver.receive().await {
         match request {
-            StreamRequest::Open { id, source, start, credit_bytes } => {
+            StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes } => {
                 let stream = Arc::new(OpenStream {
                     id,
                     mfp: source.mfp,
                     sender: sender.clone(),
+                    max_message_bytes,
                     credit_bytes: AtomicI64::new(credit_bytes),
                     has_credit: Notify::new(),
                     is_closed: AtomicBool::new(false),
@@ -137,7 +138,7 @@ impl StreamTask {
 
     /// Waits for the connection first, so that bulk data delays other streams by one message at most.
     pub async fn send_message(&self, message: StreamResponse, byte_count: i64) -> Result<(), Refusal> {
-        check_message_size(byte_count)?;
+        check_message_size(byte_count as usize, self.stream.max_message_bytes)?;
         self.stream.sender.wait_for_capacity(CHUNK_BYTES).await;
         self.stream.consume_credit(byte_count);
         self.stream.sender.send(&message).map_err(|_| Refusal::Unavailable)

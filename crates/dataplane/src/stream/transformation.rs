@@ -12,16 +12,17 @@ use crate::host::Refusal;
 /// The target size of a message of a snapshot or of a stream that is behind.
 pub(super) const CHUNK_BYTES: usize = 256 << 10;
 /// A larger message would not fit a frame, and so close the connection of other streams.
-const MAX_MESSAGE_BYTES: i64 = 900 << 20;
+const MAX_MESSAGE_BYTES: usize = 900 << 20;
 
 fn build_limit_refusal(message: String) -> Refusal {
     Refusal::Failed(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
-pub(super) fn check_message_size(byte_count: i64) -> Result<(), Refusal> {
-    if byte_count > MAX_MESSAGE_BYTES {
+pub(super) fn check_message_size(byte_count: usize, limit_bytes: usize) -> Result<(), Refusal> {
+    let limit_bytes = limit_bytes.min(MAX_MESSAGE_BYTES);
+    if byte_count > limit_bytes {
         return Err(build_limit_refusal(format!(
-            "the changes of one timestamp have at least {byte_count} bytes; the limit is {MAX_MESSAGE_BYTES}"
+            "the changes of one timestamp have at least {byte_count} bytes; the limit is {limit_bytes}"
         )));
     }
     Ok(())
@@ -44,7 +45,7 @@ impl PendingMessage {
             Ok(batch) => {
                 self.byte_count += batch.get_byte_size();
                 self.batches.push(batch);
-                check_message_size(self.byte_count as i64).err()
+                check_message_size(self.byte_count, MAX_MESSAGE_BYTES).err()
             }
             Err(LimitExceeded) => Some(build_limit_refusal(format!(
                 "the expressions of a view or subscription enlarge one batch of rows by more than {MAX_EXPANSION_BYTES} bytes"

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_dataplane::{HostConfig, StreamClient, StreamError, StreamSource, StreamStart, UpdateStream};
+use tidemark_dataplane::{
+    HostConfig, StreamClient, StreamError, StreamOptions, StreamSource, StreamStart, UpdateStream,
+};
 use tidemark_expr::{Comparison, Mfp, ScalarExpr, resolve_function};
 use tidemark_repr::{Datum, Diff, NodeId, PartitionId, ScalarType, SqlState, TimeZone, Timestamp};
 use tidemark_timeline::FrontierException;
@@ -197,6 +199,28 @@ async fn the_snapshot_limit_covers_all_sources() {
         let sources = vec![StreamSource { partition, mfp: None }; source_count];
         let mut stream = client.open_with_snapshot_limit(sources, StreamStart::Snapshot { as_of: AS_OF }, 10_000);
         assert_eq!(run_with_timeout(stream.recv()).await.map(|advance| advance.upper), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_worker_refuses_a_message_above_the_limit_of_its_client() {
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, 1000);
+    let options = StreamOptions { max_message_bytes: 1000, ..StreamOptions::default() };
+    let client = StreamClient::with_options(deployment.client_view.clone(), options);
+    let open_stream = |start| client.open(vec![StreamSource { partition, mfp: None }], start);
+    let mut live = open_stream(StreamStart::After { time: AS_OF });
+    for timestamp in 101..=110 {
+        rewrite_rows(&hosted, timestamp, 10);
+        assert_eq!(run_with_timeout(live.recv()).await.unwrap().upper, timestamp + 1);
+    }
+    rewrite_rows(&hosted, 111, 1000);
+    let [behind, snapshot] = [StreamStart::After { time: 110 }, StreamStart::Snapshot { as_of: 111 }].map(open_stream);
+    for mut stream in [live, behind, snapshot] {
+        let result = run_with_timeout(stream.recv()).await;
+        assert!(matches!(&result, Err(StreamError::Failed(error)) if error.message.ends_with("the limit is 1000")));
     }
 }
 
