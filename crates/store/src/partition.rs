@@ -137,6 +137,11 @@ impl Partition {
         self.upper.load(Ordering::Acquire)
     }
 
+    /// Returns whether the initial contents are complete.
+    pub fn is_hydrated(&self) -> bool {
+        self.get_upper() > self.as_of
+    }
+
     /// Returns a time after which the partition has no update, without taking its lock.
     pub fn get_written_timestamp(&self) -> Timestamp {
         self.written_timestamp.load(Ordering::Acquire)

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 
 use super::policy::{Candidate, Coverage, get_partition_limit_bytes, select_partitions};
 use super::writer::{CopyWriter, HISTORY_LIMIT_FACTOR, HISTORY_MS};
-use super::{CacheConfig, Entries, Entry};
+use super::{CacheConfig, Entries, Entry, Usage};
 use crate::{
     ClusterView, IntrospectionClient, PartitionStatus, StreamClient, StreamOptions, StreamSource, StreamStart,
 };
@@ -33,6 +33,8 @@ const INDEX_BUILD_ENTRY_COUNT: usize = 8192;
 /// A worker gathers the changes of its views for this long, unless it completes the timestamp earlier.
 const WRITE_DELAY: Duration = Duration::from_millis(1);
 
+type Statuses = HashMap<PartitionId, PartitionStatus>;
+
 /// A copy with the task that fills it.
 struct CachedPartition {
     store: Arc<Partition>,
@@ -48,7 +50,8 @@ impl Drop for CachedPartition {
 }
 
 struct PartitionState {
-    entry: Entry,
+    key_columns: Arc<[usize]>,
+    usage: Arc<Usage>,
     lookups_per_second: f64,
     /// Without a copy, this is the worker's latest figure. It decays while it excludes the partition.
     change_bytes_per_second: f64,
@@ -60,7 +63,8 @@ struct PartitionState {
 impl PartitionState {
     fn new(key_columns: &[usize]) -> Self {
         Self {
-            entry: Entry { key_columns: key_columns.into(), usage: Arc::default(), store: None },
+            key_columns: key_columns.into(),
+            usage: Arc::default(),
             lookups_per_second: 0.0,
             change_bytes_per_second: 0.0,
             cached: None,
@@ -70,7 +74,7 @@ impl PartitionState {
     }
 
     fn update_rates(&mut self, elapsed: Duration) {
-        let rate = f64::from(self.entry.usage.lookup_count.swap(0, Ordering::Relaxed)) / elapsed.as_secs_f64();
+        let rate = f64::from(self.usage.lookup_count.swap(0, Ordering::Relaxed)) / elapsed.as_secs_f64();
         self.lookups_per_second += RATE_WEIGHT * (rate - self.lookups_per_second);
         let rate = match &self.cached {
             Some(cached) => cached.store.get_change_bytes_per_second(HISTORY_MS) as f64,
@@ -82,14 +86,19 @@ impl PartitionState {
 
     /// Continues to build the copy's ordered index, once a range has needed it.
     fn build_key_index(&self) {
-        if let Some(cached) = self.cached.as_ref().filter(|_| self.entry.usage.has_key_range.load(Ordering::Relaxed)) {
-            cached.store.set_indexes(&[self.entry.key_columns.to_vec()]);
+        if let Some(cached) = self.cached.as_ref().filter(|_| self.usage.has_key_range.load(Ordering::Relaxed)) {
+            cached.store.set_indexes(&[self.key_columns.to_vec()]);
             cached.store.build_indexes(INDEX_BUILD_ENTRY_COUNT);
         }
     }
 
     fn is_worthwhile(&self) -> bool {
         Coverage::Complete.compute_gain(self.lookups_per_second, self.change_bytes_per_second) >= 1.0
+    }
+
+    /// Returns whether a worker should be asked for the partition's size and rate of changes.
+    fn is_check_due(&self, now: Instant) -> bool {
+        self.cached.is_none() && self.next_check_at <= now && self.is_worthwhile()
     }
 
     /// Drops the copy, if there is one, and postpones the next check.
@@ -105,7 +114,7 @@ impl PartitionState {
     /// Returns the measurements of the copy, or else those of a worker's `status`.
     fn build_candidate(&self, partition: PartitionId, status: Option<&PartitionStatus>) -> Option<Candidate> {
         let live_bytes = match &self.cached {
-            Some(cached) if cached.store.get_upper() > cached.store.get_as_of() => cached.store.get_stats().live_bytes,
+            Some(cached) if cached.store.is_hydrated() => cached.store.get_stats().live_bytes,
             Some(cached) => cached.initial_bytes,
             None => status?.live_bytes,
         };
@@ -159,15 +168,20 @@ impl Controller {
     async fn run_round(&mut self, elapsed: Duration) {
         let (metadata, now) = (self.cluster.get_metadata(), Instant::now());
         self.follow_catalog(&metadata);
-        let mut due_partitions = HashSet::new();
-        for (partition, state) in &mut self.partitions {
+        for state in self.partitions.values_mut() {
             state.update_rates(elapsed);
             state.build_key_index();
-            if state.cached.is_none() && state.next_check_at <= now && state.is_worthwhile() {
-                due_partitions.insert(*partition);
-            }
         }
-        let statuses = self.fetch_statuses(&metadata, &due_partitions).await;
+        let due_partitions = self.partitions.iter().filter(|(_, state)| state.is_check_due(now));
+        let statuses = self.fetch_statuses(&metadata, &due_partitions.map(|(id, _)| *id).collect()).await;
+        let selected = self.choose_partitions(&statuses);
+        self.reject_partitions(&selected, now);
+        self.admit_partitions(&selected, &statuses);
+        self.record_metrics();
+    }
+
+    /// Updates the rates and the coverage from `statuses`, and returns the partitions to cache, the best first.
+    fn choose_partitions(&mut self, statuses: &Statuses) -> Vec<PartitionId> {
         for status in statuses.values() {
             let state = self.partitions.get_mut(&status.partition);
             state.into_iter().for_each(|state| state.change_bytes_per_second = status.change_bytes_per_second as f64);
@@ -176,18 +190,25 @@ impl Controller {
         self.coverage =
             self.coverage.choose_next(popular.map(|state| (state.lookups_per_second, state.change_bytes_per_second)));
         let candidates = self.partitions.iter().filter_map(|(id, state)| state.build_candidate(*id, statuses.get(id)));
-        let selected = select_partitions(candidates.collect(), self.coverage, &self.config);
-        let is_selected: HashSet<_> = selected.iter().copied().collect();
+        select_partitions(candidates.collect(), self.coverage, &self.config)
+    }
+
+    /// Rejects the copies whose stream has ended, and the copies and checked partitions that are not `selected`.
+    fn reject_partitions(&mut self, selected: &[PartitionId], now: Instant) {
+        let selected: HashSet<_> = selected.iter().copied().collect();
         for (partition, state) in &mut self.partitions {
             let is_rejected = match &state.cached {
-                Some(cached) => cached.task.is_finished() || !is_selected.contains(partition),
-                None => due_partitions.contains(partition) && state.is_worthwhile() && !is_selected.contains(partition),
+                Some(cached) => cached.task.is_finished() || !selected.contains(partition),
+                None => state.is_check_due(now) && !selected.contains(partition),
             };
             if is_rejected {
                 self.has_changed |= state.cached.is_some();
                 state.reject_partition(now);
             }
         }
+    }
+
+    fn admit_partitions(&mut self, selected: &[PartitionId], statuses: &Statuses) {
         let mut admitted_bytes = 0;
         for status in selected.iter().filter_map(|partition| statuses.get(partition)) {
             if admitted_bytes < ADMISSION_BYTES_PER_ROUND {
@@ -195,6 +216,9 @@ impl Controller {
                 self.admit_partition(status);
             }
         }
+    }
+
+    fn record_metrics(&self) {
         let copies = self.partitions.values().filter(|state| state.cached.is_some());
         metrics::gauge!("tidemark_cache_partitions").set(copies.clone().count() as f64);
         metrics::gauge!("tidemark_cache_change_bytes_per_second")
@@ -216,11 +240,7 @@ impl Controller {
     }
 
     /// Returns the status of the most advanced replica of each of `partitions` that has loaded its snapshot.
-    async fn fetch_statuses(
-        &self,
-        metadata: &Metadata,
-        partitions: &HashSet<PartitionId>,
-    ) -> HashMap<PartitionId, PartitionStatus> {
+    async fn fetch_statuses(&self, metadata: &Metadata, partitions: &HashSet<PartitionId>) -> Statuses {
         let nodes: HashSet<_> = partitions.iter().flat_map(|partition| metadata.get_replicas(*partition)).collect();
         let mut statuses = self.workers.fetch_node_statuses(|node| nodes.contains(&node)).await;
         statuses.retain(|status| partitions.contains(&status.partition) && status.since < status.upper);
@@ -235,7 +255,7 @@ impl Controller {
         let limit_bytes = get_partition_limit_bytes(&self.config);
         let source = StreamSource { partition: status.partition, mfp: None };
         let stream = self.streams.open_with_snapshot_limit(vec![source], StreamStart::Snapshot { as_of }, limit_bytes);
-        let store = Arc::new(Partition::new(state.entry.key_columns.to_vec(), as_of));
+        let store = Arc::new(Partition::new(state.key_columns.to_vec(), as_of));
         state.cached = Some(CachedPartition {
             task: tokio::spawn(CopyWriter::new(store.clone(), limit_bytes).follow_stream(stream, self.cluster.clone())),
             store,
@@ -247,7 +267,8 @@ impl Controller {
     fn build_entries(&self) -> HashMap<PartitionId, Entry> {
         let build_entry = |state: &PartitionState| Entry {
             store: state.cached.as_ref().map(|cached| cached.store.clone()),
-            ..state.entry.clone()
+            key_columns: state.key_columns.clone(),
+            usage: state.usage.clone(),
         };
         self.partitions.iter().map(|(partition, state)| (*partition, build_entry(state))).collect()
     }

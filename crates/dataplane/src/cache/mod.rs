@@ -56,7 +56,6 @@ struct Usage {
 }
 
 /// One partition of the catalog.
-#[derive(Clone)]
 struct Entry {
     key_columns: Arc<[usize]>,
     usage: Arc<Usage>,
@@ -92,7 +91,7 @@ impl PartitionCache {
     pub fn get_upper(&self, partition: PartitionId) -> Option<Timestamp> {
         let entries = self.entries.load();
         let store = entries.get(&partition)?.store.as_ref()?;
-        Some(store.get_upper()).filter(|upper| *upper > store.get_as_of())
+        store.is_hydrated().then(|| store.get_upper())
     }
 
     /// Returns the answer of each of `peeks` that a copy can give at `timestamp` without waiting.
