@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -107,6 +108,58 @@ async fn a_consumer_that_stops_reading_delays_no_other_and_catches_up() {
     assert!(slow.upper < 150, "the worker sent through {} without credit", slow.upper);
     slow.follow_through(200).await;
     filtered.follow_through(200).await;
+}
+
+/// The changelog spans several passes, the streams start in different ones, and full messages end passes early.
+#[tokio::test]
+async fn filtered_streams_that_are_behind_by_different_times_are_exact() {
+    const ROW_COUNT: i64 = 4000;
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, ROW_COUNT);
+    (101..=220).for_each(|timestamp| rewrite_rows(&hosted, timestamp, ROW_COUNT));
+    let client = StreamClient::new(deployment.client_view.clone());
+    let starts = [(1, 100), (3990, 100), (3900, 101), (3000, 103), (3995, 160), (2, 200), (3999, 219)];
+    let mut followers =
+        starts.map(|(first_key, as_of)| Follower::open(&client, partition, first_key..ROW_COUNT, ROW_COUNT, as_of));
+    futures::future::join_all(followers.iter_mut().map(|follower| follower.follow_through(220))).await;
+    rewrite_rows(&hosted, 221, ROW_COUNT);
+    futures::future::join_all(followers.iter_mut().map(|follower| follower.follow_through(221))).await;
+}
+
+#[tokio::test]
+async fn the_progress_handler_receives_only_uppers_that_follow_all_updates() {
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, 1);
+    let client = StreamClient::new(deployment.client_view.clone());
+    let mut stream = client.open(vec![StreamSource { partition, mfp: None }], StreamStart::After { time: AS_OF });
+    let handled_upper = Arc::new(AtomicU64::new(0));
+    let handler_upper = handled_upper.clone();
+    stream.set_progress_handler(move |upper| handler_upper.store(upper, Ordering::SeqCst));
+    let get_handled_upper = || handled_upper.load(Ordering::SeqCst);
+
+    assert_pending(stream.recv_changes(120)).await;
+    hosted.advance_upper(120);
+    wait_until(|| get_handled_upper() == 120).await;
+    hosted.advance_upper(121);
+    let advance = run_with_timeout(stream.recv_changes(120)).await.unwrap();
+    assert_eq!((advance.updates.len(), advance.upper), (0, 121));
+
+    assert_pending(stream.recv_changes(Timestamp::MAX)).await;
+    rewrite_rows(&hosted, 130, 1);
+    let advance = run_with_timeout(stream.recv_changes(Timestamp::MAX)).await.unwrap();
+    assert_eq!((advance.updates.len(), advance.upper), (1, 131));
+    // The reader may still be applying that advance.
+    hosted.advance_upper(140);
+    assert_pending(std::future::pending::<()>()).await;
+    assert_eq!(get_handled_upper(), 120);
+    assert_eq!(run_with_timeout(stream.recv()).await.unwrap().upper, 140);
+
+    drop(stream);
+    assert_eq!(Arc::strong_count(&handled_upper), 1);
 }
 
 /// The partition is large enough for shared scans, and the only scan thread gives all streams one scan.

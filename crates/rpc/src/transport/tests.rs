@@ -51,6 +51,25 @@ async fn batched_and_unbatched_sends_from_several_threads_keep_their_order() {
 }
 
 #[tokio::test]
+async fn deferred_messages_leave_with_a_flush_or_with_a_later_write() {
+    let (server, client) = (bind_network("a", "d").await, bind_network("b", "d").await);
+    let mut listener = server.listen::<(), u32>(Service::Stream);
+    let (sender, _receiver) = client.connect::<u32, ()>(server.get_address(), Service::Stream).await.unwrap();
+    let (_sender, mut receiver) = listener.accept().await.unwrap();
+    let deferred_writes = DeferredWrites::default();
+    deferred_writes.defer_writes(|| sender.send(&1).unwrap());
+    assert!(sender.get_queued_bytes() > 0);
+    std::thread::scope(|scope| scope.spawn(|| deferred_writes.flush()).join().unwrap());
+    assert_eq!(sender.get_queued_bytes(), 0);
+    deferred_writes.defer_writes(|| sender.send(&2).unwrap());
+    batch_writes(|| sender.send(&3).unwrap());
+    assert_eq!(sender.get_queued_bytes(), 0);
+    for expected in 1..=3 {
+        assert_eq!(receiver.receive().await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn another_deployment_is_refused_by_name() {
     let (server, client) = (bind_network("a", "blue").await, bind_network("b", "green").await);
     let _listener = server.listen::<(), ()>(Service::Peek);
