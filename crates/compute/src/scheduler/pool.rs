@@ -52,7 +52,9 @@ struct State<T> {
     queue: VecDeque<(T, Instant)>,
     standby: Standby,
     running_count: usize,
-    idle_count: usize,
+    /// The signal of each idle thread. The latest is woken first: its stack and its allocator's pages are
+    /// still in the cache, and the threads that a burst has added can expire.
+    idle_signals: Vec<Arc<Condvar>>,
     last_dequeue: Instant,
     last_growth: Instant,
 }
@@ -60,7 +62,6 @@ struct State<T> {
 pub(super) struct Pool<T> {
     config: PoolConfig<T>,
     state: Mutex<State<T>>,
-    idle_signal: Condvar,
     standby_signal: Condvar,
 }
 
@@ -73,11 +74,10 @@ impl<T: Send + 'static> Pool<T> {
                 queue: VecDeque::new(),
                 standby: Standby::Vacant,
                 running_count: 0,
-                idle_count: 0,
+                idle_signals: Vec::new(),
                 last_dequeue: now,
                 last_growth: now,
             }),
-            idle_signal: Condvar::new(),
             standby_signal: Condvar::new(),
         })
     }
@@ -96,8 +96,8 @@ impl<T: Send + 'static> Pool<T> {
             return;
         }
         state.standby = Standby::Requested;
-        if state.idle_count > 0 {
-            self.idle_signal.notify_one();
+        if let Some(idle_signal) = state.idle_signals.pop() {
+            idle_signal.notify_one();
         } else {
             // A thread inherits its creator's priority and cannot raise it without privileges,
             // so the runtime creates it: the caller may be a low-priority thread.
@@ -125,6 +125,7 @@ impl<T: Send + 'static> Pool<T> {
     fn run_thread(self: &Arc<Self>) {
         let _runtime_guard = self.config.runtime.enter();
         self.config.thread_priority.apply_to_current_thread();
+        let idle_signal = Arc::new(Condvar::new());
         let mut state = self.state.lock();
         loop {
             if state.standby == Standby::Requested {
@@ -134,11 +135,12 @@ impl<T: Send + 'static> Pool<T> {
                 self.drain_queue(&mut state);
                 continue;
             }
-            state.idle_count += 1;
-            let wait = self.idle_signal.wait_for(&mut state, IDLE_TIMEOUT);
-            state.idle_count -= 1;
-            if wait.timed_out() && state.standby != Standby::Requested {
-                return;
+            state.idle_signals.push(idle_signal.clone());
+            if idle_signal.wait_for(&mut state, IDLE_TIMEOUT).timed_out() {
+                state.idle_signals.retain(|signal| !Arc::ptr_eq(signal, &idle_signal));
+                if state.standby != Standby::Requested {
+                    return;
+                }
             }
         }
     }
