@@ -5,6 +5,8 @@
 //! answers the callers of earlier ones. Every request carries the highest value that this client knows,
 //! which makes a publication and a read the same operation.
 //!
+//! A task of its own starts each round, after the other ready tasks have run, so that all their callers share it.
+//!
 //! A round asks every register, which hides a slow one. When callers queue up, processor time matters more,
 //! and most rounds ask only the majority that answered first.
 
@@ -16,9 +18,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_timeline::{OracleValue, QuorumRound, QuorumStep};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
-use crate::{Network, RpcError, Sender, Service};
+use crate::{Network, RpcError, Sender, Service, batch_writes};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// A round that is incomplete after one to two of these intervals is sent again.
@@ -84,9 +86,13 @@ impl OracleState {
         (is_busy && !self.preferred.is_empty()).then(|| self.preferred.clone())
     }
 
-    fn start_round(&mut self) {
+    fn is_round_due(&self) -> bool {
         let is_spaced = || self.rounds.back().is_none_or(|latest| latest.started_at.elapsed() >= self.round_trip / 2);
-        if !self.waiting.is_empty() && self.rounds.len() < MAX_ROUNDS_IN_FLIGHT && is_spaced() {
+        !self.waiting.is_empty() && self.rounds.len() < MAX_ROUNDS_IN_FLIGHT && is_spaced()
+    }
+
+    fn start_round(&mut self) {
+        if self.is_round_due() {
             self.round_number += 1;
             let selected = self.select_registers();
             self.rounds.push_back(Round {
@@ -130,7 +136,6 @@ impl OracleState {
                 }
             }
         }
-        self.start_round();
     }
 
     /// Repeats the latest round if the oldest is overdue, and forgets cancelled callers.
@@ -152,12 +157,16 @@ impl OracleState {
 
 /// Reads and advances the oracle. It needs a majority of the coordinators, but no leader.
 #[derive(Clone)]
-pub struct OracleClient(Arc<Mutex<OracleState>>);
+pub struct OracleClient {
+    state: Arc<Mutex<OracleState>>,
+    round_due: Arc<Notify>,
+}
 
 impl OracleClient {
     /// Connects to the registers in the background, until the current runtime stops.
     pub fn start(network: &Network, coordinator_addresses: &[String]) -> Self {
-        let client = Self(Arc::new(Mutex::new(OracleState::new(coordinator_addresses.len()))));
+        let state = Arc::new(Mutex::new(OracleState::new(coordinator_addresses.len())));
+        let client = Self { state, round_due: Arc::default() };
         for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
             let (client, network) = (client.clone(), network.clone());
             tokio::spawn(async move {
@@ -165,11 +174,12 @@ impl OracleClient {
                     if let Err(error) = client.receive_replies(&network, index, &address).await {
                         tracing::debug!(%error, "oracle connection ended");
                     }
-                    client.0.lock().record_disconnect(index);
+                    client.state.lock().record_disconnect(index);
                     tokio::time::sleep(RECONNECT_INTERVAL).await;
                 }
             });
         }
+        tokio::spawn(client.clone().start_rounds());
         tokio::spawn(client.clone().resend_stalled_rounds());
         client
     }
@@ -178,21 +188,36 @@ impl OracleClient {
     /// that a majority holds and that is at least every value returned anywhere before this call.
     pub async fn advance(&self, committed: OracleValue) -> OracleValue {
         let (caller, result) = oneshot::channel();
-        {
-            let mut state = self.0.lock();
+        self.update_state(|state| {
             state.highest = state.highest.max(committed);
             state.waiting.push(caller);
-            state.start_round();
-        }
+        });
         result.await.expect("the oracle state outlives its callers")
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut OracleState)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        if state.is_round_due() {
+            self.round_due.notify_one();
+        }
+    }
+
+    async fn start_rounds(self) {
+        loop {
+            self.round_due.notified().await;
+            // The runtime polls its sockets once more, so that the requests which arrived meanwhile join too.
+            tokio::task::yield_now().await;
+            batch_writes(|| self.state.lock().start_round());
+        }
     }
 
     async fn receive_replies(&self, network: &Network, index: usize, address: &str) -> Result<(), RpcError> {
         let (sender, mut receiver) = network.connect(address, Service::Oracle).await?;
-        self.0.lock().registers[index] = Some(sender);
+        self.state.lock().registers[index] = Some(sender);
         loop {
             let reply = receiver.receive().await?;
-            self.0.lock().record_reply(index, reply);
+            self.update_state(|state| state.record_reply(index, reply));
         }
     }
 
@@ -200,7 +225,7 @@ impl OracleClient {
     async fn resend_stalled_rounds(self) {
         loop {
             tokio::time::sleep(RESEND_INTERVAL).await;
-            self.0.lock().resend_stalled_round();
+            self.state.lock().resend_stalled_round();
         }
     }
 }
