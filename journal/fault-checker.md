@@ -117,3 +117,30 @@ the present, so a waiting read needs a range hold. Five processes and `psql` sho
 | The only worker is down for 12 s | The view's hold ends when it has caught up, which can precede the next attempt of a waiting peek. |
 
 The first guess was the lookback of 5 s alone. It cannot explain the fault runs, whose statements time out after 5 s.
+
+The frontend now repeats a first statement, and the checker treats 72000 for one as a violation. With that, 16 kills during
+hydration and seeds 14 and 15 gave that error 12 times, all in transactions that had already read.
+
+## Where two stalls spend their time
+
+**A partial partition.** The nodes' logs give these timers. A temporary build avoided a replica at once if its delay was
+500 ms while the best was below 100 ms, checked for a takeover every 100 ms, and probed every 50 to 150 ms. It was not run
+under `saturate`, and I did not measure the three changes apart.
+
+| Unreachable from | Timers | Longest write gap of 5 | In the temporary build |
+|---|---|--:|--:|
+| The coordinator leader | 100 ms of lag, 15 samples of 100 ms, up to 250 ms until the takeover check | 1,847 ms | 666 ms |
+| A frontend | Up to 350 ms until a probe, its 500 ms timeout, the same samples and check, the search for the leader | 2,465 ms | 791 ms |
+
+**Strict reads beside transactions of 3 MiB.** I expected a follower that waits for its entries, but reading them took 1 ms at
+the 90th percentile. Applying them took 1 ms at the median and up to 109 ms, and the slowest peeks ended with those applies.
+The slow ones were nearly all system time, some with only four page faults, which points to the first write to huge pages.
+Each setting ran twice for 30 s, alternately, on a 32-core VM at a load of 39 to 72:
+
+| Environment of the nodes | Applies of 15 ms or more, of 201 | Longest strict read gap |
+|---|--:|--:|
+| Default | 41, 53 | 79, 51 ms |
+| `MIMALLOC_PURGE_DELAY=-1` | 13, 31 | 56, 94 ms |
+| `MIMALLOC_ALLOW_THP=0` | 4, 3 | 25, 16 ms |
+
+The cost in throughput of running without huge pages was not measured.

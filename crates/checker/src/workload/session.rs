@@ -218,6 +218,9 @@ impl Session {
             self.report_violation(Promise::Durability, format!("an acknowledged CREATE is not visible: {failure}"));
         } else if !is_documented {
             self.report_violation(Promise::Availability, format!("undocumented error {failure}"));
+        } else if failure.code == "72000" && matches!(failure.scope, Some(ReadScope::Autocommit | ReadScope::FirstRead))
+        {
+            self.report_violation(Promise::Availability, format!("a first statement was not retried after {failure}"));
         }
         let Failure { mut code, message, scope } = failure;
         // Only `AS OF` reads ask for compacted times. For any other session this error shows a lost hold.
