@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tidemark_dataplane::{HostedPartition, StreamAdvance, StreamError};
-use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch};
+use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_sql::catalog::{Catalog, Item};
 use tidemark_timeline::WorkerFrontiers;
 
@@ -157,12 +157,28 @@ impl View {
         let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of, priority.clone());
         let _restoration_task = self.worker.scheduler.spawn_task(priority, restoration);
         let (view, idle_partition) = (self.clone(), partition.clone());
-        pipeline.set_progress_handler(move |upper| view.advance_upper(&idle_partition, upper));
+        let (mut idle_working_set, mut step_working_set) = (WorkingSet::default(), WorkingSet::default());
+        pipeline.set_progress_handler(move |upper| {
+            idle_working_set.prefetch_memory(|working_set| view.list_working_set(&idle_partition, working_set));
+            view.advance_upper(&idle_partition, upper);
+        });
         loop {
             partition.wait_for_history_room().await;
             let advance = run_in_later_poll(pipeline.receive_advance()).await?;
+            step_working_set.prefetch_memory(|working_set| {
+                partition.get_store().list_write_working_set(working_set);
+                self.list_working_set(&partition, working_set);
+            });
             self.apply_advance(&mut pipeline, advance, &partition)?;
         }
+    }
+
+    /// Adds the memory that [`View::advance_upper`] uses to `working_set`.
+    fn list_working_set(&self, partition: &HostedPartition, working_set: &mut WorkingSet) {
+        working_set.add_value(self);
+        working_set.add_value(&self.item.id);
+        working_set.add_value(&*self.is_cancelled);
+        partition.list_working_set(working_set);
     }
 
     fn register_partition(&self, as_of: Timestamp) -> HostedPartition {

@@ -1,7 +1,7 @@
 //! The entry points: incremental and one-shot evaluation.
 
 use tidemark_expr::{Mfp, RelationExpr};
-use tidemark_repr::{CollectionId, RowBatch, SqlResult, Timestamp, UpdateBatch};
+use tidemark_repr::{CollectionId, RowBatch, SqlResult, Timestamp, UpdateBatch, WorkingSet};
 
 use crate::builder::GraphBuilder;
 use crate::consolidation::take_consolidated;
@@ -27,6 +27,7 @@ pub struct Dataflow {
     inputs: Vec<Vec<Edge>>,
     nodes: Vec<Node>,
     step: Step,
+    working_set: WorkingSet,
 }
 
 impl Dataflow {
@@ -46,7 +47,13 @@ impl Dataflow {
     }
 
     fn from_builder(builder: GraphBuilder) -> Self {
-        Self { sources: builder.sources, inputs: builder.inputs, nodes: builder.nodes, step: Step::default() }
+        Self {
+            sources: builder.sources,
+            inputs: builder.inputs,
+            nodes: builder.nodes,
+            step: Step::default(),
+            working_set: WorkingSet::default(),
+        }
     }
 
     /// Replaces the limits. By default there are none.
@@ -123,6 +130,9 @@ impl Dataflow {
         mut emit: impl FnMut(UpdateBatch),
     ) -> SqlResult<()> {
         let mut updates = updates.into_iter().peekable();
+        if updates.peek().is_some() {
+            self.prefetch_operators();
+        }
         loop {
             let next_input = updates.peek().map(|(_, batch)| batch.timestamp);
             let next_wakeup = self.get_next_wakeup().filter(|wakeup| *wakeup < upper);
@@ -137,6 +147,20 @@ impl Dataflow {
                 emit(output);
             }
         }
+    }
+
+    fn prefetch_operators(&mut self) {
+        self.working_set.prefetch_memory(|working_set| {
+            working_set.add_value(&self.inputs[..]);
+            self.inputs.iter().for_each(|consumers| working_set.add_buffer(consumers));
+            working_set.add_value(&self.nodes[..]);
+            for node in &self.nodes {
+                working_set.add_value(&*node.operator);
+                working_set.add_buffer(&node.consumers);
+                node.operator.list_working_set(working_set);
+            }
+            self.step.rows.list_working_set(working_set);
+        });
     }
 
     /// Returns the approximate size of the operators' state.

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hashbrown::HashMap;
-use tidemark_repr::{Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{
+    Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
+};
 
 /// The number of rows that a node receives between two checks of the [`Limits`].
 const LIMIT_CHECK_INTERVAL: u32 = 1024;
@@ -74,6 +76,9 @@ pub(crate) trait Operator: Send {
     fn get_next_wakeup(&self) -> Option<Timestamp> {
         None
     }
+
+    /// Adds the heap memory that every step with input uses, whatever its keys.
+    fn list_working_set(&self, _working_set: &mut WorkingSet) {}
 
     /// Returns the approximate size of the state, in constant time.
     fn get_state_bytes(&self) -> usize {

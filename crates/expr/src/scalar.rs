@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult};
+use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, WorkingSet};
 
 use crate::{Comparison, Function};
 
@@ -191,6 +191,11 @@ impl ScalarExpr {
     pub fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Self)) {
         self.visit_children_mut(|child| child.visit_mut(visitor));
         visitor(self);
+    }
+
+    /// Adds every node of the expression to `working_set`.
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        self.visit(&mut |node| working_set.add_value(node));
     }
 
     /// Returns whether any subexpression satisfies `predicate`.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{read_varint, write_varint};
-use crate::{Diff, Row, RowRef, SqlError, Timestamp};
+use crate::{Diff, Row, RowRef, SqlError, Timestamp, WorkingSet};
 
 /// An immutable sequence of `(row, diff)` entries.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -214,6 +214,11 @@ impl RowBatchBuilder {
 
     fn into_batch(self) -> RowBatch {
         RowBatch { entry_count: self.entry_count, bytes: self.bytes.into_boxed_slice().into() }
+    }
+
+    /// Adds the buffer to `working_set`.
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_buffer(&self.bytes);
     }
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use crate::{Interval, Numeric, RowPacker, RowRef, jsonb, key};
+use crate::{Interval, Numeric, RowPacker, RowRef, WorkingSet, jsonb, key};
 
 /// One SQL value, borrowed from a row or an [`Arena`].
 ///
@@ -284,5 +284,10 @@ impl DatumBuffer {
         datums.clear();
         // Collecting a vector's own iterator reuses its allocation.
         self.0 = datums.into_iter().map(|_| Datum::Null).collect();
+    }
+
+    /// Adds the buffer to `working_set`.
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_buffer(&self.0);
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{read_datum, split_datum, write_datum};
 use crate::small_bytes::{SmallBytes, compare_through_deref};
-use crate::{Datum, SqlError, SqlResult};
+use crate::{Datum, SqlError, SqlResult, WorkingSet};
 
 /// A borrowed row.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -280,5 +280,10 @@ impl RowPacker {
         let row = self.as_row().to_row();
         self.clear();
         row
+    }
+
+    /// Adds the buffer to `working_set`.
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_buffer(&self.0);
     }
 }

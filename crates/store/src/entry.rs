@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use smallvec::SmallVec;
-use tidemark_repr::{Diff, Key, RowRef, Timestamp, prefetch_value};
+use tidemark_repr::{Diff, Key, RowRef, Timestamp, WorkingSet, prefetch_value};
 
 use crate::undo_log::Sequence;
 
@@ -69,6 +69,10 @@ impl Slab {
     /// Returns the number of slots, free ones included.
     pub fn get_slot_count(&self) -> Slot {
         self.slot_count
+    }
+
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_buffer(&self.pages);
     }
 
     pub fn allocate(&mut self, key: Key) -> Slot {

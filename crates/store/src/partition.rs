@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use smallvec::SmallVec;
-use tidemark_repr::{Diff, Key, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch, planted};
+use tidemark_repr::{
+    Diff, Key, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch, WorkingSet, planted,
+};
 
 use crate::changelog::Changelog;
 use crate::cursor::{Cursor, ReadStep};
@@ -168,6 +170,19 @@ impl Partition {
     pub fn get_change_bytes_per_second(&self, window_ms: u64) -> usize {
         let after = self.get_upper().saturating_sub(window_ms + 1);
         self.state.read().changelog.count_bytes_after(after) * 1000 / window_ms as usize
+    }
+
+    /// Adds the upper and the written timestamp to `working_set`.
+    pub fn list_frontier_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_value(&self.upper);
+        working_set.add_value(&self.written_timestamp);
+    }
+
+    /// Adds the memory that every write uses, whatever its keys, to `working_set`.
+    pub fn list_write_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_value(self);
+        working_set.add_buffer(&self.key_columns);
+        self.state.read().table.entries.list_working_set(working_set);
     }
 
     fn begin_write(&self, timestamp: Timestamp) -> RwLockWriteGuard<'_, State> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_expr::ScalarExpr;
-use tidemark_repr::{Arena, Datum, DatumBuffer, RowRef, SqlResult};
+use tidemark_repr::{Arena, Datum, DatumBuffer, RowRef, SqlResult, WorkingSet};
 
 /// Decodes rows for a fixed set of expressions, without allocating.
 pub(super) struct RowDecoder {
@@ -27,6 +27,11 @@ impl RowDecoder {
     /// Returns the number of columns of a decoded row.
     pub fn get_column_count(&self) -> usize {
         self.is_read.len()
+    }
+
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_buffer(&self.is_read);
+        self.buffer.list_working_set(working_set);
     }
 
     /// Decodes `row`. Columns that no expression reads are NULL.
@@ -89,6 +94,16 @@ impl KeyEvaluator {
             column_gaps: expressions.iter().map(find_gap).collect(),
             decoder: RowDecoder::new(&expressions),
             expressions,
+        }
+    }
+
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        match &self.column_gaps {
+            Some(gaps) => working_set.add_buffer(gaps),
+            None => {
+                self.decoder.list_working_set(working_set);
+                self.expressions.iter().for_each(|expression| expression.list_working_set(working_set));
+            }
         }
     }
 

@@ -11,6 +11,7 @@
 use tidemark_expr::{JoinKey, JoinKind, Mfp, MfpEvaluator, ScalarExpr};
 use tidemark_repr::{
     Datum, Diff, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
+    WorkingSet,
 };
 
 use super::decoder::KeyEvaluator;
@@ -234,6 +235,13 @@ impl KeyedOperator for Join {
     fn flush_step(&mut self, _: &mut KeyTable<Self::State>, _: &mut Output) -> SqlResult<()> {
         self.phase = Phase::Incremental;
         Ok(())
+    }
+
+    fn list_working_set(&self, working_set: &mut WorkingSet) {
+        self.key_evaluators.iter().for_each(|evaluator| evaluator.list_working_set(working_set));
+        working_set.add_buffer(&self.nulls_equal);
+        self.residual.iter().for_each(|residual| residual.list_working_set(working_set));
+        self.emitter.packer.list_working_set(working_set);
     }
 
     fn merge_shard(&mut self, shard: Self) {

@@ -4,7 +4,7 @@
 //! and what the entry points to. Updates are therefore applied in small groups. Each level is
 //! prefetched for the whole group before the next one is read, so that the cache misses overlap.
 
-use tidemark_repr::{Diff, KeyPacker, RowBatch, RowRef, SqlResult};
+use tidemark_repr::{Diff, KeyPacker, RowBatch, RowRef, SqlResult, WorkingSet};
 
 use crate::graph::{Operator, Output};
 use crate::state::{KeyTable, SlotIndex};
@@ -33,6 +33,9 @@ pub(crate) trait KeyedOperator: Send + 'static {
 
     /// Starts loading the memory behind `state` that `update` will probably need.
     fn prefetch_state(&self, _state: &Self::State, _update: Update) {}
+
+    /// See [`Operator::list_working_set`].
+    fn list_working_set(&self, _working_set: &mut WorkingSet) {}
 
     /// Applies `update`, whose key has the slot `slot_index`.
     fn apply_update(
@@ -155,6 +158,14 @@ impl<O: KeyedOperator> Operator for Keyed<O> {
         self.operator.flush_step(&mut self.table, output)?;
         self.table.compact_if_sparse();
         Ok(())
+    }
+
+    fn list_working_set(&self, working_set: &mut WorkingSet) {
+        self.key.list_working_set(working_set);
+        working_set.add_buffer(&self.queue);
+        working_set.add_buffer(&self.queued_bytes);
+        self.table.list_working_set(working_set);
+        self.operator.list_working_set(working_set);
     }
 
     fn has_redundant_output(&self, _: bool) -> bool {

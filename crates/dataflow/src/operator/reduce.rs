@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tidemark_expr::{Accumulator, AggregateExpr, AggregateFunction, ScalarExpr};
-use tidemark_repr::{Arena, Datum, KeyPacker, Row, RowPacker, SqlError, SqlResult, prefetch_value};
+use tidemark_repr::{Arena, Datum, KeyPacker, Row, RowPacker, SqlError, SqlResult, WorkingSet, prefetch_value};
 
 use super::RETAINED_LIST_CAPACITY;
 use super::decoder::{KeyEvaluator, RowDecoder};
@@ -245,6 +245,19 @@ impl KeyedOperator for Reduce {
         }
         self.changed_slots.shrink_to(RETAINED_LIST_CAPACITY);
         Ok(())
+    }
+
+    fn list_working_set(&self, working_set: &mut WorkingSet) {
+        self.key_evaluator.list_working_set(working_set);
+        self.decoder.list_working_set(working_set);
+        working_set.add_value(&self.aggregates[..]);
+        self.aggregates
+            .iter()
+            .flat_map(AggregateExpr::list_scalars)
+            .for_each(|scalar| scalar.list_working_set(working_set));
+        working_set.add_buffer(&self.results);
+        self.row_packer.list_working_set(working_set);
+        working_set.add_buffer(&self.changed_slots);
     }
 
     fn merge_shard(&mut self, shard: Self) {

@@ -14,7 +14,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashMap;
-use tidemark_repr::{Diff, KeyPacker, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult};
+use tidemark_repr::{Diff, KeyPacker, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, WorkingSet};
 
 use super::keyed::{Keyed, KeyedOperator, Update};
 use crate::graph::{CHUNK_BYTES, Edge, Operator, Output, Step};
@@ -207,6 +207,10 @@ impl<O: KeyedOperator> Operator for Sharded<O> {
             shard_set.merge_into(&mut self.merged, output)?;
         }
         self.merged.flush_step(output)
+    }
+
+    fn list_working_set(&self, working_set: &mut WorkingSet) {
+        self.merged.list_working_set(working_set);
     }
 
     fn has_redundant_output(&self, has_redundant_input: bool) -> bool {

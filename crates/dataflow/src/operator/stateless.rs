@@ -1,7 +1,7 @@
 //! Operators that keep no state between steps.
 
 use tidemark_expr::{Mfp, MfpEvaluator, ScalarExpr, TableFunction};
-use tidemark_repr::{Arena, Datum, Diff, RowBatchBuilder, RowPacker, RowRef, SqlResult};
+use tidemark_repr::{Arena, Datum, Diff, RowBatchBuilder, RowPacker, RowRef, SqlResult, WorkingSet};
 
 use super::decoder::RowDecoder;
 use crate::consolidation::take_consolidated;
@@ -98,6 +98,10 @@ impl Operator for Transform {
             Ok(None) => Ok(()),
             Err(error) => output.emit_error(error, diff),
         }
+    }
+
+    fn list_working_set(&self, working_set: &mut WorkingSet) {
+        self.evaluator.list_working_set(working_set);
     }
 }
 

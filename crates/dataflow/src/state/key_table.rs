@@ -9,7 +9,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use tidemark_repr::{Key, prefetch_value};
+use tidemark_repr::{Key, WorkingSet, prefetch_value};
 
 use super::paged_vec::PagedVec;
 
@@ -105,6 +105,10 @@ impl<V: Default> KeyTable<V> {
             position = self.wrap_position(position + 1);
         }
         position
+    }
+
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        self.slots.list_working_set(working_set);
     }
 
     /// Starts loading the bucket of `hash` into the cache.

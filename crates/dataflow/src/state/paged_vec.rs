@@ -1,5 +1,7 @@
 //! A vector in pages, which grows and concatenates without moving its elements.
 
+use tidemark_repr::WorkingSet;
+
 use std::ops::{Index, IndexMut};
 
 const PAGE_LENGTH: usize = 256;
@@ -20,6 +22,10 @@ impl<T> PagedVec<T> {
     #[inline]
     pub fn get(&self, index: usize) -> Option<&T> {
         self.pages.get(index / PAGE_LENGTH)?.get(index % PAGE_LENGTH)
+    }
+
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_buffer(&self.pages);
     }
 
     pub fn push(&mut self, value: T) {

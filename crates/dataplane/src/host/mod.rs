@@ -13,7 +13,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
-use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch};
+use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_rpc::control::Report;
 use tidemark_rpc::{Connection, ControlClient, Listener, Message, Sender, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Partition};
@@ -256,6 +256,12 @@ impl HostedPartition {
     /// [`batch_writes`] to share the system calls.
     pub fn advance_upper(&self, upper: Timestamp) {
         batch_writes(|| self.replica.advance_upper(upper));
+    }
+
+    /// Adds the memory that [`HostedPartition::advance_upper`] uses to `working_set`.
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_value(self);
+        self.replica.list_working_set(working_set);
     }
 
     /// Waits while the partition's history is so far above the budget that it must not change. That

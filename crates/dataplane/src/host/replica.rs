@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{NodeId, PartitionId, SqlError, Timestamp};
+use tidemark_repr::{NodeId, PartitionId, SqlError, Timestamp, WorkingSet};
 use tidemark_sql::catalog::Catalog;
 use tidemark_store::{Partition, ReadError, Scan, Selection};
 use tokio::sync::watch;
@@ -104,6 +104,15 @@ impl Replica {
         fanout.add_streams(joining_streams);
         fanout.send_changes(&self.store, lower, upper);
         self.streamed_upper.store(upper, Ordering::Release);
+    }
+
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_value(&self.fanout);
+        working_set.add_value(&self.waiters);
+        working_set.add_value(&self.store);
+        working_set.add_value(&self.streamed_upper);
+        self.store.list_frontier_working_set(working_set);
+        self.fanout.lock().list_working_set(working_set);
     }
 
     /// Refuses all current and future waiters.

@@ -162,6 +162,7 @@ impl ConsumerState {
         if let Some(source) = self.sources.get(index) {
             prefetch_value(source);
             self.merger.prefetch_source(index);
+            self.progress_handler.iter().for_each(|handler| prefetch_value(&**handler));
         }
     }
 

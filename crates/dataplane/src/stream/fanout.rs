@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
-use tidemark_repr::{Timestamp, UpdateBatch};
+use tidemark_repr::{Timestamp, UpdateBatch, WorkingSet};
 use tidemark_rpc::Sender;
 use tidemark_store::{Changes, Partition};
 use tokio::sync::{Notify, oneshot};
@@ -27,6 +27,8 @@ const COMPILATION_DUTY_DIVISOR: u32 = 200;
 const MAX_COMPILATION_PAUSE: Duration = Duration::from_secs(1);
 /// A larger advance is left to the streams' tasks, which send one copy at a time.
 const MAX_ADVANCE_BYTES: i64 = 16 << 20;
+/// The reads of further streams overlap by themselves.
+const PREFETCHED_STREAM_COUNT: usize = 8;
 
 /// The state of a stream that its connection, its task and the fan-out share.
 pub(super) struct OpenStream {
@@ -142,6 +144,12 @@ impl Fanout {
         self.may_have_unused_outputs = false;
         self.next_compilation_at =
             Some(started_at + MAX_COMPILATION_PAUSE.min(started_at.elapsed() * COMPILATION_DUTY_DIVISOR));
+    }
+
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_buffer(&self.streams);
+        working_set.add_buffer(&self.outputs);
+        self.streams.iter().take(PREFETCHED_STREAM_COUNT).for_each(|(live, _)| working_set.add_value(&*live.stream));
     }
 
     /// Sends the changes from `lower`, the frontier of every stream, to `upper`, the upper of `store`.
