@@ -46,18 +46,25 @@ fn choose_constraints(mfp: &Mfp) -> Vec<Constraint> {
     constraints
 }
 
+/// Returns the first bytes of `key`, padded with zeros. Unequal prefixes are ordered like their keys.
+#[inline]
+fn extract_prefix(key: &[u8]) -> u64 {
+    key.iter().zip((0..u64::BITS).step_by(8).rev()).fold(0, |prefix, (byte, shift)| prefix | u64::from(*byte) << shift)
+}
+
 /// The filters that are indexed on one column.
 pub(super) struct ColumnIndex {
     pub column: usize,
-    /// Sorted and distinct.
-    constants: Vec<Key>,
+    /// Sorted and distinct, each with its [`extract_prefix`].
+    constants: Vec<(u64, Key)>,
     /// Segment `2i + 1` is constant `i`, and the even segments are the values around the constants.
     segments: Vec<Vec<u32>>,
 }
 
 impl ColumnIndex {
     fn find_segment(&self, key: &[u8]) -> usize {
-        match self.constants.binary_search_by(|constant| constant.as_bytes().cmp(key)) {
+        let target = (extract_prefix(key), key);
+        match self.constants.binary_search_by(|(prefix, constant)| (*prefix, constant.as_bytes()).cmp(&target)) {
             Ok(position) => 2 * position + 1,
             Err(position) => 2 * position,
         }
@@ -116,7 +123,8 @@ impl PredicateIndex {
 
     fn add_column(&mut self, column: usize, constrained_filters: &[(u32, Vec<Constraint>)], filters: &mut [Mfp]) {
         let constraints = constrained_filters.iter().flat_map(|(_, constraints)| constraints);
-        let mut constants: Vec<_> = constraints.map(|constraint| constraint.constant.clone()).collect();
+        let mut constants: Vec<_> =
+            constraints.map(|Constraint { constant, .. }| (extract_prefix(constant), constant.clone())).collect();
         constants.sort_unstable();
         constants.dedup();
         let mut index = ColumnIndex { column, segments: vec![Vec::new(); 2 * constants.len() + 1], constants };

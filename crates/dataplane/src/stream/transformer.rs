@@ -220,7 +220,7 @@ mod tests {
     fn draw_datum(column: usize, random: &mut StdRng) -> Datum<'static> {
         match random.random_range(0..6) {
             5 => Datum::Null,
-            index if column == 1 => Datum::Text(["", "a", "ab", "b", "c"][index]),
+            index if column == 1 => Datum::Text(["", "a", "common prefix a", "common prefix b", "d"][index]),
             index => Datum::Int([-300, -1, 0, 1, 70_000][index]),
         }
     }
