@@ -32,6 +32,12 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     iter_lines(std::ptr::from_ref(value).addr(), byte_count).for_each(prefetch_address);
 }
 
+/// Starts loading the memory that the next elements of `buffer` are written to.
+#[inline]
+pub fn prefetch_end<T>(buffer: &[T]) {
+    iter_lines(buffer.as_ptr_range().end.addr(), MAX_BUFFER_BYTES).for_each(prefetch_address);
+}
+
 /// The addresses of the memory that a recurring job reads every time.
 ///
 /// A job that runs once per cut finds its structures outside the cache, and would miss once per

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
-use tidemark_repr::{Diff, Key, RowRef, Timestamp, UpdateBatch};
+use tidemark_repr::{Diff, Key, RowRef, Timestamp, UpdateBatch, prefetch_value};
 
 use crate::selection::extract_key;
 
@@ -57,6 +57,11 @@ impl Changelog {
     fn count_batch(&mut self, batch: UpdateBatch) -> (Timestamp, usize, Arc<LoggedBatch>) {
         self.byte_count += batch.get_byte_size();
         (batch.timestamp, batch.get_byte_size(), Arc::new(LoggedBatch { batch, key_hashes: OnceLock::new() }))
+    }
+
+    /// Starts loading the position of the latest batch, which the next one usually shares a cache line with.
+    pub fn prefetch_end(&self) {
+        self.batches.back().into_iter().for_each(prefetch_value);
     }
 
     pub fn push_back(&mut self, batch: UpdateBatch) {

@@ -187,6 +187,7 @@ impl Partition {
 
     fn begin_write(&self, timestamp: Timestamp) -> RwLockWriteGuard<'_, State> {
         let state = self.state.write();
+        state.changelog.prefetch_end();
         let lower = self.get_written_timestamp().max(self.get_upper());
         assert!(timestamp >= lower, "a write at {timestamp} is below the write frontier {lower}");
         self.written_timestamp.store(timestamp, Ordering::Release);

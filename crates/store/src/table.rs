@@ -88,6 +88,7 @@ impl Table {
 
     /// Loads the entries and rows of `keys`, one level at a time so that the misses overlap.
     pub fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a HashedKey> + Clone) {
+        self.undo_log.prefetch_end();
         let slots = keys.filter_map(|key| self.primary.iter_slots(key.hash).next());
         slots.clone().for_each(|slot| prefetch_value(&self.entries[slot]));
         slots.for_each(|slot| self.entries[slot].prefetch_row());

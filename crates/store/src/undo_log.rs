@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidemark_repr::{Diff, RowRef, Timestamp};
+use tidemark_repr::{Diff, RowRef, Timestamp, prefetch_end};
 
 use crate::entry::{Entry, Slot};
 
@@ -82,6 +82,14 @@ impl UndoLog {
     /// Iterates from the record `sequence` back through the earlier versions of its entry.
     pub fn iter_chain(&self, sequence: Sequence) -> impl Iterator<Item = (&UndoRecord, &RowRef)> {
         std::iter::successors(self.get_record(sequence), |(record, _)| self.get_record(record.previous))
+    }
+
+    /// Starts loading the memory that the next record is written to.
+    pub fn prefetch_end(&self) {
+        if let Some(page) = self.pages.back() {
+            prefetch_end(&page.records);
+            prefetch_end(&page.bytes);
+        }
     }
 
     /// Saves the current version of `entry`, which ends at `end`.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_repr::Timestamp;
+use tidemark_repr::{Timestamp, WorkingSet};
 use tidemark_store::{Partition, Retention};
 
 use crate::{ClusterView, StreamAdvance, UpdateStream};
@@ -12,7 +12,7 @@ pub(super) const HISTORY_MS: Timestamp = 100;
 /// A copy with its history, and so one message to it, may have this multiple of the limit on its rows.
 pub(super) const HISTORY_LIMIT_FACTOR: usize = 2;
 /// A copy that has history is compacted whenever its upper has advanced by this much.
-const COMPACTION_INTERVAL_MS: Timestamp = 50;
+const COMPACTION_INTERVAL_MS: Timestamp = 100;
 
 pub(super) struct CopyWriter {
     store: Arc<Partition>,
@@ -31,9 +31,12 @@ impl CopyWriter {
     pub async fn follow_stream(mut self, mut stream: UpdateStream, cluster: ClusterView) {
         let store = self.store.clone();
         stream.set_progress_handler(move |upper| store.advance_upper(upper));
-        while let Ok(advance) = stream.recv_changes(self.get_max_progress_upper()).await
-            && self.has_room(&advance)
-        {
+        let mut working_set = WorkingSet::default();
+        while let Ok(advance) = stream.recv_changes(self.get_max_progress_upper()).await {
+            working_set.prefetch_memory(|working_set| self.store.list_write_working_set(working_set));
+            if !self.has_room(&advance) {
+                return;
+            }
             self.apply_advance(advance, cluster.get_published_timestamp());
         }
     }
