@@ -78,9 +78,15 @@ impl Pipeline {
     }
 
     /// From now on, [`Pipeline::receive_advance`] passes the uppers that need no step to `handle_progress`.
-    /// See [`UpdateStream::set_progress_handler`].
-    pub fn set_progress_handler(&mut self, handle_progress: impl FnMut(Timestamp) + Send + 'static) {
-        self.stream.set_progress_handler(handle_progress);
+    /// See [`UpdateStream::set_inline_handler`].
+    pub fn set_progress_handler(&mut self, mut handle_progress: impl FnMut(Timestamp) + Send + 'static) {
+        self.stream.set_inline_handler(move |advance| {
+            if !advance.updates.is_empty() {
+                return Some(advance);
+            }
+            handle_progress(advance.upper);
+            None
+        });
     }
 
     /// Waits for the next complete timestamps of all inputs. Cancel safe.
@@ -89,7 +95,7 @@ impl Pipeline {
         let wakeup = self.dataflow.get_next_wakeup().unwrap_or(Timestamp::MAX);
         let mut advance = match self.remainder.take() {
             Some(advance) => advance,
-            None => self.stream.recv_changes(wakeup).await?,
+            None => self.stream.recv_unhandled(wakeup).await?,
         };
         let limit = wakeup.saturating_add(MAX_TEMPORAL_ADVANCE_MS);
         if limit < advance.upper {

@@ -256,8 +256,9 @@ impl Controller {
         let source = StreamSource { partition: status.partition, mfp: None };
         let stream = self.streams.open_with_snapshot_limit(vec![source], StreamStart::Snapshot { as_of }, limit_bytes);
         let store = Arc::new(Partition::new(state.key_columns.to_vec(), as_of));
+        let writer = CopyWriter::new(store.clone(), limit_bytes, self.cluster.published.clone());
         state.cached = Some(CachedPartition {
-            task: tokio::spawn(CopyWriter::new(store.clone(), limit_bytes).follow_stream(stream, self.cluster.clone())),
+            task: tokio::spawn(writer.follow_stream(stream)),
             store,
             initial_bytes: status.live_bytes,
         });

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidemark_repr::{Timestamp, WorkingSet};
 use tidemark_store::{Partition, Retention};
+use tidemark_timeline::OracleValue;
+use tokio::sync::watch;
 
-use crate::{ClusterView, StreamAdvance, UpdateStream};
+use crate::{StreamAdvance, UpdateStream};
 
 /// A copy stays readable this far behind the published timestamp. Older transactions read from the workers.
 pub(super) const HISTORY_MS: Timestamp = 100;
@@ -13,55 +16,78 @@ pub(super) const HISTORY_MS: Timestamp = 100;
 pub(super) const HISTORY_LIMIT_FACTOR: usize = 2;
 /// A copy that has history is compacted whenever its upper has advanced by this much.
 const COMPACTION_INTERVAL_MS: Timestamp = 100;
+/// A larger advance, or a compaction of more history, is left to the copy's task, because it would delay
+/// the other copies of its connection.
+const MAX_INLINE_ADVANCE_BYTES: usize = 64 << 10;
+const MAX_INLINE_HISTORY_BYTES: usize = 1 << 20;
 
 pub(super) struct CopyWriter {
     store: Arc<Partition>,
     /// The limit on the rows, without their history.
     limit_bytes: usize,
+    published: watch::Receiver<OracleValue>,
     compacted_upper: Timestamp,
     compacted_since: Timestamp,
+    working_set: WorkingSet,
+}
+
+fn measure_advance(advance: &StreamAdvance) -> usize {
+    advance.updates.iter().map(|update| update.batch.get_byte_size()).sum()
 }
 
 impl CopyWriter {
-    pub fn new(store: Arc<Partition>, limit_bytes: usize) -> Self {
-        Self { store, limit_bytes, compacted_upper: 0, compacted_since: 0 }
+    pub fn new(store: Arc<Partition>, limit_bytes: usize, published: watch::Receiver<OracleValue>) -> Self {
+        let working_set = WorkingSet::default();
+        Self { store, limit_bytes, published, compacted_upper: 0, compacted_since: 0, working_set }
     }
 
     /// Fills the copy until `stream` fails or an advance does not fit.
-    pub async fn follow_stream(mut self, mut stream: UpdateStream, cluster: ClusterView) {
-        let store = self.store.clone();
-        stream.set_progress_handler(move |upper| store.advance_upper(upper));
-        let mut working_set = WorkingSet::default();
-        while let Ok(advance) = stream.recv_changes(self.get_max_progress_upper()).await {
-            working_set.prefetch_memory(|working_set| self.store.list_write_working_set(working_set));
-            if !self.has_room(&advance) {
+    pub async fn follow_stream(self, mut stream: UpdateStream) {
+        let writer = Arc::new(Mutex::new(self));
+        let inline_writer = writer.clone();
+        stream.set_inline_handler(move |advance| inline_writer.lock().apply_if_cheap(advance));
+        while let Ok(advance) = stream.recv_unhandled(Timestamp::MAX).await {
+            let mut writer = writer.lock();
+            if !writer.has_room(&advance) {
                 return;
             }
-            self.apply_advance(advance, cluster.get_published_timestamp());
+            writer.apply_advance(advance);
         }
     }
 
-    /// Returns the upper through which the copy can advance without a compaction.
-    fn get_max_progress_upper(&self) -> Timestamp {
-        let has_history = self.store.get_written_timestamp() >= self.compacted_since;
-        if has_history { self.compacted_upper.saturating_add(COMPACTION_INTERVAL_MS) } else { Timestamp::MAX }
+    /// Returns `advance` if it does not fit or may take long.
+    fn apply_if_cheap(&mut self, advance: StreamAdvance) -> Option<StreamAdvance> {
+        if !advance.updates.is_empty() {
+            self.working_set.prefetch_memory(|working_set| self.store.list_write_working_set(working_set));
+        }
+        let has_long_compaction = self.is_compaction_due(advance.upper)
+            && self.store.get_stats().get_history_bytes() > MAX_INLINE_HISTORY_BYTES;
+        if has_long_compaction || measure_advance(&advance) > MAX_INLINE_ADVANCE_BYTES || !self.has_room(&advance) {
+            return Some(advance);
+        }
+        self.apply_advance(advance);
+        None
+    }
+
+    fn is_compaction_due(&self, upper: Timestamp) -> bool {
+        upper - self.compacted_upper >= COMPACTION_INTERVAL_MS
+            && self.store.get_written_timestamp() >= self.compacted_since
     }
 
     fn has_room(&self, advance: &StreamAdvance) -> bool {
-        let advance_bytes: usize = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
+        let advance_bytes = measure_advance(advance);
         advance_bytes == 0 || {
             let stats = self.store.get_stats();
             (stats.live_bytes + stats.get_history_bytes() + advance_bytes) / HISTORY_LIMIT_FACTOR <= self.limit_bytes
         }
     }
 
-    fn apply_advance(&mut self, advance: StreamAdvance, published: Timestamp) {
+    fn apply_advance(&mut self, advance: StreamAdvance) {
         advance.updates.into_iter().for_each(|update| self.store.append(update.batch));
         self.store.advance_upper(advance.upper);
-        if advance.upper - self.compacted_upper >= COMPACTION_INTERVAL_MS {
-            self.compacted_upper = advance.upper;
-            let since = published.min(advance.upper).saturating_sub(HISTORY_MS);
-            self.compacted_since = since;
+        if self.is_compaction_due(advance.upper) {
+            let since = self.published.borrow().timestamp.min(advance.upper).saturating_sub(HISTORY_MS);
+            (self.compacted_upper, self.compacted_since) = (advance.upper, since);
             self.store.compact(&Retention { since, index_since: since, snapshots: Vec::new() });
         }
     }
@@ -77,6 +103,11 @@ mod tests {
 
     const LIMIT_BYTES: usize = 10_000;
 
+    fn create_writer(as_of: Timestamp, published: Timestamp) -> CopyWriter {
+        let (_, published) = watch::channel(OracleValue { timestamp: published, ..OracleValue::default() });
+        CopyWriter::new(Arc::new(Partition::new(vec![0], as_of)), LIMIT_BYTES, published)
+    }
+
     /// Changes the multiplicity of one row, which has about `byte_count` bytes, by `diff`.
     fn build_advance(timestamp: Timestamp, byte_count: usize, diff: i64) -> StreamAdvance {
         let row = Row::pack([Datum::Int(1), Datum::Text(&"x".repeat(byte_count))]);
@@ -86,27 +117,29 @@ mod tests {
 
     #[test]
     fn an_advance_that_exceeds_the_limit_is_refused_before_it_is_stored() {
-        let mut writer = CopyWriter::new(Arc::new(Partition::new(vec![0], 0)), LIMIT_BYTES);
+        let mut writer = create_writer(0, 10_000);
         assert!(!writer.has_room(&build_advance(1, 3 * LIMIT_BYTES, 1)));
-        writer.apply_advance(build_advance(1, LIMIT_BYTES / 2, 1), 1);
+        assert!(writer.apply_if_cheap(build_advance(1, 3 * LIMIT_BYTES, 1)).is_some());
+        assert_eq!(writer.store.get_upper(), 0);
+        writer.apply_advance(build_advance(1, LIMIT_BYTES / 2, 1));
         assert!(writer.has_room(&build_advance(2, LIMIT_BYTES / 2, 1)));
         assert!(!writer.has_room(&build_advance(2, LIMIT_BYTES * 3 / 2, 1)));
     }
 
     #[test]
     fn compaction_makes_room_for_further_changes() {
-        let mut writer = CopyWriter::new(Arc::new(Partition::new(vec![0], 0)), LIMIT_BYTES);
+        let mut writer = create_writer(0, 10_000);
         for (timestamp, diff) in (10..10_000).step_by(10).zip([1, -1].into_iter().cycle()) {
             let advance = build_advance(timestamp, 200, diff);
             assert!(writer.has_room(&advance), "at {timestamp}");
-            writer.apply_advance(advance, timestamp);
+            writer.apply_advance(advance);
         }
     }
 
     #[test]
     fn the_copy_of_a_constant_view_is_readable_at_any_later_time() {
-        let mut writer = CopyWriter::new(Arc::new(Partition::new(vec![0], 1000)), LIMIT_BYTES);
-        writer.apply_advance(StreamAdvance { upper: Timestamp::MAX, ..build_advance(1000, 1, 1) }, 1000);
+        let mut writer = create_writer(1000, 1000);
+        writer.apply_advance(StreamAdvance { upper: Timestamp::MAX, ..build_advance(1000, 1, 1) });
         assert_eq!(writer.store.get_change_bytes_per_second(HISTORY_MS), 0);
         for timestamp in [1000, Timestamp::MAX - 1] {
             assert_eq!(writer.store.try_lookup(timestamp, &Selection::All, 1).unwrap().unwrap().len(), 1);

@@ -141,24 +141,26 @@ pub struct UpdateStream {
 impl UpdateStream {
     /// Waits until the merged upper advances. Cancel safe. An error is final.
     pub async fn recv(&mut self) -> Result<StreamAdvance, StreamError> {
-        self.recv_changes(0).await
+        self.recv_unhandled(0).await
     }
 
-    /// Sets the function that [`UpdateStream::recv_changes`] calls. It runs on a network thread while the
-    /// stream is locked, so it must be short and must not use the stream.
-    pub fn set_progress_handler(&mut self, handle_progress: impl FnMut(Timestamp) + Send + 'static) {
-        self.consumer.lock().progress_handler = Some(Box::new(handle_progress));
+    /// Sets a function that processes cheap advances without waking the reader, and returns the others.
+    ///
+    /// It is called only from a pending [`UpdateStream::recv_unhandled`] until the reader takes its next
+    /// advance, even if that call is cancelled, so the two never overlap and see the advances in order. It
+    /// runs on a network thread while the stream is locked, and must not use the stream.
+    pub fn set_inline_handler(&mut self, handler: impl FnMut(StreamAdvance) -> Option<StreamAdvance> + Send + 'static) {
+        self.consumer.lock().inline_handler = Some(Box::new(handler));
     }
 
-    /// Like [`UpdateStream::recv`], but an advance that arrives during the wait, has no updates and ends at
-    /// or before `max_progress_upper` wakes no task: the progress handler receives its upper instead. That
-    /// continues until the next advance is returned, even if this call is cancelled.
-    pub async fn recv_changes(&mut self, max_progress_upper: Timestamp) -> Result<StreamAdvance, StreamError> {
+    /// Like [`UpdateStream::recv`], but each advance that arrives during the wait and ends at or before
+    /// `max_handled_upper` is first offered to the inline handler.
+    pub async fn recv_unhandled(&mut self, max_handled_upper: Timestamp) -> Result<StreamAdvance, StreamError> {
         poll_fn(|context| {
             let mut state = self.consumer.lock();
             let result = state.take_advance().transpose();
             if result.is_none() {
-                state.waiting_reader = Some(WaitingReader { waker: context.waker().clone(), max_progress_upper });
+                state.waiting_reader = Some(WaitingReader { waker: context.waker().clone(), max_handled_upper });
             }
             result.map_or(Poll::Pending, Poll::Ready)
         })
@@ -176,6 +178,6 @@ impl Drop for UpdateStream {
         let mut state = self.consumer.lock();
         state.close_sources();
         // A network thread may still reference the consumer.
-        state.progress_handler = None;
+        state.inline_handler = None;
     }
 }

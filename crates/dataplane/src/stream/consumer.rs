@@ -75,14 +75,14 @@ struct Source {
     stall_check_limit: u32,
 }
 
-/// See [`UpdateStream::set_progress_handler`](super::UpdateStream::set_progress_handler).
-pub(super) type ProgressHandler = Box<dyn FnMut(Timestamp) + Send>;
+/// See [`UpdateStream::set_inline_handler`](super::UpdateStream::set_inline_handler).
+pub(super) type InlineHandler = Box<dyn FnMut(StreamAdvance) -> Option<StreamAdvance> + Send>;
 
 /// The reader of a stream while it waits. It has processed every advance that it has taken.
 pub(super) struct WaitingReader {
     pub waker: Waker,
-    /// The greatest upper that the progress handler may receive.
-    pub max_progress_upper: Timestamp,
+    /// The greatest upper that the inline handler may receive.
+    pub max_handled_upper: Timestamp,
 }
 
 pub(super) struct ConsumerState {
@@ -95,7 +95,9 @@ pub(super) struct ConsumerState {
     snapshot_memory: MemoryReservation,
     failure: Option<StreamError>,
     pub waiting_reader: Option<WaitingReader>,
-    pub progress_handler: Option<ProgressHandler>,
+    pub inline_handler: Option<InlineHandler>,
+    /// Left by the handler to the reader. It precedes the advances of `merger`.
+    declined_advance: Option<StreamAdvance>,
 }
 
 pub(super) type Consumer = Mutex<ConsumerState>;
@@ -116,31 +118,44 @@ impl ConsumerState {
             snapshot_memory: MemoryReservation::default(),
             failure: None,
             waiting_reader: None,
-            progress_handler: None,
+            inline_handler: None,
+            declined_advance: None,
         }
     }
 
     /// Updates that were complete before a failure are returned before it.
     pub fn take_advance(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
         self.waiting_reader = None;
-        let Some(advance) = self.merger.take_advance() else { return self.failure.clone().map_or(Ok(None), Err) };
+        match self.declined_advance.take().or_else(|| self.take_merged_advance()) {
+            None => self.failure.clone().map_or(Ok(None), Err),
+            advance => Ok(advance),
+        }
+    }
+
+    fn take_merged_advance(&mut self) -> Option<StreamAdvance> {
+        let advance = self.merger.take_advance()?;
         self.snapshot_memory = MemoryReservation::default();
         advance.updates.iter().for_each(|update| self.grant_credit(update.source));
-        Ok(Some(advance))
+        Some(advance)
     }
 
     pub fn close_sources(&mut self) {
         self.sources.clear();
     }
 
-    /// Passes an advance without updates to the progress handler. Returns the waker if the reader has work.
+    /// Offers the next advance to the handler, if the reader waits. Returns the waker if the reader has work.
     fn notify_reader(&mut self) -> Option<Waker> {
-        if let (Some(reader), Some(handle_progress)) = (&self.waiting_reader, &mut self.progress_handler)
-            && let Some(upper) = self.merger.take_progress(reader.max_progress_upper)
+        let max_handled_upper = self.waiting_reader.as_ref()?.max_handled_upper;
+        if self.inline_handler.is_some()
+            && let Some(advance) = self.take_merged_advance()
         {
-            handle_progress(upper);
+            self.declined_advance = match &mut self.inline_handler {
+                Some(handle_advance) if advance.upper <= max_handled_upper => handle_advance(advance),
+                _ => Some(advance),
+            };
         }
-        self.waiting_reader.take_if(|_| self.merger.has_advance() || self.failure.is_some()).map(|reader| reader.waker)
+        let has_work = self.declined_advance.is_some() || self.merger.has_advance() || self.failure.is_some();
+        self.waiting_reader.take_if(|_| has_work).map(|reader| reader.waker)
     }
 
     fn get_free_bytes(&self, index: usize) -> i64 {
@@ -162,7 +177,7 @@ impl ConsumerState {
         if let Some(source) = self.sources.get(index) {
             prefetch_value(source);
             self.merger.prefetch_source(index);
-            self.progress_handler.iter().for_each(|handler| prefetch_value(&**handler));
+            self.inline_handler.iter().for_each(|handler| prefetch_value(&**handler));
         }
     }
 

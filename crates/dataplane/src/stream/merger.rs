@@ -107,25 +107,11 @@ impl Merger {
         self.blocking_count == 0 && self.delivered_upper < Timestamp::MAX
     }
 
-    fn compute_upper(&self) -> Timestamp {
-        self.sources.iter().map(|source| source.frontier).min().unwrap_or(Timestamp::MAX)
-    }
-
-    /// Takes the next advance and returns its upper, if that is at most `max_upper` and it has no updates.
-    pub fn take_progress(&mut self, max_upper: Timestamp) -> Option<Timestamp> {
-        let upper = self.has_advance().then(|| self.compute_upper()).filter(|upper| *upper <= max_upper)?;
-        let has_update = |source: &Source| source.batches.front().is_some_and(|batch| batch.timestamp < upper);
-        if self.sources.iter().any(has_update) {
-            return None;
-        }
-        self.take_advance().map(|advance| advance.upper)
-    }
-
     pub fn take_advance(&mut self) -> Option<StreamAdvance> {
         if !self.has_advance() {
             return None;
         }
-        let upper = self.compute_upper();
+        let upper = self.sources.iter().map(|source| source.frontier).min().unwrap_or(Timestamp::MAX);
         let mut updates = Vec::new();
         for (index, source) in self.sources.iter_mut().enumerate() {
             while let Some(batch) = source.batches.pop_front_if(|batch| batch.timestamp < upper) {
@@ -194,18 +180,6 @@ mod tests {
             assert_eq!(delivered, Vec::from_iter((AS_OF..END).flat_map(list_updates)), "seed {seed}");
             assert!((0..SOURCE_COUNT).all(|source| merger.get_buffered_bytes(source) == 0));
         }
-    }
-
-    #[test]
-    fn progress_passes_neither_an_update_nor_the_limit() {
-        let mut merger = Merger::new(2, StreamStart::After { time: AS_OF });
-        merger.push_advance(0, &[build_batch(0, 20)], 30);
-        assert_eq!(merger.take_progress(Timestamp::MAX), None);
-        merger.push_advance(1, &[], 20);
-        assert_eq!([19, 20, 20].map(|max_upper| merger.take_progress(max_upper)), [None, Some(20), None]);
-        merger.push_advance(1, &[], 21);
-        assert_eq!(merger.take_progress(Timestamp::MAX), None);
-        assert_eq!(merger.take_advance().map(|advance| (advance.updates.len(), advance.upper)), Some((1, 21)));
     }
 
     #[test]

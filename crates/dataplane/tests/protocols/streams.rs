@@ -129,7 +129,7 @@ async fn filtered_streams_that_are_behind_by_different_times_are_exact() {
 }
 
 #[tokio::test]
-async fn the_progress_handler_receives_only_uppers_that_follow_all_updates() {
+async fn the_inline_handler_passes_no_advance_that_the_reader_has_yet_to_apply() {
     let deployment = Deployment::start().await;
     let worker = deployment.start_worker(1).await;
     let partition = deployment.create_view("a", &[1]);
@@ -138,19 +138,28 @@ async fn the_progress_handler_receives_only_uppers_that_follow_all_updates() {
     let mut stream = client.open(vec![StreamSource { partition, mfp: None }], StreamStart::After { time: AS_OF });
     let handled_upper = Arc::new(AtomicU64::new(0));
     let handler_upper = handled_upper.clone();
-    stream.set_progress_handler(move |upper| handler_upper.store(upper, Ordering::SeqCst));
+    stream.set_inline_handler(move |advance| {
+        if !advance.updates.is_empty() {
+            return Some(advance);
+        }
+        handler_upper.store(advance.upper, Ordering::SeqCst);
+        None
+    });
     let get_handled_upper = || handled_upper.load(Ordering::SeqCst);
 
-    assert_pending(stream.recv_changes(120)).await;
+    assert_pending(stream.recv_unhandled(120)).await;
     hosted.advance_upper(120);
     wait_until(|| get_handled_upper() == 120).await;
     hosted.advance_upper(121);
-    let advance = run_with_timeout(stream.recv_changes(120)).await.unwrap();
+    let advance = run_with_timeout(stream.recv_unhandled(120)).await.unwrap();
     assert_eq!((advance.updates.len(), advance.upper), (0, 121));
 
-    assert_pending(stream.recv_changes(Timestamp::MAX)).await;
+    assert_pending(stream.recv_unhandled(Timestamp::MAX)).await;
     rewrite_rows(&hosted, 130, 1);
-    let advance = run_with_timeout(stream.recv_changes(Timestamp::MAX)).await.unwrap();
+    assert_pending(std::future::pending::<()>()).await;
+    hosted.advance_upper(135);
+    assert_pending(std::future::pending::<()>()).await;
+    let advance = run_with_timeout(stream.recv_unhandled(Timestamp::MAX)).await.unwrap();
     assert_eq!((advance.updates.len(), advance.upper), (1, 131));
     // The reader may still be applying that advance.
     hosted.advance_upper(140);
