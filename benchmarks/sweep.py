@@ -8,8 +8,12 @@ spreads its load over N driver processes. Latencies are p99 in milliseconds, and
 """
 
 import argparse
+import base64
+import hashlib
+import hmac
 import json
 import os
+import secrets
 import subprocess
 import tempfile
 import time
@@ -70,6 +74,28 @@ def format_report(report: dict[str, Any]) -> str:
     return " ".join(fields)
 
 
+def enable_tls(binary: str, directory: str) -> list[str]:
+    """Creates a certificate and a password, exports them to the drivers, and returns the flags of `tidemark up`.
+
+    The SCRAM verifier has one iteration. The frontends' work does not depend on that count, and the usual 4,096 would
+    spend this machine's cores on hashing that real clients do on their own.
+    """
+    subprocess.run([binary, "certificates", f"{directory}/tls"], check=True, capture_output=True)
+    password, salt = secrets.token_hex(16), secrets.token_bytes(16)
+    salted_password = hashlib.pbkdf2_hmac("sha256", password.encode(), salt, 1)
+    stored_key = hashlib.sha256(hmac.digest(salted_password, b"Client Key", "sha256")).digest()
+    server_key = hmac.digest(salted_password, b"Server Key", "sha256")
+    fields = (base64.b64encode(field).decode() for field in (salt, stored_key, server_key))
+    with open(f"{directory}/verifier", "w") as file:
+        file.write("SCRAM-SHA-256$1:{}${}:{}".format(*fields))
+    os.environ |= {"PGPASSWORD": password, "PGSSLROOTCERT": f"{directory}/tls/ca.crt"}
+    return [
+        f"--set=frontend.sql-tls-certificate={directory}/tls/server.crt",
+        f"--set=frontend.sql-tls-key={directory}/tls/server.key",
+        f"--set=frontend.superuser-password-file={directory}/verifier",
+    ]
+
+
 def run_case(binary: str, cluster: LocalCluster, flags: dict[str, str], directory: str, report_path: str) -> Any:
     """Returns the report of one case, or None if a driver failed."""
     driver_count = int(flags.pop("--drivers", 1))
@@ -100,11 +126,16 @@ def main() -> None:
     parser.add_argument("--workload", default="", help=f"flags of the workload, added to {DEFAULT_WORKLOAD}")
     parser.add_argument("--server-binary", help="runs the cluster with another build than the driver")
     parser.add_argument("--output-directory", help="keeps the JSON report of each case")
+    parser.add_argument("--tls", action="store_true", help="connects the clients with TLS and a SCRAM password")
     options = parser.parse_args()
     cluster_flags = format_flags(merge_flags(DEFAULT_CLUSTER, options.cluster))
     with (
         tempfile.TemporaryDirectory() as directory,
-        LocalCluster(options.server_binary or options.binary, f"{directory}/data", cluster_flags) as cluster,
+        LocalCluster(
+            options.server_binary or options.binary,
+            f"{directory}/data",
+            cluster_flags + (enable_tls(options.binary, directory) if options.tls else []),
+        ) as cluster,
     ):
         workload = f"{DEFAULT_WORKLOAD} {options.workload} --addresses={','.join(cluster.list_sql_addresses())}"
         subprocess.run([options.binary, "bench", "install", *format_flags(merge_flags(workload))], check=True)

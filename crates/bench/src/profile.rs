@@ -69,7 +69,7 @@ define_parameters! {
     warmup_seconds: u64 = [2, 10, 20],
     /// The seconds that are measured.
     seconds: u64 = [20, 60, 600],
-    /// All reads in one 10 ms span of timestamps out of this many milliseconds are recomputed.
+    /// In each interval of this length, all reads at its first timestamp or in its first 10 ms are recomputed.
     check_interval_ms: u64 = [100, 2_000, 10_000],
 }
 
@@ -95,11 +95,6 @@ impl WorkloadOptions {
 }
 
 impl Profile {
-    /// Returns whether reads at `timestamp` are recomputed.
-    pub(crate) fn is_checked(&self, timestamp: u64) -> bool {
-        timestamp % self.check_interval_ms < 10
-    }
-
     /// Returns the seconds after the start at which `change_count` changes have been scheduled.
     pub(crate) fn get_change_time(&self, change_count: u64) -> f64 {
         // A cycle of 20 s holds 21 units of work: the second from 10 s to 11 s holds two.

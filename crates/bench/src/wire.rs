@@ -14,9 +14,10 @@ use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::rustls::{ClientConfig, NamedGroup, RootCertStore};
 use tokio_util::either::Either;
 
 /// The frontends that receive the load.
@@ -37,9 +38,13 @@ impl Target {
         let mut roots = RootCertStore::empty();
         roots.add(certificate.with_context(|| format!("cannot read {}", root_certificate.display()))?)?;
         #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
-        let provider = Arc::new(tokio_rustls::rustls::crypto::ring::default_provider());
-        let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-        self.tls = Some(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()));
+        let mut provider = tokio_rustls::rustls::crypto::ring::default_provider();
+        // Like libpq, every connection offers X25519 first and performs a full handshake.
+        provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+        let builder = ClientConfig::builder_with_provider(Arc::new(provider)).with_safe_default_protocol_versions()?;
+        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+        config.resumption = Resumption::disabled();
+        self.tls = Some(Arc::new(config));
         Ok(())
     }
 
@@ -50,20 +55,18 @@ impl Target {
 
     /// Connects with settings in the form `-c name=value`.
     pub(crate) async fn connect_with_options(&self, index: usize, options: &str) -> anyhow::Result<Connection> {
-        let mut result = Err(anyhow::anyhow!("no frontend address is given"));
+        // No error is created in advance: under RUST_BACKTRACE that takes a process-wide lock.
+        let mut last_error = None;
         for offset in 0..self.addresses.len() {
             let address = &self.addresses[(index + offset) % self.addresses.len()];
             let attempt =
                 tokio::time::timeout(crate::driver::REQUEST_TIMEOUT, Connection::open(self, address, options));
-            result = attempt
-                .await
-                .unwrap_or_else(|error| Err(error.into()))
-                .with_context(|| format!("cannot connect to {address}"));
-            if result.is_ok() {
-                break;
+            match attempt.await.unwrap_or_else(|error| Err(error.into())) {
+                Ok(connection) => return Ok(connection),
+                Err(error) => last_error = Some(error.context(format!("cannot connect to {address}"))),
             }
         }
-        result
+        Err(last_error.unwrap_or_else(|| anyhow::anyhow!("no frontend address is given")))
     }
 }
 

@@ -1,8 +1,10 @@
 //! The open-loop driver. Latency counts from the scheduled start, and a failure counts as infinite.
 
 mod readers;
+mod sampler;
 mod scenarios;
 mod subscribers;
+mod threads;
 mod writers;
 
 use std::io::IsTerminal;
@@ -11,11 +13,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
+use self::sampler::TimestampSampler;
 pub use self::scenarios::Scenario;
+use self::threads::{BulkRuntime, SessionRuntimes};
 use crate::freight::changes::Generator;
 use crate::freight::reads::{Dashboard, list_dashboards};
 use crate::freight::views::{View, list_views};
@@ -64,12 +68,13 @@ struct Workload {
 
 /// The state that the tasks of a run share.
 struct Run {
-    workload: Workload,
+    workload: Arc<Workload>,
     scenario: Option<Scenario>,
     processes: Vec<MonitoredProcess>,
     started_at: Instant,
     measured: std::ops::Range<Instant>,
     record: Mutex<RunRecord>,
+    sampler: TimestampSampler,
     /// The highest timestamp that any client has seen. No later strict read may be below it.
     observed_timestamp: AtomicU64,
     /// The number of the batch that a writer sent last.
@@ -130,16 +135,23 @@ pub async fn run_workload(
     anyhow::ensure!(options.process_index < options.process_count, "--process-index must be below --process-count");
     let views = list_views(profile);
     let dashboards = list_dashboards(profile.seed, &views);
-    let workload = Workload {
+    let workload = Arc::new(Workload {
         target: target.clone(),
         profile: profile.clone(),
         generator: Generator::new(profile),
         views,
         dashboards,
-    };
+    });
     let offsets = writers::read_offsets(&workload).await?;
-    let sessions = futures::stream::iter(options.list_share(profile.sessions));
-    let sessions = sessions.map(|index| readers::Session::open(&workload, index, index / options.process_count));
+    let session_runtimes = match options.scenario {
+        Some(Scenario::Reconnect) => SessionRuntimes::start_per_core()?,
+        _ => SessionRuntimes::share_current(),
+    };
+    let sessions = futures::stream::iter(options.list_share(profile.sessions).enumerate()).map(|(rank, index)| {
+        let workload = workload.clone();
+        let session = async move { readers::Session::open(&workload, index, rank).await };
+        session_runtimes.get_runtime(rank).spawn(session).map(|result| result?)
+    });
     let sessions: Vec<_> = sessions.buffer_unordered(CONCURRENT_CONNECTS).try_collect().await?;
 
     let start_time = options.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
@@ -154,6 +166,7 @@ pub async fn run_workload(
         started_at,
         measured: measured_from..measured_from + Duration::from_secs(profile.seconds),
         record: Mutex::new(RunRecord::new(profile)),
+        sampler: TimestampSampler::new(profile.check_interval_ms),
         observed_timestamp: AtomicU64::new(0),
         current_batch: AtomicU64::new(0),
     });
@@ -190,27 +203,6 @@ pub async fn run_workload(
     record.usage = usage;
     writers::save_offsets(&run.workload, &record).await?;
     Ok(record)
-}
-
-/// The threads of the writers, the subscribers and the scenario. It may be dropped inside a task.
-struct BulkRuntime(Option<tokio::runtime::Runtime>);
-
-impl BulkRuntime {
-    fn start() -> std::io::Result<Self> {
-        let thread_count = std::thread::available_parallelism()?.get().div_ceil(4);
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(thread_count).thread_name("driver-bulk").enable_all().build().map(Some).map(Self)
-    }
-
-    fn enter(&self) -> Option<tokio::runtime::EnterGuard<'_>> {
-        self.0.as_ref().map(tokio::runtime::Runtime::enter)
-    }
-}
-
-impl Drop for BulkRuntime {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
-    }
 }
 
 async fn sample_memory(run: Arc<Run>) {

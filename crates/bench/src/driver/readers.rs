@@ -10,6 +10,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::{RECONNECT_DELAY, REQUEST_TIMEOUT, Run, RunOptions, Workload, limit_duration};
@@ -48,6 +49,8 @@ impl Answer {
 /// A connection with the statements of its dashboards prepared.
 pub(super) struct Session {
     frontend: usize,
+    /// The runtime that watches the connection.
+    runtime: Handle,
     connection: Connection,
     dashboards: [usize; 2],
     names: BTreeMap<Statement, String>,
@@ -77,7 +80,7 @@ impl Session {
         connection.queue_sync();
         let preparation = connection.copy_queued_messages();
         limit_duration(connection.read_response(|_, _| Ok(()))).await?;
-        Ok(Self { frontend, connection, dashboards, names, preparation, random })
+        Ok(Self { frontend, runtime: Handle::current(), connection, dashboards, names, preparation, random })
     }
 
     /// Connects to the next frontend that accepts, unless the run ends first.
@@ -99,8 +102,9 @@ impl Session {
     }
 
     async fn serve_requests(mut self, run: Arc<Run>, requests: async_channel::Receiver<Request>) {
+        // A session that is executing a request when a storm starts reconnects right after it.
+        let mut storm_at = run.find_next_storm();
         loop {
-            let storm_at = run.find_next_storm();
             tokio::select! {
                 biased;
                 () = tokio::time::sleep_until(storm_at.unwrap_or(run.started_at).into()), if storm_at.is_some() => {}
@@ -117,7 +121,10 @@ impl Session {
             }
             let Some(session) = self.reconnect(&run).await else { return };
             self = session;
-            storm_at.inspect(|storm_at| run.record_latency(Measure::Disturbance, *storm_at, Some(Instant::now())));
+            if let Some(started_at) = storm_at.filter(|storm_at| *storm_at <= Instant::now()) {
+                run.record_latency(Measure::Disturbance, started_at, Some(Instant::now()));
+                storm_at = run.find_next_storm();
+            }
         }
     }
 
@@ -182,7 +189,7 @@ pub(super) fn check_answers(run: &Run, statements: &[Statement], answers: &[Answ
         run.record_violation(format!("a read at {timestamp} started after {floor} was observed"));
     }
     run.observe_timestamp(timestamp);
-    if run.workload.profile.is_checked(timestamp) {
+    if run.sampler.sample_timestamp(timestamp) {
         let samples = statements.iter().zip(answers).map(|(&statement, answer)| ReadSample {
             timestamp,
             statement,
@@ -196,7 +203,8 @@ pub(super) fn check_answers(run: &Run, statements: &[Statement], answers: &[Answ
 pub(super) fn spawn_readers(run: &Arc<Run>, options: &RunOptions, sessions: Vec<Session>, tasks: &mut JoinSet<()>) {
     let (sender, receiver) = async_channel::bounded(MAX_QUEUED_REQUESTS);
     for session in sessions {
-        tasks.spawn(session.serve_requests(run.clone(), receiver.clone()));
+        let runtime = session.runtime.clone();
+        tasks.spawn_on(session.serve_requests(run.clone(), receiver.clone()), &runtime);
     }
     for index in options.list_share(run.workload.profile.analysts) {
         tasks.spawn(run_analyst(run.clone(), index));

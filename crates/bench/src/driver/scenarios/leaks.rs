@@ -103,7 +103,7 @@ async fn pause_frontend(run: Arc<Run>) -> anyhow::Result<()> {
 async fn check_long_transactions(run: Arc<Run>) -> anyhow::Result<()> {
     for index in 0.. {
         let (mut connection, timestamp) = open_transaction(&run, &run.workload.target, index).await?;
-        if !run.workload.profile.is_checked(timestamp) {
+        if !run.sampler.sample_timestamp(timestamp) {
             sleep(Duration::from_millis(5)).await;
             continue;
         }
