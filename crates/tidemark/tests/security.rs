@@ -3,9 +3,12 @@
 mod common;
 
 use std::process::Command;
+use std::sync::Arc;
 
 use common::{BINARY, TIMEOUT, TestCluster, query_error, query_rows};
 use tokio_postgres::{Client, NoTls};
+use tokio_rustls::rustls::crypto::ring::kx_group;
+use tokio_rustls::rustls::{HandshakeKind, NamedGroup};
 
 /// Connects with `credentials`, which are `user` or `user:password`. A refusal is its SQLSTATE.
 async fn connect_as(cluster: &TestCluster, credentials: &str) -> Result<Client, String> {
@@ -153,4 +156,22 @@ async fn psql_verifies_the_certificate_and_proves_the_superuser_password() {
     for credentials in ["postgres:wrong", "passwordless:secret", "missing:secret"] {
         assert_eq!(connect_as(&cluster, credentials).await.unwrap_err(), "28P01");
     }
+}
+
+#[tokio::test]
+async fn tls_handshake_accepts_the_x25519_share_of_a_client_that_also_supports_p384() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(Command::new(BINARY).arg("certificates").arg(directory.path()).output().unwrap().status.success());
+    let [root_path, certificate_path, key_path] =
+        ["ca.crt", "server.crt", "server.key"].map(|name| directory.path().join(name));
+    let acceptor = tidemark_frontend::load_acceptor(&certificate_path, &key_path).unwrap();
+    let mut provider = Arc::unwrap_or_clone(tidemark_rpc::create_crypto_provider());
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    let connector = common::http::create_connector(&root_path, Arc::new(provider)).unwrap();
+    let (client, server) = tokio::io::duplex(1 << 16);
+    let (client, _server) =
+        tokio::try_join!(connector.connect("localhost".try_into().unwrap(), client), acceptor.accept(server)).unwrap();
+    let connection = client.get_ref().1;
+    assert_eq!(connection.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+    assert_eq!(connection.handshake_kind(), Some(HandshakeKind::Full));
 }

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use tokio_rustls::rustls::crypto::ring::kx_group;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
@@ -14,8 +15,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
 pub fn create_crypto_provider() -> Arc<tokio_rustls::rustls::crypto::CryptoProvider> {
     let mut provider = tokio_rustls::rustls::crypto::ring::default_provider();
-    // The default, P-384, is slow enough that the handshakes of a thousand nodes overload a coordinator.
-    provider.kx_groups.sort_by_key(|group| group.name() != tokio_rustls::rustls::NamedGroup::X25519);
+    // P-384 is slow enough that the handshakes of a thousand nodes overload a coordinator. A rustls
+    // server that supports it selects it whatever the order, even if that takes another round trip.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(provider)
 }
 

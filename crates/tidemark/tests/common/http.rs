@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
@@ -62,8 +63,8 @@ impl HttpClient {
         let response = match &self.root_certificate {
             None => exchange_bytes(stream, &request).await?,
             Some(path) => {
-                exchange_bytes(create_connector(path)?.connect("localhost".try_into()?, stream).await?, &request)
-                    .await?
+                let connector = create_connector(path, tidemark_rpc::create_crypto_provider())?;
+                exchange_bytes(connector.connect("localhost".try_into()?, stream).await?, &request).await?
             }
         };
         let (head, body) =
@@ -72,10 +73,13 @@ impl HttpClient {
     }
 }
 
-fn create_connector(root_certificate: &Path) -> anyhow::Result<tokio_rustls::TlsConnector> {
+pub fn create_connector(
+    root_certificate: &Path,
+    provider: Arc<CryptoProvider>,
+) -> anyhow::Result<tokio_rustls::TlsConnector> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(root_certificate)?)?;
-    let builder = ClientConfig::builder_with_provider(tidemark_rpc::create_crypto_provider());
+    let builder = ClientConfig::builder_with_provider(provider);
     Ok(Arc::new(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth())
         .into())
 }
