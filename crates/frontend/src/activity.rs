@@ -120,6 +120,17 @@ impl SessionHandle {
 pub struct Registration {
     registry: Arc<SessionRegistry>,
     handle: Arc<SessionHandle>,
+    is_listed: bool,
+}
+
+impl Registration {
+    /// Removes the session from the registry, unless that has been done.
+    pub fn unregister(&mut self) {
+        if std::mem::take(&mut self.is_listed) {
+            self.registry.table.lock().handles.remove(&self.handle.process_id);
+            metrics::gauge!("tidemark_sql_sessions").decrement(1);
+        }
+    }
 }
 
 impl std::ops::Deref for Registration {
@@ -132,8 +143,7 @@ impl std::ops::Deref for Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.registry.table.lock().handles.remove(&self.handle.process_id);
-        metrics::gauge!("tidemark_sql_sessions").decrement(1);
+        self.unregister();
     }
 }
 
@@ -201,7 +211,7 @@ impl SessionRegistry {
         });
         table.handles.insert(handle.process_id, handle.clone());
         metrics::gauge!("tidemark_sql_sessions").increment(1);
-        Some(Registration { registry: self.clone(), handle })
+        Some(Registration { registry: self.clone(), handle, is_listed: true })
     }
 
     /// Sends `signal` to every local session. Sessions that register later are terminated.

@@ -13,6 +13,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::activity::{Registration, SessionHandle, Signal};
 use crate::protocol::{Frame, Output, Severity, Socket};
+use crate::threads::{SessionThread, move_task};
 
 /// Output is sent before the next `Sync` once it reaches this size.
 const FLUSH_THRESHOLD_BYTES: usize = 64 << 10;
@@ -39,6 +40,8 @@ pub struct Connection {
     is_fatal: bool,
     /// Whether a send was abandoned, possibly in the middle of a message.
     is_desynchronized: bool,
+    /// Whether the session thread watches the socket, instead of the handshake runtime.
+    is_on_session_thread: bool,
 }
 
 impl Connection {
@@ -54,12 +57,27 @@ impl Connection {
             deadline: None,
             is_fatal: false,
             is_desynchronized: false,
+            is_on_session_thread: false,
         }
     }
 
     /// Returns the part of the session that other tasks can reach.
     pub fn get_handle(&self) -> &SessionHandle {
         &self.registration
+    }
+
+    /// Returns on `thread`, which watches the socket from the first call onwards.
+    pub async fn move_to_thread(&mut self, thread: &SessionThread) {
+        if !self.is_on_session_thread {
+            // This fails if no descriptor is free, and is then repeated at the next call.
+            self.is_on_session_thread = self.socket.register_with_runtime(&thread.runtime.handle).is_ok();
+        }
+        move_task(&thread.runtime.handle).await;
+    }
+
+    /// Removes the session from the registry, so that it no longer counts toward `max_connections`.
+    pub fn unregister_session(&mut self) {
+        self.registration.unregister();
     }
 
     /// Returns a counter that increases whenever input arrives.

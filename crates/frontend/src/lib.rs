@@ -13,6 +13,7 @@ mod copy;
 mod handle;
 mod handshake;
 mod introspection;
+mod listener;
 mod protocol;
 mod security;
 mod server;

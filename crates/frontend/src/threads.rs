@@ -3,14 +3,15 @@
 //! | Runtime | Work |
 //! |---|---|
 //! | One [`SessionThread`] per session | Reading requests, and queries with small results |
-//! | The node's runtime | Handshakes, writes, DDL, introspection and large requests |
-//! | The background runtime, at a lower priority | Subscriptions and large results |
+//! | The node's runtime | Writes, DDL, introspection and large requests |
+//! | The handshake runtime, at a lower priority | Handshakes, and a session's first request, which often prepares many statements |
+//! | The background runtime, at a lower priority | Subscriptions, large results and closing sessions |
 //! | The cache runtime | The changes of cached partitions, which must be applied before they are published |
 //!
 //! A session thread has its own connections to the oracle and the workers, so a short read stays on
 //! one core from its request to its response. Nothing may compute for long there: before other work,
-//! a session [moves](move_task) its task, and it returns when its transaction ends. Its socket stays
-//! registered with its thread, which is valid because every poll replaces the waker.
+//! a session [moves](move_task) its task, and it returns when its transaction ends. Its socket is
+//! registered with its thread after the first request and stays there, which is valid because every poll replaces the waker.
 //! `journal/session-threads.md` has the measurements.
 
 use std::cell::Cell;
@@ -21,7 +22,6 @@ use futures::future::BoxFuture;
 use tidemark_dataplane::PeekClient;
 use tidemark_query::ClusterSource;
 use tidemark_rpc::{ReadCoordinator, ThreadPriority};
-use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 
@@ -82,13 +82,6 @@ impl SessionThread {
             source: frontend.source.clone_with_peek_client(PeekClient::new(&frontend.node)),
             runtime,
         })
-    }
-
-    /// Makes this thread watch `stream` for readiness.
-    pub fn register_stream(&self, stream: TcpStream) -> std::io::Result<TcpStream> {
-        let stream = stream.into_std()?;
-        let _context = self.runtime.handle.enter();
-        TcpStream::from_std(stream)
     }
 
     /// Returns whether the caller runs on this thread.

@@ -327,3 +327,18 @@ async fn limits_are_refused_with_their_sqlstate() {
     let refusal = tokio_postgres::connect(&cluster.get_url(0).replace("postgres@", "analyst@"), NoTls).await;
     assert_eq!(refusal.err().unwrap().code().unwrap().code(), "53300");
 }
+
+#[tokio::test]
+async fn unfinished_handshakes_delay_no_other_connection() {
+    let (cluster, _client) = start_with_schema(&["--set=frontend.threads=1"]).await;
+    let address = cluster.get_node("frontend-0").sql_address.unwrap();
+    let _silent_sockets: Vec<_> = (0..200).map(|_| std::net::TcpStream::connect(&address).unwrap()).collect();
+    let queries = (0..200).map(async |_| {
+        let client = cluster.connect(0).await;
+        // The first request runs on the handshake runtime, and the second on the session thread.
+        query_integer(&client, "SELECT count(*) + 1 FROM site_load").await + query_integer(&client, "SELECT 1").await
+    });
+    // The silent sockets time out only after 30 s.
+    let results = tokio::time::timeout(Duration::from_secs(20), futures::future::join_all(queries)).await;
+    assert_eq!(results.unwrap(), [2; 200]);
+}

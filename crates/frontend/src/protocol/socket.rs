@@ -1,13 +1,17 @@
 //! A client's byte stream, split into frames.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BytesMut};
 use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
 use super::{Frame, StartupRequest, build_violation};
 
@@ -19,8 +23,24 @@ const MAX_READ_BYTES: usize = 1 << 20;
 /// The largest frame that a client may send before it is authenticated.
 const MAX_STARTUP_BYTES: usize = 10_000;
 
-trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
+/// A byte stream to a client.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {
+    /// Makes the current runtime watch the stream for readiness. After an error, the previous one still does.
+    fn register_with_current_runtime(&mut self) -> io::Result<()>;
+}
+
+impl Stream for TcpStream {
+    fn register_with_current_runtime(&mut self) -> io::Result<()> {
+        *self = Self::from_std(self.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+}
+
+impl Stream for TlsStream<Box<dyn Stream>> {
+    fn register_with_current_runtime(&mut self) -> io::Result<()> {
+        self.get_mut().0.register_with_current_runtime()
+    }
+}
 
 /// A plain or TLS stream with an input buffer. Reads are cancellation safe.
 pub struct Socket {
@@ -35,7 +55,7 @@ pub struct Socket {
 
 impl Socket {
     /// Wraps an accepted stream.
-    pub fn new(stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
+    pub fn new(stream: impl Stream + 'static) -> Self {
         Self {
             stream: Box::new(stream),
             input: BytesMut::new(),
@@ -49,6 +69,12 @@ impl Socket {
     /// Raises the frame size limit, once the client is authenticated.
     pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
         self.max_frame_bytes = max_frame_bytes;
+    }
+
+    /// Makes `runtime` watch the socket for readiness. After an error, the previous runtime still does.
+    pub fn register_with_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
+        let _context = runtime.enter();
+        self.stream.register_with_current_runtime()
     }
 
     /// Returns a counter that increases whenever input arrives.
@@ -183,6 +209,12 @@ fn convert_io_error(error: io::Error) -> SqlError {
 mod tests {
     use super::*;
 
+    impl Stream for tokio::io::DuplexStream {
+        fn register_with_current_runtime(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
     #[tokio::test]
     async fn reassembles_frames_from_single_bytes() {
         let (mut client, server) = tokio::io::duplex(1);
@@ -194,6 +226,20 @@ mod tests {
         assert!(socket.read_frame().await.unwrap().body.is_empty());
         let error = socket.read_frame().await.unwrap_err();
         assert_eq!(error.state, SqlState::CONNECTION_FAILURE);
+    }
+
+    #[test]
+    fn receives_on_another_runtime_after_the_first_has_stopped() {
+        let [first, second] =
+            [(); 2].map(|()| tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut socket = Socket::new(first.block_on(TcpStream::connect(listener.local_addr().unwrap())).unwrap());
+        // These bytes arrive before the registration, so only the registration can report them.
+        let mut client = listener.accept().unwrap().0;
+        io::Write::write_all(&mut client, b"S\0\0\0\x04").unwrap();
+        socket.register_with_runtime(second.handle()).unwrap();
+        drop(first);
+        assert_eq!(second.block_on(socket.read_frame()).unwrap().tag, b'S');
     }
 
     #[tokio::test]

@@ -79,18 +79,20 @@ impl Session {
 
     /// Serves the client until it disconnects. An open transaction is rolled back.
     pub async fn run(mut self: Box<Self>) {
-        if let Err(error) = self.serve_messages().await {
+        let result = self.serve_messages().await;
+        self.reset_transaction(false);
+        if let Err(error) = result {
             tracing::debug!(process_id = self.connection.get_handle().process_id, %error, "closing a session");
-            self.reset_transaction(false);
             self.connection.send_fatal_error(&error).await;
         }
-        // Closing thousands of sockets at once would delay the sessions that remain.
-        move_task(&self.frontend.node_runtime).await;
+        self.connection.unregister_session();
+        // Closing thousands of sockets at once would delay reads, commits and handshakes.
+        move_task(&self.frontend.background_runtime.handle).await;
     }
 
     /// Returns an error only if it ends the session.
     async fn serve_messages(&mut self) -> SqlResult<()> {
-        // The first request stays on the node's runtime, because it often prepares many statements.
+        // The first request stays on the handshake runtime, because it often prepares many statements.
         self.send_ready().await?;
         loop {
             let frame = self.receive_frame().await?;
@@ -162,7 +164,7 @@ impl Session {
         }
         self.send_ready().await?;
         if self.transaction.block == Block::Implicit {
-            move_task(&self.thread.runtime.handle).await;
+            self.connection.move_to_thread(&self.thread).await;
         }
         Ok(())
     }

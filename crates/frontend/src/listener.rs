@@ -1,0 +1,120 @@
+//! Accepts SQL connections on the handshake runtime.
+//!
+//! Only a few handshakes run at once, and further connections wait in the listen backlog. When
+//! thousands of clients connect together, the first sessions are therefore usable within
+//! milliseconds, instead of all at the end. A slow client occupies one of those few slots only
+//! briefly. `journal/reconnect-storms.md` has the measurements.
+
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+
+use crate::handshake::open_session;
+use crate::server::Frontend;
+use crate::threads::{SessionThread, spawn_movable};
+
+/// The connections that may be in their handshake at once, slow ones included.
+const MAX_HANDSHAKE_COUNT: usize = 4096;
+/// The handshakes younger than [`SLOW_HANDSHAKE_TIME`] that may run at once.
+const MAX_FAST_HANDSHAKE_COUNT: usize = 64;
+/// An older handshake waits mostly for its client, so it no longer keeps another from starting.
+const SLOW_HANDSHAKE_TIME: Duration = Duration::from_millis(20);
+/// The kernel lowers this to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 16_384;
+/// The pause after a failed `accept`, such as when no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A client that vanishes is detected after this idle time and three unanswered probes.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// The descriptor table is grown in advance to at most this size, which takes 8 bytes per entry.
+const MAX_RESERVED_DESCRIPTOR_COUNT: usize = 1 << 17;
+
+/// Listens on `address`. Accepted sockets inherit the listener's options.
+pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(&socket).set_tcp_keepalive(&keepalive.with_retries(3))?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Grows the process's descriptor table to `descriptor_count` entries, or as far as its limit allows.
+///
+/// Linux doubles the table on demand, and each doubling blocks `accept` for an RCU grace period.
+pub fn grow_descriptor_table(listener: &TcpListener, descriptor_count: usize) {
+    let mut min_descriptor = descriptor_count.min(MAX_RESERVED_DESCRIPTOR_COUNT) as libc::c_int;
+    while min_descriptor > 0 {
+        // SAFETY: `F_DUPFD_CLOEXEC` takes an integer, and the listener's descriptor is open.
+        let duplicate = unsafe { libc::fcntl(listener.as_raw_fd(), libc::F_DUPFD_CLOEXEC, min_descriptor) };
+        if duplicate >= 0 {
+            // SAFETY: nothing else owns the new descriptor.
+            return drop(unsafe { OwnedFd::from_raw_fd(duplicate) });
+        }
+        min_descriptor /= 2;
+    }
+}
+
+/// Starts a session for each connection, and assigns it to the one of `threads` that has the fewest.
+pub async fn accept_clients(frontend: Arc<Frontend>, threads: Vec<Arc<SessionThread>>, listener: TcpListener) {
+    let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    let fast_permits = Arc::new(Semaphore::new(MAX_FAST_HANDSHAKE_COUNT));
+    while let Ok(permit) = handshake_permits.clone().acquire_owned().await
+        && let Ok(fast_permit) = fast_permits.clone().acquire_owned().await
+    {
+        let (stream, peer) = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a SQL connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        // Each session owns one reference to its thread.
+        let Some(thread) = threads.iter().min_by_key(|thread| Arc::strong_count(thread)) else { return };
+        let mut handshake = Box::pin(open_session(frontend.clone(), thread.clone(), stream, peer));
+        spawn_movable(async move {
+            let fast_result = tokio::time::timeout(SLOW_HANDSHAKE_TIME, &mut handshake).await;
+            drop(fast_permit);
+            let session = match fast_result {
+                Ok(session) => session,
+                Err(_) => handshake.await,
+            };
+            drop(permit);
+            if let Some(session) = session {
+                session.run().await;
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn accepted_sockets_inherit_the_options() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        let socket = SockRef::from(&stream);
+        assert!(socket.tcp_nodelay().unwrap() && socket.keepalive().unwrap());
+        assert_eq!(socket.tcp_keepalive_time().unwrap(), KEEPALIVE_IDLE_TIME);
+        assert_eq!(socket.tcp_keepalive_interval().unwrap(), KEEPALIVE_INTERVAL);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn descriptor_table_grows_when_the_count_exceeds_the_limit() {
+        grow_descriptor_table(&bind_listener(([127, 0, 0, 1], 0).into()).unwrap(), usize::MAX);
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let table_size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+        assert!(table_size.trim().parse::<usize>().unwrap() > 512, "FDSize: {table_size}");
+    }
+}
