@@ -15,6 +15,7 @@ use crate::activity::SessionRegistry;
 use crate::listener::{accept_clients, bind_listener, grow_descriptor_table};
 use crate::security::Security;
 use crate::statement::StatementCache;
+use crate::subscribe::EncodingCache;
 use crate::threads::{OwnedRuntime, SessionThread};
 use crate::{Config, FrontendHandle};
 
@@ -35,6 +36,7 @@ pub struct Frontend {
     pub security: Security,
     pub sessions: Arc<SessionRegistry>,
     pub statements: StatementCache,
+    pub encodings: EncodingCache,
     pub reads: ReadCoordinator,
     /// Serves sessions while they are away from their thread.
     pub source: ClusterSource,
@@ -76,6 +78,7 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         security,
         sessions: SessionRegistry::start(&node),
         statements: StatementCache::default(),
+        encodings: EncodingCache::default(),
         reads: ReadCoordinator::start(&node.network, &node.control),
         source: ClusterSource::new(PeekClient::new(&node), cache.clone(), node.control.clone()),
         cache,

@@ -12,7 +12,7 @@ use crate::encoding::{read_varint, write_varint};
 use crate::{Diff, Row, RowRef, SqlError, Timestamp, WorkingSet};
 
 /// An immutable sequence of `(row, diff)` entries.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RowBatch {
     entry_count: usize,
     bytes: Bytes,

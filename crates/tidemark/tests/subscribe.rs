@@ -134,3 +134,53 @@ async fn running_subscription_holds_no_snapshot() {
     let sql = format!("SELECT * FROM tidemark.holds WHERE kind IN ('snapshot', 'standing') AND timestamp <= {start}");
     wait_until_rows(&operator, &sql, &[]).await;
 }
+
+/// Returns the sorted lines of the `COPY` statement `sql`.
+async fn copy_lines(client: &Client, sql: &str) -> Vec<String> {
+    let lines: Vec<_> = client.copy_out(sql).await.unwrap().try_collect().await.unwrap();
+    sort_rows(lines.iter().map(|line| String::from_utf8_lossy(line).trim_end().to_owned()).collect())
+}
+
+#[tokio::test]
+async fn subscribers_with_the_same_changes_each_receive_their_own_format() {
+    let (_cluster, client) = start_with_schema().await;
+    let timestamp = commit_write(&client, "INSERT INTO docks VALUES (1, 'north', 0)").await;
+    let bounds = format!("AS OF {timestamp} UP TO {timestamp} + 1");
+    let query = "(SELECT site, '2020-01-01 00:00:00+00'::timestamptz AS opened FROM site_load)";
+    let cases = [
+        ("UTC", "", "csv", ",1,north,2020-01-01 00:00:00+00"),
+        ("UTC", "", "csv", ",1,north,2020-01-01 00:00:00+00"),
+        ("Asia/Tokyo", "", "csv", ",1,north,2020-01-01 09:00:00+09"),
+        ("UTC", "", "csv, DELIMITER '|'", "|1|north|2020-01-01 00:00:00+00"),
+        ("UTC", "ENVELOPE UPSERT (KEY (site))", "csv", ",upsert,north,2020-01-01 00:00:00+00"),
+    ];
+    for (time_zone, envelope, format, expected) in cases {
+        query_rows(&client, &format!("SET TimeZone = '{time_zone}'")).await;
+        let sql = format!("COPY (SUBSCRIBE {query} {envelope} {bounds}) TO STDOUT (FORMAT {format})");
+        assert_eq!(copy_lines(&client, &sql).await, [format!("{timestamp}{expected}")], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn copy_delivers_large_and_small_changes() {
+    let (_cluster, client) = start_with_schema().await;
+    let first = commit_write(&client, "INSERT INTO docks VALUES (0, 'north', 1)").await;
+    commit_write(&client, "INSERT INTO docks SELECT id, 'site ' || id, 1 FROM generate_series(1, 20000) id").await;
+    let last = commit_write(&client, "DELETE FROM docks WHERE id = 0").await;
+    let subscribe = format!("SUBSCRIBE site_load AS OF {first} UP TO {last} + 1");
+    let expected = sort_rows(query_rows(&client, &subscribe).await);
+    assert_eq!(expected.len(), 20_002);
+    let sql = format!("COPY ({subscribe}) TO STDOUT (DELIMITER '|')");
+    for _ in 0..2 {
+        assert_eq!(copy_lines(&client, &sql).await, expected);
+    }
+    let messages: Vec<_> = client
+        .copy_out(&format!("COPY ({subscribe}) TO STDOUT (FORMAT binary)"))
+        .await
+        .unwrap()
+        .try_collect()
+        .await
+        .unwrap();
+    let header_count = messages.iter().filter(|message| message.starts_with(b"PGCOPY")).count();
+    assert!(messages[0].starts_with(b"PGCOPY") && header_count == 1 && messages.len() == expected.len() + 1);
+}

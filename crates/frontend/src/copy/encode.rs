@@ -8,10 +8,10 @@ use crate::protocol::{Formats, Output, RowEncoding, Signal};
 
 /// The encoder of one `COPY TO STDOUT`.
 pub struct CopyEncoder<'a> {
-    options: &'a CopyOptions,
-    columns: &'a [Column],
+    pub options: &'a CopyOptions,
+    pub columns: &'a [Column],
     formats: Formats,
-    time_zone: TimeZone,
+    pub time_zone: TimeZone,
     /// The binary header until it is sent. Clients expect it in the message of the first row.
     pending_header: Vec<u8>,
     field_text: Vec<u8>,
@@ -49,6 +49,11 @@ impl<'a> CopyEncoder<'a> {
             output.write_copy_data(|line| encoder.encode_header_line(line));
         }
         Ok(encoder)
+    }
+
+    /// Returns whether the message of the next row also carries the header.
+    pub fn has_pending_header(&self) -> bool {
+        !self.pending_header.is_empty()
     }
 
     /// Writes one row.

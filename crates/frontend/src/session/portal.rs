@@ -16,7 +16,7 @@ use super::prepare::Prepared;
 use crate::build_limit_error;
 use crate::copy::CopyEncoder;
 use crate::protocol::{CommandTag, Formats, RowEncoding, Signal};
-use crate::subscribe::Subscription;
+use crate::subscribe::{Subscription, SubscriptionEncoder};
 use crate::threads::move_task;
 
 /// The largest number of named portals and cursors of a session.
@@ -179,7 +179,25 @@ impl Session {
         let (columns, time_zone) = (source.columns.clone(), self.settings.bind_context.time_zone);
         let mut encoder = CopyEncoder::start(options, &columns, time_zone, &mut self.connection.output)?;
         let mut row_count = 0;
-        while let Some(row) = self.take_next_row(&mut source).await? {
+        let mut event_encoder = None;
+        loop {
+            if source.rows.is_empty()
+                && let Some((subscription, rows)) = source.get_live_subscription()
+            {
+                if !subscription.has_events() {
+                    self.connection.flush().await?;
+                    self.connection.wait_for_subscription(subscription.wait_for_events(true)).await??;
+                    self.timeline.raise_floor(subscription.get_progress());
+                } else if self.connection.is_output_full() {
+                    self.connection.flush_partial_result().await?;
+                }
+                let event_encoder =
+                    event_encoder.get_or_insert_with(|| SubscriptionEncoder::new(subscription, &encoder));
+                let (cache, output) = (&self.frontend.encodings, &mut self.connection.output);
+                row_count += event_encoder.write_next_event(subscription, cache, &mut encoder, rows, output);
+                continue;
+            }
+            let Some(row) = self.take_next_row(&mut source).await? else { break };
             encoder.write_row(&row, &mut self.connection.output);
             row_count += 1;
         }

@@ -4,41 +4,49 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidemark_repr::{Datum, Diff, Key, Row, RowBatch, RowPacker, RowRef, Timestamp};
 
+use super::sequencer::Event;
+
 /// Formats changes and progress markers as result rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Envelope {
-    with_progress: bool,
     /// The number of columns of the subscribed relation.
-    column_count: usize,
+    pub column_count: usize,
     /// With `ENVELOPE UPSERT`, the number of leading columns that form the key.
-    upsert_key_count: Option<usize>,
-    packer: RowPacker,
+    pub upsert_key_count: Option<usize>,
+    pub with_progress: bool,
 }
 
 impl Envelope {
-    /// Creates the envelope of a relation with `column_count` columns.
-    pub fn new(column_count: usize, upsert_key_count: Option<usize>, with_progress: bool) -> Self {
-        Self { with_progress, column_count, upsert_key_count, packer: RowPacker::new() }
-    }
-
-    /// Returns whether progress markers become rows.
-    pub fn has_progress(&self) -> bool {
-        self.with_progress
-    }
-
-    /// Appends the row which says that all changes before `timestamp` have been delivered.
-    pub fn push_progress(&mut self, timestamp: Timestamp, output: &mut VecDeque<Row>) {
-        if self.with_progress {
-            self.packer.extend([Datum::Int(timestamp as i64), Datum::Bool(true)]);
-            self.packer.extend(std::iter::repeat_n(Datum::Null, 1 + self.column_count));
-            output.push_back(self.packer.finish());
+    /// Appends the rows of `event`.
+    pub fn push_rows(&self, event: &Event, packer: &mut RowPacker, output: &mut VecDeque<Row>) {
+        match event {
+            Event::Progress(timestamp) => {
+                packer.extend([Datum::Int(*timestamp as i64), Datum::Bool(true)]);
+                packer.extend(std::iter::repeat_n(Datum::Null, 1 + self.column_count));
+                output.push_back(packer.finish());
+            }
+            Event::Changes(timestamp, changes) => self.push_changes(*timestamp, changes, packer, output),
         }
     }
 
-    /// Appends the rows for the consolidated `changes` at `timestamp`.
-    pub fn push_changes(&mut self, timestamp: Timestamp, changes: &RowBatch, output: &mut VecDeque<Row>) {
+    fn push_changes(
+        &self,
+        timestamp: Timestamp,
+        changes: &RowBatch,
+        packer: &mut RowPacker,
+        output: &mut VecDeque<Row>,
+    ) {
+        let mut build_row = |change: Datum<'_>, row: &RowRef, null_count: usize| {
+            packer.push(Datum::Int(timestamp as i64));
+            packer.extend(self.with_progress.then_some(Datum::Bool(false)));
+            packer.push(change);
+            packer.push_row(row);
+            packer.extend(std::iter::repeat_n(Datum::Null, null_count));
+            packer.finish()
+        };
         let Some(key_count) = self.upsert_key_count else {
             output.reserve(changes.len());
-            output.extend(changes.iter().map(|(row, diff)| self.build_row(timestamp, Datum::Int(diff), row, 0)));
+            output.extend(changes.iter().map(|(row, diff)| build_row(Datum::Int(diff), row, 0)));
             return;
         };
         let mut changes_by_key: BTreeMap<Key, Vec<(&RowRef, Diff)>> = BTreeMap::new();
@@ -53,17 +61,8 @@ impl Envelope {
                 [(_, -1)] => ("delete", key, value_count),
                 _ => ("key_violation", key, value_count),
             };
-            output.push_back(self.build_row(timestamp, Datum::Text(state), row, null_count));
+            output.push_back(build_row(Datum::Text(state), row, null_count));
         }
-    }
-
-    fn build_row(&mut self, timestamp: Timestamp, change: Datum<'_>, row: &RowRef, null_count: usize) -> Row {
-        self.packer.push(Datum::Int(timestamp as i64));
-        self.packer.extend(self.with_progress.then_some(Datum::Bool(false)));
-        self.packer.push(change);
-        self.packer.push_row(row);
-        self.packer.extend(std::iter::repeat_n(Datum::Null, null_count));
-        self.packer.finish()
     }
 }
 
@@ -77,7 +76,8 @@ mod tests {
             [(1, "new", 1), (2, "old", -1), (2, "new", 1), (3, "old", -1), (4, "a", 1), (4, "b", 1), (5, "a", 2)];
         let changes = changes.map(|(key, value, diff)| (Row::pack([Datum::Int(key), Datum::Text(value)]), diff));
         let mut output = VecDeque::new();
-        Envelope::new(2, Some(1), false).push_changes(7, &changes.into_iter().collect(), &mut output);
+        let envelope = Envelope { column_count: 2, upsert_key_count: Some(1), with_progress: false };
+        envelope.push_rows(&Event::Changes(7, changes.into_iter().collect()), &mut RowPacker::new(), &mut output);
         let expected = [
             ("upsert", 1, Datum::Text("new")),
             ("upsert", 2, Datum::Text("new")),

@@ -4,6 +4,7 @@
 //! no more memory than its stream's credit. All state is updated between waits, so an interrupted
 //! call loses nothing.
 
+mod copy;
 mod envelope;
 mod sequencer;
 
@@ -14,13 +15,14 @@ use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_dataplane::{StreamAdvance, StreamSource, StreamStart, UpdateStream};
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{Datum, PartitionId, Row, RowBatch, SqlError, SqlResult, Timestamp, planted};
+use tidemark_repr::{Datum, PartitionId, Row, RowBatch, RowPacker, SqlError, SqlResult, Timestamp, planted};
 use tidemark_sql::Catalog;
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
+pub use self::copy::{EncodingCache, SubscriptionEncoder};
 use self::envelope::Envelope;
-use self::sequencer::Sequencer;
+use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 use crate::threads::run_computation;
@@ -50,6 +52,10 @@ pub struct Subscription {
     snapshot_hold: Option<SnapshotHold>,
     with_snapshot: bool,
     sequencer: Sequencer,
+    /// What the sequencer has delivered and the caller has not taken.
+    events: VecDeque<Event>,
+    envelope: Envelope,
+    packer: RowPacker,
     /// The error that every further call returns.
     failure: Option<SqlError>,
     /// The size of the changes that were delivered since the caller last had no row left.
@@ -87,7 +93,11 @@ impl Subscription {
             true => StreamStart::Snapshot { as_of },
             false => StreamStart::After { time: as_of + Timestamp::from(planted::is_active("resume-off-by-one")) },
         };
-        let envelope = Envelope::new(relation.get_arity(), plan.upsert_key_count, plan.with_progress);
+        let envelope = Envelope {
+            column_count: relation.get_arity(),
+            upsert_key_count: plan.upsert_key_count,
+            with_progress: plan.with_progress,
+        };
         metrics::gauge!("tidemark_sql_subscriptions").increment(1);
         Ok(Self {
             access,
@@ -97,7 +107,10 @@ impl Subscription {
             dataflow,
             snapshot_hold: Some(snapshot_hold),
             with_snapshot: plan.with_snapshot,
-            sequencer: Sequencer::new(envelope, as_of, up_to),
+            sequencer: Sequencer::new(plan.with_progress, as_of, up_to),
+            events: VecDeque::new(),
+            envelope,
+            packer: RowPacker::new(),
             failure: None,
             output_bytes: 0,
             memory: MemoryReservation::default(),
@@ -107,7 +120,7 @@ impl Subscription {
 
     /// Returns whether the subscription has reached its `UP TO` time.
     pub fn is_finished(&self) -> bool {
-        self.failure.is_none() && self.sequencer.is_finished()
+        self.failure.is_none() && self.events.is_empty() && self.sequencer.is_finished()
     }
 
     /// Returns a published time that is at least that of every row produced so far.
@@ -117,26 +130,44 @@ impl Subscription {
 
     /// Waits until it has appended at least one row to `output`, or has finished. Cancel safe.
     pub async fn produce_rows(&mut self, output: &mut VecDeque<Row>) -> SqlResult<()> {
-        let initial_count = output.len();
-        if initial_count == 0 {
+        self.wait_for_events(output.is_empty()).await?;
+        run_computation(self.events.iter().map(Event::get_byte_size).sum(), || {
+            self.events.drain(..).for_each(|event| self.envelope.push_rows(&event, &mut self.packer, output));
+        });
+        Ok(())
+    }
+
+    /// Returns whether output is available without a wait.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Waits until it has an event, or has finished. `is_output_sent` says that the caller holds
+    /// no earlier row. Cancel safe.
+    pub async fn wait_for_events(&mut self, is_output_sent: bool) -> SqlResult<()> {
+        if is_output_sent && !self.has_events() {
             self.output_bytes = 0;
         }
-        while output.len() == initial_count && !self.is_finished() {
+        while !self.has_events() && !self.is_finished() {
             match &self.failure {
                 Some(error) => return Err(error.clone()),
-                None => self.failure = self.advance(output).await.err(),
+                None => self.failure = self.advance().await.err(),
             }
         }
         Ok(())
     }
 
+    fn push_rows(&mut self, event: &Event, output: &mut VecDeque<Row>) {
+        run_computation(event.get_byte_size(), || self.envelope.push_rows(event, &mut self.packer, output));
+    }
+
     /// Receives one advance of the input, or delivers what is complete and published.
-    async fn advance(&mut self, output: &mut VecDeque<Row>) -> SqlResult<()> {
+    async fn advance(&mut self) -> SqlResult<()> {
         let due_time = self.sequencer.get_due_time();
         if self.sequencer.get_upper() >= due_time {
             let published = self.access.wait_until_readable(due_time).await?;
             let input_bytes = self.sequencer.get_buffered_bytes();
-            let result = run_computation(input_bytes, || self.sequencer.deliver_rows(published, output));
+            let result = self.sequencer.deliver_events(published, &mut self.events);
             self.output_bytes += input_bytes - self.sequencer.get_buffered_bytes();
             return result;
         }

@@ -5,16 +5,34 @@
 
 use std::collections::VecDeque;
 
-use tidemark_repr::{Row, SqlResult, Timestamp, UpdateBatch};
-
-use super::envelope::Envelope;
+use tidemark_repr::{RowBatch, SqlResult, Timestamp, UpdateBatch};
 
 /// Markers that follow no change are at least this far apart, so idle subscribers cost few system calls.
 const IDLE_PROGRESS_INTERVAL_MS: Timestamp = 20;
 
+/// A part of a subscription's output, which its envelope turns into at least one row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// All changes before the timestamp have been delivered.
+    Progress(Timestamp),
+    /// The consolidated changes at the timestamp.
+    Changes(Timestamp, RowBatch),
+}
+
+impl Event {
+    /// Returns the size of the changes.
+    pub fn get_byte_size(&self) -> usize {
+        match self {
+            Self::Progress(_) => 0,
+            Self::Changes(_, changes) => changes.get_byte_size(),
+        }
+    }
+}
+
 /// The changes of a subscription that are complete and not yet delivered.
 pub struct Sequencer {
-    envelope: Envelope,
+    /// Whether markers are delivered.
+    with_progress: bool,
     /// Consolidated changes, ascending by timestamp.
     batches: VecDeque<UpdateBatch>,
     /// The first time whose changes may be missing from `batches`.
@@ -27,9 +45,9 @@ pub struct Sequencer {
 
 impl Sequencer {
     /// Starts at the published time `as_of`. `up_to` is at least `as_of`.
-    pub fn new(envelope: Envelope, as_of: Timestamp, up_to: Option<Timestamp>) -> Self {
+    pub fn new(with_progress: bool, as_of: Timestamp, up_to: Option<Timestamp>) -> Self {
         let up_to = up_to.unwrap_or(Timestamp::MAX);
-        Self { envelope, batches: VecDeque::new(), upper: as_of, progress: as_of, up_to, is_started: false }
+        Self { with_progress, batches: VecDeque::new(), upper: as_of, progress: as_of, up_to, is_started: false }
     }
 
     /// Adds the changes of the next timestamp.
@@ -70,17 +88,17 @@ impl Sequencer {
             // Waiting for the first advance reports a compacted input before any row.
             _ if !self.is_started => self.progress + 1,
             Some(batch) => batch.timestamp + 1,
-            None if self.envelope.has_progress() => self.progress + IDLE_PROGRESS_INTERVAL_MS,
+            None if self.with_progress => self.progress + IDLE_PROGRESS_INTERVAL_MS,
             None => Timestamp::MAX,
         };
         due_time.min(self.up_to)
     }
 
-    /// Appends the rows that are complete and below `published`. It stops with an error at a
+    /// Appends the events that are complete and below `published`. It stops with an error at a
     /// timestamp at which the query fails.
-    pub fn deliver_rows(&mut self, published: Timestamp, output: &mut VecDeque<Row>) -> SqlResult<()> {
+    pub fn deliver_events(&mut self, published: Timestamp, output: &mut VecDeque<Event>) -> SqlResult<()> {
         if !std::mem::replace(&mut self.is_started, true) {
-            self.envelope.push_progress(self.progress, output);
+            output.extend(self.with_progress.then_some(Event::Progress(self.progress)));
         }
         let marker = self.upper.min(published).min(self.up_to);
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.timestamp < marker) {
@@ -88,7 +106,7 @@ impl Sequencer {
             if let Some((error, _)) = batch.errors.first() {
                 return Err(error.clone());
             }
-            self.envelope.push_changes(batch.timestamp, &batch.rows, output);
+            output.push_back(Event::Changes(batch.timestamp, batch.rows));
             let next_timestamp = self.batches.front().map_or(marker, |next| next.timestamp);
             self.push_marker(next_timestamp.min(marker), output);
         }
@@ -96,10 +114,10 @@ impl Sequencer {
         Ok(())
     }
 
-    fn push_marker(&mut self, marker: Timestamp, output: &mut VecDeque<Row>) {
+    fn push_marker(&mut self, marker: Timestamp, output: &mut VecDeque<Event>) {
         if marker > self.progress {
             self.progress = marker;
-            self.envelope.push_progress(marker, output);
+            output.extend(self.with_progress.then_some(Event::Progress(marker)));
         }
     }
 }
@@ -107,11 +125,19 @@ impl Sequencer {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use tidemark_repr::Datum;
+    use tidemark_repr::Row;
 
     use super::*;
 
     const AS_OF: Timestamp = 10;
+
+    /// Returns the timestamp of `event`, and whether it is a marker.
+    fn describe_event(event: &Event) -> (Timestamp, bool) {
+        match *event {
+            Event::Progress(timestamp) => (timestamp, true),
+            Event::Changes(timestamp, _) => (timestamp, false),
+        }
+    }
 
     proptest! {
         /// Each step advances either the input, with or without a change, or the oracle.
@@ -120,7 +146,7 @@ mod tests {
             steps in prop::collection::vec((0..3u8, 1..30u64), 0..40),
             up_to in prop::option::of(AS_OF..200),
         ) {
-            let mut sequencer = Sequencer::new(Envelope::new(0, None, true), AS_OF, up_to);
+            let mut sequencer = Sequencer::new(true, AS_OF, up_to);
             let (mut published, mut changed_times, mut output) = (AS_OF, Vec::new(), VecDeque::new());
             for (kind, distance) in steps.into_iter().chain([(0, 1000), (2, 5000)]) {
                 let upper = sequencer.get_upper();
@@ -133,11 +159,11 @@ mod tests {
                     _ => sequencer.advance_upper(upper + distance),
                 }
                 if !sequencer.is_finished() && sequencer.get_due_time() <= published.min(sequencer.get_upper()) {
-                    sequencer.deliver_rows(published, &mut output).unwrap();
+                    sequencer.deliver_events(published, &mut output).unwrap();
                 }
-                prop_assert!(output.iter().all(|row| row.get_datum(0) <= Datum::Int(published as i64)));
+                prop_assert!(output.iter().all(|event| describe_event(event).0 <= published));
             }
-            let rows: Vec<_> = output.iter().map(|row| (row.get_datum(0).as_int().unwrap() as u64, row.get_datum(1).is_true())).collect();
+            let rows: Vec<_> = output.iter().map(describe_event).collect();
             prop_assert_eq!(rows[0], (AS_OF, true));
             for pair in rows.windows(2) {
                 let [(earlier_time, follows_marker), (time, is_marker)] = *pair else { unreachable!() };
