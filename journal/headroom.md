@@ -38,3 +38,4 @@ fan-out now limits how often it recompiles.
 
 A profile of a frontend during a storm of 2,000 sessions was flat, with no function of ours above 3 %. The sessions
 were back after 129 ms on one frontend. Nothing was changed: requests have no session to use for part of that time.
+That conclusion was wrong: see [reconnect-storms.md](reconnect-storms.md).
