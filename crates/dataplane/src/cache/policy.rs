@@ -14,7 +14,7 @@ use super::CacheConfig;
 /// Applying this many bytes of changes costs as much processor time as an average remote lookup.
 const BYTES_PER_SHARED_LOOKUP: f64 = 2_500.0;
 /// The value of a query's only remote lookup, with its latency.
-const BYTES_PER_LONE_LOOKUP: f64 = 24_000.0;
+const BYTES_PER_LONE_LOOKUP: f64 = 60_000.0;
 /// The cost of following the upper of a partition that does not change.
 const PROGRESS_BYTES_PER_SECOND: f64 = 60_000.0;
 /// A cached partition counts as this much more valuable, so that noise does not replace it.
@@ -111,12 +111,12 @@ mod tests {
 
     #[test]
     fn a_partition_is_admitted_only_if_its_lookups_outweigh_its_changes() {
-        assert_eq!(select_indexes(&[(1.0, 0, 1, false), (10.0, 0, 1, false), (10.0, 400_000, 1, false)]), [1]);
+        assert_eq!(select_indexes(&[(0.5, 0, 1, false), (10.0, 0, 1, false), (10.0, 900_000, 1, false)]), [1]);
     }
 
     #[test]
     fn a_cached_partition_is_kept_below_the_admission_rate() {
-        assert_eq!(select_indexes(&[(10.0, 250_000, 1, true), (10.0, 250_000, 1, false)]), [0]);
+        assert_eq!(select_indexes(&[(10.0, 700_000, 1, true), (10.0, 700_000, 1, false)]), [0]);
     }
 
     #[test]
