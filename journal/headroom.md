@@ -29,7 +29,7 @@ Batching makes reads cheaper as load rises: the frontends use 5.9 cores at 8,000
 
 With 4,500 views and only 5,000 changes/s, the compute workers used 7.1 cores. A profile of one worker while the views were being
 created, without any changes, showed the delivery of progress on top (`StreamRoute::dispatch_response`, 21 %), followed by task
-wakeups. Advancing all idle views of a worker in one step would remove that cost. It is not built.
+wakeups. Advancing all idle views of a worker in one step would remove that cost. `cost-per-view.md` has what was built.
 
 The same profile showed the ingest workers hashing every stream's `Mfp` whenever one stream was added, which is quadratic. The
 fan-out now limits how often it recompiles.
