@@ -64,6 +64,45 @@ needs is already at or above 10 ms at p99.
 With a 20 ms tick, the driver's 10 ms sampling window can fall between the timestamps for a whole run. The report then fails with "no read completed at a sampled timestamp", as it did for
 the three short runs with a selective cache, whose answers are therefore not recomputed. An interval of 5,010 ms shifts the window.
 
+## Third attempt: frontends for dashboards only
+
+I had blamed the oracle's round trip, from a probe under load. The same probe on an idle cluster says otherwise. It echoes two of three coordinators, and then the
+machines of 18 random workers.
+
+| Echo on an idle network, by frontend | p50 (ms) | p99 (ms) |
+|---|---|---|
+| Two of three coordinators | 1.7 to 3.6 | 2.5 to 7.4 |
+| That, and then the slowest of 18 workers | 5.6 to 9.7 | 13.6 to 20.6 |
+
+So no design that asks the workers can reach 10 ms here, and one that asks only the oracle could. That needs complete caches, whose cost per frontend is
+constant, and so few frontends that each has enough lookups to pay for it. Writers and subscribers then need frontends of their own.
+
+One run of 10 to 21 s each, at full load with a 20 ms tick unless stated. Each group ran on its own set of machines.
+
+| Group | Frontends that serve reads | Pace limit | Dashboard p50, p99 (ms) | Notes |
+|---|---|--:|---|---|
+| 1 | 24 with 4 cores, no cache | 80 | 20, 107 | 27,000 packets/s each instead of 44,000. Two lost 0.6 and 1.1 cores to their hosts. |
+| 1 | The same at 100,000 changes/s, without subscribers | 80 | 14, 97 | So the writes are not the cause. |
+| 1 | The same at full load, selective cache | 80 | 21, 153 | No gain. The mean read took 7 ms on the best frontend and 37 ms on a starved one. |
+| 2 | 5 with 8 cores and 2 session threads, complete caches | 80 | Not merged | On two frontends, 50 and 85 % of the reads took over 20 ms. |
+| 2 | The same with 4 session threads | 80 | 7.7, 203 | 39 to 72 ms per second, and 320 ms in the burst of writes |
+| 2 | The same, each cut held for the whole limit | 130 | 7.0, spoiled | 21 to 43 ms per second, and 300 ms in the burst. Writes took 179 ms at p50 instead of 104. |
+| 3 | 24 with 4 cores, selective cache | 80 | 25, spoiled | 56 to 79 ms per second, and 208 ms in the burst |
+| 3 | The same, twice | 250 | 22, 81 and 25, 117 | The difference is the hosts' noise. |
+| 3 | **7 with 8 cores and 4 session threads, complete caches** | 250 | **6.0, 37** | 446 to 449 of 452 partitions cached, 0.1 to 1.3 % misses |
+| 4 | The same with a 10 ms tick | 250 | 44, 174 | The caches turned selective, and the tunnels saturated at 60,000 packets/s. |
+| 4 | The same with a 20 ms tick | 250 | 13, 79 | Selective for the first 7 s, then 37 to 53 ms in most seconds |
+| 4 | 6 with 8 cores | 250 | See `docs/benchmarks.md` | |
+
+"Spoiled" means that my script restarted the coordinators in the last second. The repeat in group 3 was meant to test peeks without Nagle's algorithm, but ran
+the old binary after a failed build, so that question is open. Three runs recomputed no answer, because of the sampling defect above, which is now fixed.
+
+- **The pace limit** must exceed the views' latency in a burst, or reads wait for them. A high limit costs writers only when views are late.
+- **Holding each cut** stood in for pacing on the frontends' copies, as an upper bound of its gain: about half of the p99 outside bursts. I did not build it. It
+  cannot reach 10 ms, because the loaded echo alone has a p99 of 7 to 28 ms, and it would let a slow frontend delay every writer.
+- **The value of a lone lookup** went from 24,000 to 60,000 bytes, which caches all 452 partitions. It also adds their changes, about 100 MB/s in all, and so
+  moved seven frontends to the edge of complete coverage. Its effect on p99 was not measured apart.
+
 ## 1,800 nodes: a handshake storm
 
 When 1,684 workers started within 20 s, the coordinator leader went to 100 % of its one thread and stayed there, and lost
@@ -71,4 +110,5 @@ its leadership. I guessed placement, which is quadratic in views and workers. Th
 arithmetic: the TLS libraries default to that curve for both keys and key exchange. Every handshake passed its 2 s
 timeout in the queue and was retried after 50 ms, so none completed. With eight threads all 1,815 nodes were up within 20 s,
 and that is how the run was made. Since then certificates use P-256, X25519 is preferred, and a node closes connections
-past 256 concurrent handshakes. The gain of those three changes was not measured.
+past 256 concurrent handshakes. The preference for X25519 had no effect, and P-384 was later removed (`reconnect-storms.md`). With that, 1,192 workers
+that started at once were all up within 37 s, beside coordinators with one thread and without an election.

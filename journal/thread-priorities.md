@@ -37,7 +37,7 @@ therefore run both builds under one driver.
 
 Beside a loop of `CREATE` and `DROP` of a large view, the dashboards' p99 is also raised outside the second with twice the writes. One profile had the session threads at
 3.4 cores against 2.75 in an earlier undisturbed one, with 0.16 cores in the binder and the optimizer themselves and 0.13 more in the allocator: any DDL invalidates every plan, and a 30-way join
-is compiled again on the session thread, in front of other sessions. Not tried yet: compiling on another thread, or keeping a plan whose dependencies, indexes and privileges are unchanged.
+is compiled again on the session thread, in front of other sessions. `plan-invalidation.md` has the remedy.
 
 ## Reconnect storms
 
