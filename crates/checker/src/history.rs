@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::model::{Constants, Key, Query, Relation, Row, Table, Timestamp};
+use crate::model::{Constants, Key, Query, Row, Table, Timestamp};
 
 /// When an operation ran, and in which session. A session outlives its connections.
 #[derive(Clone, Copy, Debug, Default)]
@@ -102,8 +102,10 @@ pub struct Event {
 pub struct Subscription {
     /// The index of the session.
     pub session: usize,
-    /// The subscribed relation.
-    pub relation: Relation,
+    /// The subscribed rows.
+    pub query: Query,
+    /// Whether it ran inside `COPY`, from a random time, and not through a cursor.
+    pub uses_copy: bool,
     /// The progress timestamp after which it resumes, or `None` if it asked for a snapshot.
     pub resumed_at: Option<Timestamp>,
     /// The rows in the order of arrival.

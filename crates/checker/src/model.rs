@@ -93,10 +93,14 @@ pub enum Relation {
     ActiveAlarms,
     /// An aggregate of several differently filtered reads of the large table, on the unreplicated cluster.
     LargeTotals,
+    /// An aggregate of [`Self::QuietCopy`], on the replicated cluster.
+    QuietTotals,
+    /// The [`Self::ActiveAlarms`] with even ids, on the unreplicated cluster.
+    EvenAlarms,
 }
 
 impl Relation {
-    /// All relations that sessions read, each after its inputs.
+    /// The relations from which sessions choose at random, each after its inputs.
     pub const ALL: [Self; 9] = [
         Self::Table(Table::Partitioned),
         Self::Table(Table::Unpartitioned),
@@ -109,6 +113,9 @@ impl Relation {
         Self::LargeTotals,
     ];
 
+    /// The views on views that change at few cuts. They have sessions of their own.
+    pub const IDLE_STACKED: [Self; 2] = [Self::QuietTotals, Self::EvenAlarms];
+
     /// Returns the SQL name.
     pub fn get_name(self) -> &'static str {
         match self {
@@ -120,6 +127,8 @@ impl Relation {
             Self::QuietCopy => "quiet_copy",
             Self::ActiveAlarms => "active_alarms",
             Self::LargeTotals => "large_totals",
+            Self::QuietTotals => "quiet_totals",
+            Self::EvenAlarms => "even_alarms",
         }
     }
 
@@ -127,9 +136,14 @@ impl Relation {
     pub fn get_key_columns(self) -> &'static [&'static str] {
         match self {
             Self::Table(_) | Self::Pairs | Self::QuietCopy => &["bucket", "id"],
-            Self::Totals | Self::Leaders | Self::Backlog | Self::LargeTotals => &["bucket"],
-            Self::ActiveAlarms => &["id"],
+            Self::Totals | Self::Leaders | Self::Backlog | Self::LargeTotals | Self::QuietTotals => &["bucket"],
+            Self::ActiveAlarms | Self::EvenAlarms => &["id"],
         }
+    }
+
+    /// Returns the leading columns that identify a row.
+    pub fn get_leading_key_columns(self) -> &'static [&'static str] {
+        if self.get_key_columns().contains(&"id") { &["bucket", "id"] } else { &["bucket"] }
     }
 
     /// Returns the query that defines a view.
@@ -146,6 +160,11 @@ impl Relation {
             }
             Self::QuietCopy => "SELECT * FROM quiet",
             Self::ActiveAlarms => "SELECT * FROM alarms WHERE mz_now() >= starts_at AND mz_now() < ends_at",
+            Self::QuietTotals => {
+                "SELECT bucket, count(*) AS row_count, sum(version)::bigint AS version, sum(amount)::bigint AS amount \
+                 FROM quiet_copy GROUP BY bucket"
+            }
+            Self::EvenAlarms => "SELECT * FROM active_alarms WHERE id % 2 = 0",
             Self::Leaders => "SELECT * FROM totals ORDER BY amount DESC, bucket LIMIT 3",
             Self::Backlog => {
                 "SELECT bucket, count(*) AS row_count, min(id) AS first_id, max(id) AS last_id \
@@ -225,7 +244,7 @@ impl Query {
         let order = match self.limit {
             None => String::new(),
             Some(Limit::KeyRange { row_count, .. }) => {
-                let columns = if self.relation.get_key_columns().contains(&"id") { "bucket, id" } else { "bucket" };
+                let columns = self.relation.get_leading_key_columns().join(", ");
                 format!(" ORDER BY {columns} LIMIT {row_count}")
             }
             Some(Limit::TopK(row_count)) => format!(" ORDER BY 4 DESC, 1, 2 LIMIT {row_count}"),
@@ -265,7 +284,7 @@ impl Model {
 
     /// Returns the timestamps in `lower..upper` at which `relation` can change.
     pub fn list_change_timestamps(&self, relation: Relation, lower: Timestamp, upper: Timestamp) -> Vec<Timestamp> {
-        if relation == Relation::ActiveAlarms {
+        if matches!(relation, Relation::ActiveAlarms | Relation::EvenAlarms) {
             let starts = (lower / ALARM_INTERVAL_MS..=upper / ALARM_INTERVAL_MS).map(|id| id * ALARM_INTERVAL_MS);
             return starts.filter(|timestamp| (lower..upper).contains(timestamp)).collect();
         }
@@ -297,6 +316,12 @@ impl Model {
                 buckets.flat_map(|bucket| self.scan_bucket(Table::Quiet, bucket, timestamp)).collect()
             }
             Relation::ActiveAlarms => self.list_alarms(timestamp).filter(|row| buckets.contains(&row[0])).collect(),
+            Relation::QuietTotals => {
+                buckets.filter_map(|bucket| self.compute_total(Table::Quiet, bucket, timestamp)).collect()
+            }
+            Relation::EvenAlarms => {
+                self.list_alarms(timestamp).filter(|row| buckets.contains(&row[0]) && row[1] % 2 == 0).collect()
+            }
             Relation::Backlog => buckets.filter_map(|bucket| self.compute_backlog(bucket)).collect(),
             Relation::LargeTotals => buckets.filter_map(|bucket| self.compute_large_total(bucket, timestamp)).collect(),
         };

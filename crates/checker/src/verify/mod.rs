@@ -35,8 +35,8 @@ pub fn verify_history(history: &History) -> Vec<Violation> {
     order::check_increments(history, &mut findings);
     for subscription in &history.subscriptions {
         if let Err(cause) = subscriptions::check_subscription(subscription, &model) {
-            let (relation, resumed_at) = (subscription.relation, subscription.resumed_at);
-            let description = format!("subscription to {relation:?}, resumed at {resumed_at:?}: {cause}");
+            let (sql, resumed_at) = (subscription.query.format_sql(), subscription.resumed_at);
+            let description = format!("subscription to {sql}, resumed at {resumed_at:?}: {cause}");
             findings.report_violation(Promise::ExactlyOnce, description);
         }
     }

@@ -1,9 +1,9 @@
-//! Compares a subscription with the changes of its relation.
+//! Compares a subscription with the changes of its query.
 
 use std::collections::BTreeMap;
 
 use crate::history::{Event, Subscription};
-use crate::model::{Model, Query, Row, Timestamp};
+use crate::model::{Model, Row, Timestamp};
 
 /// Delivered diffs minus expected diffs.
 type Balance = BTreeMap<(Timestamp, Row), i64>;
@@ -16,7 +16,7 @@ pub fn check_subscription(subscription: &Subscription, model: &Model) -> Result<
     if first.change.is_some() || subscription.resumed_at.is_some_and(|progress| start != progress - 1) {
         return Err(format!("the first row is {first:?}, expected a progress row at the start time"));
     }
-    let query = Query::for_relation(subscription.relation);
+    let query = subscription.query;
     let mut balance = Balance::new();
     let expect_rows = |balance: &mut Balance, timestamp, contents_timestamp, diff: i64| {
         for row in model.evaluate_query(&query, contents_timestamp) {

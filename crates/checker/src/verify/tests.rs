@@ -55,8 +55,14 @@ fn add_subscription(history: &mut History, resumed_at: Option<Timestamp>, events
         timestamp,
         change: (diff != 0).then_some((FIRST_ROW, diff)),
     });
-    let relation = Relation::Table(Table::Partitioned);
-    history.subscriptions.push(Subscription { session: 9, relation, resumed_at, events: events.collect() });
+    let query = Query::for_relation(Relation::Table(Table::Partitioned));
+    history.subscriptions.push(Subscription {
+        session: 9,
+        query,
+        uses_copy: false,
+        resumed_at,
+        events: events.collect(),
+    });
 }
 
 #[test]
@@ -169,6 +175,17 @@ fn subscriptions_must_deliver_each_change_once_and_in_order() {
     for (is_correct, resumed_at, events) in cases {
         let expected: &[Promise] = if is_correct { &[] } else { &[Promise::ExactlyOnce] };
         assert_violations(expected, |history| add_subscription(history, resumed_at, events));
+    }
+}
+
+#[test]
+fn a_filtered_subscription_must_deliver_only_its_bucket() {
+    for (bucket, has_change) in [(0, true), (1, false), (0, false), (1, true)] {
+        let expected: &[Promise] = if (bucket == FIRST.bucket) == has_change { &[] } else { &[Promise::ExactlyOnce] };
+        assert_violations(expected, |history| {
+            add_subscription(history, None, &[(5, 0), (10, i64::from(has_change)), (11, 0)]);
+            history.subscriptions[0].query.bucket = Some(bucket);
+        });
     }
 }
 

@@ -214,6 +214,18 @@ impl Connection {
         Ok(rows.iter().map(|row| std::array::from_fn(|index| row.get(index))).collect())
     }
 
+    /// Runs a `COPY TO STDOUT` statement. `output` also receives the data that precedes an error.
+    pub async fn copy_output(&self, sql: &str, output: &mut Vec<u8>) -> Result<(), Failure> {
+        let request = async {
+            let mut messages = std::pin::pin!(self.client.copy_out(sql).await?);
+            while let Some(message) = messages.try_next().await? {
+                output.extend_from_slice(&message);
+            }
+            Ok(())
+        };
+        await_response(self.timeout, request).await
+    }
+
     /// Runs a `COPY FROM STDIN` statement with `input`.
     pub async fn copy_text(&self, sql: &str, input: String) -> Result<(), Failure> {
         let request = async {

@@ -2,6 +2,8 @@
 
 mod cache_reader;
 mod connection;
+mod copy_format;
+mod copy_subscriber;
 mod plan_reuser;
 mod reader;
 mod schema;
@@ -234,11 +236,14 @@ pub struct Report {
 
 impl Report {
     fn new(history: &History, violations: Vec<Violation>) -> Self {
+        let [cursor_subscriptions, copy_subscriptions] =
+            [false, true].map(|uses_copy| history.subscriptions.iter().filter(move |item| item.uses_copy == uses_copy));
         let mut counts = BTreeMap::from([
             ("read-only transactions", history.snapshots.len()),
             ("increments", history.increments.len()),
             ("subscription rows", history.subscriptions.iter().map(|item| item.events.len()).sum()),
-            ("resumes", history.subscriptions.iter().filter(|item| item.resumed_at.is_some()).count()),
+            ("resumes", cursor_subscriptions.filter(|item| item.resumed_at.is_some()).count()),
+            ("COPY subscriptions", copy_subscriptions.filter(|item| !item.events.is_empty()).count()),
         ]);
         for name in ReadScope::ALL.map(ReadScope::get_count_name) {
             let errors = history.errors.iter().filter(|(code, _)| code.starts_with(name));

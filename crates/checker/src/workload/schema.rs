@@ -79,8 +79,9 @@ pub async fn create_schema(
              ON CONFLICT (id) DO UPDATE SET bucket = excluded.bucket"
         ));
     }
-    for relation in Relation::ALL {
-        let (name, cluster) = (relation.get_name(), &clusters[usize::from(relation != Relation::Totals)]);
+    for relation in Relation::ALL.into_iter().chain(Relation::IDLE_STACKED) {
+        let is_replicated = matches!(relation, Relation::Totals | Relation::QuietTotals);
+        let (name, cluster) = (relation.get_name(), &clusters[usize::from(!is_replicated)]);
         let definition = relation.get_definition();
         statements
             .extend(definition.map(|sql| format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster} AS {sql}")));
@@ -97,7 +98,7 @@ pub async fn read_final_state(
     snapshot: &mut Snapshot,
     start_timestamp: Timestamp,
 ) -> anyhow::Result<(i64, Vec<Receipt>)> {
-    for relation in Relation::ALL {
+    for relation in Relation::ALL.into_iter().chain(Relation::IDLE_STACKED) {
         extend_snapshot(connection, snapshot, Query::for_relation(relation)).await?;
     }
     let counter = connection.query_integer("SELECT value FROM counter; COMMIT").await?;

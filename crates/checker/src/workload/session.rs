@@ -47,6 +47,8 @@ pub enum Activity {
     Subscriber(Relation, usize),
     /// The same for the definition of a view, which the frontend maintains itself.
     QuerySubscriber(Relation, usize),
+    /// Groups of `COPY` subscriptions that start in the past, for these relations in turn.
+    CopySubscriber(&'static [Relation]),
     /// Creates, reads and drops views and indexes.
     SchemaChanger,
     /// Replaces a view with another of the same name, after enough lookups for a frontend to cache it.
@@ -104,6 +106,17 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     let others = readers.into_iter().chain(lag_tolerant).chain(subscribers).chain(others).chain([Transactor; 5]);
     let levels = ["strict serializable", "strict serializable", "serializable", "serializable", "bounded staleness 5s"];
     let others = others.chain(levels.map(CacheReader)).chain([ViewReplacer, Feed(Table::Large, 1), PlanReuser]);
+    let idle_stacked = [
+        ReadProbe(&Relation::IDLE_STACKED),
+        PipelineReader(&[Relation::QuietTotals, Relation::QuietCopy, Relation::EvenAlarms]),
+        Subscriber(Relation::QuietTotals, 100),
+        Subscriber(Relation::EvenAlarms, 100),
+    ];
+    let copy_subscribers = [
+        CopySubscriber(&[PARTITIONED, UNPARTITIONED, Relation::Totals]),
+        CopySubscriber(&[Relation::Pairs, Relation::QuietTotals, Relation::ActiveAlarms]),
+    ];
+    let others = others.chain(idle_stacked).chain(copy_subscribers);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -199,6 +212,7 @@ impl Session {
                 let query = format!("({})", relation.get_definition().unwrap_or_default());
                 self.subscribe_to(connection, relation, &query, fetch_limit).await
             }
+            Activity::CopySubscriber(relations) => self.subscribe_in_group(connection, relations).await,
             Activity::SchemaChanger => self.change_schema(connection).await,
             Activity::ViewReplacer => self.replace_view(connection).await,
             Activity::PlanReuser => self.reuse_plans(connection).await,
@@ -209,7 +223,8 @@ impl Session {
         tokio::time::sleep(Duration::from_millis(self.random.random_range(0..1000))).await;
     }
 
-    async fn handle_failure(&self, failure: Failure, activity: Activity) {
+    /// Counts `failure`, and reports it if the promises exclude it.
+    pub async fn handle_failure(&self, failure: Failure, activity: Activity) {
         // Connection, rollback, resource, operator and I/O classes, and compaction.
         let is_documented = ["08", "40", "53", "57", "58", "72000", Failure::NO_RESPONSE]
             .iter()
@@ -224,7 +239,7 @@ impl Session {
         }
         let Failure { mut code, message, scope } = failure;
         // Only `AS OF` reads ask for compacted times. For any other session this error shows a lost hold.
-        if code == "72000" && !matches!(activity, Activity::HistoricalReader) {
+        if code == "72000" && !matches!(activity, Activity::HistoricalReader | Activity::CopySubscriber(_)) {
             code = format!("{} of {activity:?}", scope.map_or("72000 in other statements", ReadScope::get_count_name));
         }
         self.recorder.history.lock().errors.entry(code).or_insert((0, message)).0 += 1;

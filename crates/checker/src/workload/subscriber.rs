@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::connection::{Connection, Failure};
 use super::session::Session;
 use crate::history::{Event, Promise, Subscription};
-use crate::model::{Relation, Timestamp};
+use crate::model::{Query, Relation, Timestamp};
 
 /// A subscribed collection keeps 60 s of history. The margin covers the lag of the last progress row.
 const GUARANTEED_RESUME_AGE: Duration = Duration::from_secs(45);
@@ -33,7 +33,9 @@ impl Session {
     ) -> Result<(), Failure> {
         let resumed_at =
             self.resume_point.map(|point| if self.random.random() { point.progress } else { point.previous_timestamp });
-        let mut subscription = Subscription { session: self.index, relation, resumed_at, events: Vec::new() };
+        let query = Query::for_relation(relation);
+        let mut subscription =
+            Subscription { session: self.index, query, uses_copy: false, resumed_at, events: Vec::new() };
         let result = self.fetch_events(connection, &mut subscription, source, fetch_limit).await;
         self.recorder.history.lock().subscriptions.push(subscription);
         self.should_reconnect = true;
