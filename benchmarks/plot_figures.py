@@ -38,6 +38,20 @@ def plot_flood() -> None:
     figure.savefig(IMAGES / "frontier-flood.png", dpi=80)
 
 
+def plot_headroom() -> None:
+    """Plots the dashboards' p99 of every run against the one parameter that it changed."""
+    loads = [json.loads(line) for line in (RESULTS / "headroom.jsonl").read_text().splitlines()]
+    figure, row = plt.subplots(1, 3, figsize=(11, 3.2), layout="constrained", sharey=True)
+    for axes, axis in zip(row, ("reads/s", "sessions", "views"), strict=True):
+        points = [(load["value"], p99) for load in loads if load["axis"] == axis for p99 in load["dashboard_p99_ms"]]
+        axes.plot(*zip(*points), "o")
+        axes.axhline(10, color="gray", linestyle="--", label="target")
+        axes.set(xlabel=axis, yscale="log")
+    row[0].set(ylabel="dashboard p99 (ms)")
+    row[0].legend()
+    figure.savefig(IMAGES / "headroom.png", dpi=80)
+
+
 def plot_timeline(name: str) -> None:
     """Plots the quantiles of every second, from the `timeline` of a report that `--json` wrote."""
     timeline = json.loads((RESULTS / f"{name}.json").read_text())["timeline"]
@@ -54,5 +68,6 @@ def plot_timeline(name: str) -> None:
 
 if __name__ == "__main__":
     plot_flood()
+    plot_headroom()
     for report in sorted(RESULTS.glob("*.json")):
         plot_timeline(report.stem)
