@@ -21,3 +21,6 @@ before the request was sent and could have shared it. Instead they waited for th
 
 A poll costs an idle thread one `epoll_wait` that does not block. A timer would gather more callers, but delay a lone one. Leases would remove
 the round, and make a promise depend on clocks.
+
+With the first half of `cost-per-view.md`, it took the dashboards' p99 on `host` at 32,000 reads/s from 8.6, 19.7 and 8.6 ms to 6.6, 5.5 and 6.7 ms,
+alternating on a quiet host. The two were not measured apart there.

@@ -28,6 +28,11 @@ runs while other processes saturated the machine. The changes were not measured 
 predicate index was 18 % of the ingest workers' profile during the failed restart. The search now compares integer prefixes; that
 gain is not measured.
 
+## Leaving catch-up
+
+A stream rejoins the fan-out only if it is current after a round. In one test with 10 ms ticks on a loaded machine, 1,000 streams of one partition
+rejoined within 1 s, 3,000 within 2 s, and 10,000 not within 6 s. Transforming inputs below 4 KiB inline did not help at 10,000 and was worse at 3,000.
+
 ## One oversized message
 
 A frontend's cache dropped a copy only after a timestamp of up to 900 MiB had arrived. Splitting a timestamp over several
