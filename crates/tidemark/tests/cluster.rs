@@ -59,7 +59,7 @@ fn a_node_port_off_loopback_requires_certificates() {
     let directory = tempfile::tempdir().unwrap();
     let arguments =
         ["node", "--role=ingest", "--name=a", "--listen=0.0.0.0:0", "--coordinators=127.0.0.1:1", "--data-dir"];
-    let output = Command::new(BINARY).args(arguments).arg(directory.path()).output().unwrap();
+    let output = Command::new(get_binary_path()).args(arguments).arg(directory.path()).output().unwrap();
     assert!(String::from_utf8(output.stderr).unwrap().contains("requires --certificates-dir"));
 }
 
@@ -73,7 +73,7 @@ fn the_demo_checks_its_answers() {
         "--changes-per-second=2000",
         "--check-interval-ms=20",
     ];
-    let output = Command::new(BINARY).args(flags).output().unwrap();
+    let output = Command::new(get_binary_path()).args(flags).output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && report.contains(": 0 wrong"), "{output:?}");
 }

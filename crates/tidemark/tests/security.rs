@@ -5,7 +5,7 @@ mod common;
 use std::process::Command;
 use std::sync::Arc;
 
-use common::{BINARY, TIMEOUT, TestCluster, query_error, query_rows};
+use common::{TIMEOUT, TestCluster, get_binary_path, query_error, query_rows};
 use tokio_postgres::{Client, NoTls};
 use tokio_rustls::rustls::crypto::ring::kx_group;
 use tokio_rustls::rustls::{HandshakeKind, NamedGroup};
@@ -140,7 +140,9 @@ async fn a_subscription_continues_if_its_privilege_is_granted_again_before_the_n
 async fn psql_verifies_the_certificate_and_proves_the_superuser_password() {
     let directory = tempfile::tempdir().unwrap();
     let format_path = |name: &str| directory.path().join(name).display().to_string();
-    assert!(Command::new(BINARY).args(["certificates", &format_path("")]).output().unwrap().status.success());
+    assert!(
+        Command::new(get_binary_path()).args(["certificates", &format_path("")]).output().unwrap().status.success()
+    );
     std::fs::write(format_path("password"), "secret\n").unwrap();
     let cluster = TestCluster::start(&[
         "--coordinators=1",
@@ -161,7 +163,9 @@ async fn psql_verifies_the_certificate_and_proves_the_superuser_password() {
 #[tokio::test]
 async fn tls_handshake_accepts_the_x25519_share_of_a_client_that_also_supports_p384() {
     let directory = tempfile::tempdir().unwrap();
-    assert!(Command::new(BINARY).arg("certificates").arg(directory.path()).output().unwrap().status.success());
+    assert!(
+        Command::new(get_binary_path()).arg("certificates").arg(directory.path()).output().unwrap().status.success()
+    );
     let [root_path, certificate_path, key_path] =
         ["ca.crt", "server.crt", "server.key"].map(|name| directory.path().join(name));
     let acceptor = tidemark_frontend::load_acceptor(&certificate_path, &key_path).unwrap();

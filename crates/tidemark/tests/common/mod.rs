@@ -12,7 +12,12 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 /// Generous, because it only bounds a failing test.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
-pub const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
+
+/// Returns the path of the server under test. `TIDEMARK_TEST_BINARY` selects another build, such as a release on
+/// which a regression test must fail.
+pub fn get_binary_path() -> PathBuf {
+    std::env::var_os("TIDEMARK_TEST_BINARY").unwrap_or_else(|| env!("CARGO_BIN_EXE_tidemark").into()).into()
+}
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Node {
@@ -105,7 +110,7 @@ impl TestCluster {
 
     /// Runs a subcommand such as `status` against this cluster.
     pub fn run_tool(&self, arguments: &[&str]) -> Output {
-        Command::new(BINARY).args(arguments).arg("--data-dir").arg(self.get_directory()).output().unwrap()
+        Command::new(get_binary_path()).args(arguments).arg("--data-dir").arg(self.get_directory()).output().unwrap()
     }
 
     /// Kills the supervisor and every node with SIGKILL, and runs `tidemark up` again.
@@ -138,7 +143,7 @@ impl Drop for TestCluster {
 }
 
 fn spawn_supervisor(directory: &Path, flags: &[String]) -> Child {
-    let mut command = Command::new(BINARY);
+    let mut command = Command::new(get_binary_path());
     command.args(["up", "--port=0", "--data-dir"]).arg(directory).args(flags).stdout(Stdio::null()).spawn().unwrap()
 }
 

@@ -6,7 +6,7 @@ use std::process::Output;
 
 use tokio_postgres::{Client, NoTls};
 
-use crate::common::{BINARY, TestCluster, query_error, query_rows, wait_until_rows};
+use crate::common::{TestCluster, get_binary_path, query_error, query_rows, wait_until_rows};
 use crate::{SMALL_CLUSTER, expect_failure, expect_success};
 
 const SCHEMA: &[&str] = &[
@@ -55,7 +55,7 @@ async fn read_timestamp(client: &Client) -> u64 {
 }
 
 async fn run_on_backup(cluster: &TestCluster, arguments: &[&str], directory: &Path) -> Output {
-    let mut command = tokio::process::Command::new(BINARY);
+    let mut command = tokio::process::Command::new(get_binary_path());
     command.args(arguments).arg(directory).arg("--data-dir").arg(cluster.get_directory()).output().await.unwrap()
 }
 

@@ -12,7 +12,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::common::http::HttpClient;
-use crate::common::{BINARY, TIMEOUT};
+use crate::common::{TIMEOUT, get_binary_path};
 use crate::{expect_success, wait_until};
 
 pub const PASSWORD: &str = "correct: horse";
@@ -87,7 +87,7 @@ impl SecureDeployment {
     }
 
     pub fn build_command(&self) -> Command {
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(get_binary_path());
         command.current_dir(self.directory.path()).kill_on_drop(true);
         command
     }

@@ -5,7 +5,7 @@ use std::process::Command;
 use tidemark_checker::workload::Frontends;
 
 use crate::common::http::HttpClient;
-use crate::common::{BINARY, TIMEOUT, TestCluster, query_rows};
+use crate::common::{TIMEOUT, TestCluster, get_binary_path, query_rows};
 use crate::deployment::{PASSWORD, SecureDeployment};
 use crate::{SMALL_CLUSTER, expect_failure, expect_success};
 
@@ -13,7 +13,8 @@ use crate::{SMALL_CLUSTER, expect_failure, expect_success};
 fn an_http_port_off_loopback_requires_certificates() {
     let directory = tempfile::tempdir().unwrap();
     let arguments = ["node", "--role=ingest", "--name=a", "--http-listen=0.0.0.0:0", "--coordinators=127.0.0.1:1"];
-    let output = Command::new(BINARY).args(arguments).arg("--data-dir").arg(directory.path()).output().unwrap();
+    let output =
+        Command::new(get_binary_path()).args(arguments).arg("--data-dir").arg(directory.path()).output().unwrap();
     expect_failure(output, "--http-listen 0.0.0.0:0 is off loopback and requires --certificates-dir");
 }
 
@@ -62,7 +63,7 @@ async fn every_port_of_a_secured_deployment_requires_its_credentials() {
 #[tokio::test]
 async fn a_local_cluster_uses_certificates() {
     let directory = tempfile::tempdir().unwrap();
-    expect_success(Command::new(BINARY).arg("certificates").arg(directory.path()).output().unwrap());
+    expect_success(Command::new(get_binary_path()).arg("certificates").arg(directory.path()).output().unwrap());
     let flag = format!("--certificates-dir={}", directory.path().display());
     let cluster = TestCluster::start(&[&SMALL_CLUSTER[..], &[&flag]].concat());
     let addresses = [cluster.get_node("frontend-0").sql_address.unwrap()];

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use tokio::process::Command;
 
 use crate::common::http::HttpClient;
-use crate::common::{BINARY, TIMEOUT, TestCluster, query_rows};
+use crate::common::{TIMEOUT, TestCluster, get_binary_path, query_rows};
 use crate::{SMALL_CLUSTER, wait_until};
 
 #[tokio::test]
@@ -33,7 +33,7 @@ async fn a_signal_during_start_up_stops_every_node() {
     for signal in [libc::SIGINT, libc::SIGTERM] {
         let directory = tempfile::tempdir().unwrap();
         // The default log never gets its three replicas, so the start cannot finish.
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(get_binary_path());
         command.args(["up", "--port=0", "--set=coordinator.log-replicas=3"]).args(SMALL_CLUSTER);
         command.arg("--data-dir").arg(directory.path()).stdout(Stdio::null()).kill_on_drop(true);
         let mut supervisor = command.spawn().unwrap();
