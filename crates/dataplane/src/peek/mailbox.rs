@@ -27,6 +27,7 @@ pub(super) enum Delivery {
 struct Contents {
     results: Vec<Option<RowBatch>>,
     missing_count: usize,
+    is_delivered: bool,
     result_bytes: usize,
     memory: MemoryReservation,
     error: Option<SqlError>,
@@ -40,7 +41,16 @@ impl Contents {
     }
 
     fn record_outcome(&mut self, request_id: u64, index: u32, outcome: Outcome) {
-        let Some(result @ None) = self.results.get_mut(index as usize) else { return };
+        let result = match self.results.get_mut(index as usize) {
+            Some(result @ None) => result,
+            // Another replica has answered this peek.
+            Some(Some(_)) => return,
+            None => {
+                let message = format!("a worker answered peek {index} of a call with {} peeks", self.results.len());
+                self.error = Some(SqlError::internal(message));
+                return;
+            }
+        };
         match outcome {
             Outcome::Rows(rows) => {
                 self.result_bytes += rows.get_byte_size();
@@ -55,6 +65,17 @@ impl Contents {
             Outcome::Refused(refusal) => self.events.push(Event::Refused { request_id, index, refusal }),
             Outcome::Running => self.events.push(Event::Running { index }),
         }
+    }
+
+    /// Removes the result of every peek. It fails if one is missing, or if they were taken before.
+    fn take_results(&mut self) -> SqlResult<Vec<RowBatch>> {
+        if self.is_delivered {
+            return Err(SqlError::internal("the results of a peek call were requested twice"));
+        }
+        self.is_delivered = true;
+        self.memory = MemoryReservation::default();
+        let results: Option<Vec<RowBatch>> = std::mem::take(&mut self.results).into_iter().collect();
+        results.ok_or_else(|| SqlError::internal("a peek call finished without the result of one of its peeks"))
     }
 }
 
@@ -85,11 +106,7 @@ impl Mailbox {
         Poll::Ready(if let Some(error) = &contents.error {
             Delivery::Finished(Err(error.clone()))
         } else if contents.missing_count == 0 {
-            contents.memory = MemoryReservation::default();
-            Delivery::Finished(Ok(std::mem::take(&mut contents.results)
-                .into_iter()
-                .map(Option::unwrap_or_default)
-                .collect()))
+            Delivery::Finished(contents.take_results())
         } else if !contents.events.is_empty() {
             Delivery::Events(std::mem::take(&mut contents.events))
         } else {
@@ -128,5 +145,43 @@ impl Route for PeekRoute {
 
     fn report_disconnect(self, request_id: u64) {
         self.mailbox.update(|contents| contents.events.push(Event::Disconnected { request_id }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_repr::SqlState;
+
+    use super::*;
+
+    fn answer_peek(mailbox: &Mailbox, index: u32) {
+        mailbox.update(|contents| contents.record_outcome(0, index, Outcome::Rows(RowBatch::default())));
+    }
+
+    fn poll_result_count(mailbox: &Mailbox) -> Option<Result<usize, SqlState>> {
+        match mailbox.poll_delivery(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(Delivery::Finished(result)) => {
+                Some(result.map(|batches| batches.len()).map_err(|error| error.state))
+            }
+            _ => None,
+        }
+    }
+
+    #[test]
+    fn delivers_once_after_every_peek_has_a_result() {
+        let mailbox = Mailbox::new(2);
+        answer_peek(&mailbox, 0);
+        answer_peek(&mailbox, 0);
+        assert_eq!(poll_result_count(&mailbox), None);
+        answer_peek(&mailbox, 1);
+        assert_eq!(poll_result_count(&mailbox), Some(Ok(2)));
+        assert_eq!(poll_result_count(&mailbox), Some(Err(SqlState::INTERNAL_ERROR)));
+    }
+
+    #[test]
+    fn an_answer_to_an_unknown_peek_fails_the_call() {
+        let mailbox = Mailbox::new(1);
+        answer_peek(&mailbox, 1);
+        assert_eq!(poll_result_count(&mailbox), Some(Err(SqlState::INTERNAL_ERROR)));
     }
 }

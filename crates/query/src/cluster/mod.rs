@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tidemark_dataplane::{PartitionCache, Peek, PeekCall, PeekClient};
-use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp};
 use tidemark_rpc::control::Metadata;
 use tidemark_rpc::{ControlClient, Cut};
 use tidemark_sql::Catalog;
@@ -189,7 +189,7 @@ impl ClusterSource {
         let mut call = self.send_peeks(context, vec![keyed.peek.clone()]);
         let recomputation = async { self.state.recomputer.answer_peek(program.as_ref()?, &keyed, context, self).await };
         let result = tokio::select! {
-            batches = call.wait() => batches.map(|mut batches| batches.pop().unwrap_or_default()),
+            batches = call.wait() => batches.and_then(|mut batches| require_result(batches.pop())),
             Some(batch) = recomputation => Ok(batch),
         };
         call.is_finished = true;
@@ -244,8 +244,13 @@ impl ReadSource for ClusterSource {
             let rebuild_misses = || Some(select_misses(rebuild_peeks()?, &cached));
             fetched = self.peek_workers(context, select_misses(peeks, &cached), &rebuild_misses).await?.into_iter();
         }
-        Ok(cached.into_iter().filter_map(|answer| answer.or_else(|| fetched.next())).collect())
+        cached.into_iter().map(|answer| require_result(answer.or_else(|| fetched.next()))).collect()
     }
+}
+
+/// Every peek of a finished call has a result. A missing one must not be read as zero rows.
+fn require_result(batch: Option<RowBatch>) -> SqlResult<RowBatch> {
+    batch.ok_or_else(|| SqlError::internal("the peek client returned fewer results than it received peeks"))
 }
 
 /// Returns the `peeks` that have no answer in `cached`.
