@@ -24,14 +24,36 @@ impl<'a> DateOrder<'a> {
         Self { is_day_first, first_ambiguity: None }
     }
 
-    /// Returns the `text` of `column` with the month before the day.
+    /// Returns the `text` of `column` with the month before the day, in each element if it is an array.
     pub fn normalize<'b>(&mut self, text: &'b str, column: &'a Column, line_number: u64) -> SqlResult<Cow<'b, str>> {
-        let is_date = matches!(column.scalar_type, ScalarType::Date | ScalarType::Timestamp | ScalarType::TimestampTz);
-        let Some((first, second, rest)) = is_date.then(|| split_date(text)).flatten() else {
+        let value_type = column.scalar_type.get_element_type().unwrap_or(column.scalar_type);
+        let is_date = matches!(value_type, ScalarType::Date | ScalarType::Timestamp | ScalarType::TimestampTz);
+        if !is_date || starts_with_year(text) {
             return Ok(text.into());
-        };
+        }
+        let (mut normalized, mut copied_length) = (Cow::Borrowed(""), 0);
+        // A weekday or a time of day may precede a date.
+        let starts = text.match_indices([' ', '\t', ',', '{', '"']).map(|(index, _)| index + 1);
+        for start in std::iter::once(0).chain(starts) {
+            let Some((first, second, rest)) = split_date(text, start) else { continue };
+            if self.is_day_first == Some(true) && start >= copied_length {
+                normalized += Cow::Owned(format!("{}{second}/{first}/", &text[copied_length..start]));
+                copied_length = text.len() - rest.len();
+            }
+            self.observe_date((first, second), text, column, line_number)?;
+        }
+        Ok(normalized + &text[copied_length..])
+    }
+
+    /// Records what the two leading numbers of a date in `text` show about an order that is not known yet.
+    fn observe_date(
+        &mut self,
+        (first, second): (u8, u8),
+        text: &str,
+        column: &'a Column,
+        line_number: u64,
+    ) -> SqlResult<()> {
         match self.is_day_first {
-            Some(true) => return Ok(format!("{second}/{first}/{rest}").into()),
             None if first > MONTH_COUNT => {
                 return Err(build_order_error(format!("date \"{text}\" does not start with a month")));
             }
@@ -41,7 +63,7 @@ impl<'a> DateOrder<'a> {
             }
             _ => {}
         }
-        Ok(text.into())
+        Ok(())
     }
 
     /// After the last date, returns the line, the column and the error of one whose order is unknown.
@@ -51,16 +73,26 @@ impl<'a> DateOrder<'a> {
     }
 }
 
-/// Splits off two leading numbers of one or two digits.
-fn split_date(text: &str) -> Option<(u8, u8, &str)> {
-    let (first, rest) = split_number(text.trim_ascii_start())?;
-    let (second, rest) = split_number(rest)?;
-    Some((first, second, rest))
+/// Recognizes the ISO form, which most input has.
+fn starts_with_year(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', b'-', ..])
+}
+
+/// Splits off two numbers of one or two digits at the byte index `start`.
+fn split_date(text: &str, start: usize) -> Option<(u8, u8, &str)> {
+    let (first, rest) = split_number(&text[start..])?;
+    let is_value_start = || {
+        let prefix = text[..start].trim_ascii_end();
+        prefix.is_empty() || text.starts_with('{') && prefix.ends_with([',', '{', '"'])
+    };
+    // Elsewhere, as in "March 9 24 10:00", numbers between spaces are not a day and a month.
+    let separators: &[char] = if rest.starts_with(' ') && is_value_start() { &[' '] } else { &SEPARATORS };
+    let (second, rest) = split_number(rest.strip_prefix(separators)?)?;
+    Some((first, second, rest.strip_prefix(separators)?))
 }
 
 fn split_number(text: &str) -> Option<(u8, &str)> {
     let (digits, rest) = text.split_at(text.bytes().take(2).take_while(u8::is_ascii_digit).count());
-    let rest = rest.strip_prefix(SEPARATORS)?;
     Some((digits.parse().ok()?, rest))
 }
 

@@ -134,12 +134,15 @@ impl<'a> Decoder<'a> {
     }
 
     /// Decodes the records of `reader` that start before the byte position `end`.
-    fn decode_records(&mut self, reader: &mut RecordReader<'_>, end: usize, mut expects_header: bool) -> SqlResult<()> {
+    fn decode_records(&mut self, reader: &mut RecordReader<'_>, end: usize, has_header: bool) -> SqlResult<()> {
+        let mut expects_header = has_header;
         let options = self.input.options;
         let mut fields = Vec::new();
         let leading_count = self.count_leading_fields();
         while reader.get_position() < end {
             self.line_number = reader.get_line_number();
+            // A blank line cannot be a record of several fields.
+            let is_skipped = leading_count + self.input.columns.len() > 1 && reader.is_at_blank_line();
             let has_record = reader.read_record(&mut fields).inspect_err(|_| {
                 let index = fields.len().checked_sub(leading_count);
                 self.column = index.and_then(|index| self.input.columns.get(index).copied());
@@ -147,12 +150,12 @@ impl<'a> Decoder<'a> {
             if !has_record {
                 return Ok(());
             }
-            // A blank line cannot be a record of several fields.
-            let is_blank = matches!(&fields[..], [field] if field.text.trim_ascii().is_empty());
-            if is_blank && leading_count + self.input.columns.len() != 1 {
+            if is_skipped {
                 continue;
             }
-            if std::mem::take(&mut expects_header) {
+            let is_header = expects_header && self.is_header(&fields);
+            expects_header = false;
+            if is_header {
                 self.check_header(&fields).map_err(|error| self.add_delimiter_hint(error, &fields))?;
                 continue;
             }
@@ -165,30 +168,32 @@ impl<'a> Decoder<'a> {
         Ok(())
     }
 
-    /// Decodes the characters. A byte order mark selects the encoding and is removed.
     fn decode_characters<'b>(&mut self, bytes: &'b [u8]) -> SqlResult<Cow<'b, str>> {
-        let (text, encoding, has_errors) = resolve_encoding(self.input.options)?.decode(bytes);
-        let invalid_index = match has_errors {
-            true => text.find(char::REPLACEMENT_CHARACTER),
-            false => memchr::memchr(0, text.as_bytes()),
-        };
-        let Some(invalid_index) = invalid_index else {
-            return Ok(text);
-        };
-        self.line_number += text[..invalid_index].matches('\n').count() as u64;
-        let message = format!("invalid byte sequence for encoding \"{}\"", encoding.name());
-        Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
-            .with_hint("Name the file's encoding, for example WITH (ENCODING 'WIN1252')."))
+        resolve_encoding(self.input.options)?.decode_text(bytes).map_err(|error| {
+            self.line_number += error.preceding_line_count;
+            error.cause
+        })
     }
 
-    /// Compares the names, ignoring case and surrounding spaces. Even without `MATCH`, the right names
-    /// in another order are an error, because the values would load into the wrong columns.
+    /// Returns whether `fields`, the first record that is not blank, is the header. PostgreSQL takes even a blank
+    /// first line as the header, so a later line is a row unless it consists of the column names.
+    fn is_header(&self, fields: &[Field<'_>]) -> bool {
+        let (names, expected) = self.list_header_names(fields);
+        self.line_number == 1 || self.input.options.must_match_header || is_permutation(&names, &expected)
+    }
+
+    /// Returns the names in the header `fields` and the expected ones, without case and surrounding spaces.
+    fn list_header_names(&self, fields: &[Field<'_>]) -> (Vec<String>, Vec<String>) {
+        let names = fields.iter().skip(self.count_leading_fields()).map(|field| field.text.trim().to_lowercase());
+        let expected = self.input.columns.iter().map(|column| column.name.trim().to_lowercase());
+        (names.collect(), expected.collect())
+    }
+
+    /// Even without `MATCH`, the right names in another order are an error, because the values would load into the
+    /// wrong columns.
     fn check_header(&self, fields: &[Field<'_>]) -> SqlResult<()> {
-        let names = fields.iter().skip(self.count_leading_fields());
-        let names: Vec<String> = names.map(|field| field.text.trim().to_lowercase()).collect();
-        let expected: Vec<String> = self.input.columns.iter().map(|column| column.name.trim().to_lowercase()).collect();
-        let is_permutation = names.len() == expected.len() && expected.iter().all(|name| names.contains(name));
-        if names == expected || !(is_permutation || self.input.options.must_match_header) {
+        let (names, expected) = self.list_header_names(fields);
+        if names == expected || !(is_permutation(&names, &expected) || self.input.options.must_match_header) {
             return Ok(());
         }
         let error = build_format_error(format!("header has the columns {names:?}, expected {expected:?}"));
@@ -310,6 +315,10 @@ impl<'a> Decoder<'a> {
             None => error,
         }
     }
+}
+
+fn is_permutation(names: &[String], expected: &[String]) -> bool {
+    names.len() == expected.len() && expected.iter().all(|name| names.contains(name))
 }
 
 /// Applies the NULL options to the `field` of the column at `column_index`.

@@ -3,7 +3,7 @@
 use tidemark_repr::{Column, Datum, RowRef, SqlError, SqlResult, TimeZone, write_text};
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
-use super::{BINARY_SIGNATURE, get_wire_format, resolve_encoding};
+use super::{BINARY_SIGNATURE, BYTE_ORDER_MARK, get_wire_format, resolve_encoding};
 use crate::protocol::{Formats, Output, RowEncoding, Signal};
 
 /// The encoder of one `COPY TO STDOUT`.
@@ -27,7 +27,7 @@ impl<'a> CopyEncoder<'a> {
         time_zone: TimeZone,
         output: &mut Output,
     ) -> SqlResult<Self> {
-        if resolve_encoding(options)? != encoding_rs::UTF_8 {
+        if !resolve_encoding(options)?.is_utf8() {
             return Err(SqlError::unsupported("COPY TO with an encoding other than UTF8"));
         }
         let format = get_wire_format(options);
@@ -107,11 +107,14 @@ impl<'a> CopyEncoder<'a> {
 
     fn encode_field(&self, text: &[u8], is_quote_forced: bool, line: &mut Vec<u8>) {
         let CopyOptions { delimiter, quote, escape, .. } = *self.options;
+        // At the start of the output, a bare U+FEFF would be removed when the output is loaded.
+        let starts_with_mark = text.starts_with(BYTE_ORDER_MARK);
         if self.options.format == CopyFormat::Text {
+            line.extend(starts_with_mark.then_some(b'\\'));
             return escape_text(text, delimiter, line);
         }
         let is_special = |byte: &u8| [delimiter, quote, b'\n', b'\r'].contains(byte);
-        let is_marker = text == self.options.null.as_bytes() || text == b"\\.";
+        let is_marker = starts_with_mark || text == self.options.null.as_bytes() || text == b"\\.";
         if !is_quote_forced && !is_marker && !text.iter().any(is_special) {
             return line.extend_from_slice(text);
         }

@@ -1,5 +1,6 @@
 //! The text, CSV and binary formats of `COPY`.
 
+mod charset;
 mod dates;
 mod decode;
 mod encode;
@@ -7,6 +8,7 @@ mod records;
 #[cfg(test)]
 mod tests;
 
+use charset::Charset;
 pub use decode::{CopyInput, decode_rows};
 pub use encode::CopyEncoder;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
@@ -17,6 +19,9 @@ use crate::protocol::Format;
 /// The first bytes of the binary format.
 const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
+/// U+FEFF in UTF-8, which the decoder removes from the start of the input.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// Returns the wire format that a `COPY` announces.
 pub fn get_wire_format(options: &CopyOptions) -> Format {
     match options.format {
@@ -26,15 +31,8 @@ pub fn get_wire_format(options: &CopyOptions) -> Format {
 }
 
 /// Returns the character encoding that the `ENCODING` option names, by default UTF-8.
-pub fn resolve_encoding(options: &CopyOptions) -> SqlResult<&'static encoding_rs::Encoding> {
-    let name = options.encoding.as_deref().unwrap_or("utf8");
-    // PostgreSQL's WIN1252 is the standard label cp1252.
-    let label = match name.to_ascii_lowercase().split_once("win") {
-        Some(("", code_page)) if code_page.parse::<u16>().is_ok() => format!("cp{code_page}"),
-        _ => name.to_owned(),
-    };
-    encoding_rs::Encoding::for_label_no_replacement(label.as_bytes())
-        .ok_or_else(|| SqlError::unsupported(format_args!("COPY encoding \"{name}\"")))
+pub fn resolve_encoding(options: &CopyOptions) -> SqlResult<Charset> {
+    Charset::resolve_name(options.encoding.as_deref().unwrap_or("UTF8"))
 }
 
 fn build_format_error(message: impl Into<String>) -> SqlError {

@@ -52,6 +52,12 @@ impl<'a> RecordReader<'a> {
         self.completed_line_count + 1
     }
 
+    /// Returns whether the next line has only spaces and tabs, none of which is a delimiter.
+    pub fn is_at_blank_line(&self) -> bool {
+        let is_space = |byte: &u8| matches!(byte, b' ' | b'\t') && *byte != self.options.delimiter;
+        matches!(self.input[self.position..].bytes().find(|byte| !is_space(byte)), None | Some(b'\n' | b'\r'))
+    }
+
     /// Replaces `fields` with the next record. Returns `false` at the end of the data.
     /// After an error, `fields` holds the fields before the faulty one.
     pub fn read_record(&mut self, fields: &mut Vec<Field<'a>>) -> SqlResult<bool> {
@@ -79,12 +85,13 @@ impl<'a> RecordReader<'a> {
     fn is_at_end(&self) -> SqlResult<bool> {
         let remaining = &self.input[self.position..];
         match remaining.strip_prefix("\\.") {
-            Some(rest) if rest.trim_ascii().is_empty() => Ok(true),
-            // In CSV the marker is an ordinary value, unless it is the last line.
-            Some(_) if self.options.format == CopyFormat::Text => {
-                Err(build_format_error("data follows the end-of-copy marker \\."))
+            // In CSV the marker is an ordinary value, unless it is the whole last line and that line is terminated.
+            Some(rest) if self.options.format == CopyFormat::Csv => {
+                Ok(rest.starts_with(['\n', '\r']) && rest.trim_ascii().is_empty())
             }
-            _ => Ok(remaining.is_empty()),
+            Some(rest) if rest.trim_ascii().is_empty() => Ok(true),
+            Some(_) => Err(build_format_error("data follows the end-of-copy marker \\.")),
+            None => Ok(remaining.is_empty()),
         }
     }
 
@@ -120,6 +127,10 @@ impl<'a> RecordReader<'a> {
         while self.get_byte(0) == Some(b'\\') {
             let escaped = self.input[self.position + 1..].chars().next();
             let escaped = escaped.ok_or_else(|| build_format_error("input ends with a backslash"))?;
+            if escaped == '.' {
+                return Err(build_format_error("the end-of-copy marker \\. is not alone on its line")
+                    .with_hint("A backslash inside a value must be doubled."));
+            }
             self.completed_line_count += u64::from(escaped == '\n');
             self.position += 1 + escaped.len_utf8();
             has_escape = true;
