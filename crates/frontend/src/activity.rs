@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_rpc::{NodeContext, NodeStatus, Role, RpcPool, Service, serve_requests};
+use tidemark_sql::catalog::RoleIdentity;
 
 /// Each frontend owns a range of this many process identifiers.
 const PROCESS_ID_RANGE: i32 = 1_000_000;
@@ -41,7 +42,7 @@ pub enum SignalAuthority {
     /// The key that the target session gave its client.
     SecretKey(i32),
     /// A role, which may signal its own sessions.
-    Role(String),
+    Role(RoleIdentity),
     /// A superuser.
     Superuser,
 }
@@ -75,7 +76,7 @@ pub struct Activity {
 pub struct SessionDescription {
     pub frontend: String,
     pub process_id: i32,
-    pub user: String,
+    pub user: RoleIdentity,
     pub client_address: SocketAddr,
     pub start_us: i64,
     pub activity: Activity,
@@ -88,7 +89,7 @@ pub struct SessionHandle {
     pub activity: Mutex<Activity>,
     /// Woken after each signal.
     pub waker: AtomicWaker,
-    user: String,
+    user: RoleIdentity,
     client_address: SocketAddr,
     start_us: i64,
     /// The bits of the pending [`Signal`]s.
@@ -188,7 +189,7 @@ impl SessionRegistry {
     /// Adds a session, unless there are already `max_session_count`.
     pub fn register(
         self: &Arc<Self>,
-        user: &str,
+        user: &RoleIdentity,
         client_address: SocketAddr,
         max_session_count: usize,
     ) -> Option<Registration> {
@@ -204,7 +205,7 @@ impl SessionRegistry {
             secret_key: rand::random(),
             activity: Mutex::default(),
             waker: AtomicWaker::new(),
-            user: user.to_owned(),
+            user: user.clone(),
             client_address,
             start_us: crate::read_clock_us(),
             signals: AtomicU8::new(if table.is_closed { Signal::Terminate as u8 } else { 0 }),

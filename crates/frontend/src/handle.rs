@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_repr::{Row, SqlResult};
+use tidemark_sql::catalog::RoleIdentity;
 use tokio::task::AbortHandle;
 
 use crate::activity::Signal;
@@ -27,15 +28,16 @@ impl FrontendHandle {
         self.frontend.security.find_verifier(&metadata.catalog, user).is_some()
     }
 
-    /// Returns whether `user` may log in and has `password`. Hashing takes about a millisecond of CPU time.
-    pub fn verify_password(&self, user: &str, password: &str) -> bool {
+    /// Returns the role `user` if it may log in and has `password`. Hashing takes about a millisecond of CPU time.
+    pub fn verify_password(&self, user: &str, password: &str) -> Option<RoleIdentity> {
         let catalog = &self.frontend.node.control.get_metadata().catalog;
-        self.frontend.security.find_verifier(catalog, user).is_some_and(|verifier| verifier.accepts_password(password))
-            && catalog.get_role(user).is_some_and(|role| role.can_login)
+        let verifier = self.frontend.security.find_verifier(catalog, user)?;
+        let is_accepted = verifier.accepts_password(password) && catalog.get_role(user)?.can_login;
+        catalog.identify_role(user).filter(|_| is_accepted)
     }
 
     /// Returns the rows that `user` sees in `tidemark.*` or `pg_catalog.pg_stat_activity`, by qualified `name`.
-    pub async fn read_system_relation(&self, name: &str, user: &str) -> SqlResult<Vec<Row>> {
+    pub async fn read_system_relation(&self, name: &str, user: &RoleIdentity) -> SqlResult<Vec<Row>> {
         let metadata = self.frontend.node.control.get_metadata();
         build_runtime_rows(&self.frontend, name, &metadata.catalog, user, &[]).await
     }

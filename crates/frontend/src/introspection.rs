@@ -10,7 +10,7 @@ use tidemark_dataplane::PartitionStatus;
 use tidemark_repr::{CollectionId, Column, Datum, NodeId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_rpc::control::ClusterDescription;
 use tidemark_rpc::{ControlClient, Metadata};
-use tidemark_sql::catalog::{DATABASE_NAME, DEFAULT_SCHEMA};
+use tidemark_sql::catalog::{DATABASE_NAME, DEFAULT_SCHEMA, RoleIdentity};
 use tidemark_sql::{Catalog, Item};
 use tidemark_timeline::InputFrontier;
 
@@ -48,7 +48,7 @@ pub async fn build_runtime_rows(
     frontend: &Frontend,
     name: &str,
     catalog: &Catalog,
-    user: &str,
+    user: &RoleIdentity,
     settings: &[(&Definition, Cow<'_, str>)],
 ) -> SqlResult<Vec<Row>> {
     let columns = tidemark_sql::get_system_columns(name).unwrap_or_default();
@@ -66,7 +66,7 @@ pub async fn build_runtime_rows(
         "tidemark.holds" => builder.push_holds().await?,
         "pg_catalog.pg_stat_activity" => {
             for session in frontend.sessions.list_sessions().await {
-                builder.push_session(&session, session.user == user || catalog.is_superuser(user));
+                builder.push_session(&session, user);
             }
         }
         "pg_catalog.pg_settings" => {
@@ -189,7 +189,7 @@ impl RelationBuilder<'_> {
         let mut session_holds = std::collections::HashSet::new();
         for session in &sessions {
             if let Some(timestamp) = session.activity.held_timestamp {
-                let owner = format!("session {} of {} on {}", session.process_id, session.user, session.frontend);
+                let owner = format!("session {} of {} on {}", session.process_id, session.user.name, session.frontend);
                 self.push_hold(&owner, "snapshot", None, timestamp, Some(session.process_id));
                 session_holds.insert((session.frontend.as_str(), timestamp));
             }
@@ -221,7 +221,12 @@ impl RelationBuilder<'_> {
         ]);
     }
 
-    fn push_session(&mut self, session: &SessionDescription, is_query_visible: bool) {
+    /// Appends `session` as `user` may see it. Sessions are current, so the roles are those of the latest catalog.
+    fn push_session(&mut self, session: &SessionDescription, user: &RoleIdentity) {
+        let catalog = &self.metadata.catalog;
+        let role_name = catalog.contains_role(&session.user).then_some(session.user.name.as_str());
+        let is_member = role_name.is_some_and(|name| catalog.has_ownership(&user.name, name));
+        let is_visible = catalog.contains_role(user) && (is_member || catalog.is_superuser(&user.name));
         let activity = &session.activity;
         let state = match activity.state {
             SessionState::Idle => "idle",
@@ -229,25 +234,31 @@ impl RelationBuilder<'_> {
             SessionState::IdleInTransaction => "idle in transaction",
             SessionState::IdleInFailedTransaction => "idle in transaction (aborted)",
         };
-        let query =
-            if is_query_visible { activity.query.as_deref().unwrap_or_default() } else { "<insufficient privilege>" };
-        self.push_row(&[
+        let public_values = [
             ("datname", Datum::Text(DATABASE_NAME)),
             ("pid", Datum::Int(session.process_id.into())),
-            ("usesysid", convert_integer(self.catalog.get_role(&session.user).map(|role| role.oid.into()))),
-            ("usename", Datum::Text(&session.user)),
+            ("usesysid", Datum::Int(session.user.oid.into())),
+            ("usename", convert_text(role_name)),
             ("application_name", Datum::Text(&activity.application_name)),
-            ("client_addr", Datum::Text(&session.client_address.ip().to_string())),
+        ];
+        if !is_visible {
+            return self
+                .push_row(&[&public_values[..], &[("query", Datum::Text("<insufficient privilege>"))]].concat());
+        }
+        let client_address = session.client_address.ip().to_string();
+        let private_values = [
+            ("client_addr", Datum::Text(&client_address)),
             ("client_port", Datum::Int(session.client_address.port().into())),
             ("backend_start", Datum::TimestampTz(session.start_us)),
             ("xact_start", activity.transaction_start_us.map_or(Datum::Null, Datum::TimestampTz)),
             ("query_start", activity.query_start_us.map_or(Datum::Null, Datum::TimestampTz)),
             ("state_change", Datum::TimestampTz(activity.state_change_us)),
             ("state", Datum::Text(state)),
-            ("query", Datum::Text(query)),
+            ("query", Datum::Text(activity.query.as_deref().unwrap_or_default())),
             ("backend_type", Datum::Text("client backend")),
             ("node", Datum::Text(&session.frontend)),
-        ]);
+        ];
+        self.push_row(&[&public_values[..], &private_values].concat());
     }
 }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tidemark_expr::ScalarExpr;
 use tidemark_query::{PreparedMutation, PreparedQuery};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult};
+use tidemark_sql::catalog::RequiredPrivileges;
 use tidemark_sql::plan::{
     CopyFromPlan, CopyOptions, DdlPlan, Effect, ExplainPlan, SelectPlan, SessionCommand, SubscribePlan,
 };
@@ -136,6 +137,8 @@ pub struct Compiled {
     pub columns: Option<Arc<[Column]>>,
     /// The catalog items that the statement names.
     pub dependencies: BTreeSet<CollectionId>,
+    /// The privileges that the statement needs on them.
+    pub privileges: RequiredPrivileges,
     /// The text for `pg_stat_activity`.
     pub activity_text: Arc<str>,
     /// The catalog for which the plan was last found valid. It is compared by address, because uncommitted DDL creates
@@ -153,6 +156,7 @@ impl Compiled {
             parameter_types: Vec::new(),
             columns: None,
             dependencies: BTreeSet::new(),
+            privileges: RequiredPrivileges::new(),
             activity_text: Arc::default(),
             catalog: ArcSwapWeak::new(Weak::new()),
             footprint: None,
@@ -286,6 +290,7 @@ impl Compiler<'_> {
             parameter_types: bound.parameter_types,
             columns: bound.columns.map(Arc::from),
             dependencies: bound.dependencies,
+            privileges: bound.privileges,
             activity_text: activity_text.into(),
             catalog: ArcSwapWeak::new(Arc::downgrade(self.catalog)),
             footprint: bound.footprint,

@@ -7,13 +7,13 @@ use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, TimeZone};
 
 use crate::Statement;
-use crate::catalog::{CatalogOp, DEFAULT_ROLE, DEFAULT_SCHEMA, Item};
+use crate::catalog::{CatalogOp, DEFAULT_SCHEMA, Item, RequiredPrivileges, RoleIdentity};
 
 /// The session state that binding depends on. A cached plan is valid for one context only.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct BindContext {
     /// The role whose privileges the binder checks.
-    pub user: String,
+    pub user: RoleIdentity,
     /// The schemas searched for unqualified names. `$user` stands for the schema named like the role.
     pub search_path: Vec<String>,
     /// The cluster of a materialized view without `IN CLUSTER`. `None` selects the oldest cluster.
@@ -25,14 +25,14 @@ pub struct BindContext {
 impl BindContext {
     /// Returns the names of the search path, whether or not their schemas exist.
     pub(crate) fn list_schema_names(&self) -> impl Iterator<Item = &str> {
-        self.search_path.iter().map(|name| if name == "$user" { &self.user } else { name }.as_str())
+        self.search_path.iter().map(|name| if name == "$user" { &self.user.name } else { name }.as_str())
     }
 }
 
 impl Default for BindContext {
     fn default() -> Self {
         Self {
-            user: DEFAULT_ROLE.to_owned(),
+            user: RoleIdentity::new_superuser(),
             search_path: vec![DEFAULT_SCHEMA.to_owned()],
             cluster: None,
             time_zone: TimeZone::UTC,
@@ -52,6 +52,8 @@ pub struct BoundStatement {
     pub columns: Option<Vec<Column>>,
     /// The items that the statement names directly.
     pub dependencies: BTreeSet<CollectionId>,
+    /// The privileges on relations that the binder checked.
+    pub privileges: RequiredPrivileges,
     /// The part of the catalog that the plan depends on, or `None` if that may be all of it.
     pub footprint: Option<crate::Footprint>,
 }

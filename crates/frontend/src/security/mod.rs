@@ -5,6 +5,7 @@
 //! loopback listener that has no superuser password. A listener off loopback requires TLS.
 
 pub mod access;
+pub mod redaction;
 pub mod scram;
 pub mod tls;
 

@@ -54,7 +54,7 @@ impl Context for SessionContext<'_> {
             ContextValue::MzNow => Datum::Int(self.timestamp as i64),
             ContextValue::Now => Datum::TimestampTz(self.transaction_start_us),
             ContextValue::StatementTimestamp => Datum::TimestampTz(self.statement_start_us),
-            ContextValue::CurrentUser => Datum::Text(&self.settings.bind_context.user),
+            ContextValue::CurrentUser => Datum::Text(&self.settings.bind_context.user.name),
             ContextValue::BackendPid => Datum::Int(self.process_id.into()),
             ContextValue::Setting { name, missing_ok } => match self.get_setting(name) {
                 Ok(text) => return Ok(Row::pack([Datum::Text(&text)])),

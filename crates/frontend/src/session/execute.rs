@@ -38,6 +38,9 @@ impl Session {
         let compiled = &portal.prepared.compiled;
         let command = compiled.as_session_command();
         self.check_transaction_usable(command)?;
+        if command.is_none() && matches!(portal.state, PortalState::Unstarted) && self.is_snapshot_catalog_outdated() {
+            Box::pin(self.wait_and_fail_if_revoked(&portal.prepared)).await?;
+        }
         if let (PortalState::Unstarted, Action::Select(select)) = (&portal.state, &compiled.action)
             && row_limit == usize::MAX
             && select.is_deferrable()
@@ -69,6 +72,9 @@ impl Session {
     async fn start_statement(&mut self, portal: &mut Portal, position: Position) -> SqlResult<Option<RowSource>> {
         if let Action::Execute { name, arguments } = &portal.prepared.compiled.action {
             (portal.prepared, portal.parameters) = self.bind_arguments(name, arguments, &portal.parameters)?;
+            if self.is_snapshot_catalog_outdated() {
+                self.wait_and_fail_if_revoked(&portal.prepared).await?;
+            }
         }
         let (prepared, parameters) = (portal.prepared.as_ref(), &portal.parameters);
         if !matches!(&prepared.compiled.action, Action::Select(select) if select.is_deferrable()) {

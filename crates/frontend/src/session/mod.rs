@@ -12,6 +12,7 @@ mod parked_reads;
 mod pipeline;
 mod portal;
 mod prepare;
+mod privileges;
 mod query;
 mod simple;
 mod snapshot;

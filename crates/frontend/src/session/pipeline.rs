@@ -81,7 +81,7 @@ impl Session {
         let later_output = self.connection.output.split_off(base_offset);
         let scope = if is_final { ReadScope::FinalStatements } else { ReadScope::Transaction };
         let mut retries = self.count_snapshot_retries();
-        let (results, failure) = loop {
+        let (results, failure, catalog) = loop {
             let plans = reads.iter().map(|read| read.prepared.compiled.as_ref());
             let snapshot = self.select_read_snapshot(plans, is_final).await?;
             let failure = self.recompile_reads(reads, &snapshot.catalog);
@@ -90,7 +90,7 @@ impl Session {
                 valid_reads.iter().map(|read| QueryRequest { compiled: read.get_plan(), parameters: &read.parameters });
             let results = self.run_queries(requests, &snapshot, &[], scope).await;
             if !self.discard_lost_snapshot(&mut retries, results.iter().find_map(|result| result.as_ref().err())) {
-                break (results, failure);
+                break (results, failure, snapshot.catalog);
             }
         };
         self.frontend.read_seconds.record(start.elapsed());
@@ -101,7 +101,8 @@ impl Session {
             let end = read.output_offset - base_offset;
             self.connection.output.write_encoded(&later_output[copied_size..end]);
             copied_size = end;
-            self.send_result(read, result?).await?;
+            let rows = result.map_err(|error| self.redact_error(error, read.get_plan(), &catalog))?;
+            self.send_result(read, rows).await?;
         }
         let end = failure.as_ref().map_or(later_output.len(), |(index, _)| reads[*index].output_offset - base_offset);
         self.connection.output.write_encoded(&later_output[copied_size..end]);

@@ -136,10 +136,11 @@ impl Session {
         let results = self
             .run_queries(std::iter::once(QueryRequest { compiled, parameters }), &snapshot, &system_rows, scope)
             .await;
-        let mut rows = results.into_iter().next().unwrap_or(Ok(Vec::new()))?;
+        let result = results.into_iter().next().ok_or_else(|| SqlError::internal("a query has no result"))?;
+        let mut rows = result.map_err(|error| self.redact_error(error, compiled, &snapshot.catalog))?;
         for (column, effect) in &select.effects {
             for row in &mut rows {
-                *row = self.apply_effect(effect, row, *column, &snapshot.catalog).await?;
+                *row = self.apply_effect(effect, row, *column).await?;
             }
         }
         Ok(rows)
@@ -186,8 +187,8 @@ impl Session {
         };
         move_task(&self.frontend.background_runtime.handle).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
-        let (user, dependencies) = (&self.settings.bind_context.user, &compiled.get_row_source().dependencies);
-        let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, dependencies);
+        let (user, privileges) = (&self.settings.bind_context.user, &compiled.get_row_source().privileges);
+        let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, privileges);
         let request = SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, parameters, context };
         Subscription::start(&self.frontend, request).map(Box::new)
     }
@@ -196,7 +197,7 @@ impl Session {
     pub(super) async fn load_system_rows(&mut self, query: &PreparedQuery, catalog: &Catalog) -> SqlResult<SystemRows> {
         let mut system_rows = Vec::new();
         for name in query.get_system_relations() {
-            let rows = match tidemark_sql::build_system_rows(catalog, name) {
+            let rows = match tidemark_sql::build_system_rows(catalog, name, &self.settings.bind_context.user.name) {
                 Some(rows) => rows,
                 None => {
                     let context = borrow_context!(self, 0);
@@ -214,7 +215,7 @@ impl Session {
     }
 
     /// Calls the function whose arguments are in `column`, and returns `row` with its result instead.
-    async fn apply_effect(&mut self, effect: &Effect, row: &Row, column: usize, catalog: &Catalog) -> SqlResult<Row> {
+    async fn apply_effect(&mut self, effect: &Effect, row: &Row, column: usize) -> SqlResult<Row> {
         let mut datums = row.unpack();
         let arguments = datums[column].as_array().map(RowRef::unpack).unwrap_or_default();
         let signal = match (effect, &arguments[..]) {
@@ -231,8 +232,9 @@ impl Session {
         };
         datums[column] = Datum::Null;
         if let Some(&Datum::Int(process_id)) = arguments.first() {
-            let user = &self.settings.bind_context.user;
-            let authority = if catalog.is_superuser(user) {
+            let (user, catalog) =
+                (&self.settings.bind_context.user, &self.frontend.node.control.get_metadata().catalog);
+            let authority = if catalog.contains_role(user) && catalog.is_superuser(&user.name) {
                 SignalAuthority::Superuser
             } else {
                 SignalAuthority::Role(user.clone())

@@ -181,7 +181,8 @@ impl Session {
         Ok(())
     }
 
-    async fn commit_ddl(&mut self, operations: Vec<CatalogOp>) -> SqlResult<()> {
+    async fn commit_ddl(&mut self, mut operations: Vec<CatalogOp>) -> SqlResult<()> {
+        operations.insert(0, CatalogOp::RequireRole(self.settings.bind_context.user.clone()));
         self.connection.check_interruptions()?;
         let outcome = self.connection.wait_for(self.frontend.node.control.execute_ddl(operations)).await;
         self.timeline.record_commit(outcome.map_err(report_unknown_outcome)??);

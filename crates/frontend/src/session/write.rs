@@ -188,7 +188,8 @@ impl Session {
             }
             _ => return Err(SqlError::internal("a write was compiled to another statement")),
         };
-        outcome.map_err(|error| add_wait_cause(error, &report))?
+        let result = outcome.map_err(|error| add_wait_cause(error, &report))?;
+        result.map_err(|error| self.redact_error(error, &compiled, &snapshot.catalog))
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 pub use definitions::{DEFINITIONS, Definition, find_definition, format_boolean, format_isolation, parse_boolean};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::BindContext;
+use tidemark_sql::catalog::RoleIdentity;
 use tidemark_timeline::Isolation;
 
 use crate::protocol::Output;
@@ -44,8 +45,8 @@ pub struct Values {
 
 impl Values {
     /// Returns the defaults for a session of `user`.
-    pub fn new(user: &str, is_superuser: bool) -> Self {
-        let texts = [("session_authorization", user), ("is_superuser", format_boolean(is_superuser))];
+    pub fn new(user: &RoleIdentity, is_superuser: bool) -> Self {
+        let texts = [("session_authorization", user.name.as_str()), ("is_superuser", format_boolean(is_superuser))];
         Self {
             isolation: Isolation::StrictSerializable,
             statement_timeout: None,
@@ -55,7 +56,7 @@ impl Values {
             sends_notices: true,
             sends_warnings: true,
             bind_context: Arc::new(BindContext {
-                user: user.to_owned(),
+                user: user.clone(),
                 search_path: vec!["$user".to_owned(), "public".to_owned()],
                 ..BindContext::default()
             }),
@@ -220,7 +221,7 @@ mod tests {
     use super::*;
 
     fn build_settings(options: &str) -> Settings {
-        let mut values = Values::new("postgres", true);
+        let mut values = Values::new(&RoleIdentity::new_superuser(), true);
         values.apply_options(options).unwrap();
         Settings::new(values)
     }
@@ -255,7 +256,7 @@ mod tests {
 
     #[test]
     fn defaults_equal_their_documented_text() {
-        let defaults = Values::new("postgres", true);
+        let defaults = Values::new(&RoleIdentity::new_superuser(), true);
         for definition in DEFINITIONS {
             let mut values = defaults.clone();
             match definition.apply(&mut values, definition.default) {

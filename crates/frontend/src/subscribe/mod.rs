@@ -150,7 +150,7 @@ impl Subscription {
         }
         while !self.has_events() && !self.is_finished() {
             match &self.failure {
-                Some(error) => return Err(error.clone()),
+                Some(error) => return Err(self.access.redact_error(error.clone())),
                 None => self.failure = self.advance().await.err(),
             }
         }

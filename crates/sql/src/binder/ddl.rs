@@ -96,7 +96,7 @@ impl Binder<'_> {
                 self.check_superuser("create a schema")?;
                 Ok(CatalogOp::CreateSchema {
                     name: name.clone(),
-                    owner: self.context.user.clone(),
+                    owner: self.context.user.name.clone(),
                     if_not_exists: *if_not_exists,
                 }
                 .into())
@@ -139,7 +139,7 @@ impl Binder<'_> {
         }
         Changes::from(CatalogOp::CreateItem {
             name,
-            owner: self.context.user.clone(),
+            owner: self.context.user.name.clone(),
             create_sql: self.statement_text.to_owned(),
             dependencies: self.dependencies.clone(),
             kind: Box::new(kind),

@@ -13,7 +13,7 @@ use tidemark_repr::SqlResult;
 
 use crate::BindContext;
 use crate::ast::ObjectName;
-use crate::catalog::{Catalog, Item, ItemKind, Privilege};
+use crate::catalog::{Catalog, Item, ItemKind, Privilege, RequiredPrivileges};
 use crate::system::{SystemRelation, find_system_relation};
 
 const ITEM_PRIVILEGES: [Privilege; 4] = [Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete];
@@ -31,11 +31,12 @@ pub(super) struct CatalogReader<'a> {
     context: &'a BindContext,
     /// The names that were looked up, or `None` once anything else was read.
     names: RefCell<Option<BTreeSet<ObjectName>>>,
+    privileges: RefCell<RequiredPrivileges>,
 }
 
 impl<'a> CatalogReader<'a> {
     pub(super) fn new(catalog: &'a Catalog, context: &'a BindContext) -> Self {
-        Self { catalog, context, names: RefCell::new(Some(BTreeSet::new())) }
+        Self { catalog, context, names: RefCell::new(Some(BTreeSet::new())), privileges: RefCell::default() }
     }
 
     /// Returns the whole catalog. The statement then has no footprint.
@@ -53,7 +54,18 @@ impl<'a> CatalogReader<'a> {
 
     /// Checks one of [`ITEM_PRIVILEGES`] on an `item` that [`Self::find_relation`] returned.
     pub(super) fn check_item_privilege(&self, item: &Item, privilege: Privilege) -> SqlResult<()> {
-        self.catalog.check_item_privilege(&self.context.user, item, privilege)
+        self.privileges.borrow_mut().insert((item.id, privilege));
+        self.catalog.check_item_privilege(&self.context.user.name, item, privilege)
+    }
+
+    /// Fails if the user has been dropped. Every footprint covers this.
+    pub(super) fn check_user_exists(&self) -> SqlResult<()> {
+        self.catalog.check_role_exists(&self.context.user)
+    }
+
+    /// Returns the privileges that were checked so far.
+    pub(super) fn list_privileges(&self) -> RequiredPrivileges {
+        self.privileges.borrow().clone()
     }
 
     /// Returns the footprint of the lookups so far.
@@ -81,7 +93,8 @@ pub struct Footprint(Arc<[(ObjectName, Resolution)]>);
 impl Footprint {
     /// Returns whether the statement has the same plan in `catalog`. `context` must be the one that it was bound in.
     pub fn is_unchanged(&self, catalog: &Catalog, context: &BindContext) -> bool {
-        self.0.iter().all(|(name, resolution)| *resolution == Resolution::new(catalog, context, name))
+        catalog.contains_role(&context.user)
+            && self.0.iter().all(|(name, resolution)| *resolution == Resolution::new(catalog, context, name))
     }
 }
 
@@ -99,7 +112,7 @@ impl Resolution {
             Some(Relation::System(relation)) => Self::System { oid: relation.oid },
             Some(Relation::Item(item)) => Self::Item {
                 has_privileges: ITEM_PRIVILEGES
-                    .map(|privilege| catalog.check_item_privilege(&context.user, item, privilege).is_ok()),
+                    .map(|privilege| catalog.check_item_privilege(&context.user.name, item, privilege).is_ok()),
                 definitions: list_definitions(catalog, item),
             },
         }

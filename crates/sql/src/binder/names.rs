@@ -76,11 +76,11 @@ impl<'a> Binder<'a> {
     }
 
     fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
-        self.catalog.read_all().check_schema_privilege(&self.context.user, name, privilege)
+        self.catalog.read_all().check_schema_privilege(&self.context.user.name, name, privilege)
     }
 
     pub(super) fn check_item_ownership(&self, item: &Item) -> SqlResult<()> {
-        if !self.catalog.read_all().has_ownership(&self.context.user, &item.owner) {
+        if !self.catalog.read_all().has_ownership(&self.context.user.name, &item.owner) {
             return Err(build_permission_error(format!(
                 "must be owner of {} {}",
                 item.kind.get_type(),
@@ -94,7 +94,7 @@ impl<'a> Binder<'a> {
         if !self
             .catalog
             .read_all()
-            .has_ownership(&self.context.user, &self.catalog.read_all().require_schema(name)?.owner)
+            .has_ownership(&self.context.user.name, &self.catalog.read_all().require_schema(name)?.owner)
         {
             return Err(build_permission_error(format!("must be owner of schema {name}")));
         }
@@ -102,7 +102,7 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn check_superuser(&self, action: &str) -> SqlResult<()> {
-        if !self.catalog.read_all().is_superuser(&self.context.user) {
+        if !self.catalog.read_all().is_superuser(&self.context.user.name) {
             return Err(build_permission_error(format!("must be superuser to {action}")));
         }
         Ok(())

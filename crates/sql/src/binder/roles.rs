@@ -30,7 +30,7 @@ impl Binder<'_> {
 
     pub(super) fn bind_alter_role(&self, name: &str, options: &RoleOptions) -> SqlResult<Changes> {
         let changes_own_password =
-            name == self.context.user && options.can_login.is_none() && options.is_superuser.is_none();
+            name == self.context.user.name && options.can_login.is_none() && options.is_superuser.is_none();
         if !changes_own_password {
             self.check_superuser("alter a role")?;
         }
@@ -40,7 +40,7 @@ impl Binder<'_> {
     pub(super) fn bind_drop_role(&self, name: &str) -> SqlResult<CatalogOp> {
         self.check_superuser("drop a role")?;
         self.catalog.read_all().require_role(name)?;
-        if name == self.context.user {
+        if name == self.context.user.name {
             return Err(SqlError::new(SqlState(*b"55006"), "current user cannot be dropped"));
         }
         Ok(CatalogOp::DropRole { name: name.to_owned() })

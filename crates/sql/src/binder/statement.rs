@@ -75,12 +75,17 @@ fn extract_effects(query: &Query) -> Option<(Query, Vec<(usize, Effect)>)> {
 
 impl Binder<'_> {
     pub(super) fn bind_statement(&mut self, statement: &StatementKind) -> SqlResult<BoundStatement> {
+        // The session of a dropped role must still be able to end its transaction.
+        if !matches!(statement, StatementKind::Session(_)) {
+            self.catalog.check_user_exists()?;
+        }
         let (plan, columns) = self.bind_plan(statement)?;
         let parameter_types = self.parameter_types.iter().copied().map(to_stored_type).collect();
         // Planning these reads items that the statement does not name.
         let footprint =
             if matches!(plan, Plan::Ddl(_) | Plan::Explain(_)) { None } else { self.catalog.build_footprint() };
-        Ok(BoundStatement { plan, parameter_types, columns, dependencies: self.dependencies.clone(), footprint })
+        let (dependencies, privileges) = (self.dependencies.clone(), self.catalog.list_privileges());
+        Ok(BoundStatement { plan, parameter_types, columns, dependencies, privileges, footprint })
     }
 
     fn bind_plan(&mut self, statement: &StatementKind) -> SqlResult<Described> {

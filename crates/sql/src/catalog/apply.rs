@@ -140,6 +140,8 @@ pub enum CatalogOp {
         /// Whether membership is granted rather than revoked.
         is_granted: bool,
     },
+    /// Fails with 42501 if this role has been dropped. It guards the operations of a session, which name its role.
+    RequireRole(RoleIdentity),
 }
 
 /// The object of a privilege.
@@ -166,8 +168,9 @@ pub struct RoleOptions {
 impl Catalog {
     /// Applies all of `operations` at `timestamp`, or none of them if one fails.
     pub fn apply_all(&mut self, operations: &[CatalogOp], timestamp: Timestamp) -> SqlResult<()> {
-        if let [operation] = operations {
-            return self.apply(operation, timestamp);
+        // A guard changes nothing, so one operation behind it is atomic without a copy of the catalog.
+        if let [_] | [CatalogOp::RequireRole(_), _] = operations {
+            return operations.iter().try_for_each(|operation| self.apply(operation, timestamp));
         }
         let mut next = self.clone();
         operations.iter().try_for_each(|operation| next.apply(operation, timestamp))?;
@@ -178,6 +181,7 @@ impl Catalog {
     /// Validates and applies `operation` at `timestamp`. On an error the catalog is unchanged.
     pub fn apply(&mut self, operation: &CatalogOp, timestamp: Timestamp) -> SqlResult<()> {
         match operation {
+            CatalogOp::RequireRole(user) => return self.check_role_exists(user),
             CatalogOp::RequireVersion(version) if *version == self.version => return Ok(()),
             CatalogOp::RequireVersion(_) => {
                 return Err(SqlError::new(

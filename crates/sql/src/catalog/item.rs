@@ -201,6 +201,14 @@ impl Item {
         }
     }
 
+    /// Returns the stored plan if the item is a plain or a materialized view.
+    pub fn get_plan(&self) -> Option<&RelationExpr> {
+        match &self.kind {
+            ItemKind::View(View { plan, .. }) | ItemKind::MaterializedView(MaterializedView { plan, .. }) => Some(plan),
+            _ => None,
+        }
+    }
+
     /// Returns whether the item stores rows: a table or a materialized view.
     pub fn is_collection(&self) -> bool {
         matches!(self.kind, ItemKind::Table(_) | ItemKind::MaterializedView(_))

@@ -7,21 +7,25 @@
 mod apply;
 mod format;
 mod item;
+mod privileges;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{ClusterId, CollectionId, SqlError, SqlResult, SqlState};
+use tidemark_repr::{ClusterId, CollectionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub(crate) use apply::{SYSTEM_SCHEMAS, check_column_count};
 pub use item::*;
+pub use privileges::{RequiredPrivileges, RoleIdentity};
 
 /// The schema of a new catalog.
 pub const DEFAULT_SCHEMA: &str = "public";
 /// The superuser of a new catalog.
 pub const DEFAULT_ROLE: &str = "postgres";
+/// The object identifier of [`DEFAULT_ROLE`].
+pub(crate) const DEFAULT_ROLE_OID: u32 = 10;
 /// The name of the only database.
 pub const DATABASE_NAME: &str = "postgres";
 /// The grantee that stands for every role.
@@ -63,17 +67,18 @@ impl Default for Catalog {
             grants: Grants::from([(PUBLIC_ROLE.to_owned(), BTreeSet::from([Privilege::Usage]))]),
             items: BTreeMap::new(),
         };
-        let roles = [(DEFAULT_ROLE, 10), (READ_ALL_ROLE, 6181), (WRITE_ALL_ROLE, 6182)].map(|(name, oid)| {
-            let is_superuser = name == DEFAULT_ROLE;
-            let role = Role {
-                oid,
-                can_login: is_superuser,
-                is_superuser,
-                password_verifier: None,
-                member_of: BTreeSet::new(),
-            };
-            (name.to_owned(), Arc::new(role))
-        });
+        let roles =
+            [(DEFAULT_ROLE, DEFAULT_ROLE_OID), (READ_ALL_ROLE, 6181), (WRITE_ALL_ROLE, 6182)].map(|(name, oid)| {
+                let is_superuser = name == DEFAULT_ROLE;
+                let role = Role {
+                    oid,
+                    can_login: is_superuser,
+                    is_superuser,
+                    password_verifier: None,
+                    member_of: BTreeSet::new(),
+                };
+                (name.to_owned(), Arc::new(role))
+            });
         Self {
             version: 0,
             next_item_id: 1,
@@ -186,66 +191,5 @@ impl Catalog {
     /// Returns the roles with their names.
     pub fn list_roles(&self) -> impl Iterator<Item = (&str, &Role)> {
         self.roles.iter().map(|(name, role)| (name.as_str(), role.as_ref()))
-    }
-
-    /// Returns whether the role `name` exists and is a superuser.
-    pub fn is_superuser(&self, name: &str) -> bool {
-        self.get_role(name).is_some_and(|role| role.is_superuser)
-    }
-
-    /// Returns `name` and the roles whose privileges it inherits, transitively.
-    pub fn list_inherited_roles<'a>(&'a self, name: &'a str) -> BTreeSet<&'a str> {
-        let mut found = BTreeSet::new();
-        let mut pending = vec![name];
-        while let Some(next) = pending.pop() {
-            if let Some(role) = self.get_role(next)
-                && found.insert(next)
-            {
-                pending.extend(role.member_of.iter().map(String::as_str));
-            }
-        }
-        found
-    }
-
-    /// Returns whether the role `user` may alter and drop what `owner` owns.
-    pub fn has_ownership(&self, user: &str, owner: &str) -> bool {
-        self.is_superuser(user) || self.list_inherited_roles(user).contains(owner)
-    }
-
-    /// Fails with 42501 unless the role `user` has `privilege` on the schema `name`.
-    pub fn check_schema_privilege(&self, user: &str, name: &str, privilege: Privilege) -> SqlResult<()> {
-        let schema = self.require_schema(name)?;
-        if self.has_privilege(user, privilege, &schema.owner, &schema.grants) {
-            return Ok(());
-        }
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {name}")))
-    }
-
-    /// Fails with 42501 unless the role `user` has `privilege` on `item` and may use its schema.
-    pub fn check_item_privilege(&self, user: &str, item: &Item, privilege: Privilege) -> SqlResult<()> {
-        self.check_schema_privilege(user, &item.name.schema, Privilege::Usage)?;
-        if self.has_privilege(user, privilege, &item.owner, &item.grants) {
-            return Ok(());
-        }
-        let message = format!("permission denied for {} {}", item.kind.get_type(), item.name.item);
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
-    }
-
-    /// Returns whether the role `user` has `privilege` on an object with the given `owner` and `grants`.
-    pub fn has_privilege(&self, user: &str, privilege: Privilege, owner: &str, grants: &Grants) -> bool {
-        if self.is_superuser(user) {
-            return true;
-        }
-        let roles = self.list_inherited_roles(user);
-        let is_predefined = match privilege {
-            Privilege::Select => roles.contains(READ_ALL_ROLE),
-            Privilege::Insert | Privilege::Update | Privilege::Delete => roles.contains(WRITE_ALL_ROLE),
-            Privilege::Usage => roles.contains(READ_ALL_ROLE) || roles.contains(WRITE_ALL_ROLE),
-            Privilege::Create => false,
-        };
-        let is_granted = |role: &str| grants.get(role).is_some_and(|privileges| privileges.contains(&privilege));
-        // A dropped role has no entry in `roles` and loses the privileges of `public` too.
-        !roles.is_empty()
-            && (is_predefined || roles.contains(owner) || is_granted(PUBLIC_ROLE) || roles.into_iter().any(is_granted))
     }
 }

@@ -1,11 +1,13 @@
-//! The relations of `information_schema`. As in PostgreSQL, they omit materialized views and indexes.
+//! The relations of `information_schema`. As in PostgreSQL, they omit materialized views, indexes, and the objects
+//! on which the reader has no privilege.
 
 use tidemark_repr::ScalarType;
 
+use super::access_list::{RELATION_LETTERS, SCHEMA_LETTERS};
 use super::objects::format_view_definition;
-use super::relations::{Attribute, Class, list_classes, list_constraints};
+use super::relations::{Attribute, Class, ConstraintEntry, list_classes, list_constraints};
 use super::{Definition, Rows, SCHEMA_OIDS, define_relation, push_row};
-use crate::catalog::{Catalog, DATABASE_NAME, DEFAULT_ROLE, ItemKind};
+use crate::catalog::{Catalog, DATABASE_NAME, DEFAULT_ROLE, Grants, ItemKind, Privilege};
 
 pub(super) const DEFINITIONS: &[Definition] = &[
     define_relation(
@@ -13,9 +15,13 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "catalog_name name, schema_name name, schema_owner name",
         |catalog, rows| {
             let system = SCHEMA_OIDS.into_iter().map(|(name, _)| (name, DEFAULT_ROLE));
-            for (name, owner) in
-                system.chain(catalog.list_schemas().map(|(name, schema)| (name, schema.owner.as_str())))
-            {
+            let user = rows.user;
+            let schemas = catalog.list_schemas().filter(|(_, schema)| {
+                SCHEMA_LETTERS
+                    .iter()
+                    .any(|(privilege, _)| catalog.has_privilege(user, *privilege, &schema.owner, &schema.grants))
+            });
+            for (name, owner) in system.chain(schemas.map(|(name, schema)| (name, schema.owner.as_str()))) {
                 push_row!(rows, { catalog_name: DATABASE_NAME, schema_name: name, schema_owner: owner });
             }
         },
@@ -24,7 +30,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "information_schema.tables",
         "table_catalog name, table_schema name, table_name name, table_type varchar, is_insertable_into varchar",
         |catalog, rows| {
-            for class in list_tables(catalog) {
+            for class in list_tables(catalog, rows.user) {
                 push_row!(rows, {
                     table_catalog: DATABASE_NAME, table_schema: class.schema, table_name: class.name,
                     table_type: if class.kind == "r" { "BASE TABLE" } else { "VIEW" }, is_insertable_into: format_flag(class.kind == "r"),
@@ -37,7 +43,10 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "table_catalog name, table_schema name, table_name name, view_definition varchar",
         |catalog, rows| {
             for item in catalog.list_items().filter(|item| matches!(item.kind, ItemKind::View(_))) {
-                let definition = format_view_definition(item);
+                if list_privileges(catalog, rows.user, &item.owner, &item.grants).is_empty() {
+                    continue;
+                }
+                let definition = format_view_definition(item).filter(|_| catalog.has_ownership(rows.user, &item.owner));
                 push_row!(rows, {
                     table_catalog: DATABASE_NAME, table_schema: &item.name.schema, table_name: &item.name.item,
                     view_definition: definition.as_ref(),
@@ -57,7 +66,8 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, \
          table_name name, constraint_type varchar",
         |catalog, rows| {
-            for constraint in list_constraints(catalog) {
+            // The standard shows a table's constraints only to those who may change the table.
+            for constraint in list_visible_constraints(catalog, rows.user, |privilege| privilege != Privilege::Select) {
                 let table = &constraint.on.name;
                 push_row!(rows, {
                     constraint_catalog: DATABASE_NAME, constraint_schema: &table.schema, constraint_name: constraint.name,
@@ -72,7 +82,8 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, \
          table_name name, column_name name, ordinal_position int4",
         |catalog, rows| {
-            for key in list_constraints(catalog).iter().filter(|constraint| constraint.index_oid.is_some()) {
+            let constraints = list_visible_constraints(catalog, rows.user, |_| true);
+            for key in constraints.iter().filter(|constraint| constraint.index_oid.is_some()) {
                 let table = &key.on.name;
                 for (column, position) in key.columns.iter().zip(1..) {
                     push_row!(rows, {
@@ -90,8 +101,31 @@ fn format_flag(flag: bool) -> &'static str {
     if flag { "YES" } else { "NO" }
 }
 
-fn list_tables(catalog: &Catalog) -> impl Iterator<Item = Class<'_>> {
-    list_classes(catalog).filter(|class| matches!(class.kind, "r" | "v"))
+/// Returns the privileges of the role `user` on a relation with the given `owner` and `grants`.
+fn list_privileges(catalog: &Catalog, user: &str, owner: &str, grants: &Grants) -> Vec<Privilege> {
+    let privileges = RELATION_LETTERS.iter().map(|(privilege, _)| *privilege);
+    privileges.filter(|privilege| catalog.has_privilege(user, *privilege, owner, grants)).collect()
+}
+
+/// Returns the tables and views on which the role `user` has a privilege.
+fn list_tables<'a>(catalog: &'a Catalog, user: &'a str) -> impl Iterator<Item = Class<'a>> {
+    let tables = list_classes(catalog).filter(|class| matches!(class.kind, "r" | "v"));
+    tables.filter(|class| {
+        class.grants.is_none_or(|grants| !list_privileges(catalog, user, class.owner, grants).is_empty())
+    })
+}
+
+/// Returns the constraints of the tables on which the role `user` has a privilege that `is_sufficient`.
+fn list_visible_constraints<'a>(
+    catalog: &'a Catalog,
+    user: &str,
+    is_sufficient: fn(Privilege) -> bool,
+) -> Vec<ConstraintEntry<'a>> {
+    let mut constraints = list_constraints(catalog);
+    constraints.retain(|ConstraintEntry { on, .. }| {
+        list_privileges(catalog, user, &on.owner, &on.grants).into_iter().any(is_sufficient)
+    });
+    constraints
 }
 
 /// Returns `numeric_precision` and `numeric_scale`.
@@ -106,7 +140,7 @@ fn get_precision(scalar_type: ScalarType) -> (Option<i32>, Option<i32>) {
 }
 
 fn build_columns(catalog: &Catalog, rows: &mut Rows<'_>) {
-    for class in list_tables(catalog) {
+    for class in list_tables(catalog, rows.user) {
         for (Attribute { column, default }, position) in class.attributes.iter().zip(1..) {
             let scalar_type = column.scalar_type;
             let (data_type, type_name) = match scalar_type {

@@ -3,6 +3,7 @@
 //! This module defines the columns of all of them, and the rows of those that derive from the [`Catalog`].
 //! The frontend supplies the rows of the relations in [`runtime`].
 
+mod access_list;
 mod information_schema;
 mod objects;
 mod relations;
@@ -27,7 +28,7 @@ const FIRST_SYSTEM_OID: u32 = 1200;
 const FIRST_ITEM_OID: u32 = 16_384;
 const OIDS_PER_ITEM: u32 = 4;
 /// The object identifier of the bootstrap superuser, which owns the system relations.
-const SUPERUSER_OID: u32 = 10;
+const SUPERUSER_OID: u32 = crate::catalog::DEFAULT_ROLE_OID;
 
 type BuildRows = fn(&Catalog, &mut Rows<'_>);
 
@@ -113,16 +114,19 @@ pub fn get_system_columns(name: &str) -> Option<Vec<Column>> {
     Some(find_qualified_relation(name)?.columns.clone())
 }
 
-/// Returns the rows of the system relation with the qualified `name`, or `None` if the frontend supplies them.
-pub fn build_system_rows(catalog: &Catalog, name: &str) -> Option<Vec<Row>> {
+/// Returns the rows of the system relation with the qualified `name` that the role `user` may see, or `None` if the
+/// frontend supplies them.
+pub fn build_system_rows(catalog: &Catalog, name: &str, user: &str) -> Option<Vec<Row>> {
     let relation = find_qualified_relation(name)?;
-    let mut rows = Rows { columns: &relation.columns, rows: Vec::new() };
+    let mut rows = Rows { user, columns: &relation.columns, rows: Vec::new() };
     relation.build_rows?(catalog, &mut rows);
     Some(rows.rows)
 }
 
 /// The rows of one system relation.
 struct Rows<'a> {
+    /// The role that reads the relation.
+    user: &'a str,
     columns: &'a [Column],
     rows: Vec<Row>,
 }

@@ -3,10 +3,11 @@
 use tidemark_expr::quote_identifier;
 use tidemark_repr::{Column, Datum, Row};
 
+use super::access_list::{RELATION_LETTERS, SCHEMA_LETTERS, pack_access_list};
 use super::objects::format_view_definition;
 use super::static_catalog::{BTREE_OID, HEAP_OID, get_collation_oid};
 use super::*;
-use crate::catalog::{Item, ItemKind};
+use crate::catalog::{Grants, Item, ItemKind};
 
 /// `CHECK` constraints and defaults are numbered from here, in the order of the catalog.
 const FIRST_DERIVED_OID: u32 = 1 << 30;
@@ -20,7 +21,10 @@ pub(super) const DEFINITIONS: &[Definition] = &[
                 push_row!(rows, { oid: oid, nspname: name, nspowner: SUPERUSER_OID });
             }
             for (name, schema) in catalog.list_schemas() {
-                push_row!(rows, { oid: schema.oid, nspname: name, nspowner: find_role_oid(catalog, &schema.owner) });
+                let access_list = pack_access_list(&schema.owner, &schema.grants, SCHEMA_LETTERS);
+                push_row!(rows, {
+                    oid: schema.oid, nspname: name, nspowner: find_role_oid(catalog, &schema.owner), nspacl: access_list.as_ref(),
+                });
             }
         },
     ),
@@ -148,6 +152,8 @@ pub(super) struct Class<'a> {
     pub schema: &'a str,
     pub name: &'a str,
     pub owner: &'a str,
+    /// `None` for a system relation, which every role may read, and for an index.
+    pub grants: Option<&'a Grants>,
     /// `relkind`.
     pub kind: &'static str,
     pub attributes: Vec<Attribute<'a>>,
@@ -248,6 +254,7 @@ fn describe_item<'a>(catalog: &Catalog, item: &'a Item) -> Option<Class<'a>> {
         schema: &item.name.schema,
         name: &item.name.item,
         owner: &item.owner,
+        grants: Some(&item.grants),
         kind: match item.kind {
             ItemKind::Table(_) => "r",
             ItemKind::MaterializedView(_) => "m",
@@ -267,6 +274,7 @@ pub(super) fn list_classes(catalog: &Catalog) -> impl Iterator<Item = Class<'_>>
         schema: relation.schema,
         name: relation.name,
         owner: crate::catalog::DEFAULT_ROLE,
+        grants: None,
         kind: "v",
         attributes: relation.columns.iter().map(|column| Attribute { column, default: None }).collect(),
         has_index: false,
@@ -277,6 +285,7 @@ pub(super) fn list_classes(catalog: &Catalog) -> impl Iterator<Item = Class<'_>>
         schema: &index.on.name.schema,
         name: index.name,
         owner: &index.on.owner,
+        grants: None,
         kind: "i",
         attributes: index
             .columns
@@ -296,11 +305,12 @@ fn build_classes(catalog: &Catalog, rows: &mut Rows<'_>) {
             "v" => 0,
             _ => HEAP_OID,
         };
+        let access_list = class.grants.and_then(|grants| pack_access_list(class.owner, grants, RELATION_LETTERS));
         push_row!(rows, {
             oid: class.oid, relname: class.name, relnamespace: find_schema_oid(catalog, class.schema),
             relowner: find_role_oid(catalog, class.owner), relam: access_method, reltuples: Datum::Float(-1.0),
             relhasindex: class.has_index, relpersistence: "p", relkind: class.kind, relnatts: class.attributes.len(),
-            relchecks: class.check_count, relispopulated: true, relreplident: "d",
+            relchecks: class.check_count, relispopulated: true, relreplident: "d", relacl: access_list.as_ref(),
         });
     }
 }

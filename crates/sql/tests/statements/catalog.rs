@@ -75,12 +75,12 @@ fn every_system_relation_has_rows_of_its_own_arity() {
     let mut session = Session::new();
     session.execute(VIEWS).unwrap();
     let mut relation_count = 0;
-    for class in build_system_rows(&session.catalog, "pg_catalog.pg_class").unwrap() {
+    for class in build_system_rows(&session.catalog, "pg_catalog.pg_class", "postgres").unwrap() {
         for schema in ["pg_catalog", "information_schema", "tidemark"] {
             let name = format!("{schema}.{}", class.get_datum(1).as_text().unwrap());
             let Some(columns) = get_system_columns(&name) else { continue };
             relation_count += 1;
-            for row in build_system_rows(&session.catalog, &name).unwrap_or_default() {
+            for row in build_system_rows(&session.catalog, &name, "postgres").unwrap_or_default() {
                 assert_eq!(row.count_columns(), columns.len(), "{name}");
             }
         }

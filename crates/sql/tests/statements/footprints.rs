@@ -15,7 +15,7 @@ fn is_plan_kept(query: &str, ddl: &str) -> bool {
     let mut session = Session::new();
     session.execute(SETUP).unwrap();
     session.context.search_path.insert(0, "$user".to_owned());
-    let owner = std::mem::replace(&mut session.context.user, "analyst".to_owned());
+    let owner = std::mem::replace(&mut session.context.user, session.catalog.identify_role("analyst").unwrap());
     let (footprint, context) = (session.bind_statement(query).footprint, session.context.clone());
     session.context.user = owner;
     session.execute(ddl).unwrap();

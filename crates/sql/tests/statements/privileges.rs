@@ -1,16 +1,18 @@
 //! Roles, ownership and privileges.
 
+use tidemark_sql::catalog::{CatalogOp, RoleOptions};
+
 use crate::Session;
 
 impl Session {
     fn execute_as(&mut self, user: &str, text: &str) {
-        user.clone_into(&mut self.context.user);
+        self.context.user = self.catalog.identify_role(user).unwrap();
         self.execute(text).unwrap_or_else(|error| panic!("{text}: {error}"));
     }
 
     #[track_caller]
     fn assert_denied(&mut self, user: &str, texts: &[&str]) {
-        user.clone_into(&mut self.context.user);
+        self.context.user = self.catalog.identify_role(user).unwrap();
         for text in texts {
             self.assert_error(text, "42501", "");
         }
@@ -93,8 +95,25 @@ fn schemas_need_usage_and_create() {
     session.execute_as("postgres", "GRANT ALL ON SCHEMA own TO ada");
     session.execute_as("ada", "CREATE MATERIALIZED VIEW own.v AS TABLE own.t; CREATE INDEX ON own.v (a)");
     session.assert_denied("ada", &["CREATE VIEW own.w AS TABLE carriers", "CREATE TABLE pg_catalog.t (a int)"]);
-    session.assert_denied("dropped", &["TABLE own.t"]);
     session.assert_denied("postgres", &["DELETE FROM pg_class", "ALTER ROLE postgres NOSUPERUSER"]);
     session.assert_error("DROP ROLE ada", "2BP01", "ada");
     session.assert_error("CREATE ROLE team ; GRANT team TO ada; GRANT ada TO team", "0LP01", "is a member");
+}
+
+#[test]
+fn ddl_that_a_dropped_role_bound_does_not_apply_to_a_later_role_of_its_name() {
+    let mut session = Session::new();
+    session.execute_as("postgres", "CREATE USER ada");
+    let dropped = session.catalog.identify_role("ada").unwrap();
+    session.execute_as("postgres", "DROP ROLE ada; CREATE USER ada");
+    let options = RoleOptions { password_verifier: Some(None), ..RoleOptions::default() };
+    let operations = [CatalogOp::RequireRole(dropped), CatalogOp::AlterRole { name: "ada".to_owned(), options }];
+    assert_eq!(session.catalog.apply_all(&operations, 1).unwrap_err().state.to_string(), "42501");
+}
+
+#[test]
+fn a_view_needs_no_privilege_on_a_relation_that_it_only_names() {
+    let mut session = Session::new();
+    session.execute_as("postgres", "CREATE USER ada; GRANT CREATE ON SCHEMA public TO ada");
+    session.execute_as("ada", "CREATE VIEW named AS SELECT 'carriers'::regclass::oid; TABLE named");
 }

@@ -13,7 +13,7 @@ use hyper::header::{AUTHORIZATION, HOST, HeaderMap};
 use hyper::http::uri::Authority;
 use subtle::ConstantTimeEq;
 use tidemark_frontend::FrontendHandle;
-use tidemark_sql::catalog::DEFAULT_ROLE;
+use tidemark_sql::catalog::{DEFAULT_ROLE, RoleIdentity};
 use tokio_rustls::TlsAcceptor;
 
 use crate::certificates::{METRICS_TOKEN_FILE, SERVER_CERTIFICATE_FILE, SERVER_KEY_FILE};
@@ -53,13 +53,13 @@ impl AccessPolicy {
     }
 
     /// Returns the role as which a request with `headers` may read the web page.
-    pub fn authenticate_user(&self, frontend: &FrontendHandle, headers: &HeaderMap) -> Option<String> {
+    pub fn authenticate_user(&self, frontend: &FrontendHandle, headers: &HeaderMap) -> Option<RoleIdentity> {
         if self.tls_acceptor.is_none() && has_loopback_host(headers) && !frontend.requires_password(DEFAULT_ROLE) {
-            return Some(DEFAULT_ROLE.into());
+            return Some(RoleIdentity::new_superuser());
         }
         let credentials = String::from_utf8(BASE64_STANDARD.decode(find_credentials(headers, "Basic")?).ok()?).ok()?;
         let (user, password) = credentials.split_once(':')?;
-        frontend.verify_password(user, password).then(|| user.into())
+        frontend.verify_password(user, password)
     }
 }
 

@@ -14,7 +14,7 @@ use tidemark_repr::{CollectionId, Datum, Row};
 use tidemark_rpc::control::ClusterDescription;
 use tidemark_rpc::{ControlClient, Metadata, NodeDescriptor, NodeStatus};
 use tidemark_sql::Item;
-use tidemark_sql::catalog::DEFAULT_SCHEMA;
+use tidemark_sql::catalog::{DEFAULT_SCHEMA, RoleIdentity};
 
 use super::exporter::BUCKET_BOUNDS_SECONDS;
 use super::{Monitor, PEER_TIMEOUT};
@@ -44,7 +44,7 @@ pub async fn build_overview(
     monitor: &Monitor,
     control: &ControlClient,
     frontend: &FrontendHandle,
-    user: &str,
+    user: &RoleIdentity,
 ) -> Value {
     let metadata = control.get_metadata();
     let (timestamp, lags) = (control.get_published().timestamp, lag::find_lags(control, &metadata));
@@ -81,7 +81,7 @@ pub async fn build_overview(
     })
 }
 
-async fn read_relation(frontend: &FrontendHandle, name: &str, user: &str) -> Vec<Record> {
+async fn read_relation(frontend: &FrontendHandle, name: &str, user: &RoleIdentity) -> Vec<Record> {
     let result = tokio::time::timeout(2 * PEER_TIMEOUT, frontend.read_system_relation(name, user)).await;
     let columns = tidemark_sql::get_system_columns(name).unwrap_or_default();
     let convert_row = |row: &Row| {

@@ -1,0 +1,53 @@
+//! Keeps the values in an error from a role that may not read them.
+//!
+//! A view can fail on a row or a column that it hides, and the message then quotes the value. The error can come
+//! from a worker, a cached copy, a recomputation or an inlined plan, and does not say from which row. So the rule
+//! depends only on the statement: if it reads a view that hides data from the role, the role learns the SQLSTATE.
+
+use tidemark_repr::{SqlError, SqlState};
+use tidemark_sql::catalog::{Catalog, Privilege, RequiredPrivileges, RoleIdentity};
+
+/// Returns the `error` of executing a statement with the `required` privileges, as `user` may see it.
+pub fn redact_error(
+    error: SqlError,
+    catalog: &Catalog,
+    user: &RoleIdentity,
+    required: &RequiredPrivileges,
+) -> SqlError {
+    if !can_quote_inputs(error.state) {
+        return error;
+    }
+    let hides_data = |id| {
+        !catalog.contains_role(user) || catalog.get_item(id).is_none() || !catalog.may_read_base_tables(&user.name, id)
+    };
+    let Some((id, _)) = required.iter().find(|(id, privilege)| *privilege == Privilege::Select && hides_data(*id))
+    else {
+        return error;
+    };
+    let name = crate::introspection::format_collection_name(catalog, *id);
+    SqlError::new(error.state, describe_state(error.state))
+        .with_detail(format!("Values are omitted, because role \"{}\" may not read the tables of {name}.", user.name))
+        .with_hint("Run the statement as a role that has SELECT on those tables to see the full error.")
+}
+
+/// Returns whether an error with `state` can come from evaluating an expression on a stored row.
+fn can_quote_inputs(state: SqlState) -> bool {
+    // These classes concern the connection, a row that the statement itself writes, the transaction, resources,
+    // limits, the deployment, interruptions and the snapshot.
+    const INPUT_FREE_CLASSES: [&[u8]; 9] = [b"08", b"23", b"25", b"40", b"53", b"54", b"55", b"57", b"72"];
+    !INPUT_FREE_CLASSES.contains(&&state.0[..2])
+        && !matches!(state, SqlState::INSUFFICIENT_PRIVILEGE | SqlState::UNDEFINED_TABLE)
+}
+
+fn describe_state(state: SqlState) -> &'static str {
+    match state {
+        SqlState::CARDINALITY_VIOLATION => "more than one row where at most one is allowed",
+        SqlState::DIVISION_BY_ZERO => "division by zero",
+        SqlState::INVALID_TEXT_REPRESENTATION | SqlState::INVALID_DATETIME_FORMAT => "invalid input syntax",
+        SqlState::NUMERIC_VALUE_OUT_OF_RANGE | SqlState::DATETIME_FIELD_OVERFLOW => "value out of range",
+        SqlState::STRING_DATA_RIGHT_TRUNCATION => "value too long",
+        SqlState::FEATURE_NOT_SUPPORTED => "an operation is not supported",
+        SqlState::INTERNAL_ERROR => "internal error",
+        _ => "an expression cannot be evaluated",
+    }
+}

@@ -1,0 +1,27 @@
+//! Who may read what, and how a session's settings affect stored definitions and other sessions.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod roles;
+mod view_privileges;
+
+use common::{TestCluster, query_error};
+use tokio_postgres::{Client, NoTls};
+
+/// Connects to the first frontend as the role `user`, which has no password.
+async fn connect_as(cluster: &TestCluster, user: &str) -> Client {
+    connect_to(&cluster.get_url(0).replace("postgres@", &format!("{user}@"))).await
+}
+
+async fn connect_to(url: &str) -> Client {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
+/// Asserts that each of `statements` fails with 42501.
+async fn assert_denied(client: &Client, statements: &[&str]) {
+    for sql in statements {
+        assert_eq!(query_error(client, sql).await.0, "42501", "{sql}");
+    }
+}

@@ -1,0 +1,81 @@
+//! What a view lets its readers learn about its inputs.
+
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, query_rows};
+use crate::{assert_denied, connect_as};
+
+/// The role `customer` gets views of its own invoices. The memo of another customer's is not a number.
+const INVOICES: &str = "CREATE USER customer;
+    CREATE TABLE invoices (id int PRIMARY KEY, account int, memo text);
+    CREATE TABLE accounts (id int PRIMARY KEY, role_name text);
+    INSERT INTO accounts VALUES (1, 'customer'), (2, 'other');
+    INSERT INTO invoices VALUES (1, 1, '10'), (2, 2, 'confidential')";
+
+#[tokio::test]
+async fn a_view_needs_the_privileges_of_its_owner_at_each_use() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let schema = "CREATE USER analyst; CREATE USER guest; GRANT CREATE ON SCHEMA public TO analyst, guest;
+        CREATE TABLE rates (id int); INSERT INTO rates VALUES (1); GRANT SELECT ON rates TO analyst";
+    query_rows(&superuser, schema).await;
+    let (analyst, guest) = (connect_as(&cluster, "analyst").await, connect_as(&cluster, "guest").await);
+    for kind in ["VIEW", "MATERIALIZED VIEW"] {
+        query_rows(&analyst, &format!("CREATE {kind} copied AS TABLE rates; GRANT SELECT ON copied TO guest")).await;
+        query_rows(&guest, &format!("CREATE {kind} nested AS TABLE copied")).await;
+        let prepared = guest.prepare("TABLE nested").await.unwrap();
+        assert_eq!(guest.query(&prepared, &[]).await.unwrap().len(), 1);
+        let subscriber = connect_as(&cluster, "guest").await;
+        query_rows(&subscriber, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE nested; FETCH 1 changes").await;
+
+        query_rows(&superuser, "REVOKE SELECT ON rates FROM analyst; UPDATE rates SET id = id + 1").await;
+        assert_denied(&analyst, &["TABLE copied", "CREATE MATERIALIZED VIEW other AS TABLE copied"]).await;
+        assert_eq!(guest.query(&prepared, &[]).await.unwrap_err().code().unwrap().code(), "42501", "{kind}");
+        assert_denied(&subscriber, &["FETCH 1 changes"]).await;
+
+        query_rows(&superuser, "GRANT SELECT ON rates TO analyst").await;
+        assert_eq!(query_rows(&guest, "TABLE nested").await, query_rows(&superuser, "TABLE rates").await);
+        query_rows(&superuser, &format!("DROP {kind} copied CASCADE")).await;
+    }
+}
+
+/// Runs `sql`, which must fail with 22P02, and returns all fields of the error as text.
+async fn fetch_cast_error(client: &Client, sql: &str) -> String {
+    let error = client.simple_query(sql).await.err().unwrap_or_else(|| panic!("{sql} succeeded"));
+    assert_eq!(error.code().unwrap().code(), "22P02", "{sql}: {error:?}");
+    query_rows(client, "ROLLBACK").await;
+    format!("{error:?}")
+}
+
+#[tokio::test]
+async fn the_error_of_a_view_quotes_values_only_to_roles_that_may_read_its_tables() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    query_rows(&superuser, INVOICES).await;
+    let views = "CREATE MATERIALIZED VIEW amounts AS SELECT id, account, memo::int AS amount FROM invoices;
+        CREATE VIEW own_amounts AS SELECT id, amount FROM amounts WHERE account = 1;
+        CREATE VIEW total AS SELECT sum(memo::int) FROM invoices;
+        CREATE TABLE notes (id int, amount int);
+        GRANT ALL ON own_amounts, total, notes TO customer";
+    query_rows(&superuser, views).await;
+    let customer = connect_as(&cluster, "customer").await;
+    let statements = [
+        "TABLE own_amounts",
+        "TABLE total",
+        "SELECT amount FROM own_amounts WHERE id = 1",
+        "SELECT amount FROM own_amounts, pg_database",
+        "INSERT INTO notes TABLE own_amounts",
+        "BEGIN; DECLARE rows CURSOR FOR TABLE own_amounts",
+        "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE own_amounts; FETCH 1 changes",
+        "SUBSCRIBE total",
+    ];
+    for sql in statements {
+        let error = fetch_cast_error(&customer, sql).await;
+        assert!(!error.contains("confidential"), "{sql}: {error}");
+    }
+    query_rows(&superuser, "GRANT SELECT ON invoices TO customer").await;
+    for sql in statements {
+        let error = fetch_cast_error(&customer, sql).await;
+        assert!(error.contains("confidential"), "{sql}: {error}");
+    }
+}
