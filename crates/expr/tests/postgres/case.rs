@@ -1,11 +1,10 @@
 //! One call with constant arguments, which both Tidemark and PostgreSQL can evaluate.
 
 use tidemark_expr::{
-    Accumulator, CastContext, ScalarExpr, resolve_aggregate, resolve_function, resolve_operator, resolve_table_function,
+    Accumulator, CastContext, ScalarExpr, SortDirection, resolve_aggregate, resolve_function, resolve_operator,
+    resolve_table_function,
 };
-use tidemark_repr::{Arena, Datum, Numeric, Row, ScalarType, SqlResult, TimeZone, to_text};
-
-pub const ZONE_NAME: &str = "America/New_York";
+use tidemark_repr::{Arena, Datum, Row, ScalarType, SqlError, SqlResult, TimeZone, to_text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
@@ -13,9 +12,9 @@ pub enum Kind {
     Operator,
     /// The name is the target type.
     Cast,
-    /// Each argument is one input row.
+    /// The arguments are those of all input rows, in order.
     Aggregate,
-    /// The first column is collected into an array.
+    /// The answer is a text with the types and values of all rows.
     Table,
 }
 
@@ -23,13 +22,27 @@ pub enum Kind {
 pub struct Case {
     pub kind: Kind,
     pub name: String,
+    /// The `TimeZone` of the session.
+    pub zone_name: String,
     /// The type name and the text of each argument. The text `NULL` is NULL.
     pub arguments: Vec<(String, String)>,
+}
+
+pub struct Answer {
+    /// `type value` or `error SQLSTATE`.
+    pub text: String,
+    pub error_message: String,
+}
+
+pub fn count_aggregate_parameters(name: &str) -> usize {
+    if name == "string_agg" || name.ends_with("object_agg") || name.starts_with("percentile") { 2 } else { 1 }
 }
 
 fn parse_type(name: &str) -> ScalarType {
     match name {
         "numeric(5,2)" => ScalarType::Numeric(Some((5, 2))),
+        "numeric(60,30)" => ScalarType::Numeric(Some((60, 30))),
+        "numeric(2,4)" => ScalarType::Numeric(Some((2, 4))),
         "varchar(3)" => ScalarType::Varchar(Some(3)),
         "char(5)" => ScalarType::Char(Some(5)),
         _ => ScalarType::from_name(name).unwrap_or_else(|| panic!("unknown type {name}")),
@@ -40,10 +53,20 @@ fn evaluate_to_row(expression: &ScalarExpr) -> SqlResult<Row> {
     Ok(Row::pack([expression.evaluate(&[], &Arena::new())?]))
 }
 
+fn format_value(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone) -> String {
+    let text = if datum.is_null() { "NULL".to_owned() } else { to_text(datum, scalar_type, zone) };
+    format!("{} {text}", scalar_type.without_modifier())
+}
+
 impl Case {
+    pub fn new(kind: Kind, name: &str, zone_name: &str, types: &[&str], values: &[impl ToString]) -> Self {
+        let arguments = types.iter().zip(values).map(|(type_name, text)| (type_name.to_string(), text.to_string()));
+        Self { kind, name: name.to_owned(), zone_name: zone_name.to_owned(), arguments: arguments.collect() }
+    }
+
     pub fn to_line(&self) -> String {
         let arguments = self.arguments.iter().map(|(type_name, text)| format!("\t{type_name}\t{text}"));
-        format!("{:?}\t{}{}", self.kind, self.name, arguments.collect::<String>())
+        format!("{:?}\t{}\t{}{}", self.kind, self.name, self.zone_name, arguments.collect::<String>())
     }
 
     pub fn parse(line: &str) -> Self {
@@ -52,7 +75,8 @@ impl Case {
         Self {
             kind: kinds.into_iter().find(|kind| format!("{kind:?}") == fields[0]).unwrap(),
             name: fields[1].to_owned(),
-            arguments: fields[2..].chunks(2).map(|pair| (pair[0].to_owned(), pair[1].to_owned())).collect(),
+            zone_name: fields[2].to_owned(),
+            arguments: fields[3..].chunks(2).map(|pair| (pair[0].to_owned(), pair[1].to_owned())).collect(),
         }
     }
 
@@ -64,14 +88,21 @@ impl Case {
         let (name, arguments): (_, Vec<String>) = (&self.name, self.arguments.iter().map(format_argument).collect());
         let list = arguments.join(", ");
         match (self.kind, &arguments[..]) {
-            (Kind::Operator, [array, index]) if name == "[]" => format!("SELECT ({array})[{index}]"),
+            (_, [array, index]) if name == "[]" || name == "int2vector_get" => format!("SELECT ({array})[{index}]"),
+            (_, [array, low, high]) if name == "array_slice" => format!("SELECT ({array})[{low}:{high}]"),
             (Kind::Operator, [left, right]) => format!("SELECT {left} {name} {right}"),
             (Kind::Operator, _) => format!("SELECT {name} {list}"),
             (Kind::Cast, _) => format!("SELECT {list}::{name}"),
-            (Kind::Aggregate, _) => {
-                format!("SELECT {name}(x ORDER BY x) FROM (VALUES ({})) AS t (x)", arguments.join("), ("))
+            (Kind::Aggregate, _) => self.format_aggregate_query(&arguments),
+            (Kind::Table, _) => {
+                let columns: &[&str] = if name.contains("_each") { &["x", "y"] } else { &["x"] };
+                let format_column = |column| {
+                    format!("pg_typeof({column}), ' ', CASE WHEN {column} IS NULL THEN 'NULL' END, {column}, ';'")
+                };
+                let fields: Vec<_> = columns.iter().map(format_column).collect();
+                let (fields, columns) = (fields.join(", "), columns.join(", "));
+                format!("SELECT concat(string_agg(concat({fields}), '')) FROM {name}({list}) AS t ({columns})")
             }
-            (Kind::Table, _) => format!("SELECT ARRAY(SELECT x FROM {name}({list}) AS t (x))"),
             (Kind::Function, _) if ["nullif", "greatest", "least"].contains(&name.as_str()) => {
                 format!("SELECT {name}({list})")
             }
@@ -79,20 +110,38 @@ impl Case {
         }
     }
 
-    /// Returns `type value` or `error SQLSTATE`.
-    pub fn evaluate(&self) -> String {
-        let zone = TimeZone::parse(ZONE_NAME).unwrap();
-        match self.compute_result(zone) {
-            Ok((result_type, row)) => {
-                let datum = row.get_datum(0);
-                let text = if datum.is_null() { "NULL".to_owned() } else { to_text(datum, result_type, zone) };
-                format!("{} {}", result_type.without_modifier(), text.replace('\n', "\\n"))
-            }
-            Err(error) => format!("error {}", error.state),
+    fn format_aggregate_query(&self, arguments: &[String]) -> String {
+        let (name, parameter_count) = (&self.name, count_aggregate_parameters(&self.name));
+        let columns = ["x", "y"][..parameter_count].join(", ");
+        let call = match name.as_str() {
+            "mode" => "mode() WITHIN GROUP (ORDER BY x)".to_owned(),
+            "percentile_cont" | "percentile_disc" => format!("{name}({}) WITHIN GROUP (ORDER BY x)", arguments[1]),
+            _ => format!("{name}({columns} ORDER BY i)"),
+        };
+        let format_row = |(index, row): (usize, &[String])| format!("({index}, {})", row.join(", "));
+        let rows: Vec<_> = arguments.chunks(parameter_count).enumerate().map(format_row).collect();
+        format!("SELECT {call} FROM (VALUES {}) AS t (i, {columns})", rows.join(", "))
+    }
+
+    /// Returns whether Tidemark accepts the types of the arguments.
+    pub fn is_resolved(&self) -> bool {
+        !self.evaluate().text.starts_with("error 42")
+    }
+
+    /// Returns Tidemark's answer. A panic is an internal error.
+    pub fn evaluate(&self) -> Answer {
+        let zone = TimeZone::parse(&self.zone_name).unwrap();
+        let result = std::panic::catch_unwind(|| self.compute_result(zone));
+        match result.unwrap_or_else(|_| Err(SqlError::internal("evaluation panicked"))) {
+            Ok(text) => Answer {
+                text: text.replace('\n', "\\n").replace('\r', "\\r").replace('\t', "\\t"),
+                error_message: String::new(),
+            },
+            Err(error) => Answer { text: format!("error {}", error.state), error_message: error.message.to_string() },
         }
     }
 
-    fn compute_result(&self, zone: TimeZone) -> SqlResult<(ScalarType, Row)> {
+    fn compute_result(&self, zone: TimeZone) -> SqlResult<String> {
         let types: Vec<ScalarType> = self.arguments.iter().map(|argument| parse_type(&argument.0)).collect();
         let mut literals = Vec::new();
         for ((_, text), scalar_type) in self.arguments.iter().zip(&types) {
@@ -107,66 +156,46 @@ impl Case {
         let compute_rows = |targets: &[ScalarType]| -> SqlResult<Vec<Row>> {
             convert(targets, CastContext::Implicit)?.iter().map(evaluate_to_row).collect()
         };
+        let arena = Arena::new();
         match self.kind {
             Kind::Function | Kind::Operator => {
                 let resolve = if self.kind == Kind::Function { resolve_function } else { resolve_operator };
                 let resolution = resolve(&self.name, &types, zone)?;
-                let call = ScalarExpr::new_call(
-                    resolution.function,
-                    convert(&resolution.argument_types, CastContext::Implicit)?,
-                );
-                Ok((resolution.result_type, evaluate_to_row(&call)?))
+                let arguments = convert(&resolution.argument_types, CastContext::Implicit)?;
+                let call = ScalarExpr::new_call(resolution.function, arguments);
+                Ok(format_value(evaluate_to_row(&call)?.get_datum(0), resolution.result_type, zone))
             }
             Kind::Cast => {
                 let target = parse_type(&self.name);
-                Ok((target, evaluate_to_row(&convert(&[target], CastContext::Explicit)?[0])?))
+                let row = evaluate_to_row(&convert(&[target], CastContext::Explicit)?[0])?;
+                Ok(format_value(row.get_datum(0), target, zone))
             }
             Kind::Aggregate => {
-                let resolution = resolve_aggregate(&self.name, &types[..1], zone)?;
+                let parameter_count = count_aggregate_parameters(&self.name);
+                let mut resolution = resolve_aggregate(&self.name, &types[..parameter_count], zone)?;
+                let is_ordered = self.name.ends_with("_agg");
+                let ascending = SortDirection { descending: false, nulls_first: false };
+                resolution.function.order.extend(is_ordered.then_some(ascending));
                 let mut accumulator = Accumulator::new(&resolution.function, false);
-                compute_rows(&resolution.argument_types)?.iter().for_each(|row| accumulator.update(&row.unpack(), 1));
-                Ok((resolution.result_type, Row::pack([accumulator.finish(&resolution.function, &Arena::new())?])))
+                for (index, values) in (0..).zip(compute_rows(&resolution.argument_types)?.chunks(parameter_count)) {
+                    let mut arguments: Vec<_> = values.iter().map(|value| value.get_datum(0)).collect();
+                    arguments.extend(is_ordered.then_some(Datum::Int(index)));
+                    accumulator.update(&arguments, 1);
+                }
+                Ok(format_value(accumulator.finish(&resolution.function, &arena)?, resolution.result_type, zone))
             }
             Kind::Table => {
                 let resolution = resolve_table_function(&self.name, &types, zone)?;
-                let (rows, arena, mut elements) = (compute_rows(&resolution.argument_types)?, Arena::new(), Vec::new());
+                let (rows, mut text) = (compute_rows(&resolution.argument_types)?, "text ".to_owned());
                 let arguments: Vec<Datum<'_>> = rows.iter().map(|row| row.get_datum(0)).collect();
                 resolution.function.evaluate(&arguments, &arena, &mut |row| {
-                    elements.push(row[0]);
+                    for (datum, column) in row.iter().zip(&resolution.columns) {
+                        text += &(format_value(*datum, column.scalar_type, zone) + ";");
+                    }
                     Ok(())
                 })?;
-                Ok((resolution.columns[0].scalar_type.to_array()?, Row::pack([arena.store_array(elements)])))
+                Ok(text)
             }
-        }
-    }
-
-    /// Returns whether `actual` equals `expected` or differs as `docs/functions.md` describes.
-    pub fn is_acceptable(&self, actual: &str, expected: &str) -> bool {
-        let (Some((actual_type, actual_value)), Some((expected_type, expected_value))) =
-            (actual.rsplit_once(' '), expected.rsplit_once(' '))
-        else {
-            return false;
-        };
-        let is_near = |tolerance: f64| match (actual_value.parse::<f64>(), expected_value.parse::<f64>()) {
-            (Ok(left), Ok(right)) => (left - right).abs() <= tolerance * right.abs(),
-            _ => false,
-        };
-        let is_cube_root = matches!(self.name.as_str(), "cbrt" | "||/");
-        match (actual_type, expected_type) {
-            _ if actual == expected || actual == "error 0A000" => true,
-            // Of several invalid date/time arguments, another one is reported first.
-            ("error", "error") => actual_value == "22023" && matches!(expected_value, "22008" | "0A000"),
-            // A numeric has 38 digits.
-            ("numeric", "numeric") => {
-                Numeric::parse(expected_value).is_ok_and(|value| value.to_string() == actual_value)
-            }
-            ("error", "numeric") => actual_value == "22003" && Numeric::parse(expected_value).is_err(),
-            // Float aggregates round once instead of after each row. Cube roots differ between C libraries.
-            ("double precision", "double precision") => {
-                self.kind == Kind::Aggregate && is_near(1e-12) || is_cube_root && is_near(1e-15)
-            }
-            ("real", "real") => self.kind == Kind::Aggregate && is_near(1e-6),
-            _ => false,
         }
     }
 }

@@ -1,80 +1,56 @@
-//! Deterministic cases: every overload on sample values, and every pair of types for resolution.
+//! Seeded cases for every function, operator, cast and aggregate, with every combination of argument
+//! types that resolves.
 
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use tidemark_expr::list_signatures;
 
-use crate::case::{Case, Kind};
+use crate::case::{Case, Kind, count_aggregate_parameters};
+use crate::grammar::{generate_value, list_samples};
 
-const MAX_CASES_PER_SIGNATURE: usize = 400;
+/// Bounds the product of the sample counts of a signature with many parameters.
+const MAX_SAMPLE_COMBINATIONS: usize = 400;
 
-/// Sample values by type name, or by the role of a text argument, separated by `;`.
-#[rustfmt::skip]
-const SAMPLES: &[(&str, &str)] = &[
-    ("bool", "t;f"),
-    ("int2", "3;0;-7;32767;-32768"),
-    ("int4", "2;0;1;-1;-3;7;12;45;2024;2147483647;-2147483648"),
-    ("small", "2;0;1;-1;-3;7;12;45"),
-    ("int8", "5;0;-1;10239;123456789012;9223372036854775807;-9223372036854775808"),
-    ("float4", "1.5;0;-2.5;0.1;1234567;3e38;NaN"),
-    ("float8", "2.5;0;-0;1;-3.5;0.1;0.00001234;1700000000.123;1e15;1e300;Infinity;NaN"),
-    ("numeric", "2.50;0;1;-1;3;10;0.5;-2.5;0.000123;1.05;9999;10000;-123456.789;999.995;12345678901234567890.12345;NaN"),
-    ("text", "1;;abc;a; Hello, wörld_x ;b;a,b,,c;it's \\ \"q\";select;ÄÖß"),
-    ("varchar", "1;abc "),
-    ("name", "UTF8"),
-    ("oid", "23;1043;1700;1009;0"),
-    ("date", "2024-02-29;1970-01-01;2021-01-03;2000-12-31;0044-03-15 BC;infinity"),
-    ("time", "12:34:56.789;00:00;24:00"),
-    ("timestamp", "2024-01-31 10:20:30.5;2024-03-10 02:30;2024-11-03 01:30;1969-12-31 23:59:59.999999;2000-01-01;0001-06-01 12:00 BC;-infinity"),
-    ("timestamptz", "2024-03-09 12:00:00.25;2024-11-03 05:30Z;2024-11-03 06:30Z;1850-05-05 01:02:03;2222-07-04 12:00+05:30;infinity"),
-    ("interval", "15 minutes;0;1 day;1 mon;-1 year 2 mons -3 days 04:05:06.7;36 hours;1 mon -1 hour;45 days 30:00;-00:00:00.000001"),
-    ("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
-    ("bytea", "\\x616263;;\\x00ff5c"),
-    ("jsonb", r#"{"a": 1, "b": [1, "a", null, {"c": 2.0}], "abc": null};[1, "a", [2], {"a": "x\ny"}];"a";1.50;true;null;{};[];{"b": [{"c": 2}]}"#),
-    ("text[]", "{a,b};{};{b,3,c};{1};{b,-1};{a,NULL};{b,9};{z}"),
-    ("int4[]", "{1,2,NULL,2};{};{2}"),
-    ("int2vector", "1 2 3"),
-    ("unit", "microseconds;milliseconds;second;minute;HOUR;day;week;month;quarter;year;decade;century;millennium;epoch;dow;isodow;doy;isoyear;julian;timezone;timezone_hour;timezone_minute;bogus"),
-    ("zone", "UTC;Europe/Berlin;asia/kolkata;PST;+03;UTC-05:30;Mars/Olympus"),
-    ("like", "%;a%;%b%;_;a_c;%C;%\\_x_;%,%,%c;;%l%l%d%"),
-    ("regex", "b;^a;(a)(x)?;[[:alpha:]]+;\\s*;,;l+o;[^a-b];\\yw;(;\\w+$;b*;a|ab;(H|He)(l*);a.*?,"),
-    ("flags", ";g;i;gi;z"),
-    ("replacement", "X;<\\&\\1>;"),
-    ("encoding", "hex;base64;escape;bogus"),
-    ("format", "%s;%I|%L;%2$s %1$5s|%-4s%%;%x;plain"),
-    ("time_template", "YYYY-MM-DD HH24:MI:SS.US;FMMonth FMDD, YY HH12 AM;Dy DAY mon Month;IYYY-\"W\"IW-ID DDD Q WW W D J;MS TZ OF TZH:TZM;HH24:MI:SS"),
-    ("number_template", "999;FM999,999.00;0000.99;FM9990.999;999G999D99;FM999.99"),
-];
+/// Session zones with transitions at midnight, of half an hour and of a whole day. Their rules have not
+/// changed for years, so the version of the reference server's zone database does not matter.
+const ZONE_NAMES: [&str; 6] =
+    ["America/New_York", "UTC", "America/Sao_Paulo", "Australia/Lord_Howe", "Pacific/Apia", "Asia/Kolkata"];
 
-/// Inputs that are cast from an untyped literal.
-#[rustfmt::skip]
-const INPUTS: &[(&str, &str)] = &[
-    ("bool", "TRUE; y ;of;o;2;"),
-    ("int4", " +12 ;1.0;;-;2147483648;1 2"),
-    ("float8", "1e-400;1e400;-inf;.5;5.;1e;1e-7;123456789012345678;1e23;5e-324;9007199254740993"),
-    ("float4", "33554448;16777216;1e10;3.4028235e38;1e-45;8.6e9;1048576.25"),
-    ("numeric", "1e3;1.5e-3;.5;5.;+1;-0.00;.;1e;00012.3400;1e37;0.12345678901234567890123456789012345678"),
-    ("date", "20240309;240309;2024/3/9;3/9/2024;3/9/24;13/9/2024;March 9, 2024;9-Mar-2024;2024-Mar-09;2023-02-29;2024-01;0000-01-01;epoch;2024-03-09 10:00;2024-03-09 -05;12345-01-01;x"),
-    ("time", "4:05;04:05 PM;12:00 AM;25:00;10:61;23:59:60;04:05:06.7891234;04:05+02;2024-01-01 04:05"),
-    ("timestamptz", "2024-03-09T10:00:00Z;2024-03-09 10:00-0830;2024-03-09 10:00:00.5 +5;2024-07-01 10:00 Europe/Berlin;2024-07-01 10:00 PDT;20240309T101112;Sat Mar 9 10:00:00 2024 UTC;2024-03-09 24:00;2024-03-09 10:00 Mars/X;2024-03-09 10"),
-    ("interval", "60s;1h30m;1.5 years;1.5 months;1.5 weeks;-1.25 days;@ 2 hours ago;1-2;3 4:05:06;5;P1Y2M3DT4H5M6.5S;PT-6H;P2W;1 day, 2 hours;100:00;1:2.5;1 fortnight;;99999999999 days;- 1 day;1 d 1 d"),
-    ("uuid", "{A0EEBC999C0B4EF8BB6D6BB9BD380A11};a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11;a0eebc99"),
-    ("bytea", "a\\001\\\\;\\x0A 0b"),
-    ("jsonb", r#"{"b":1,"aa":2,"a":3,"b":4}; [1e2,-0,1.5E-2,0.0] ;"\u00e9\ud83d\ude00\u0001\/";[1,];01;1.;{"a"};tru;"\x";[1] 2;;{,}"#),
-    ("text[]", r#"{ a b , "c,d" ,null,"NULL","",e\"f};{a,};{"a"b};a;{a"#),
-    ("regtype", "integer;varchar(3);timestamp with time zone;text[];hstore"),
-];
+const TYPES: &str = "unknown bool int2 int4 int8 float4 float8 numeric oid text varchar char(5) name date time \
+    timestamp timestamptz interval uuid bytea json jsonb text[] int4[] numeric[]";
+const MODIFIED_TYPES: &[&str] = &["numeric(5,2)", "numeric(60,30)", "numeric(2,4)", "varchar(3)"];
 
-const TYPES: &str = "unknown bool int2 int4 int8 float4 float8 numeric text varchar date time timestamp timestamptz \
-    interval uuid bytea jsonb text[] int4[]";
+/// Functions whose result is not determined by their arguments.
+const VOLATILE_FUNCTIONS: &str = "random gen_random_uuid clock_timestamp";
+/// Functions that read the catalog, which the reference server does not share.
+const CATALOG_FUNCTIONS: &str = "obj_description shobj_description col_description pg_get_serial_sequence";
 
-fn list_samples(name: &str) -> Vec<&'static str> {
-    let name = if name == "unknown" { "varchar" } else { name };
-    SAMPLES.iter().find(|entry| entry.0 == name).map_or(Vec::new(), |entry| entry.1.split(';').collect())
+const AGGREGATES: &str = "count sum avg min max variance var_samp var_pop stddev stddev_samp stddev_pop bool_and \
+    bool_or every bit_and bit_or mode percentile_cont percentile_disc string_agg array_agg json_agg jsonb_agg \
+    json_object_agg jsonb_object_agg";
+
+pub struct Options {
+    pub seed: u64,
+    /// The number of generated argument lists for each declared signature.
+    pub random_case_count: usize,
+    /// The names of the functions, operators and cast targets to test, separated by spaces. Empty selects all.
+    pub names: String,
 }
 
-/// Returns the entry of `SAMPLES` for the parameter at `index`.
+/// Returns the rule that gives the values of the parameter at `index`.
 fn select_role<'a>(name: &str, parameters: &[&'a str], index: usize) -> &'a str {
+    let is_constructor = name.starts_with("make_time") || name == "make_date";
     match (name, index, parameters[index]) {
-        ("repeat" | "lpad" | "rpad" | "round" | "trunc" | "make_interval", _, "int4") => "small",
+        // A large count would build a value of a gigabyte in the reference server.
+        ("repeat" | "lpad" | "rpad", _, "int4") | ("make_interval", _, "int4") => "small",
+        ("format_type", 1, "int4") => "type modifier",
+        ("make_time", 0..2, "int4") => ["hour", "minute"][index],
+        (_, 0..5, "int4") if is_constructor => ["year", "month", "day", "hour", "minute"][index],
+        (_, _, "float8") if is_constructor => "seconds",
         (_, _, other) if other != "text" => other,
         ("extract" | "date_part" | "date_trunc", 0, _) => "unit",
         ("timezone" | "date_trunc" | "make_timestamptz", ..) => "zone",
@@ -85,167 +61,241 @@ fn select_role<'a>(name: &str, parameters: &[&'a str], index: usize) -> &'a str 
         (_, 2.., _) if name.starts_with("regexp_") => "flags",
         ("encode" | "decode", 1, _) => "encoding",
         ("format", 0, _) => "format",
-        ("to_char", ..) if parameters[0].contains("time") || parameters[0] == "interval" => "time_template",
-        ("to_char", ..) => "number_template",
+        ("to_regtype", ..) => "type name",
+        ("to_char", ..) if parameters[0].contains("time") || ["date", "interval"].contains(&parameters[0]) => {
+            "time template"
+        }
+        ("to_char", ..) => "number template",
         _ => "text",
     }
-}
-
-fn create_case(kind: Kind, name: &str, arguments: &[(&str, &str)]) -> Case {
-    let arguments = arguments.iter().map(|(type_name, text)| (type_name.to_string(), text.to_string()));
-    Case { kind, name: name.to_owned(), arguments: arguments.collect() }
 }
 
 fn select_kind(name: &str) -> Kind {
     if name.starts_with(char::is_alphabetic) { Kind::Function } else { Kind::Operator }
 }
 
-/// Adds the combinations of sample values, or a spread subset of them, and one call with a NULL.
-fn add_combinations(cases: &mut Vec<Case>, kind: Kind, name: &str, parameters: &[&str]) {
-    let samples: Vec<_> =
-        (0..parameters.len()).map(|index| list_samples(select_role(name, parameters, index))).collect();
-    let total: usize = samples.iter().map(Vec::len).product();
-    for number in 0..total.min(MAX_CASES_PER_SIGNATURE) {
-        let mut remainder = number * 1_000_003 % total;
-        let mut select_value = |values: &Vec<&'static str>| {
-            let value = values[remainder % values.len()];
-            remainder /= values.len();
-            value
-        };
-        let mut arguments: Vec<_> = parameters.iter().copied().zip(samples.iter().map(&mut select_value)).collect();
-        cases.push(create_case(kind, name, &arguments));
-        if number < arguments.len() {
-            arguments[number].1 = "NULL";
-            cases.push(create_case(kind, name, &arguments));
-        }
-    }
+struct Generator<'a> {
+    options: &'a Options,
+    cases: Vec<Case>,
+    /// The hashes of the calls that already have cases.
+    visited: BTreeSet<u64>,
 }
 
-fn add_signature_cases(cases: &mut Vec<Case>) {
-    let skipped =
-        ["random", "gen_random_uuid", "clock_timestamp", "array_slice", "int2vector_get", "pg_get_serial_sequence"];
-    for signature in list_signatures() {
-        let (name, rest) = signature.split_once('(').unwrap();
-        if skipped.contains(&name) || name.contains("description") || signature.replace("jsonb", "").contains("json") {
-            continue;
+impl Generator<'_> {
+    /// Marks a call as visited, and returns its source of values if it is selected and new. Each call
+    /// has its own seed, so that a selection of names reproduces the cases of a complete run.
+    fn visit_call(&mut self, kind: Kind, name: &str, types: &[&str]) -> Option<StdRng> {
+        let names = &self.options.names;
+        if !names.is_empty() && !names.split(' ').any(|selected| Some(selected) == name.split([' ', '(']).next()) {
+            return None;
         }
-        let declared = rest.split_once(')').unwrap().0.replace("any...", "any, any").replace("text...", "text, text");
-        let declared =
-            declared.replace("anyarray", "int4[]").replace("anyelement", "int4").replace("anynonarray", "any");
-        let substitutes = if declared.contains("any") { "text bool float4 numeric timestamptz" } else { "" };
-        for substitute in substitutes.split(' ') {
-            let declared = declared.replace("any", substitute);
-            add_combinations(cases, select_kind(name), name, &declared.split_terminator(", ").collect::<Vec<_>>());
-        }
+        let mut hasher = DefaultHasher::new();
+        (self.options.seed, kind, name, types).hash(&mut hasher);
+        let is_new = self.visited.insert(hasher.finish());
+        is_new.then(|| StdRng::seed_from_u64(hasher.finish()))
     }
-}
 
-fn add_type_pair_cases(cases: &mut Vec<Case>) {
-    let get_first = |type_name| (type_name, list_samples(type_name)[0]);
-    for left in TYPES.split_whitespace() {
-        for name in "- abs round floor sqrt length upper".split(' ') {
-            cases.push(create_case(select_kind(name), name, &[get_first(left)]));
-        }
-        for right in TYPES.split_whitespace() {
-            for name in "+ - * / % ^ || = < greatest nullif round power date_trunc".split(' ') {
-                cases.push(create_case(select_kind(name), name, &[get_first(left), get_first(right)]));
+    /// Adds the combinations of sample values or a spread subset of them, a NULL for each parameter, and
+    /// generated values. `divisor` reduces the number of cases.
+    fn add_calls(&mut self, kind: Kind, name: &str, types: &[&str], divisor: usize) {
+        let Some(mut random) = self.visit_call(kind, name, types) else { return };
+        let roles: Vec<_> = (0..types.len()).map(|index| select_role(name, types, index)).collect();
+        let samples: Vec<_> = roles.iter().map(|role| list_samples(role)).collect();
+        let combination_count: usize = samples.iter().map(Vec::len).product();
+        for number in 0..combination_count.min(MAX_SAMPLE_COMBINATIONS / divisor) {
+            // A prime stride visits distinct combinations in which every argument varies.
+            let mut remainder = number * 1_000_003 % combination_count;
+            let mut values = Vec::new();
+            for choices in &samples {
+                values.push(choices[remainder % choices.len()]);
+                remainder /= choices.len();
+            }
+            self.cases.push(Case::new(kind, name, ZONE_NAMES[0], types, &values));
+            if number < values.len() {
+                values[number] = "NULL";
+                self.cases.push(Case::new(kind, name, ZONE_NAMES[0], types, &values));
             }
         }
-        for target in TYPES.split_whitespace().skip(1).chain(["numeric(5,2)", "varchar(3)", "char(5)"]) {
-            add_combinations(cases, Kind::Cast, target, &[left]);
+        let mut distinct_calls = BTreeSet::new();
+        for _ in 0..self.options.random_case_count / divisor {
+            distinct_calls.insert(roles.iter().map(|role| generate_value(role, &mut random)).collect::<Vec<_>>());
         }
-        add_combinations(cases, Kind::Operator, "<", &[left, left]);
-    }
-}
-
-fn add_aggregate_cases(cases: &mut Vec<Case>) {
-    let statistics = "sum avg min max variance stddev var_pop stddev_pop count array_agg jsonb_agg";
-    let groups = [
-        ("int2 int4 int8 float4 float8 numeric", statistics),
-        ("interval", "sum avg max"),
-        ("bool", "bool_and bool_or"),
-        ("int4", "bit_and bit_or"),
-        ("text date", "min max"),
-    ];
-    for (types, names) in groups {
-        for (type_name, name) in
-            types.split(' ').flat_map(|type_name| names.split(' ').map(move |name| (type_name, name)))
-        {
-            let values = list_samples(type_name).into_iter().filter(|value| !["1e300", "3e38", "-0"].contains(value));
-            let rows: Vec<_> = std::iter::once("NULL").chain(values).map(|value| (type_name, value)).collect();
-            cases.extend((1..=rows.len()).map(|length| create_case(Kind::Aggregate, name, &rows[..length])));
+        for values in distinct_calls {
+            self.cases.push(Case::new(kind, name, ZONE_NAMES.choose(&mut random).unwrap(), types, &values));
         }
     }
+
+    /// Adds a few cases if Tidemark resolves the call through implicit casts. PostgreSQL can have a closer
+    /// overload, or none.
+    fn add_calls_if_resolved(&mut self, kind: Kind, name: &str, types: &[&str]) {
+        if Case::new(kind, name, "UTC", types, &vec!["NULL"; types.len()]).is_resolved() {
+            self.add_calls(kind, name, types, if types.len() == 1 || name == "to_char" { 4 } else { 40 });
+        }
+    }
+
+    fn add_signature_cases(&mut self) {
+        let mut declared_calls = Vec::new();
+        for signature in list_signatures() {
+            let (name, rest) = signature.split_once('(').unwrap();
+            let mut skipped_names = VOLATILE_FUNCTIONS.split(' ').chain(CATALOG_FUNCTIONS.split(' '));
+            // An anonymous record has no literal.
+            if skipped_names.any(|skipped| skipped == name) || rest.starts_with("record") {
+                continue;
+            }
+            let declared = rest.split_once(')').unwrap().0.replace("bpchar", "char(5)");
+            let declared = declared.replace("any...", "any, any").replace("text...", "text, text");
+            for element in ["int4", "text", "numeric"] {
+                let declared = declared.replace("anyarray", "any[]").replace("anyelement", "any");
+                declared_calls.push((name, declared.replace("anynonarray", "any").replace("any", element)));
+            }
+        }
+        declared_calls.dedup();
+        for (name, declared) in &declared_calls {
+            self.add_calls(select_kind(name), name, &declared.split_terminator(", ").collect::<Vec<_>>(), 1);
+        }
+        // Subscripts have their own rules for coercion, which the binder applies.
+        declared_calls.retain(|(name, _)| !["[]", "array_slice", "int2vector_get"].contains(name));
+        let mut binary_names = BTreeSet::new();
+        for (name, declared) in &declared_calls {
+            let declared: Vec<_> = declared.split_terminator(", ").collect();
+            binary_names.extend((declared.len() == 2).then_some(*name));
+            for index in 0..declared.len() {
+                for substitute in TYPES.split_whitespace() {
+                    let mut types = declared.clone();
+                    types[index] = substitute;
+                    self.add_calls_if_resolved(select_kind(name), name, &types);
+                }
+            }
+        }
+        for name in binary_names {
+            list_type_pairs().for_each(|types| self.add_calls_if_resolved(select_kind(name), name, &types));
+        }
+    }
+
+    /// Adds the common calls for all types, so that a missing overload is a difference too.
+    fn add_type_pair_cases(&mut self) {
+        for type_name in TYPES.split_whitespace() {
+            for name in "- + @ abs round floor sqrt length upper".split(' ') {
+                self.add_calls(select_kind(name), name, &[type_name], 40);
+            }
+            for name in "= <> < <= > >=".split(' ') {
+                self.add_calls(Kind::Operator, name, &[type_name; 2], 4);
+            }
+            for target in TYPES.split_whitespace().skip(1).chain(MODIFIED_TYPES.iter().copied()) {
+                self.add_calls_if_resolved(Kind::Cast, target, &[type_name]);
+                self.add_calls(Kind::Cast, target, &[type_name], MAX_SAMPLE_COMBINATIONS);
+            }
+        }
+        for types in list_type_pairs() {
+            for name in "+ - * / % ^ || = < greatest least nullif round power date_trunc".split(' ') {
+                self.add_calls_if_resolved(select_kind(name), name, &types);
+                self.add_calls(select_kind(name), name, &types, MAX_SAMPLE_COMBINATIONS);
+            }
+        }
+    }
+
+    fn add_input_cases(&mut self) {
+        for target in TYPES.split_whitespace().chain(MODIFIED_TYPES.iter().copied()).chain(["regtype"]) {
+            let rule = format!("{} input", target.split([' ', '(']).next().unwrap());
+            let Some(mut random) = self.visit_call(Kind::Cast, target, &[&rule]) else { continue };
+            let mut texts: BTreeSet<String> = list_samples(&rule).into_iter().map(str::to_owned).collect();
+            if !texts.is_empty() {
+                // An input syntax has many more forms than a function has edge cases.
+                texts.extend((0..self.options.random_case_count * 5).map(|_| generate_value(&rule, &mut random)));
+            }
+            for text in texts {
+                let zone_name = ZONE_NAMES.choose(&mut random).unwrap();
+                self.cases.push(Case::new(Kind::Cast, target, zone_name, &["unknown"], &[text]));
+            }
+        }
+        for name in ["to_date", "to_timestamp"] {
+            let Some(mut random) = self.visit_call(Kind::Function, name, &["parsed text"]) else { continue };
+            for _ in 0..self.options.random_case_count * 10 {
+                let pairs = generate_value("parsed text", &mut random);
+                let (text, template): (String, String) =
+                    pairs.split_terminator('|').map(|pair| pair.split_once('→').unwrap()).unzip();
+                self.cases.push(Case::new(Kind::Function, name, ZONE_NAMES[0], &["text"; 2], &[text, template]));
+            }
+        }
+    }
+
+    fn add_aggregate_calls(&mut self, name: &str, type_name: &str) {
+        let (types, roles) = match name {
+            "percentile_cont" | "percentile_disc" => ([type_name, "float8"], [type_name, "fraction"]),
+            "json_object_agg" | "jsonb_object_agg" => (["text", type_name], ["text", type_name]),
+            _ => ([type_name; 2], [type_name; 2]),
+        };
+        let types = &types[..count_aggregate_parameters(name)];
+        let null_row = Case::new(Kind::Aggregate, name, ZONE_NAMES[0], types, &["NULL"; 2]);
+        let Some(mut random) = self.visit_call(Kind::Aggregate, name, types) else { return };
+        if !null_row.is_resolved() {
+            return;
+        }
+        self.cases.push(null_row);
+        for _ in 0..self.options.random_case_count / 4 {
+            let (row_count, mut values) = (random.random_range(1..=6), Vec::<String>::new());
+            for index in 0..row_count * types.len() {
+                values.push(match roles[index % types.len()] {
+                    "fraction" if index > 1 => values[1].clone(),
+                    _ if random.random_ratio(1, 10) => "NULL".to_owned(),
+                    role => generate_value(role, &mut random),
+                });
+            }
+            self.cases.push(Case::new(Kind::Aggregate, name, ZONE_NAMES[0], &types.repeat(row_count), &values));
+        }
+    }
+
+    fn add_table_function_cases(&mut self) {
+        for (name, types) in [
+            ("unnest", "int4[]"),
+            ("unnest", "text[]"),
+            ("generate_subscripts", "int4[] int4"),
+            ("generate_subscripts", "int2vector int4"),
+            ("regexp_matches", "text text"),
+            ("regexp_matches", "text text text"),
+            ("regexp_split_to_table", "text text"),
+            ("regexp_split_to_table", "text text text"),
+            ("string_to_table", "text text"),
+        ] {
+            self.add_calls(Kind::Table, name, &types.split(' ').collect::<Vec<_>>(), 1);
+        }
+        for type_name in ["json", "jsonb"] {
+            for suffix in ["array_elements", "array_elements_text", "each", "each_text", "object_keys"] {
+                self.add_calls(Kind::Table, &format!("{type_name}_{suffix}"), &[type_name], 1);
+            }
+        }
+        let Some(_) = self.visit_call(Kind::Table, "generate_series", &[]) else { return };
+        // Generated bounds would give series of unbounded length.
+        for (types, values) in [
+            (["int4"; 3], ["5", "-2", "-3"]),
+            (["int4"; 3], ["1", "2", "0"]),
+            (["int4"; 3], ["2147483640", "2147483647", "5"]),
+            (["int8", "int8", "int4"], ["9223372036854775806", "9223372036854775807", "1"]),
+            (["int4", "numeric", "numeric"], ["1", "2", "0.25"]),
+            (["numeric"; 3], ["1e-40", "3e38", "1e38"]),
+            (["numeric"; 3], ["1", "NaN", "1"]),
+            (["date", "date", "interval"], ["2024-03-09", "2024-03-12", "1 day"]),
+            (["timestamptz", "timestamptz", "interval"], ["2024-11-04", "2024-11-02", "-12 hours"]),
+            (["timestamp", "timestamp", "interval"], ["2024-01-31", "2024-05-01", "1 mon"]),
+        ] {
+            self.cases.push(Case::new(Kind::Table, "generate_series", ZONE_NAMES[0], &types, &values));
+        }
+    }
 }
 
-fn add_table_and_template_cases(cases: &mut Vec<Case>) {
-    for (name, parameters) in [
-        ("unnest", "int4[]"),
-        ("generate_subscripts", "int4[] int4"),
-        ("generate_subscripts", "int2vector int4"),
-        ("jsonb_array_elements", "jsonb"),
-        ("jsonb_array_elements_text", "jsonb"),
-        ("jsonb_each", "jsonb"),
-        ("jsonb_object_keys", "jsonb"),
-        ("regexp_split_to_table", "text text"),
-        ("string_to_table", "text text"),
-    ] {
-        add_combinations(cases, Kind::Table, name, &parameters.split(' ').collect::<Vec<_>>());
-    }
-    for arguments in [
-        [("int4", "5"), ("int4", "-2"), ("int4", "-3")],
-        [("int4", "1"), ("int4", "2"), ("int4", "0")],
-        [("int8", "9223372036854775806"), ("int8", "9223372036854775807"), ("int4", "1")],
-        [("int4", "1"), ("numeric", "2"), ("numeric", "0.25")],
-        [("date", "2024-03-09"), ("date", "2024-03-12"), ("interval", "1 day")],
-        [("timestamp", "2024-01-31"), ("timestamp", "2024-05-01"), ("interval", "1 mon")],
-    ] {
-        cases.push(create_case(Kind::Table, "generate_series", &arguments));
-    }
-    for (text, template) in [
-        ("09/03/2024", "DD/MM/YYYY"),
-        ("20240309 1405", "YYYYMMDD HH24MI"),
-        ("9 mar 24 02:05:06.5 pm", "DD Mon YY HH12:MI:SS.MS AM"),
-        ("2024-02-30", "YYYY-MM-DD"),
-        ("2024-xx", "YYYY-MM"),
-        ("2024-03-09T10", "YYYY-MM-DD\"T\"HH24"),
-    ] {
-        let arguments = [("text", text), ("text", template)];
-        cases.extend(["to_date", "to_timestamp"].map(|name| create_case(Kind::Function, name, &arguments)));
-    }
+fn list_type_pairs() -> impl Iterator<Item = [&'static str; 2]> {
+    TYPES.split_whitespace().flat_map(|left| TYPES.split_whitespace().map(move |right| [left, right]))
 }
 
-/// Functions and the argument values for which PostgreSQL 15 overflows silently, skips its
-/// validation, or names something that Tidemark does not have. `*` is any value.
-#[rustfmt::skip]
-const EXCLUSIONS: &[(&str, &[&str])] = &[
-    ("age date_trunc timezone extract", &["infinity", "-infinity"]),
-    ("make_interval to_char width_bucket", &["1e15", "1e300", "Infinity", "NaN"]),
-    ("timezone", &["36 hours"]),
-    ("right", &["-2147483648"]),
-    ("to_date to_timestamp", &["abc"]),
-    ("format_type pg_encoding_to_char to_regtype", &["*"]),
-];
-
-fn is_excluded(case: &Case) -> bool {
-    let mut values =
-        EXCLUSIONS.iter().filter(|entry| entry.0.split(' ').any(|name| name == case.name)).flat_map(|entry| entry.1);
-    values.any(|value| *value == "*" || case.arguments.iter().any(|argument| argument.1 == *value))
-}
-
-pub fn list_cases() -> Vec<Case> {
-    let mut cases = Vec::new();
-    add_signature_cases(&mut cases);
-    add_type_pair_cases(&mut cases);
-    add_aggregate_cases(&mut cases);
-    add_table_and_template_cases(&mut cases);
-    cases.retain(|case| !is_excluded(case));
-    for (oid, modifier) in [("23", "-1"), ("1043", "14"), ("1700", "655366"), ("1009", "NULL"), ("0", "-1")] {
-        cases.push(create_case(Kind::Function, "format_type", &[("oid", oid), ("int4", modifier)]));
+pub fn list_cases(options: &Options) -> Vec<Case> {
+    let mut generator = Generator { options, cases: Vec::new(), visited: BTreeSet::new() };
+    generator.add_signature_cases();
+    generator.add_type_pair_cases();
+    generator.add_input_cases();
+    generator.add_table_function_cases();
+    for name in AGGREGATES.split_whitespace() {
+        // A column of `VALUES` never has the type `unknown`.
+        TYPES.split_whitespace().skip(1).for_each(|type_name| generator.add_aggregate_calls(name, type_name));
     }
-    cases.extend(["int", "hstore"].map(|name| create_case(Kind::Function, "to_regtype", &[("text", name)])));
-    for (target, texts) in INPUTS {
-        cases.extend(texts.split(';').map(|text| create_case(Kind::Cast, target, &[("unknown", text)])));
-    }
-    cases
+    generator.cases
 }

@@ -1,104 +1,109 @@
 //! Compares result types, values and SQLSTATEs with PostgreSQL 15.
 //!
-//! `recorded.tsv` holds a sample of PostgreSQL's answers, so the default test needs no server. The
-//! ignored test runs every generated case against the server that the `PG*` variables name, and
-//! rewrites the sample if `TIDEMARK_RECORD` is set. `docs/functions.md` has the command.
+//! `recorded.tsv` holds a sample of PostgreSQL's answers, so the default tests need no server. The
+//! ignored test starts a temporary server and runs every generated case. It fails on each difference
+//! that [`differences`] does not explain. `docs/functions.md` has the command and its variables.
 
 mod case;
+mod differences;
 mod generate;
+mod grammar;
+mod number_values;
+mod reference;
+mod text_values;
 
-use std::collections::HashMap;
-use std::io::Write;
-use std::process::{Command, Stdio};
+use std::collections::BTreeMap;
 
-use case::{Case, ZONE_NAME};
+use case::Case;
 
 const RECORDED_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/postgres/recorded.tsv");
 const RECORDED_CASES_PER_NAME: usize = 8;
+/// Keeps `recorded.tsv` small, and each line of a report readable.
+const MAX_LINE_LENGTH: usize = 200;
 
-fn list_differences<'a>(answers: impl Iterator<Item = (&'a Case, &'a str)>) -> Vec<String> {
-    let compare = |(case, expected): (&Case, &str)| {
+fn read_variable<T: std::str::FromStr>(name: &str, default: T) -> T {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("invalid {name}: {text}")))
+}
+
+/// Panics with the shortest examples of each signature that has an unexplained difference.
+fn assert_answers_match(cases: &[Case], expected_answers: &[String]) {
+    assert_eq!(cases.len(), expected_answers.len());
+    let mut counts_by_reason = BTreeMap::<&str, usize>::new();
+    let mut unexplained = BTreeMap::<String, Vec<String>>::new();
+    for (case, expected) in cases.iter().zip(expected_answers) {
         let actual = case.evaluate();
-        (!case.is_acceptable(&actual, expected)).then(|| format!("{}\t{actual}\texpected {expected}", case.to_sql()))
-    };
-    answers.filter_map(compare).collect()
+        let reason = if actual.text == *expected {
+            Some("identical")
+        } else {
+            differences::explain_difference(case, &actual, expected)
+        };
+        *counts_by_reason.entry(reason.unwrap_or("unexplained")).or_default() += 1;
+        if reason.is_none() {
+            unexplained.entry(format!("{:?} {}", case.kind, case.name)).or_default().push(format!(
+                "  {} -- in {}\n    actual   {:.MAX_LINE_LENGTH$} {:.MAX_LINE_LENGTH$}\n    expected {expected:.MAX_LINE_LENGTH$}",
+                case.to_sql(),
+                case.zone_name,
+                actual.text,
+                actual.error_message
+            ));
+        }
+    }
+    for (name, examples) in &mut unexplained {
+        examples.sort_by(|left, right| (left.len(), left).cmp(&(right.len(), right)));
+        examples.dedup();
+        println!("{name}: {} differences", examples.len());
+        examples.iter().take(read_variable("TIDEMARK_EXAMPLE_COUNT", 5)).for_each(|example| println!("{example}"));
+    }
+    println!("{} cases: {counts_by_reason:#?}", cases.len());
+    assert!(unexplained.is_empty(), "unexplained differences in {:?}", unexplained.keys());
 }
 
 #[test]
 fn recorded_answers_match() {
     let lines = include_str!("recorded.tsv").lines().map(|line| line.split_once('\t').unwrap());
-    let answers: Vec<(Case, &str)> = lines.map(|(expected, case)| (Case::parse(case), expected)).collect();
-    assert!(answers.len() > 1000);
-    let differences = list_differences(answers.iter().map(|(case, expected)| (case, *expected)));
-    assert!(differences.is_empty(), "{}", differences.join("\n"));
+    let (cases, answers): (Vec<_>, Vec<_>) = lines.map(|(answer, case)| (Case::parse(case), answer.to_owned())).unzip();
+    assert!(cases.len() > 1000);
+    assert_answers_match(&cases, &answers);
 }
 
 #[test]
 fn no_generated_case_raises_an_internal_error() {
-    for case in generate::list_cases() {
-        assert_ne!(case.evaluate(), "error XX000", "{}", case.to_sql());
+    for case in generate::list_cases(&generate::Options { seed: 0, random_case_count: 20, names: String::new() }) {
+        let answer = case.evaluate();
+        assert_ne!(answer.text, "error XX000", "{}: {}", case.to_sql(), answer.error_message);
     }
-}
-
-fn query_postgres(cases: &[Case]) -> Vec<String> {
-    let mut script = format!(
-        "SET TimeZone = '{ZONE_NAME}';
-         CREATE FUNCTION pg_temp.run_case(query text) RETURNS text LANGUAGE plpgsql AS $$
-         DECLARE answer text;
-         BEGIN
-           EXECUTE 'SELECT format(''%s %s'', pg_typeof(v), CASE num_nulls(v) WHEN 1 THEN ''NULL'' ELSE concat(v) END)
-             FROM (' || query || ') AS t (v)' INTO answer;
-           RETURN replace(answer, chr(10), '\\n');
-         EXCEPTION WHEN OTHERS THEN RETURN 'error ' || SQLSTATE;
-         END $$;"
-    );
-    script.extend(cases.iter().map(|case| format!("SELECT pg_temp.run_case($case${}$case$);\n", case.to_sql())));
-    let mut command = Command::new("psql");
-    command.args(["-XAtq", "-v", "ON_ERROR_STOP=1"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut child = command.spawn().expect("psql is not installed");
-    let mut input = child.stdin.take().unwrap();
-    let writer = std::thread::spawn(move || input.write_all(script.as_bytes()));
-    let output = child.wait_with_output().unwrap();
-    writer.join().unwrap().unwrap();
-    String::from_utf8(output.stdout).unwrap().lines().map(str::to_owned).collect()
 }
 
 /// Writes evenly spaced cases of each function and operator.
 fn record_sample(cases: &[Case], answers: &[String]) {
-    let mut groups = HashMap::<_, Vec<String>>::new();
-    for (case, answer) in cases.iter().zip(answers).filter(|(_, answer)| !answer.starts_with("error 42")) {
-        groups.entry((case.kind, &case.name)).or_default().push(format!("{answer}\t{}\n", case.to_line()));
+    let mut groups = BTreeMap::<_, Vec<String>>::new();
+    for (case, answer) in cases.iter().zip(answers) {
+        let line = format!("{answer}\t{}\n", case.to_line());
+        let has_control_character = case.arguments.iter().any(|(_, text)| text.contains(char::is_control));
+        if !answer.starts_with("error 42") && !has_control_character && line.len() <= MAX_LINE_LENGTH {
+            groups.entry((case.kind, &case.name)).or_default().push(line);
+        }
     }
-    let mut groups: Vec<_> = groups.into_iter().collect();
-    groups.sort();
     let select_lines = |lines: Vec<String>| {
         let step = lines.len().div_ceil(RECORDED_CASES_PER_NAME);
         lines.into_iter().skip(step / 2).step_by(step)
     };
-    let text: String = groups.into_iter().flat_map(|(_, lines)| select_lines(lines)).collect();
-    std::fs::write(RECORDED_PATH, text).unwrap();
+    std::fs::write(RECORDED_PATH, groups.into_values().flat_map(select_lines).collect::<String>()).unwrap();
 }
 
 #[test]
-#[ignore = "needs a PostgreSQL 15 server with the C.UTF-8 locale"]
+#[ignore = "needs the server programs of PostgreSQL 15"]
 fn generated_cases_match_postgres() {
-    let cases = generate::list_cases();
-    let answers = query_postgres(&cases);
-    assert_eq!(answers.len(), cases.len());
+    let options = generate::Options {
+        seed: read_variable("TIDEMARK_FUZZ_SEED", 0),
+        random_case_count: read_variable("TIDEMARK_FUZZ_COUNT", 200),
+        names: read_variable("TIDEMARK_FUNCTIONS", String::new()),
+    };
+    let cases = generate::list_cases(&options);
+    assert!(!cases.is_empty(), "TIDEMARK_FUNCTIONS={} selects no case", options.names);
+    let answers = reference::query_postgres(&cases);
     if std::env::var_os("TIDEMARK_RECORD").is_some() {
         record_sample(&cases, &answers);
     }
-    let differences = list_differences(cases.iter().zip(answers.iter().map(String::as_str)));
-    let identical_count = cases.iter().zip(&answers).filter(|(case, answer)| case.evaluate() == **answer).count();
-    let refused_count = cases
-        .iter()
-        .zip(&answers)
-        .filter(|(case, answer)| case.evaluate() == "error 0A000" && *answer != "error 0A000")
-        .count();
-    println!(
-        "{} cases, {identical_count} identical, {refused_count} unsupported, {} unexplained",
-        cases.len(),
-        differences.len()
-    );
-    assert!(differences.is_empty(), "\n{}", differences.join("\n"));
+    assert_answers_match(&cases, &answers);
 }
