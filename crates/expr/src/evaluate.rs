@@ -74,6 +74,7 @@ impl<'a> Scope<'a, '_> {
                 let mut results = operands.iter().map(|operand| self.evaluate_operand(operand));
                 results.find(|result| !matches!(result, Ok(Datum::Null))).unwrap_or(Ok(Datum::Null))
             }
+            ScalarExpr::TrueOnError(predicate) => self.evaluate_operand(predicate).or(Ok(Datum::Bool(true))),
             ScalarExpr::Parameter(index) => get_parameter(self.parameters, *index),
             ScalarExpr::Error(error) => Err(error.clone()),
             _ => Err(self.report_unbound(expression)),

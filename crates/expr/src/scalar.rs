@@ -46,6 +46,8 @@ pub enum ScalarExpr {
     Or(Vec<ScalarExpr>),
     /// The first operand that is not NULL. Later operands are not evaluated.
     Coalesce(Vec<ScalarExpr>),
+    /// The value of a predicate, or TRUE if it fails. It filters rows ahead of the operator that raises the error.
+    TrueOnError(Box<ScalarExpr>),
 }
 
 /// A value that is constant during one execution of a statement.
@@ -89,6 +91,7 @@ macro_rules! for_each_child {
             | Self::And(operands)
             | Self::Or(operands)
             | Self::Coalesce(operands) => operands.$iterate().for_each($visitor),
+            Self::TrueOnError(predicate) => $visitor(predicate),
             Self::If { condition, then, otherwise } => {
                 $visitor(condition);
                 $visitor(then);
@@ -355,6 +358,7 @@ impl fmt::Display for ScalarExpr {
             Self::If { condition, then, otherwise } => {
                 write!(formatter, "if({condition}, {then}, {otherwise})")
             }
+            Self::TrueOnError(predicate) => write!(formatter, "true_on_error({predicate})"),
             Self::And(operands) => write!(formatter, "({})", join(operands, " AND ")),
             Self::Or(operands) => write!(formatter, "({})", join(operands, " OR ")),
             Self::Coalesce(operands) => write!(formatter, "coalesce({})", join(operands, ", ")),

@@ -194,12 +194,15 @@ impl GraphBuilder {
             predicate.clone().split_conjuncts(&mut conjuncts);
         }
         let (temporal, ordinary): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(uses_mz_now);
-        let filtered = input.transform_rows(|mfp| mfp.filter(ordinary));
         if temporal.is_empty() {
-            return Ok(filtered);
+            return Ok(input.transform_rows(|mfp| mfp.filter(ordinary)));
         }
+        // A row fails only while the temporal predicates accept it, so the temporal filter raises its error.
+        let (fallible, infallible): (Vec<_>, Vec<_>) = ordinary.into_iter().partition(ScalarExpr::can_fail);
+        let deferred = fallible.iter().map(|predicate| ScalarExpr::TrueOnError(Box::new(predicate.clone())));
+        let filtered = input.transform_rows(|mfp| mfp.filter(infallible).filter(deferred));
         let arity = filtered.get_arity();
-        Ok(self.add_node(TemporalFilter::new(&temporal)?, [filtered], arity))
+        Ok(self.add_node(TemporalFilter::new(&temporal, fallible)?, [filtered], arity))
     }
 
     fn add_node(

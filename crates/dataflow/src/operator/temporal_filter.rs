@@ -166,25 +166,45 @@ impl Schedule {
     }
 }
 
+/// Returns whether `row` passes all `predicates`. One that rejects the row suppresses the errors of the others.
+fn evaluate_predicates<'a>(predicates: &'a [ScalarExpr], row: &DecodedRow<'a>) -> SqlResult<bool> {
+    let mut result = Ok(true);
+    for predicate in predicates {
+        result = combine_results(result, row.evaluate(predicate).map(|datum| datum.is_true()));
+    }
+    result
+}
+
+fn combine_results(first: SqlResult<bool>, second: SqlResult<bool>) -> SqlResult<bool> {
+    match (first, second) {
+        (Ok(false), _) | (_, Ok(false)) => Ok(false),
+        (first, second) => first.and(second),
+    }
+}
+
 /// A filter whose predicate compares `mz_now()`.
 pub(crate) struct TemporalFilter {
-    /// It reads the timestamp from the column after the decoded ones.
-    predicate: ScalarExpr,
+    /// They read the timestamp from the column after the decoded ones.
+    temporal_predicates: Vec<ScalarExpr>,
+    /// The predicates of the same filter that do not read the timestamp.
+    row_predicates: Vec<ScalarExpr>,
     conditions: Vec<Condition>,
     decoder: RowDecoder,
     schedule: Schedule,
 }
 
 impl TemporalFilter {
-    pub fn new(predicates: &[ScalarExpr]) -> SqlResult<Self> {
-        let predicate = ScalarExpr::And(predicates.to_vec());
+    pub fn new(temporal_predicates: &[ScalarExpr], row_predicates: Vec<ScalarExpr>) -> SqlResult<Self> {
         let mut conditions = Vec::new();
-        if !Condition::collect_conditions(&predicate, &mut conditions) {
+        let is_supported =
+            Condition::collect_conditions(&ScalarExpr::And(temporal_predicates.to_vec()), &mut conditions);
+        if !is_supported {
             return Err(report_misplaced_mz_now());
         }
-        let decoder = RowDecoder::new(predicates);
-        let predicate = replace_mz_now(&predicate, decoder.get_column_count());
-        Ok(Self { predicate, conditions, decoder, schedule: Schedule::default() })
+        let decoder = RowDecoder::new(temporal_predicates.iter().chain(&row_predicates));
+        let bind_timestamp = |predicate| replace_mz_now(predicate, decoder.get_column_count());
+        let temporal_predicates = temporal_predicates.iter().map(bind_timestamp).collect();
+        Ok(Self { temporal_predicates, row_predicates, conditions, decoder, schedule: Schedule::default() })
     }
 }
 
@@ -196,10 +216,12 @@ impl Operator for TemporalFilter {
         breakpoints.sort_unstable();
         breakpoints.dedup();
         let current_index = breakpoints.partition_point(|start| *start <= output.get_timestamp()) - 1;
+        let row_result = evaluate_predicates(&self.row_predicates, &decoded);
         let mut previous = None;
         for &start in &breakpoints[current_index..] {
             decoded.columns.push(Datum::Int(start as i64));
-            let is_accepted = decoded.evaluate(&self.predicate).map(|datum| datum.is_true());
+            let is_accepted =
+                combine_results(row_result.clone(), evaluate_predicates(&self.temporal_predicates, &decoded));
             decoded.columns.pop();
             let current = is_accepted.map(|is_accepted| is_accepted.then(|| row.to_row())).transpose();
             if current != previous {
