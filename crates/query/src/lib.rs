@@ -12,10 +12,12 @@ mod prepared;
 mod scalar;
 mod source;
 mod transaction;
+mod view_definition;
+mod written_views;
 
 pub use cluster::ClusterSource;
 pub use explain::explain_plan;
-pub use optimizer::optimize;
+pub use optimizer::{can_operator_fail, find_unique_key, optimize};
 pub use prepared::PreparedQuery;
 pub use source::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext, WaitReport};
 pub use transaction::{MAX_TRANSACTION_BYTES, MutationResult, PreparedMutation, Transaction};

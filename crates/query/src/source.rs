@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use parking_lot::Mutex;
 use tidemark_dataplane::Peek;
 use tidemark_expr::{Context, ScalarExpr};
-use tidemark_repr::{Datum, Row, RowBatch, SqlResult, Timestamp};
+use tidemark_repr::{Datum, Row, RowBatch, SqlError, SqlResult, Timestamp};
 use tidemark_sql::Catalog;
 use tidemark_store::Columns;
 
@@ -62,7 +62,7 @@ impl WaitReport {
 pub struct KeyedPeek {
     /// The peek.
     pub peek: Peek,
-    /// Columns and a few rows of values, such that every row of the answer derives from a stored row that
+    /// Columns and rows of values, such that every row of the answer derives from a stored row that
     /// has one of those values. `None` if the peek is no lookup.
     pub lookup: Option<(Columns, Vec<Row>)>,
 }
@@ -82,4 +82,9 @@ pub trait ReadSource: Sync {
         peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> impl Future<Output = SqlResult<Vec<RowBatch>>> + Send;
+}
+
+/// Every peek of a finished call has a result. A missing one must not be read as zero rows.
+pub(crate) fn require_result(batch: Option<RowBatch>) -> SqlResult<RowBatch> {
+    batch.ok_or_else(|| SqlError::internal("a read source returned fewer results than it received peeks"))
 }

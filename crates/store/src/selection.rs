@@ -95,13 +95,14 @@ impl Selection {
     }
 
     /// Prepares the selection for [`Selection::matches_row`].
-    pub(crate) fn sort_keys(&mut self) {
+    pub fn sort_keys(&mut self) {
         if let Self::Keys { keys, .. } = self {
             keys.sort_unstable();
         }
     }
 
-    pub(crate) fn matches_row(&self, row: &RowRef) -> bool {
+    /// Returns whether the selection has `row`. Its keys must be sorted.
+    pub fn matches_row(&self, row: &RowRef) -> bool {
         match self {
             Self::All => true,
             Self::Keys { columns, keys } => keys.binary_search(&extract_key(row, columns)).is_ok(),

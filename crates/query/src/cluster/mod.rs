@@ -5,7 +5,8 @@
 //! 1. If no base table changed since the view's upper, the peek says so, and the worker answers from
 //!    its latest complete time.
 //! 2. Otherwise the peek client sends it to a replica that has passed the timestamp.
-//! 3. Otherwise, a read by key evaluates the view's definition for those keys from its inputs.
+//! 3. Otherwise, a read by key evaluates the view's definition for those keys from its inputs, and checks
+//!    that no other row of the view fails.
 //! 4. Otherwise the peek stays parked on the worker until the view catches up or the statement ends.
 //!
 //! Step 3 always races a peek, so it can only shorten a wait. It starts at once for a view that the
@@ -15,6 +16,7 @@
 
 mod changes;
 mod delays;
+mod error_check;
 mod recompute;
 
 use std::collections::HashMap;
@@ -24,7 +26,7 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tidemark_dataplane::{PartitionCache, Peek, PeekCall, PeekClient};
-use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
 use tidemark_rpc::control::Metadata;
 use tidemark_rpc::{ControlClient, Cut};
 use tidemark_sql::Catalog;
@@ -33,8 +35,8 @@ use tokio::sync::broadcast;
 
 use self::changes::ChangeTracker;
 use self::delays::RecentDelays;
-use self::recompute::Recomputer;
-use crate::executor::Program;
+use self::recompute::{LookupPlan, Recomputer};
+use crate::source::require_result;
 use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 
 /// A view that is closer to the timestamp is about to catch up. Recomputing it at once would only add load
@@ -156,9 +158,9 @@ impl ClusterSource {
         let (mut others, mut answers, mut indexes) = (Vec::new(), Vec::new(), Vec::new());
         for (index, keyed) in rebuild_peeks()?.into_iter().enumerate() {
             let is_suspect = suspects.contains(&keyed.peek.partition);
-            let program = is_suspect.then(|| self.state.recomputer.find_program(context, &keyed)).flatten();
-            if program.is_some() || unchanged.contains(&keyed.peek.partition) {
-                answers.push(self.answer_lagging_peek(context, keyed, program));
+            let plan = is_suspect.then(|| self.state.recomputer.find_plan(context, &keyed)).flatten();
+            if plan.is_some() || unchanged.contains(&keyed.peek.partition) {
+                answers.push(self.answer_lagging_peek(context, keyed, plan));
                 indexes.push(index);
             } else {
                 others.push(keyed);
@@ -178,16 +180,16 @@ impl ClusterSource {
         }))
     }
 
-    /// Returns the first of the view's answer and its recomputation with `program`.
+    /// Returns the first of the view's answer and its recomputation with `plan`.
     async fn answer_lagging_peek(
         &self,
         context: &StatementContext<'_>,
         mut keyed: KeyedPeek,
-        program: Option<Arc<Program>>,
+        plan: Option<Arc<LookupPlan>>,
     ) -> SqlResult<RowBatch> {
         keyed.peek.unchanged_since = self.state.find_unchanged_since(context, keyed.peek.partition);
         let mut call = self.send_peeks(context, vec![keyed.peek.clone()]);
-        let recomputation = async { self.state.recomputer.answer_peek(program.as_ref()?, &keyed, context, self).await };
+        let recomputation = async { self.state.recomputer.answer_peek(plan.as_ref()?, &keyed, context, self).await };
         let result = tokio::select! {
             batches = call.wait() => batches.and_then(|mut batches| require_result(batches.pop())),
             Some(batch) = recomputation => Ok(batch),
@@ -246,11 +248,6 @@ impl ReadSource for ClusterSource {
         }
         cached.into_iter().map(|answer| require_result(answer.or_else(|| fetched.next()))).collect()
     }
-}
-
-/// Every peek of a finished call has a result. A missing one must not be read as zero rows.
-fn require_result(batch: Option<RowBatch>) -> SqlResult<RowBatch> {
-    batch.ok_or_else(|| SqlError::internal("the peek client returned fewer results than it received peeks"))
 }
 
 /// Returns the `peeks` that have no answer in `cached`.

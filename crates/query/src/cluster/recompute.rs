@@ -1,49 +1,82 @@
-//! Evaluation of a materialized view's definition for a few keys, from its inputs.
+//! Evaluation of a lagging view's definition for a few keys, within budgets that all readers share.
 //!
-//! A view at a time equals its definition applied to its inputs at that time, so the result is what the
-//! view will hold once it has caught up. It selects all columns of the view, so each top-k and window keeps
-//! the same columns as in the dataflow and breaks ties in the same way.
+//! The result is what the view will answer once it has caught up: the rows of the keys, provided that the
+//! [`ErrorCheck`] shows that no row of the view fails.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use tidemark_dataplane::{PeekPlan, Reducer, Reduction};
-use tidemark_expr::{ContextValue, Finishing, MfpEvaluator, ScalarExpr};
-use tidemark_repr::{CollectionId, Datum, Row, RowBatch, RowBatchBuilder, SqlError, SqlResult, Timestamp};
+use tidemark_expr::ScalarExpr;
+use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, Timestamp};
 use tidemark_sql::Catalog;
 use tidemark_store::Columns;
 use tokio::sync::{OnceCell, Semaphore};
 
-use crate::executor::{LoweringMode, Program, execute_program, lower_query};
-use crate::{KeyedPeek, ReadSource, StatementContext, Transaction, WaitReport, optimize};
+use super::error_check::ErrorCheck;
+use crate::executor::{LoweringMode, Program};
+use crate::view_definition::{apply_peek_plan, evaluate_definition, find_definition, plan_definition};
+use crate::{KeyedPeek, ReadSource, StatementContext, Transaction, WaitReport};
 
-/// The row budget of one key: the size of everything that it fetches and computes.
+/// A lookup of more keys waits for the view.
+const MAX_KEY_COUNT: usize = 128;
+/// The row budget of one task: the size of everything that it fetches and computes.
 const MEMORY_LIMIT_BYTES: usize = 16 << 20;
-/// The time budget of one key.
+/// The time budget of one task.
 const TIMEOUT: Duration = Duration::from_millis(250);
-/// How long a key that failed or exceeded a budget is not evaluated again.
-const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
+/// How long a task that failed or exceeded a budget is not run again. The delay doubles with each further
+/// failure, so a task that never fits its budget uses less than 1% of a core.
+const MIN_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(32);
 const MAX_CONCURRENT_KEY_COUNT: usize = 64;
+/// Evaluations of whole views are costly, and many views are delayed at once when the cluster is short of CPU.
+const MAX_CONCURRENT_VIEW_COUNT: usize = 2;
 const MAX_CACHED_TIMESTAMP_COUNT: usize = 4;
 /// Bounds each cache. A full one is cleared.
 const MAX_CACHE_ENTRY_COUNT: usize = 4096;
 /// A larger result is shared only by the readers that wait for it.
 const MAX_CACHED_RESULT_BYTES: usize = 4096;
 
-/// A view, the looked-up columns and their values.
-type ViewKey = (CollectionId, Columns, Row);
+/// Work that the readers of one timestamp share.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Task {
+    /// The rows of a view in which the columns have the values.
+    Key(CollectionId, Columns, Row),
+    /// The error check of a view. Its result has no rows.
+    ErrorCheck(CollectionId),
+}
+
 type SharedResult = Arc<OnceCell<Option<RowBatch>>>;
 /// A view, the looked-up columns and the catalog version, which determines the indexes.
-type ProgramKey = (CollectionId, Columns, u64);
+type PlanKey = (CollectionId, Columns, u64);
+
+/// How lookups of some columns of a view are recomputed.
+pub(super) struct LookupPlan {
+    /// Computes the rows whose columns equal the parameters.
+    program: Arc<Program>,
+    error_check: ErrorCheck,
+}
+
+struct Backoff {
+    failed_at: Instant,
+    delay: Duration,
+}
+
+impl Backoff {
+    fn is_active(&self) -> bool {
+        self.failed_at.elapsed() < self.delay
+    }
+}
 
 pub(super) struct Recomputer {
     /// `None` if some input cannot be read by key.
-    programs: Mutex<HashMap<ProgramKey, Option<Arc<Program>>>>,
-    results: Mutex<BTreeMap<Timestamp, HashMap<ViewKey, SharedResult>>>,
-    failures: Mutex<HashMap<ViewKey, Instant>>,
-    permits: Semaphore,
+    plans: Mutex<HashMap<PlanKey, Option<Arc<LookupPlan>>>>,
+    results: Mutex<BTreeMap<Timestamp, HashMap<Task, SharedResult>>>,
+    backoffs: Mutex<HashMap<Task, Backoff>>,
+    key_permits: Semaphore,
+    view_permits: Semaphore,
 }
 
 fn insert_bounded<K: std::hash::Hash + Eq, V>(cache: &mut HashMap<K, V>, key: K, value: V) {
@@ -53,105 +86,122 @@ fn insert_bounded<K: std::hash::Hash + Eq, V>(cache: &mut HashMap<K, V>, key: K,
     cache.insert(key, value);
 }
 
-/// Plans the rows of `view` whose `columns` equal the parameters, if every input is read by an index.
-fn plan_lookup(catalog: &Catalog, view: CollectionId, columns: &[usize]) -> Option<Arc<Program>> {
-    let plan = catalog.get_item(view)?.as_materialized_view()?.plan.clone();
-    let finishing = Finishing::new_identity(plan.get_arity());
+/// Plans lookups of `columns` in `view`, if every input is read by an index.
+fn plan_lookup(catalog: &Catalog, view: CollectionId, columns: &[usize]) -> Option<Arc<LookupPlan>> {
+    let definition = find_definition(catalog, view)?;
     let compare = |(index, column): (usize, &usize)| {
         ScalarExpr::new_equality(ScalarExpr::Column(*column), ScalarExpr::Parameter(index))
     };
-    let plan = optimize(plan.filter(columns.iter().enumerate().map(compare).collect()), catalog);
-    let program = lower_query(plan, finishing, catalog, LoweringMode::Deterministic).ok()?;
-    let is_keyed = program.list_fetches().all(|(_, fetch)| fetch.access.is_keyed());
-    is_keyed.then(|| Arc::new(program))
+    let predicates = columns.iter().enumerate().map(compare).collect();
+    let program = plan_definition(definition, predicates, catalog, LoweringMode::Deterministic).ok()?;
+    // A probe for errors has no columns and no keys, so it never runs the program.
+    let is_keyed = columns.is_empty() || program.list_fetches().all(|(_, fetch)| fetch.access.is_keyed());
+    is_keyed.then(|| Arc::new(LookupPlan { program, error_check: ErrorCheck::new(definition, catalog) }))
 }
 
 impl Recomputer {
     pub(super) fn new() -> Self {
         Self {
-            programs: Mutex::default(),
+            plans: Mutex::default(),
             results: Mutex::default(),
-            failures: Mutex::default(),
-            permits: Semaphore::new(MAX_CONCURRENT_KEY_COUNT),
+            backoffs: Mutex::default(),
+            key_permits: Semaphore::new(MAX_CONCURRENT_KEY_COUNT),
+            view_permits: Semaphore::new(MAX_CONCURRENT_VIEW_COUNT),
         }
     }
 
-    /// Returns the program that evaluates the keys of `peek`, if there is one.
-    pub(super) fn find_program(&self, context: &StatementContext<'_>, peek: &KeyedPeek) -> Option<Arc<Program>> {
+    /// Returns the plan that evaluates the keys of `peek`, if there is one.
+    pub(super) fn find_plan(&self, context: &StatementContext<'_>, peek: &KeyedPeek) -> Option<Arc<LookupPlan>> {
         let (columns, keys) = peek.lookup.as_ref()?;
         let view = context.catalog.get_item(peek.peek.partition.collection)?;
         // The program compares with `=`, which finds no NULL key.
-        if context.timestamp < view.created_at || keys.iter().any(|key| key.iter().any(|datum| datum.is_null())) {
+        let has_null = keys.iter().any(|key| key.iter().any(|datum| datum.is_null()));
+        if context.timestamp < view.created_at || keys.len() > MAX_KEY_COUNT || has_null {
             return None;
         }
         let key = (view.id, columns.clone(), context.catalog.get_version());
-        if let Some(program) = self.programs.lock().get(&key) {
-            return program.clone();
+        if let Some(plan) = self.plans.lock().get(&key) {
+            return plan.clone();
         }
-        let program = plan_lookup(context.catalog, view.id, columns);
-        insert_bounded(&mut self.programs.lock(), key, program.clone());
-        program
+        let plan = plan_lookup(context.catalog, view.id, columns);
+        insert_bounded(&mut self.plans.lock(), key, plan.clone());
+        plan
     }
 
-    /// Answers `peek` with `program`. Returns `None` on any failure; the view itself then decides.
+    /// Answers `peek` with `plan`. Returns `None` on any failure; the view itself then decides.
     pub(super) async fn answer_peek(
         &self,
-        program: &Arc<Program>,
+        plan: &LookupPlan,
         peek: &KeyedPeek,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> Option<RowBatch> {
         let (columns, keys) = peek.lookup.as_ref()?;
+        let (view, timestamp) = (peek.peek.partition.collection, context.timestamp);
+        let wait_report = &WaitReport::default();
+        let context = &StatementContext { memory_limit_bytes: MEMORY_LIMIT_BYTES, wait_report, ..*context };
         let evaluations = keys.iter().map(|key| {
-            let key = (peek.peek.partition.collection, columns.clone(), key.clone());
-            self.share_evaluation(program, key, context, source)
+            let task = Task::Key(view, columns.clone(), key.clone());
+            self.run_shared_task(task, timestamp, self.evaluate_key(&plan.program, key, context, source))
         });
+        let check = self.check_errors(&plan.error_check, context, source);
+        let check = self.run_shared_task(Task::ErrorCheck(view), timestamp, check);
+        let (check_result, batches) = join(check, join_all(evaluations)).await;
+        check_result?;
         let mut rows = RowBatchBuilder::new();
-        for batch in futures::future::join_all(evaluations).await {
+        for batch in batches {
             rows.push_batch(&batch?);
         }
-        match &peek.peek.plan {
-            Some(plan) => apply_plan(plan, &rows.finish()).ok(),
-            None => Some(rows.finish()),
-        }
+        apply_peek_plan(&peek.peek, rows.finish()).ok()
     }
 
-    /// Evaluates `key` once for all readers of the same timestamp.
-    async fn share_evaluation(
+    /// Returns the result of `task` at `timestamp`. Only the first of its readers runs its `work`.
+    async fn run_shared_task(
         &self,
-        program: &Arc<Program>,
-        key: ViewKey,
-        context: &StatementContext<'_>,
-        source: &impl ReadSource,
+        task: Task,
+        timestamp: Timestamp,
+        work: impl Future<Output = SqlResult<RowBatch>>,
     ) -> Option<RowBatch> {
-        if self.failures.lock().get(&key).is_some_and(|failed_at| failed_at.elapsed() < FAILURE_BACKOFF) {
+        if self.backoffs.lock().get(&task).is_some_and(Backoff::is_active) {
             return None;
         }
-        let cell = self.find_shared_result(&key, context.timestamp);
+        let cell = self.find_shared_result(&task, timestamp);
         let evaluate = || async {
-            let rows = tokio::time::timeout(TIMEOUT, self.evaluate_key(program, &key.2, context, source)).await;
-            let rows = rows.ok().and_then(Result::ok);
-            let outcome = if rows.is_some() { "answered" } else { "failed" };
-            metrics::counter!("tidemark_view_recomputations_total", "outcome" => outcome).increment(1);
-            if rows.is_none() {
-                insert_bounded(&mut self.failures.lock(), key.clone(), Instant::now());
-            }
+            let rows = tokio::time::timeout(TIMEOUT, work).await.ok().and_then(Result::ok);
+            self.record_outcome(&task, rows.is_some());
             if rows.as_ref().is_some_and(|rows| rows.get_byte_size() > MAX_CACHED_RESULT_BYTES)
-                && let Some(results) = self.results.lock().get_mut(&context.timestamp)
+                && let Some(results) = self.results.lock().get_mut(&timestamp)
             {
-                results.remove(&key);
+                results.remove(&task);
             }
             rows
         };
         cell.get_or_init(evaluate).await.clone()
     }
 
-    fn find_shared_result(&self, key: &ViewKey, timestamp: Timestamp) -> SharedResult {
+    fn record_outcome(&self, task: &Task, has_succeeded: bool) {
+        let outcome = if has_succeeded { "answered" } else { "failed" };
+        metrics::counter!("tidemark_view_recomputations_total", "outcome" => outcome).increment(1);
+        let mut backoffs = self.backoffs.lock();
+        if has_succeeded {
+            backoffs.remove(task);
+            return;
+        }
+        let delay = match backoffs.get(task) {
+            // The runs for several timestamps that fail together count once.
+            Some(backoff) if backoff.is_active() => return,
+            Some(backoff) => MAX_BACKOFF.min(2 * backoff.delay),
+            None => MIN_BACKOFF,
+        };
+        insert_bounded(&mut backoffs, task.clone(), Backoff { failed_at: Instant::now(), delay });
+    }
+
+    fn find_shared_result(&self, task: &Task, timestamp: Timestamp) -> SharedResult {
         let mut timestamps = self.results.lock();
         let results = timestamps.entry(timestamp).or_default();
-        let cell = results.get(key).cloned().unwrap_or_else(|| {
+        let cell = results.get(task).cloned().unwrap_or_else(|| {
             let cell = SharedResult::default();
-            insert_bounded(results, key.clone(), cell.clone());
+            insert_bounded(results, task.clone(), cell.clone());
             cell
         });
         if timestamps.len() > MAX_CACHED_TIMESTAMP_COUNT {
@@ -167,36 +217,21 @@ impl Recomputer {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<RowBatch> {
-        let _permit = self.permits.acquire().await;
-        let timestamp = context.timestamp;
-        let values = |value: &ContextValue| match value {
-            ContextValue::MzNow => Ok(Row::pack([Datum::Int(timestamp as i64)])),
-            _ => Err(SqlError::internal(format!("a materialized view reads {value:?}"))),
-        };
-        let context = StatementContext {
-            parameters: &key.unpack(),
-            values: &values,
-            memory_limit_bytes: MEMORY_LIMIT_BYTES,
-            wait_report: &WaitReport::default(),
-            ..*context
-        };
-        let rows = execute_program(program, &Transaction::new(true), &context, source).await?;
-        Ok(rows.iter().map(|row| (&**row, 1)).collect())
+        let _permit = self.key_permits.acquire().await;
+        let context = StatementContext { parameters: &key.unpack(), ..*context };
+        evaluate_definition(program, &Transaction::new(true), &context, source).await
     }
-}
 
-/// Does what the view's worker would do with the selected `rows`, except that a limit is ignored.
-fn apply_plan(plan: &PeekPlan, rows: &RowBatch) -> SqlResult<RowBatch> {
-    let mut evaluator = MfpEvaluator::new(plan.mfp.clone());
-    // The rows are not in the order of a range, so they cannot be cut off.
-    let mut reducer = Reducer::new(match &plan.reduction {
-        Reduction::Limit(_) => Reduction::None,
-        other => other.clone(),
-    });
-    for (row, diff) in rows {
-        if let Some(row) = evaluator.evaluate(row)? {
-            reducer.push_row(row, diff)?;
-        }
+    async fn check_errors(
+        &self,
+        check: &ErrorCheck,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<RowBatch> {
+        let _permit = match check {
+            ErrorCheck::Evaluation(_) => Some(self.view_permits.acquire().await),
+            ErrorCheck::InputViews(_) => None,
+        };
+        check.run_check(context, source).await.map(|()| RowBatch::default())
     }
-    reducer.finish()
 }

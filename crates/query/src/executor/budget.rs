@@ -175,3 +175,16 @@ pub(super) async fn run_on_pool<T: Send + 'static>(
     });
     task.await.map_err(|error| report(&error))?
 }
+
+/// Runs `work` on the pool, with the limits for a dataflow that has `input_bytes` of input and may use `limit_bytes`.
+pub(crate) async fn run_dataflow_on_pool(
+    input_bytes: usize,
+    limit_bytes: usize,
+    work: impl FnOnce(Limits) -> SqlResult<()> + Send + 'static,
+) -> SqlResult<()> {
+    run_on_pool(move |budget| {
+        let memory = MemoryAccount { used_bytes: 0, limit_bytes, reservation: &MemoryReservation::default() };
+        work(budget.build_limits(memory, input_bytes)?)
+    })
+    .await
+}

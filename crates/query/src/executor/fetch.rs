@@ -23,9 +23,6 @@ use crate::KeyedPeek;
 /// Bounds the size of a peek request. More keys become several peeks, or a scan if no index has them.
 pub(crate) const MAX_KEYS_PER_PEEK: usize = 16_384;
 
-/// A lookup of more keys in a lagging view waits for the view.
-const MAX_RECOMPUTED_KEY_COUNT: usize = 128;
-
 /// Keys, each with its partition if the key determines one.
 type PartitionKeys = SmallVec<[(Option<u32>, Key); 1]>;
 
@@ -141,9 +138,7 @@ impl Fetch {
         self.build_peeks(parameters, slots, max_bytes, &mut peeks)?;
         let is_view = self.item.as_table().is_none();
         let lookup = match (&self.access, peeks.as_slice()) {
-            (Access::Keys(lookup), [Peek { selection: Selection::Keys { keys, .. }, .. }])
-                if is_view && keys.len() <= MAX_RECOMPUTED_KEY_COUNT =>
-            {
+            (Access::Keys(lookup), [Peek { selection: Selection::Keys { .. }, .. }]) if is_view => {
                 let mut rows = BTreeMap::new();
                 self.visit_keys(lookup, parameters, slots, |datums| {
                     rows.insert(Key::pack(datums.iter().copied()), Row::pack(datums.iter().copied()));

@@ -27,6 +27,14 @@ pub(crate) enum LoweringMode {
     OwnWrites,
     /// No limit is pushed, so ties are broken exactly as in a dataflow.
     Deterministic,
+    /// Both `OwnWrites` and `Deterministic`.
+    DeterministicOwnWrites,
+}
+
+impl LoweringMode {
+    pub(super) fn is_deterministic(self) -> bool {
+        matches!(self, Self::Deterministic | Self::DeterministicOwnWrites)
+    }
 }
 
 /// Only the rows that match some row of `left` in `keys` are needed.
@@ -172,7 +180,7 @@ impl Lowering<'_> {
 
     fn lower_to_slot(&mut self, plan: &RelationExpr, hints: &Hints<'_>) -> SqlResult<Slot> {
         let stream = self.lower_plan(plan, hints)?;
-        let limit = hints.limit.clone().filter(|_| self.mode != LoweringMode::Deterministic);
+        let limit = hints.limit.clone().filter(|_| !self.mode.is_deterministic());
         Ok(match limit.filter(|_| stream.as_slot().is_none()) {
             Some(limit) => self.add_step(&stream.list_slots(), Operation::Limit(stream.into_pipeline(), limit)),
             None => self.materialize_stream(stream),

@@ -22,6 +22,7 @@ mod scratch;
 mod stream;
 
 pub(crate) use access::Access;
+pub(crate) use budget::run_dataflow_on_pool;
 pub(crate) use fetch::{Fetch, MAX_KEYS_PER_PEEK, concatenate_batches};
 pub(crate) use lower::{LoweringMode, lower_query};
 pub(crate) use program::Program;

@@ -116,7 +116,7 @@ impl Lowering<'_> {
         let Some((collection, mut mfp)) = extract_mfp(plan) else { return Ok(None) };
         let has_own_writes = self.has_own_writes(collection);
         let mut hints = hints.clone();
-        hints.limit.take_if(|_| has_own_writes || self.mode == LoweringMode::Deterministic);
+        hints.limit.take_if(|_| has_own_writes || self.mode.is_deterministic());
         let mut fetch = self.build_fetch(collection, &mfp, &hints)?;
         if has_own_writes {
             let filter = extract_filter(&mfp);
@@ -195,7 +195,7 @@ impl Lowering<'_> {
     }
 
     fn has_own_writes(&self, collection: CollectionId) -> bool {
-        self.mode == LoweringMode::OwnWrites
+        matches!(self.mode, LoweringMode::OwnWrites | LoweringMode::DeterministicOwnWrites)
             && self.catalog.get_item(collection).is_some_and(|item| item.as_table().is_some())
     }
 

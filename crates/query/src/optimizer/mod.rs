@@ -8,6 +8,7 @@
 //! operator produces a column that nothing reads. `Let` identifiers are unique.
 
 mod bindings;
+mod failures;
 mod join_order;
 mod joins;
 mod predicates;
@@ -18,8 +19,15 @@ mod simplify;
 use tidemark_expr::RelationExpr;
 use tidemark_sql::Catalog;
 
+pub use failures::can_operator_fail;
+pub(crate) use failures::can_plan_fail;
 pub(crate) use joins::swap_key;
 pub(crate) use properties::{Analyzer, COLLECTION_ROW_COUNT};
+
+/// Returns columns in which no two rows of the optimized `plan` are equal, if some are known.
+pub fn find_unique_key(plan: &RelationExpr, catalog: &Catalog) -> Option<Vec<usize>> {
+    Analyzer::new(catalog).find_unique_key(plan)
+}
 
 /// Returns a plan with the same result as `plan` that is cheaper to execute and to maintain.
 ///

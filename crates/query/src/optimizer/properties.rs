@@ -173,14 +173,14 @@ fn list_value_facts(value: &ScalarExpr) -> Vec<Constraint> {
 }
 
 /// The input column that an output column copies.
-struct ColumnOrigin<'a> {
-    input: &'a RelationExpr,
-    column: usize,
+pub(super) struct ColumnOrigin<'a> {
+    pub(super) input: &'a RelationExpr,
+    pub(super) column: usize,
     /// Whether an outer join can replace the value with NULL.
     is_padded: bool,
 }
 
-fn trace_column(plan: &RelationExpr, column: usize) -> Option<ColumnOrigin<'_>> {
+pub(super) fn trace_column(plan: &RelationExpr, column: usize) -> Option<ColumnOrigin<'_>> {
     let (input, column, is_padded) = match plan {
         RelationExpr::Project { input, columns } => (input, columns[column], false),
         RelationExpr::Reduce { input, group_key, .. } => (input, group_key.get(column)?.as_column()?, false),

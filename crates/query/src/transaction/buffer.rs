@@ -49,7 +49,7 @@ impl WriteBuffer {
         self.log.len()
     }
 
-    pub(super) fn has_table(&self, table: CollectionId) -> bool {
+    pub(crate) fn has_table(&self, table: CollectionId) -> bool {
         self.written_tables.contains(&table)
     }
 

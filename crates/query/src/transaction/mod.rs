@@ -25,6 +25,7 @@ use self::buffer::WriteBuffer;
 pub use self::mutation::{MutationResult, PreparedMutation};
 use self::read_set::ReadSet;
 use crate::executor::{Batch, Fetch, Program, execute_program};
+use crate::written_views::WrittenViewSource;
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
 const MAX_SAVEPOINT_COUNT: usize = 10_000;
@@ -68,14 +69,15 @@ impl Transaction {
         !self.writes.is_empty()
     }
 
-    /// Executes `query` and returns its rows. Several queries may run concurrently. Tables reflect the
-    /// transaction's own writes, and materialized views do not. Dropping the future cancels the query.
+    /// Executes `query` and returns its rows. Several queries may run concurrently. Tables and materialized
+    /// views reflect the transaction's own writes. Dropping the future cancels the query.
     pub async fn execute_query(
         &self,
         query: &PreparedQuery,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
+        let source = &WrittenViewSource::new(source, self);
         execute_program(self.select_program(query, context.catalog)?, self, context, source).await
     }
 
@@ -96,7 +98,7 @@ impl Transaction {
                 Err(error) => batch.add_program(Err(error.clone()), std::iter::empty()),
             }
         }
-        batch.run_rounds(source).await;
+        batch.run_rounds(&WrittenViewSource::new(source, self)).await;
         batch.take_results().collect()
     }
 

@@ -1,0 +1,31 @@
+//! Every way to read a materialized view gives the same rows or the same error.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod lagging_views;
+mod own_writes;
+mod temporal_filters;
+
+use common::{TestCluster, query_rows};
+use tokio_postgres::Client;
+
+/// Starts one node of each role and runs `statements`.
+async fn start_with_statements(statements: &[&str]) -> (TestCluster, Client) {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    run_statements(&client, &["SET statement_timeout = '100s'"]).await;
+    run_statements(&client, statements).await;
+    (cluster, client)
+}
+
+async fn run_statements(client: &Client, statements: &[&str]) {
+    for sql in statements {
+        query_rows(client, sql).await;
+    }
+}
+
+async fn query_sorted_rows(client: &Client, sql: &str) -> Vec<String> {
+    let mut rows = query_rows(client, sql).await;
+    rows.sort();
+    rows
+}

@@ -1,0 +1,140 @@
+//! A materialized view reflects the writes of the transaction that reads it.
+
+use crate::common::{TestCluster, query_error, query_rows};
+use crate::{query_sorted_rows, run_statements, start_with_statements};
+
+const SCANS: &str = "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight int) PARTITION BY HASH (id) PARTITIONS 2";
+
+#[tokio::test]
+async fn a_view_follows_writes_and_savepoints_and_hides_them_from_other_sessions() {
+    let (cluster, client) = start_with_statements(&[
+        SCANS,
+        "INSERT INTO scans SELECT n, 1, 1 FROM generate_series(1, 22) n",
+        "CREATE MATERIALIZED VIEW scan_count AS SELECT count(*) FROM scans",
+    ])
+    .await;
+    let sql = "SELECT (SELECT count(*) FROM scans), count FROM scan_count";
+    query_rows(&client, "BEGIN; INSERT INTO scans VALUES (23, 1, 1); SAVEPOINT s").await;
+    assert_eq!(query_rows(&client, sql).await, ["23|23"]);
+    assert_eq!(query_rows(&cluster.connect(0).await, sql).await, ["22|22"]);
+    assert_eq!(query_rows(&client, "INSERT INTO scans SELECT count + 1 FROM scan_count RETURNING id").await, ["24"]);
+    assert_eq!(query_rows(&client, sql).await, ["24|24"]);
+    query_rows(&client, "ROLLBACK TO s").await;
+    assert_eq!(query_rows(&client, sql).await, ["23|23"]);
+    query_rows(&client, "ROLLBACK").await;
+    assert_eq!(query_rows(&client, sql).await, ["22|22"]);
+}
+
+/// The definition of the view `v{index}`, which has the columns `k` and `v`.
+const DEFINITIONS: [&str; 9] = [
+    "SELECT dock, sum(weight) FROM scans GROUP BY dock",
+    "SELECT k, v * 2 FROM v0 WHERE v > 20",
+    "SELECT v0.k, v0.v + v1.v FROM v0 LEFT JOIN v1 USING (k)",
+    "SELECT DISTINCT ON (dock) dock, id FROM scans ORDER BY dock, weight % 2",
+    "SELECT d.id, count(s.id) FROM docks d LEFT JOIN scans s ON s.dock = d.id GROUP BY d.id",
+    "SELECT dock, weight FROM scans UNION ALL SELECT id, 0 FROM docks",
+    "SELECT dock, id FROM scans ORDER BY weight DESC LIMIT 4",
+    "SELECT dock, count(*) FROM scans WHERE mz_now() < weight * 1e12::bigint GROUP BY dock",
+    "SELECT id, id + 1 FROM docks",
+];
+
+const READS: [&str; 10] = [
+    "SELECT * FROM {view}",
+    "SELECT v FROM {view} WHERE k = 2",
+    "SELECT * FROM {view} WHERE k IN (0, 1, 7, 8)",
+    "SELECT * FROM {view} WHERE k > 1 AND k <= 7",
+    "SELECT * FROM {view} WHERE k IS NULL",
+    "SELECT k FROM {view} ORDER BY k DESC LIMIT 2",
+    "SELECT * FROM {view} ORDER BY v, k LIMIT 3",
+    "SELECT count(*), max(v) FROM {view} WHERE v > 3",
+    "SELECT * FROM scans s JOIN {view} ON k = s.dock WHERE s.id IN (1, 2, 50)",
+    "SELECT * FROM scans s JOIN {view} ON k IS NOT DISTINCT FROM s.dock WHERE s.id IN (2, 51)",
+];
+
+#[tokio::test]
+async fn every_read_before_the_commit_equals_the_same_read_after_it() {
+    let (_cluster, client) = start_with_statements(&[
+        SCANS,
+        "CREATE TABLE docks (id int PRIMARY KEY)",
+        "INSERT INTO docks SELECT generate_series(0, 7)",
+        "INSERT INTO scans SELECT n, n % 5, n % 7 FROM generate_series(1, 40) n",
+    ])
+    .await;
+    let mut reads = Vec::new();
+    for (index, definition) in DEFINITIONS.iter().enumerate() {
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW v{index} (k, v) AS {definition}")).await;
+        reads.extend(READS.map(|read| read.replace("{view}", &format!("v{index}"))));
+    }
+    for write in [
+        "INSERT INTO scans VALUES (50, 7, 30), (51, NULL, 40)",
+        "UPDATE scans SET dock = 2, weight = 6 WHERE dock = 1",
+        "DELETE FROM docks WHERE id = 2",
+        "DELETE FROM scans WHERE id % 3 = 0; INSERT INTO docks VALUES (8)",
+        "TRUNCATE scans",
+    ] {
+        run_statements(&client, &["BEGIN", write]).await;
+        let mut uncommitted_results = Vec::new();
+        for sql in &reads {
+            uncommitted_results.push(query_sorted_rows(&client, sql).await);
+        }
+        query_rows(&client, "COMMIT").await;
+        for (sql, actual) in reads.iter().zip(uncommitted_results) {
+            assert_eq!(actual, query_sorted_rows(&client, sql).await, "{sql} after {write}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_failing_view_fails_until_the_transaction_corrects_it() {
+    let (_cluster, client) = start_with_statements(&[
+        SCANS,
+        "INSERT INTO scans VALUES (1, 1, 5), (2, 2, 0)",
+        "CREATE MATERIALIZED VIEW rates AS SELECT id, 100 / weight AS rate FROM scans",
+    ])
+    .await;
+    let lookup = "SELECT rate FROM rates WHERE id = 1";
+    query_rows(&client, "BEGIN; UPDATE scans SET weight = 4 WHERE id = 1; SAVEPOINT s").await;
+    assert_eq!(query_error(&client, lookup).await.0, "22012");
+    query_rows(&client, "ROLLBACK TO s; DELETE FROM scans WHERE id = 2").await;
+    assert_eq!(query_rows(&client, lookup).await, ["25"]);
+    query_rows(&client, "COMMIT; BEGIN; INSERT INTO scans VALUES (3, 3, 0)").await;
+    assert_eq!(query_error(&client, "SELECT count(*) FROM rates").await.0, "22012");
+}
+
+#[tokio::test]
+async fn lookups_and_unaffected_views_do_not_evaluate_a_whole_definition() {
+    let flags = ["--coordinators=1", "--frontends=1", "--clusters=1", "--set=frontend.max-result-bytes=100000"];
+    let cluster = TestCluster::start(&flags);
+    let client = cluster.connect(0).await;
+    run_statements(&client, &[SCANS, "CREATE INDEX ON scans (dock)", "CREATE TABLE notes (id int)"]).await;
+    for start in (0..30_000).step_by(1000) {
+        let sql = format!("INSERT INTO scans SELECT n, n / 2, 1 FROM generate_series({start}, {start} + 999) n");
+        query_rows(&client, &sql).await;
+    }
+    let statements = [
+        "CREATE MATERIALIZED VIEW loads AS SELECT dock, sum(weight * 2) AS total FROM scans GROUP BY dock",
+        "CREATE MATERIALIZED VIEW halves AS SELECT dock, total / 2 AS half FROM loads",
+        "BEGIN; INSERT INTO notes VALUES (1)",
+    ];
+    run_statements(&client, &statements).await;
+    assert_eq!(query_rows(&client, "SELECT sum(half) FROM halves").await, ["30000"]);
+    query_rows(&client, "INSERT INTO scans VALUES (-1, 7, 10)").await;
+    assert_eq!(query_rows(&client, "SELECT half FROM halves WHERE dock = 7").await, ["12"]);
+    assert_eq!(query_rows(&client, "SELECT sum(half) FROM halves WHERE dock BETWEEN 6 AND 8").await, ["16"]);
+    let join = "SELECT sum(half) FROM generate_series(1, 200) n JOIN halves ON dock = n";
+    assert_eq!(query_rows(&client, join).await, ["410"]);
+    // The whole definition exceeds the memory limit, so no earlier read has evaluated it.
+    assert_eq!(query_error(&client, "SELECT sum(half) FROM halves").await.0, "53200");
+}
+
+#[tokio::test]
+async fn a_view_with_exponentially_many_paths_to_a_table_is_evaluated_once() {
+    let (_cluster, client) =
+        start_with_statements(&[SCANS, "CREATE MATERIALIZED VIEW v0 AS SELECT count(*) AS n FROM scans"]).await;
+    for index in 0..30 {
+        let definition = format!("SELECT a.n + b.n AS n FROM v{index} a, v{index} b");
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW v{} AS {definition}", index + 1)).await;
+    }
+    query_rows(&client, "BEGIN; INSERT INTO scans VALUES (1, 1, 1)").await;
+    assert_eq!(query_rows(&client, "TABLE v30").await, [(1 << 30).to_string()]);
+}
