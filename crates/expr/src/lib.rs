@@ -4,6 +4,7 @@ mod aggregate;
 mod builtin;
 mod cast;
 mod evaluate;
+mod failure;
 mod function;
 mod mfp;
 mod mfp_evaluator;

@@ -180,6 +180,12 @@ pub enum RelationExpr {
         /// Whether rows that were already produced are discarded (`UNION` rather than `UNION ALL`).
         is_distinct: bool,
     },
+    /// The rows of `input`. No operator above it can raise an error for a row that `input` discards, because only
+    /// predicates that cannot fail are pushed below it. The optimizer removes it.
+    Barrier {
+        /// The input.
+        input: Box<RelationExpr>,
+    },
 }
 
 /// The kind of a [`RelationExpr::BinaryJoin`]. The binder turns a right join into a left join.
@@ -321,6 +327,7 @@ macro_rules! list_inputs {
             | Self::TopK { input, .. }
             | Self::Window { input, .. }
             | Self::Negate { input }
+            | Self::Barrier { input }
             | Self::Threshold { input } => vec![input],
             Self::Let { value: first, body: second, .. }
             | Self::BinaryJoin { left: first, right: second, .. }
@@ -442,6 +449,11 @@ impl RelationExpr {
         Self::Distinct { input: Box::new(self) }
     }
 
+    /// Wraps the plan in a [`Barrier`](Self::Barrier).
+    pub fn add_barrier(self) -> Self {
+        Self::Barrier { input: Box::new(self) }
+    }
+
     /// Returns the number of output columns.
     pub fn get_arity(&self) -> usize {
         match self {
@@ -455,6 +467,7 @@ impl RelationExpr {
             | Self::TopK { input, .. }
             | Self::Negate { input }
             | Self::Threshold { input }
+            | Self::Barrier { input }
             | Self::Recursive { initial: input, .. } => input.get_arity(),
             Self::Map { input, expressions } => input.get_arity() + expressions.len(),
             Self::Project { columns, .. } => columns.len(),

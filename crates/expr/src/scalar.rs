@@ -234,14 +234,6 @@ impl ScalarExpr {
         self.contains(|node| matches!(node, Self::Call { function, .. } if function.is_volatile()))
     }
 
-    /// Returns whether evaluation can raise an error for some row.
-    pub fn can_fail(&self) -> bool {
-        self.contains(|node| match node {
-            Self::Call { function, .. } => function.can_fail(),
-            other => matches!(other, Self::Error(_)),
-        })
-    }
-
     /// Appends the operands of nested conjunctions, or else the expression, to `conjuncts`.
     pub fn split_conjuncts(self, conjuncts: &mut Vec<Self>) {
         match self {

@@ -82,6 +82,7 @@ fn describe_operator(plan: &RelationExpr, catalog: &Catalog) -> String {
             )
         }
         RelationExpr::Union { .. } => "Union".to_owned(),
+        RelationExpr::Barrier { .. } => "Barrier".to_owned(),
         RelationExpr::Negate { .. } => "Negate".to_owned(),
         RelationExpr::Threshold { .. } => "Threshold".to_owned(),
         RelationExpr::Recursive { id, .. } => format!("Recursive l{}", id.0),

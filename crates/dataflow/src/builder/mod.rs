@@ -177,6 +177,7 @@ impl GraphBuilder {
                 self.add_keyed_node(|| Ok(Window::new(partition_key, order, functions)), inputs, arity)?
             }
             RelationExpr::Union { .. } => self.add_node(Scale { factor: 1 }, inputs, arity),
+            RelationExpr::Barrier { .. } => inputs.remove(0),
             RelationExpr::Negate { .. } => self.add_node(Scale { factor: -1 }, inputs, arity),
             RelationExpr::Get { .. }
             | RelationExpr::System { .. }

@@ -257,7 +257,9 @@ impl Lowering<'_> {
             (!self.is_in_recursion).then(|| Restriction { left, keys, columns: columns.collect(), is_selective });
         let stream = self.lower_plan(right, &Hints { restriction, limit: None })?;
         let is_small = self.analyzer.estimate_rows(right) <= 1.0;
-        Ok(if stream.is_joinable(is_small) { stream } else { self.restart_stream(stream) })
+        // A join evaluates its keys before the filters that it takes over.
+        let allows_filter = is_small && !keys.iter().any(|key| key.right.can_fail());
+        Ok(if stream.is_joinable(allows_filter) { stream } else { self.restart_stream(stream) })
     }
 
     /// Lowers a full join to a left join and the right rows that have no match.

@@ -125,9 +125,13 @@ impl Pushdown<'_> {
             self.collect_facts(input, range, &mut graph);
         }
         for ((input, range), mut predicates) in inputs.iter_mut().zip(&ranges).zip(local_predicates) {
-            predicates.extend(graph.list_implied_predicates(range));
+            let (fallible, implied): (Vec<_>, Vec<_>) =
+                graph.list_implied_predicates(range).into_iter().partition(ScalarExpr::can_fail_for_row);
+            predicates.extend(implied);
             let shift = |predicate| remap_columns(predicate, |column| column - range.start);
             *input = self.push_predicates(input.take(), predicates.into_iter().map(shift).collect());
+            // A key is evaluated only on the rows of its input, so what it implies goes no deeper if it can fail.
+            *input = input.take().filter(fallible.into_iter().map(shift).collect());
             self.collect_facts(input, range, &mut graph);
         }
         graph.build_tree(inputs, &self.analyzer).filter(deferred).project(positions)
@@ -198,15 +202,17 @@ impl Pushdown<'_> {
         }
 
         let left = self.push_predicates(*left, left_predicates);
+        let mut fallible = Vec::new();
         for key in keys.iter_mut().filter(|_| kind != JoinKind::Full) {
             let Some(column) = key.left.as_column() else { continue };
             key.nulls_equal &= !self.analyzer.is_non_null(&left, column);
             if !key.nulls_equal {
                 let facts = self.analyzer.list_facts(&left, column);
-                right_predicates.extend(facts.iter().map(|fact| fact.to_predicate(key.right.clone())));
+                let target = if key.right.can_fail() { &mut fallible } else { &mut right_predicates };
+                target.extend(facts.iter().map(|fact| fact.to_predicate(key.right.clone())));
             }
         }
-        let right = self.push_predicates(*right, right_predicates);
+        let right = self.push_predicates(*right, right_predicates).filter(fallible);
         RelationExpr::BinaryJoin { kind, left: Box::new(left), right: Box::new(right), keys, residual: conditions }
             .filter(remaining)
     }

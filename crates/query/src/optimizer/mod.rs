@@ -3,10 +3,11 @@
 //! The result depends only on the plan and on the keys of the collections, which never change, so
 //! every replica of a view derives the same dataflow.
 //!
-//! An optimized plan has no n-ary `Join`: inner joins are left-deep trees of `BinaryJoin`, in
+//! An optimized plan has no `Barrier` and no n-ary `Join`: inner joins are left-deep trees of `BinaryJoin`, in
 //! execution order. Each predicate sits on the lowest operator that has its columns, and no
 //! operator produces a column that nothing reads. `Let` identifiers are unique.
 
+mod barrier;
 mod bindings;
 mod failures;
 mod join_order;

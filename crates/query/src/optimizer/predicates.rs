@@ -18,7 +18,7 @@ const MAX_INLINED_NODE_COUNT: usize = 256;
 pub(super) struct Pushdown<'a> {
     pub(super) analyzer: Analyzer<'a>,
     /// The bindings that may take the predicates on their columns, which are the first of their body.
-    correlated_inputs: &'a HashSet<LocalId>,
+    pub(super) correlated_inputs: &'a HashSet<LocalId>,
 }
 
 impl<'a> Pushdown<'a> {
@@ -39,6 +39,9 @@ impl<'a> Pushdown<'a> {
                 self.push_into_inner_join(plan, predicates)
             }
             RelationExpr::BinaryJoin { .. } => self.push_into_outer_join(plan, predicates),
+            RelationExpr::Barrier { input } => self.push_through_barrier(*input, predicates, Self::push_predicates),
+            // As in PostgreSQL, `EXCEPT` hides the rows that it removes.
+            RelationExpr::Threshold { .. } => self.push_through_barrier(plan, predicates, Self::push_into_operator),
             other => self.push_into_operator(other, predicates),
         };
         plan.filter(volatile)

@@ -182,6 +182,7 @@ pub(crate) struct With {
 pub(crate) struct CommonTable {
     pub alias: Alias,
     pub query: Query,
+    pub is_materialized: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -71,7 +71,7 @@ impl Binder<'_> {
     fn bind_common_table(&mut self, table: &ast::CommonTable) -> SqlResult<(Node, Vec<ScopeColumn>)> {
         let (node, mut columns) = self.bind_typed_query(&table.query)?.into_relation();
         rename_columns(&mut columns, &table.alias)?;
-        Ok((node, columns))
+        Ok((if table.is_materialized { node.apply(Operator::Barrier) } else { node }, columns))
     }
 
     fn bind_recursive_table(&mut self, table: &ast::CommonTable) -> SqlResult<(Node, Vec<ScopeColumn>)> {

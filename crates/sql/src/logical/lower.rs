@@ -379,6 +379,7 @@ fn lower_operator(mut input: Lowered, operator: Operator, domain: Option<&Domain
         }
         Operator::TopK(top_k) => lower_top_k(input, *top_k, domain),
         Operator::Window(window) => lower_window(input, window, domain),
+        Operator::Barrier => Ok(input.wrap_plan(|input| RelationExpr::Barrier { input })),
         Operator::Negate => Ok(input.wrap_plan(|input| RelationExpr::Negate { input })),
         Operator::Threshold => Ok(input.wrap_plan(|input| RelationExpr::Threshold { input })),
     }

@@ -74,6 +74,8 @@ pub(crate) enum Operator {
     Window(Window),
     Negate,
     Threshold,
+    /// See [`RelationExpr::Barrier`].
+    Barrier,
 }
 
 #[derive(Clone, Debug)]
@@ -108,7 +110,7 @@ macro_rules! list_scalars {
                 let arguments = functions.$iterate().flat_map(|(_, function)| function.$list());
                 order.$iterate().map(|(key, _)| key).chain(partition_key).chain(arguments).collect()
             }
-            Self::Distinct(_) | Self::TopK(_) | Self::Negate | Self::Threshold => Vec::new(),
+            Self::Distinct(_) | Self::TopK(_) | Self::Negate | Self::Threshold | Self::Barrier => Vec::new(),
         }
     };
 }
@@ -132,7 +134,7 @@ impl Operator {
             }
             Self::TopK(top_k) => top_k.columns.clone(),
             Self::Window(window) => window.functions.iter().map(|(id, _)| *id).collect(),
-            Self::Filter(_) | Self::Negate | Self::Threshold => Vec::new(),
+            Self::Filter(_) | Self::Negate | Self::Threshold | Self::Barrier => Vec::new(),
         }
     }
 

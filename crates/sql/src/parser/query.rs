@@ -62,14 +62,16 @@ impl Parser<'_> {
     fn parse_common_table(&mut self) -> SqlResult<CommonTable> {
         let alias = Alias { name: self.parse_identifier()?, columns: self.parse_optional_columns()? };
         self.expect("as")?;
-        // Both are planner hints that cannot change the result.
-        let _ = self.accept("materialized") || self.accept_all(&["not", "materialized"]);
+        let is_materialized = self.accept("materialized");
+        if !is_materialized {
+            self.accept_all(&["not", "materialized"]);
+        }
         if matches!(self.peek_at(1), "insert" | "update" | "delete") {
             return Err(SqlError::unsupported("a data-modifying statement in WITH"));
         }
         let query = *self.parse_subquery()?;
         self.refuse_keywords("WITH ...", &["search", "cycle"])?;
-        Ok(CommonTable { alias, query })
+        Ok(CommonTable { alias, query, is_materialized })
     }
 
     fn parse_limits(&mut self, query: &mut Query) -> SqlResult<()> {
