@@ -80,6 +80,16 @@ impl Connection {
         self.registration.unregister();
     }
 
+    /// Sets how long sent data may stay pending before the connection is closed.
+    pub fn set_tcp_user_timeout(&self, timeout: Option<Duration>) -> SqlResult<()> {
+        self.socket.set_tcp_user_timeout(timeout)
+    }
+
+    /// Tells the client that no further message follows.
+    pub async fn close_socket(&mut self) {
+        self.socket.close().await;
+    }
+
     /// Returns a counter that increases whenever input arrives.
     pub fn get_receive_count(&self) -> u64 {
         self.socket.get_receive_count()

@@ -42,6 +42,7 @@ pub async fn open_session(
             let authority = SignalAuthority::SecretKey(secret_key);
             // The protocol has no answer to a cancel request.
             let _ = frontend.sessions.send_signal(process_id, Signal::Cancel, authority).await;
+            handshake.socket.close().await;
             return None;
         }
         Ok(StartupRequest::Session { minor_version, parameters }) => {
@@ -58,10 +59,12 @@ pub async fn open_session(
         }
         Err(error) => {
             if error.state != SqlState::CONNECTION_FAILURE {
-                tracing::info!(%peer, %error, "refused a SQL connection");
+                // The error quotes the client, so it is logged as a string, whose control characters are escaped.
+                tracing::info!(%peer, error = error.to_string(), "refused a SQL connection");
             }
             output.write_error(Severity::Fatal, &error);
             let _ = timeout(HANDSHAKE_TIMEOUT, socket.send(output.as_bytes())).await;
+            socket.close().await;
             None
         }
     }

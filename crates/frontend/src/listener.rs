@@ -15,6 +15,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 use crate::handshake::open_session;
+use crate::protocol::set_tcp_user_timeout;
 use crate::server::Frontend;
 use crate::threads::{SessionThread, spawn_movable};
 
@@ -31,6 +32,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A client that vanishes is detected after this idle time and three unanswered probes.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// Keepalive probes are not sent while data is pending, as for a subscriber. This gives such a client the same time.
+pub const DEFAULT_TCP_USER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The descriptor table is grown in advance to at most this size, which takes 8 bytes per entry.
 const MAX_RESERVED_DESCRIPTOR_COUNT: usize = 1 << 17;
 
@@ -41,6 +44,7 @@ pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
     SockRef::from(&socket).set_tcp_keepalive(&keepalive.with_retries(3))?;
+    set_tcp_user_timeout(&socket, Some(DEFAULT_TCP_USER_TIMEOUT))?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }
@@ -107,6 +111,8 @@ mod tests {
         assert!(socket.tcp_nodelay().unwrap() && socket.keepalive().unwrap());
         assert_eq!(socket.tcp_keepalive_time().unwrap(), KEEPALIVE_IDLE_TIME);
         assert_eq!(socket.tcp_keepalive_interval().unwrap(), KEEPALIVE_INTERVAL);
+        #[cfg(target_os = "linux")]
+        assert_eq!(socket.tcp_user_timeout().unwrap(), Some(DEFAULT_TCP_USER_TIMEOUT));
     }
 
     #[cfg(target_os = "linux")]

@@ -281,7 +281,7 @@ impl Compiler<'_> {
     fn compile_statement(&self, mut bound: BoundStatement) -> SqlResult<Arc<Compiled>> {
         let mut activity_text = &self.text[..self.text.floor_char_boundary(MAX_ACTIVITY_TEXT_BYTES)];
         if let Plan::Ddl(ddl) = &mut bound.plan
-            && hash_passwords(&mut ddl.operations)
+            && hash_passwords(&mut ddl.operations)?
         {
             activity_text = ddl.tag;
         }

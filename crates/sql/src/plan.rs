@@ -350,4 +350,6 @@ pub enum SessionCommand {
 pub struct TransactionModes {
     /// `READ ONLY` or `READ WRITE`, if given.
     pub is_read_only: Option<bool>,
+    /// Whether `ISOLATION LEVEL STRICT SERIALIZABLE` is given.
+    pub is_strict: bool,
 }

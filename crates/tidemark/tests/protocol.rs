@@ -68,7 +68,8 @@ fn generate_pipeline(random: &mut StdRng) -> Vec<u8> {
         if random.random() {
             messages.push(encode_message(b'D', &[b"P\0"]));
         }
-        let is_limited = sql.starts_with("SELECT") && random.random_bool(0.3);
+        let returns_rows = ["SELECT", "UPDATE", "SHOW", "FETCH"].iter().any(|keyword| sql.starts_with(keyword));
+        let is_limited = returns_rows && random.random_bool(0.3);
         for _ in 0..=usize::from(is_limited) {
             messages.push(encode_message(b'E', &[b"\0", &u32::from(is_limited).to_be_bytes()]));
         }
@@ -168,4 +169,16 @@ fn corrupt_messages_cause_no_panic() {
     assert_eq!(observer.exchange_messages(&encode_query("SELECT 1")).len(), 4);
     let log = std::fs::read_to_string(cluster.get_directory().join("logs/frontend-0.log")).unwrap();
     assert!(!log.contains("panic"), "{log}");
+}
+
+#[test]
+fn a_finished_fetch_portal_can_be_executed_again() {
+    let cluster = TestCluster::start_small();
+    let mut client = connect_raw(&cluster);
+    client.exchange_messages(&encode_query("BEGIN; DECLARE c CURSOR FOR VALUES (1), (2)"));
+    let execute = encode_message(b'E', &[&[0; 5]]);
+    let (parse, bind) = (encode_message(b'P', &[b"\0FETCH 1 c\0\0\0"]), encode_message(b'B', &[&[0; 8]]));
+    let responses =
+        client.exchange_messages(&[parse, bind, execute.clone(), execute, encode_message(b'S', &[])].concat());
+    assert_eq!(responses[3..], [r"C FETCH 1\x00", r"C FETCH 0\x00", "Z T"]);
 }

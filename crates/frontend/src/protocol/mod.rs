@@ -9,7 +9,7 @@ mod socket;
 
 pub use request::{Bind, Frame, Reader, Request, StartupRequest, Target};
 pub use response::{AuthenticationStep, CommandTag, Output, RowEncoding, Severity, Signal, TransactionStatus};
-pub use socket::Socket;
+pub use socket::{Socket, set_tcp_user_timeout};
 
 use tidemark_repr::{SqlError, SqlState};
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
@@ -22,11 +23,24 @@ const INPUT_BUFFER_BYTES: usize = 8 << 10;
 const MAX_READ_BYTES: usize = 1 << 20;
 /// The largest frame that a client may send before it is authenticated.
 const MAX_STARTUP_BYTES: usize = 10_000;
+/// The longest wait to close a stream, which blocks only while the client does not read.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A byte stream to a client.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {
     /// Makes the current runtime watch the stream for readiness. After an error, the previous one still does.
     fn register_with_current_runtime(&mut self) -> io::Result<()>;
+
+    /// Applies [`set_tcp_user_timeout`] to the socket below any encryption.
+    fn set_user_timeout(&self, timeout: Option<Duration>) -> io::Result<()>;
+}
+
+/// Makes the kernel close `socket` once sent data has been pending for `timeout`. Only Linux supports this.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub fn set_tcp_user_timeout(socket: &impl AsFd, timeout: Option<Duration>) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_user_timeout(timeout)?;
+    Ok(())
 }
 
 impl Stream for TcpStream {
@@ -34,11 +48,19 @@ impl Stream for TcpStream {
         *self = Self::from_std(self.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
+
+    fn set_user_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
+        set_tcp_user_timeout(self, timeout)
+    }
 }
 
 impl Stream for TlsStream<Box<dyn Stream>> {
     fn register_with_current_runtime(&mut self) -> io::Result<()> {
         self.get_mut().0.register_with_current_runtime()
+    }
+
+    fn set_user_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
+        self.get_ref().0.set_user_timeout(timeout)
     }
 }
 
@@ -137,6 +159,17 @@ impl Socket {
         stream.flush().await.map_err(convert_io_error)
     }
 
+    /// Applies [`set_tcp_user_timeout`] to the stream.
+    pub fn set_tcp_user_timeout(&self, timeout: Option<Duration>) -> SqlResult<()> {
+        self.stream.set_user_timeout(timeout).map_err(convert_io_error)
+    }
+
+    /// Ends the output. Over TLS this sends `close_notify`, without which a client reports a truncated stream.
+    pub async fn close(&mut self) {
+        // A failure means that the client is gone or does not read, so there is nobody to tell.
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.stream.shutdown()).await;
+    }
+
     fn split_frame(&mut self, length: usize) -> Frame {
         let tag = self.input[0];
         self.input.advance(5);
@@ -212,6 +245,10 @@ mod tests {
     impl Stream for tokio::io::DuplexStream {
         fn register_with_current_runtime(&mut self) -> io::Result<()> {
             Ok(())
+        }
+
+        fn set_user_timeout(&self, _timeout: Option<Duration>) -> io::Result<()> {
+            Err(io::ErrorKind::Unsupported.into())
         }
     }
 

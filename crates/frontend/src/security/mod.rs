@@ -11,6 +11,7 @@ pub mod tls;
 
 use anyhow::{Context, ensure};
 use scram::Verifier;
+use tidemark_repr::{SqlError, SqlResult};
 use tidemark_sql::catalog::{Catalog, CatalogOp, DEFAULT_ROLE};
 use tokio_rustls::TlsAcceptor;
 
@@ -64,17 +65,27 @@ fn load_verifier(path: &std::path::Path) -> anyhow::Result<Verifier> {
 }
 
 /// Replaces the passwords that the binder left in `operations` with verifiers. Returns whether there was one.
-pub fn hash_passwords(operations: &mut [CatalogOp]) -> bool {
+pub fn hash_passwords(operations: &mut [CatalogOp]) -> SqlResult<bool> {
     let mut has_password = false;
     for operation in operations {
         if let CatalogOp::CreateRole { options, .. } | CatalogOp::AlterRole { options, .. } = operation
             && let Some(Some(password)) = &mut options.password_verifier
         {
+            if is_md5_hash(password) {
+                let hint = "Give the password itself, or a SCRAM-SHA-256 verifier.";
+                return Err(SqlError::unsupported("a password that is an MD5 hash").with_hint(hint));
+            }
             *password = Verifier::from_password(password).to_string();
             has_password = true;
         }
     }
-    has_password
+    Ok(has_password)
+}
+
+/// Returns whether PostgreSQL would take `password` as the hash of another password.
+fn is_md5_hash(password: &str) -> bool {
+    let is_digest = |text: &str| text.len() == 32 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    password.strip_prefix("md5").is_some_and(is_digest)
 }
 
 #[cfg(test)]

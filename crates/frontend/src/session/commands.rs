@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::{SessionCommand, TransactionModes};
-use tidemark_timeline::Isolation;
 
 use super::Session;
 use super::context::borrow_context;
@@ -12,7 +11,7 @@ use super::portal::RowSource;
 use super::query::build_text_rows;
 use super::transaction::Block;
 use crate::protocol::{CommandTag, Severity};
-use crate::settings::{DEFINITIONS, format_boolean, parse_boolean};
+use crate::settings::DEFINITIONS;
 use crate::statement::Compiled;
 
 impl Session {
@@ -37,18 +36,13 @@ impl Session {
             SessionCommand::ReleaseSavepoint(name) => self.release_savepoint(name).map(|()| "RELEASE")?,
             SessionCommand::RollbackToSavepoint(name) => self.rollback_to_savepoint(name).map(|()| "ROLLBACK")?,
             SessionCommand::SetTransaction(modes) => self.set_transaction_modes(*modes).map(|()| "SET")?,
-            SessionCommand::SetSessionCharacteristics(modes) => {
-                if let Some(is_read_only) = modes.is_read_only {
-                    self.set_value("default_transaction_read_only", Some(format_boolean(is_read_only)), false)?;
-                }
-                "SET"
-            }
+            SessionCommand::SetSessionCharacteristics(modes) => self.set_session_modes(*modes).map(|()| "SET")?,
             SessionCommand::Set { name, value, is_local } => {
                 self.set_value(name, value.as_deref(), *is_local)?;
                 if value.is_some() { "SET" } else { "RESET" }
             }
             SessionCommand::ResetAll => {
-                self.settings.reset_all();
+                self.reset_settings()?;
                 "RESET"
             }
             SessionCommand::Show(name) => return self.show_settings(Some(name), compiled).map(Some),
@@ -82,27 +76,6 @@ impl Session {
         Ok(None)
     }
 
-    /// Executes `SET`, or `RESET` without a `value`.
-    pub(super) fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
-        if name == "transaction_read_only"
-            && let Some(is_read_only) = value.and_then(parse_boolean)
-        {
-            return self.set_transaction_modes(TransactionModes { is_read_only: Some(is_read_only) });
-        }
-        let was_strict = self.settings.isolation == Isolation::StrictSerializable;
-        self.settings.set_value(name, value, is_local)?;
-        if let Some(snapshot) = &self.transaction.snapshot
-            && (self.settings.min_timestamp > Some(snapshot.timestamp)
-                || (!was_strict && self.settings.isolation == Isolation::StrictSerializable))
-        {
-            let message =
-                format!("{name} must be set before any query: the transaction reads at {}", snapshot.timestamp);
-            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
-        }
-        self.timeline.request_floor(self.settings.min_timestamp);
-        Ok(())
-    }
-
     fn begin_transaction(&mut self, modes: TransactionModes) -> SqlResult<()> {
         if self.transaction.block == Block::Explicit {
             self.send_notice(
@@ -112,18 +85,7 @@ impl Session {
             );
         }
         self.transaction.block = Block::Explicit;
-        self.transaction.is_read_only = Some(self.is_read_only());
         self.set_transaction_modes(modes)
-    }
-
-    fn set_transaction_modes(&mut self, modes: TransactionModes) -> SqlResult<()> {
-        // The reads of a read-only transaction are not recorded, so no write could be validated.
-        if modes.is_read_only == Some(false) && self.is_read_only() && !self.transaction.is_fresh() {
-            let message = "transaction read-write mode must be set before any query";
-            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
-        }
-        self.transaction.is_read_only = modes.is_read_only.or(self.transaction.is_read_only);
-        Ok(())
     }
 
     fn warn_outside_block(&mut self) {
@@ -158,7 +120,7 @@ impl Session {
                 "DISCARD ALL cannot run inside a transaction block",
             ));
         }
-        self.settings.reset_all();
+        self.reset_settings()?;
         self.statements.remove_named();
         self.portals.clear();
         Ok(())

@@ -49,21 +49,19 @@ impl Session {
         }
         self.run_pending_reads(matches!(command, Some(SessionCommand::Commit | SessionCommand::Rollback))).await?;
         self.mark_active(compiled);
-        let source = match (std::mem::replace(&mut portal.state, PortalState::Finished), command) {
+        let source = match (std::mem::replace(&mut portal.state, PortalState::Finished(None)), command) {
             (PortalState::Unstarted, Some(command)) => self.execute_command(command, compiled).await?,
             (PortalState::Unstarted, None) => Box::pin(self.start_statement(portal, position)).await?,
             (PortalState::Running(source), _) => Some(source),
-            (PortalState::Finished, _) if compiled.columns.is_some() => {
-                Some(RowSource::new(None, [], CommandTag::Counted("SELECT")))
-            }
-            (PortalState::Finished, _) => {
+            (PortalState::Finished(Some(tag)), _) => Some(RowSource::new(None, [], tag)),
+            (PortalState::Finished(None), _) => {
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run"));
             }
         };
-        if let Some(mut source) = source
-            && !Box::pin(self.send_rows(&mut source, &portal.formats, row_limit)).await?
-        {
-            portal.state = PortalState::Running(source);
+        if let Some(mut source) = source {
+            let is_finished = Box::pin(self.send_rows(&mut source, &portal.formats, row_limit)).await?;
+            portal.state =
+                if is_finished { PortalState::Finished(Some(source.tag)) } else { PortalState::Running(source) };
         }
         Ok(())
     }

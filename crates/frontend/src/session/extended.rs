@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidemark_repr::{
     Arena, Datum, Row, RowPacker, ScalarType, SqlError, SqlResult, SqlState, decode_utf8, parse_binary, parse_text,
 };
+use tidemark_sql::plan::SessionCommand;
 
 use super::Session;
 use super::execute::Position;
@@ -97,8 +98,11 @@ impl Session {
     pub(super) async fn handle_execute(&mut self, name: &str, row_limit: usize) -> SqlResult<()> {
         let mut portal = self.portals.take_portal(name)?;
         self.execute_portal(&mut portal, row_limit, Position::Extended).await?;
-        // A session command may have closed every portal, this one included.
-        if portal.has_rows_left() || portal.prepared.compiled.as_session_command().is_none() {
+        // These commands have closed every portal, this one included.
+        if !matches!(
+            portal.prepared.compiled.as_session_command(),
+            Some(SessionCommand::Commit | SessionCommand::Rollback)
+        ) {
             self.portals.restore_portal(name, portal);
         }
         Ok(())

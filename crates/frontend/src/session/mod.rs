@@ -8,6 +8,7 @@ mod context;
 mod execute;
 mod extended;
 mod lost_snapshot;
+mod modes;
 mod parked_reads;
 mod pipeline;
 mod portal;
@@ -83,12 +84,17 @@ impl Session {
         let result = self.serve_messages().await;
         self.reset_transaction(false);
         if let Err(error) = result {
-            tracing::debug!(process_id = self.connection.get_handle().process_id, %error, "closing a session");
+            tracing::debug!(
+                process_id = self.connection.get_handle().process_id,
+                error = error.to_string(),
+                "closing a session"
+            );
             self.connection.send_fatal_error(&error).await;
         }
         self.connection.unregister_session();
         // Closing thousands of sockets at once would delay reads, commits and handshakes.
         move_task(&self.frontend.background_runtime.handle).await;
+        self.connection.close_socket().await;
     }
 
     /// Returns an error only if it ends the session.
@@ -185,6 +191,9 @@ impl Session {
                 activity.application_name = self.settings.get_text("application_name")?.to_owned();
             }
         }
+        if have_settings_changed {
+            self.connection.set_tcp_user_timeout(self.settings.tcp_user_timeout)?;
+        }
         self.connection.output.write_ready(status);
         self.update_idle_timeout();
         self.connection.flush().await
@@ -201,7 +210,7 @@ impl Session {
             return Err(error);
         }
         if error.state == SqlState::INTERNAL_ERROR {
-            tracing::error!(%error, "a statement failed with an internal error");
+            tracing::error!(error = error.to_string(), "a statement failed with an internal error");
         }
         metrics::counter!("tidemark_sql_errors_total", "sqlstate" => error.state.to_string()).increment(1);
         self.connection.output.write_error(Severity::Error, &error);

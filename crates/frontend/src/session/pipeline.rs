@@ -15,7 +15,7 @@ use super::Session;
 use super::portal::{Portal, PortalState};
 use super::prepare::Prepared;
 use super::query::{QueryRequest, ReadScope};
-use crate::protocol::{Formats, RowEncoding};
+use crate::protocol::{CommandTag, Formats, RowEncoding};
 use crate::statement::Compiled;
 
 /// The largest number of queries that run at once.
@@ -41,7 +41,7 @@ impl PendingRead {
 impl Session {
     /// Records the query of `portal`.
     pub(super) async fn defer_read(&mut self, portal: &mut Portal) -> SqlResult<()> {
-        portal.state = PortalState::Finished;
+        portal.state = PortalState::Finished(Some(CommandTag::Counted("SELECT")));
         self.pending_reads.push(PendingRead {
             prepared: portal.prepared.clone(),
             recompiled: None,

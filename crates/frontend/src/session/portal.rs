@@ -36,18 +36,14 @@ pub struct Portal {
 pub enum PortalState {
     Unstarted,
     Running(RowSource),
-    Finished,
+    /// A statement that returned rows has the tag that a further `Execute` repeats.
+    Finished(Option<CommandTag>),
 }
 
 impl Portal {
     /// Creates a portal that has not started.
     pub fn new(prepared: Arc<Prepared>, parameters: Row, formats: Formats) -> Self {
         Self { prepared, parameters, formats, state: PortalState::Unstarted }
-    }
-
-    /// Returns whether a further `Execute` continues the result.
-    pub fn has_rows_left(&self) -> bool {
-        matches!(self.state, PortalState::Running(_))
     }
 }
 
@@ -252,7 +248,7 @@ impl Session {
     ) -> SqlResult<VecDeque<Row>> {
         let source = match &mut portal.state {
             PortalState::Running(source) => source,
-            PortalState::Finished => return Ok(VecDeque::new()),
+            PortalState::Finished(_) => return Ok(VecDeque::new()),
             PortalState::Unstarted => {
                 return Err(SqlError::unsupported("FETCH from a portal that has not been executed"));
             }

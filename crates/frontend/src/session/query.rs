@@ -221,7 +221,9 @@ impl Session {
         let signal = match (effect, &arguments[..]) {
             (Effect::SetConfig, &[Datum::Text(name), value, is_local]) => {
                 self.set_value(name, value.as_text(), is_local.is_true())?;
-                datums[column] = Datum::Text(self.settings.get_text(name)?);
+                let text = borrow_context!(self, 0).get_setting(name)?;
+                let mut datums = row.unpack();
+                datums[column] = Datum::Text(&text);
                 return Ok(Row::pack(datums));
             }
             (Effect::SetConfig, _) => {

@@ -49,6 +49,8 @@ struct Savepoint {
     pending_ddl: Option<PendingDdl>,
     portal_names: Vec<String>,
     has_written: bool,
+    /// As in PostgreSQL, both `RELEASE` and `ROLLBACK TO` restore the access mode.
+    is_read_only: Option<bool>,
 }
 
 /// A transaction. The default value has run no statement.
@@ -75,6 +77,11 @@ impl TransactionState {
     /// Returns whether the client is in a transaction block, or an implicit transaction has a snapshot.
     pub fn is_open(&self) -> bool {
         self.block != Block::Implicit || self.snapshot.is_some()
+    }
+
+    /// Returns whether a savepoint is active.
+    pub fn has_savepoints(&self) -> bool {
+        !self.savepoints.is_empty()
     }
 
     /// Returns whether no statement has read or written anything.
@@ -239,6 +246,7 @@ impl Session {
             pending_ddl: self.transaction.pending_ddl.clone(),
             portal_names: self.portals.list_names(),
             has_written: self.transaction.has_written,
+            is_read_only: self.transaction.is_read_only,
         });
         Ok(())
     }
@@ -246,6 +254,7 @@ impl Session {
     pub(super) fn release_savepoint(&mut self, name: &str) -> SqlResult<()> {
         let index = self.find_savepoint(name, "RELEASE SAVEPOINT")?;
         self.ensure_work().release_savepoint(name)?;
+        self.transaction.is_read_only = self.transaction.savepoints[index].is_read_only;
         self.transaction.savepoints.truncate(index);
         Ok(())
     }
@@ -259,6 +268,7 @@ impl Session {
         self.portals.retain_named(&savepoint.portal_names);
         self.transaction.pending_ddl = savepoint.pending_ddl.clone();
         self.transaction.has_written = savepoint.has_written;
+        self.transaction.is_read_only = savepoint.is_read_only;
         self.transaction.block = Block::Explicit;
         Ok(())
     }

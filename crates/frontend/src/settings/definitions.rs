@@ -103,15 +103,19 @@ pub const DEFINITIONS: &[Definition] = {
         Definition::new("standard_conforming_strings", "on", Fixed(ON), "Only on is supported.").mark_reported(),
         Definition::new("statement_timeout", "0", Typed(apply_statement_timeout), "Cancels a statement after this duration, such as 500ms. 0 disables it."),
         Definition::new("synchronous_commit", "on", Free, "Accepted for drivers. Every commit is durable."),
+        Definition::new("tcp_user_timeout", "1min", Typed(apply_tcp_user_timeout), "Closes a session whose client accepts no pending data for this duration. 0 leaves that to the kernel."),
         Definition::new("TimeZone", "UTC", Typed(apply_time_zone), "The zone of timestamptz input and output, such as Europe/Berlin.").mark_reported(),
-        Definition::new("transaction_isolation", STRICT_SERIALIZABLE, Typed(apply_isolation), "One of 'strict serializable', 'serializable' and 'bounded staleness DURATION'."),
+        Definition::new(ISOLATION_SETTING, STRICT_SERIALIZABLE, Typed(apply_isolation), "One of 'strict serializable', 'serializable' and 'bounded staleness DURATION'.").mark_reported(),
         Definition::new("transaction_read_only", "off", ReadOnly, "Whether the current transaction is read-only: either on or off."),
         Definition::new("transaction_timeout", "0", Fixed(&["0"]), "Only 0 is supported."),
         Definition::new("xmloption", "content", Free, "Accepted for dump files. There is no xml type."),
     ]
 };
 
-const STRICT_SERIALIZABLE: &str = "strict serializable";
+/// The name of the setting that selects the [`Isolation`].
+pub const ISOLATION_SETTING: &str = "transaction_isolation";
+/// Its default.
+pub const STRICT_SERIALIZABLE: &str = "strict serializable";
 
 /// Returns the setting `name`, ignoring case.
 pub fn find_definition(name: &str) -> Option<&'static Definition> {
@@ -166,6 +170,10 @@ fn apply_idle_timeout(values: &mut Values, text: &str) -> Option<String> {
 
 fn apply_statement_timeout(values: &mut Values, text: &str) -> Option<String> {
     apply_timeout(&mut values.statement_timeout, text)
+}
+
+fn apply_tcp_user_timeout(values: &mut Values, text: &str) -> Option<String> {
+    apply_timeout(&mut values.tcp_user_timeout, text)
 }
 
 fn apply_timeout(timeout: &mut Option<Duration>, text: &str) -> Option<String> {

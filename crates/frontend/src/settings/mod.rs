@@ -4,18 +4,22 @@
 //! snapshot for a rollback is two reference counts, and a transaction without `SET` takes none.
 
 mod definitions;
+mod report;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use definitions::{DEFINITIONS, Definition, find_definition, format_boolean, format_isolation, parse_boolean};
+pub use definitions::{
+    DEFINITIONS, Definition, ISOLATION_SETTING, STRICT_SERIALIZABLE, find_definition, format_boolean, format_isolation,
+    parse_boolean,
+};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::BindContext;
 use tidemark_sql::catalog::RoleIdentity;
 use tidemark_timeline::Isolation;
 
-use crate::protocol::Output;
+use crate::listener::DEFAULT_TCP_USER_TIMEOUT;
 
 /// The largest total size of the values that a session has set.
 const MAX_SETTING_BYTES: usize = 64 << 10;
@@ -29,6 +33,8 @@ pub struct Values {
     pub statement_timeout: Option<Duration>,
     /// `idle_in_transaction_session_timeout`.
     pub idle_in_transaction_timeout: Option<Duration>,
+    /// `tcp_user_timeout`.
+    pub tcp_user_timeout: Option<Duration>,
     /// `min_timestamp`.
     pub min_timestamp: Option<Timestamp>,
     /// `default_transaction_read_only`.
@@ -51,6 +57,7 @@ impl Values {
             isolation: Isolation::StrictSerializable,
             statement_timeout: None,
             idle_in_transaction_timeout: Some(Duration::from_secs(60)),
+            tcp_user_timeout: Some(DEFAULT_TCP_USER_TIMEOUT),
             min_timestamp: None,
             is_default_read_only: false,
             sends_notices: true,
@@ -144,7 +151,7 @@ pub struct Settings {
     /// The values that `RESET` restores: the defaults with the connection options.
     initial: Arc<Values>,
     /// The values that the client was last told.
-    reported: Option<Arc<Values>>,
+    reported: Option<SettingsSnapshot>,
 }
 
 impl Settings {
@@ -179,32 +186,30 @@ impl Settings {
 
     /// Replaces the state, within the transaction.
     pub fn restore_snapshot(&mut self, snapshot: SettingsSnapshot) {
-        let previous = std::mem::replace(&mut self.state, snapshot);
+        let previous = self.replace_state(snapshot);
         self.rollback_state.get_or_insert(previous);
     }
 
     /// Keeps or undoes the changes of the transaction.
     pub fn finish_transaction(&mut self, is_committed: bool) {
-        match self.rollback_state.take() {
-            Some(_) if is_committed => self.state.current = self.state.committed.clone(),
-            Some(rollback_state) => self.state = rollback_state,
-            None => {}
-        }
+        let state = match self.rollback_state.take() {
+            Some(_) if is_committed => SettingsSnapshot { current: self.state.committed.clone(), ..self.state.clone() },
+            Some(rollback_state) => rollback_state,
+            None => return,
+        };
+        self.replace_state(state);
     }
 
-    /// Tells the client of the reported settings that changed. Returns whether any value may have.
-    pub fn report_changes(&mut self, output: &mut Output) -> bool {
-        if self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(reported, &self.state.current)) {
-            return false;
-        }
-        let previous = self.reported.replace(self.state.current.clone());
-        for definition in DEFINITIONS.iter().filter(|definition| definition.is_reported) {
-            let text = self.get_text(definition.name);
-            if previous.as_ref().is_none_or(|previous| previous.get_text(definition.name) != text) {
-                output.write_parameter_status(definition.name, text.unwrap_or_default());
+    /// Returns the previous state. As in PostgreSQL, an application's setting that `state` lacks stays defined, and empty.
+    fn replace_state(&mut self, mut state: SettingsSnapshot) -> SettingsSnapshot {
+        for name in self.state.current.texts.keys().filter(|name| name.contains('.')) {
+            for values in [&mut state.current, &mut state.committed] {
+                if !values.texts.contains_key(name) {
+                    Arc::make_mut(values).texts.insert(name.clone(), String::new());
+                }
             }
         }
-        true
+        std::mem::replace(&mut self.state, state)
     }
 }
 

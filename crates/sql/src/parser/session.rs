@@ -83,6 +83,7 @@ impl Parser<'_> {
         let mut modes = TransactionModes::default();
         while !self.is_at_statement_end() {
             if self.accept_all(&["isolation", "level"]) {
+                modes.is_strict = self.peek() == "strict";
                 if !LEVELS.iter().any(|level| self.accept_all(level)) {
                     return Err(self.build_syntax_error());
                 }

@@ -53,7 +53,7 @@ fn session_commands_are_parsed_without_a_catalog() {
         is_local: false,
     };
     let build_fetch = |count, timeout_ms| Fetch { name: "c".to_owned(), count, timeout_ms, is_move: false };
-    let read_only = TransactionModes { is_read_only: Some(true) };
+    let read_only = TransactionModes { is_read_only: Some(true), is_strict: false };
     for (text, expected) in [
         ("BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY", Begin(read_only)),
         ("SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY NOT DEFERRABLE", SetSessionCharacteristics(read_only)),

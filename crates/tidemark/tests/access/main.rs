@@ -2,7 +2,9 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod connections;
 mod roles;
+mod settings;
 mod view_privileges;
 
 use common::{TestCluster, query_error};
@@ -23,5 +25,19 @@ async fn connect_to(url: &str) -> Client {
 async fn assert_denied(client: &Client, statements: &[&str]) {
     for sql in statements {
         assert_eq!(query_error(client, sql).await.0, "42501", "{sql}");
+    }
+}
+
+/// Runs `statements` through the simple protocol, and asserts that each gives the same rows or SQLSTATE on both servers.
+async fn assert_same_results(tidemark: &Client, postgres: &Client, statements: &[&str]) {
+    for sql in statements {
+        assert_eq!(fetch_result(tidemark, sql).await, fetch_result(postgres, sql).await, "{sql}");
+    }
+}
+
+async fn fetch_result(client: &Client, sql: &str) -> Result<Vec<String>, String> {
+    match client.simple_query(sql).await {
+        Ok(messages) => Ok(common::format_rows(&messages)),
+        Err(error) => Err(error.code().unwrap().code().to_owned()),
     }
 }

@@ -149,7 +149,11 @@ fn spawn_supervisor(directory: &Path, flags: &[String]) -> Child {
 
 /// Runs `sql` through the simple protocol and returns each row as its values joined by `|`.
 pub async fn query_rows(client: &Client, sql: &str) -> Vec<String> {
-    let messages = client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    format_rows(&client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}")))
+}
+
+/// Returns each row among `messages` as its values joined by `|`.
+pub fn format_rows(messages: &[SimpleQueryMessage]) -> Vec<String> {
     let rows = messages.iter().filter_map(|message| match message {
         SimpleQueryMessage::Row(row) => Some(row),
         _ => None,

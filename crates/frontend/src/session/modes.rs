@@ -1,0 +1,108 @@
+//! `SET`, `RESET` and the modes of a transaction.
+//!
+//! As in PostgreSQL, an isolation that is set inside a transaction block ends with the block, and a new default access
+//! mode applies from the next transaction. Unlike there, an isolation that is set outside a block lasts for the session.
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_sql::plan::TransactionModes;
+use tidemark_timeline::Isolation;
+
+use super::Session;
+use super::transaction::Block;
+use crate::settings::{ISOLATION_SETTING, STRICT_SERIALIZABLE, format_boolean, format_isolation, parse_boolean};
+
+impl Session {
+    /// Executes `SET`, or `RESET` without a `value`.
+    pub(super) fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+        self.pin_access_mode();
+        let is_in_block = self.transaction.block != Block::Implicit;
+        match (name.to_ascii_lowercase().as_str(), value) {
+            ("transaction_read_only", Some(text)) => {
+                let is_read_only = parse_boolean(text).ok_or_else(|| {
+                    let message = format!("parameter \"{name}\" requires a Boolean value, not \"{text}\"");
+                    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                })?;
+                return self.set_access_mode(is_read_only);
+            }
+            // `RESET` is never confined to the block, so that it cannot leave a stale mode behind.
+            (ISOLATION_SETTING, _) => return self.set_isolation(value, is_local || (is_in_block && value.is_some())),
+            ("datestyle", Some(text)) if !is_in_block && !is_local => return self.settings.set_pooled_date_style(text),
+            _ => self.settings.set_value(name, value, is_local)?,
+        }
+        if let Some(snapshot) = &self.transaction.snapshot
+            && self.settings.min_timestamp > Some(snapshot.timestamp)
+        {
+            return Err(
+                build_late_change_error(name).with_detail(format!("The transaction reads at {}.", snapshot.timestamp))
+            );
+        }
+        self.timeline.request_floor(self.settings.min_timestamp);
+        Ok(())
+    }
+
+    /// Executes `RESET ALL`. A transaction that has a snapshot keeps the isolation that selected it.
+    pub(super) fn reset_settings(&mut self) -> SqlResult<()> {
+        self.pin_access_mode();
+        let isolation = self.settings.isolation;
+        self.settings.reset_all();
+        if self.transaction.snapshot.is_some() {
+            self.settings.set_value(ISOLATION_SETTING, Some(&format_isolation(isolation)), true)?;
+        }
+        Ok(())
+    }
+
+    /// Executes `SET SESSION CHARACTERISTICS`.
+    pub(super) fn set_session_modes(&mut self, modes: TransactionModes) -> SqlResult<()> {
+        if modes.is_strict {
+            self.set_isolation(Some(STRICT_SERIALIZABLE), false)?;
+        }
+        if let Some(is_read_only) = modes.is_read_only {
+            self.set_value("default_transaction_read_only", Some(format_boolean(is_read_only)), false)?;
+        }
+        Ok(())
+    }
+
+    /// Applies the `modes` of `BEGIN` or `SET TRANSACTION`.
+    pub(super) fn set_transaction_modes(&mut self, modes: TransactionModes) -> SqlResult<()> {
+        if modes.is_strict {
+            self.set_isolation(Some(STRICT_SERIALIZABLE), true)?;
+        }
+        modes.is_read_only.map_or(Ok(()), |is_read_only| self.set_access_mode(is_read_only))
+    }
+
+    fn set_isolation(&mut self, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+        let previous = self.settings.isolation;
+        self.settings.set_value(ISOLATION_SETTING, value, is_local)?;
+        let isolation = self.settings.isolation;
+        if isolation == previous {
+            return Ok(());
+        }
+        // `ROLLBACK TO` would restore the setting, but not replace a snapshot that was selected with it.
+        if self.transaction.has_savepoints() {
+            return Err(build_late_change_error(ISOLATION_SETTING));
+        }
+        let is_weaker = previous == Isolation::StrictSerializable || isolation == Isolation::Serializable;
+        if self.transaction.snapshot.is_some() && !is_weaker {
+            return Err(build_late_change_error(ISOLATION_SETTING));
+        }
+        Ok(())
+    }
+
+    fn set_access_mode(&mut self, is_read_only: bool) -> SqlResult<()> {
+        // The reads of a read-only transaction are not recorded, so no write could be validated.
+        if !is_read_only && self.is_read_only() && !self.transaction.is_fresh() {
+            return Err(build_late_change_error("transaction read-write mode"));
+        }
+        self.transaction.is_read_only = Some(is_read_only);
+        Ok(())
+    }
+
+    /// Makes the transaction's access mode independent of later changes to `default_transaction_read_only`.
+    fn pin_access_mode(&mut self) {
+        self.transaction.is_read_only = Some(self.is_read_only());
+    }
+}
+
+fn build_late_change_error(subject: &str) -> SqlError {
+    SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, format!("{subject} must be set before any query or savepoint"))
+}

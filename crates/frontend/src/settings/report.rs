@@ -1,0 +1,62 @@
+//! `ParameterStatus`: the settings that a client or a connection pooler is told of.
+//!
+//! A transaction pooler runs many clients in one session. It remembers a few reported settings for each client, and
+//! sets them again before that client's next transaction. By default pgbouncer does so for five standard settings only,
+//! so a stale mode that one client sets for the session would apply to the others, which would miss acknowledged writes.
+//!
+//! A session that has left the strict mode therefore also reports its mode as a last element of `DateStyle`, which is
+//! among the five, and of which drivers check only the start. Setting `DateStyle` restores the mode that it names.
+
+use std::sync::Arc;
+
+use tidemark_repr::SqlResult;
+use tidemark_timeline::Isolation;
+
+use super::{DEFINITIONS, Definition, ISOLATION_SETTING, Settings, SettingsSnapshot, format_isolation};
+use crate::protocol::Output;
+
+const DATE_STYLE_SETTING: &str = "DateStyle";
+/// Precedes the mode in the reported `DateStyle`.
+const ISOLATION_SEPARATOR: &str = ", transaction_isolation=";
+
+impl Settings {
+    /// Tells the client of the reported settings that changed. Returns whether any value may have.
+    pub fn report_changes(&mut self, output: &mut Output) -> bool {
+        if self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(&reported.current, &self.state.current)) {
+            return false;
+        }
+        let previous = self.reported.replace(self.state.clone());
+        for definition in DEFINITIONS.iter().filter(|definition| definition.is_reported) {
+            let text = self.format_report(&self.state, definition);
+            if previous.as_ref().is_none_or(|previous| self.format_report(previous, definition) != text) {
+                output.write_parameter_status(definition.name, &text);
+            }
+        }
+        true
+    }
+
+    /// Sets `DateStyle` for the session to `text`, and the isolation to the one with which `text` would be reported.
+    pub fn set_pooled_date_style(&mut self, text: &str) -> SqlResult<()> {
+        if let Some((date_style, isolation)) = text.split_once(ISOLATION_SEPARATOR) {
+            self.set_value(ISOLATION_SETTING, Some(isolation), false)?;
+            return self.set_value(DATE_STYLE_SETTING, Some(date_style), false);
+        }
+        if self.has_left_strict_mode(&self.state) {
+            self.set_value(ISOLATION_SETTING, None, false)?;
+        }
+        self.set_value(DATE_STYLE_SETTING, Some(text), false)
+    }
+
+    fn format_report(&self, state: &SettingsSnapshot, definition: &Definition) -> String {
+        let text = state.current.get_text(definition.name).unwrap_or(definition.default);
+        if definition.name == DATE_STYLE_SETTING && self.has_left_strict_mode(state) {
+            return format!("{text}{ISOLATION_SEPARATOR}{}", format_isolation(state.committed.isolation));
+        }
+        text.to_owned()
+    }
+
+    /// Returns whether a statement has selected a stale mode that outlasts its transaction.
+    fn has_left_strict_mode(&self, state: &SettingsSnapshot) -> bool {
+        self.initial.isolation == Isolation::StrictSerializable && state.committed.isolation != self.initial.isolation
+    }
+}

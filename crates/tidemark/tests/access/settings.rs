@@ -1,0 +1,123 @@
+//! The scope of settings: savepoints, transactions, sessions and pooled clients.
+
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+use tidemark_conformance::ScratchPostgres;
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, query_error, query_rows, wait_until};
+use crate::{assert_same_results, connect_to};
+
+const SHOW_ISOLATION: &str = "SHOW transaction_isolation";
+
+#[tokio::test]
+async fn settings_end_where_they_do_in_postgresql() {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let statements = [
+        "CREATE TABLE docks (id int)",
+        "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK TO s; INSERT INTO docks VALUES (1); COMMIT",
+        "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s; INSERT INTO docks VALUES (2); COMMIT",
+        "BEGIN; SAVEPOINT s; SELECT set_config('Transaction_Read_Only', 'on', false)",
+        "INSERT INTO docks VALUES (3)",
+        "ROLLBACK TO s; INSERT INTO docks VALUES (4); COMMIT",
+        "BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE",
+        "ROLLBACK; BEGIN; SAVEPOINT s; SET transaction_isolation = 'serializable'",
+        "ROLLBACK; SET default_transaction_read_only = on; INSERT INTO docks VALUES (5)",
+        "RESET ALL; INSERT INTO docks VALUES (6)",
+        "SELECT id FROM docks ORDER BY id",
+        "SELECT current_setting('app.tenant', true)",
+        "BEGIN; SET LOCAL app.tenant = 'a'; COMMIT; SELECT current_setting('app.tenant')",
+        "BEGIN; SET app.site = 'a'; ROLLBACK; SELECT current_setting('app.site', true)",
+        "BEGIN; SET app.site = 'b'; SAVEPOINT s; SET LOCAL app.site = 'c'; RELEASE s; SHOW app.site",
+        "SAVEPOINT s; SET app.site = 'd'; ROLLBACK TO s; SHOW app.site; COMMIT; SHOW app.site",
+        "RESET ALL; SHOW app.site",
+    ];
+    assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &statements).await;
+}
+
+#[tokio::test]
+async fn an_isolation_that_is_set_in_a_block_ends_with_it() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    for (sql, expected) in [
+        ("BEGIN; SET transaction_isolation = 'serializable'", "serializable"),
+        ("COMMIT", "strict serializable"),
+        ("BEGIN; SELECT set_config('Transaction_Isolation', 'serializable', false); COMMIT", "strict serializable"),
+        ("SET transaction_isolation = 'serializable'", "serializable"),
+        ("BEGIN ISOLATION LEVEL STRICT SERIALIZABLE", "strict serializable"),
+        ("COMMIT; BEGIN; SELECT mz_now(); RESET ALL", "serializable"),
+        ("COMMIT", "strict serializable"),
+    ] {
+        query_rows(&client, sql).await;
+        assert_eq!(query_rows(&client, SHOW_ISOLATION).await, [expected], "{sql}");
+    }
+    query_rows(&client, "BEGIN; SET transaction_isolation = 'serializable'; SELECT mz_now()").await;
+    assert_eq!(query_error(&client, "SET transaction_isolation = 'bounded staleness 1s'").await.0, "25001");
+}
+
+/// pgbouncer in transaction mode, with one session for all its clients.
+struct Pooler {
+    process: Child,
+    directory: tempfile::TempDir,
+}
+
+impl Pooler {
+    async fn start(cluster: &TestCluster) -> Self {
+        const NOBODY_ID: u32 = 65_534;
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::set_permissions(directory.path(), PermissionsExt::from_mode(0o777)).unwrap();
+        let address: std::net::SocketAddr = cluster.get_node("frontend-0").sql_address.unwrap().parse().unwrap();
+        let (host, port, path) = (address.ip(), address.port(), directory.path().display());
+        let configuration = format!(
+            "[databases]\npostgres = host={host} port={port} user=postgres\n[pgbouncer]\n\
+             unix_socket_dir = {path}\nlisten_port = 5432\nauth_type = any\npool_mode = transaction\ndefault_pool_size = 1\n"
+        );
+        std::fs::write(directory.path().join("pgbouncer.ini"), configuration).unwrap();
+        let mut command = Command::new("/usr/sbin/pgbouncer");
+        // SAFETY: `geteuid` has no preconditions.
+        if unsafe { libc::geteuid() } == 0 {
+            // pgbouncer refuses to run as root.
+            command.uid(NOBODY_ID).gid(NOBODY_ID);
+        }
+        let process = command.arg("pgbouncer.ini").current_dir(directory.path()).stderr(Stdio::null()).spawn().unwrap();
+        let pooler = Self { process, directory };
+        let socket_path = pooler.directory.path().join(".s.PGSQL.5432");
+        wait_until(async || std::os::unix::net::UnixStream::connect(&socket_path).map_err(|error| error.to_string()))
+            .await;
+        pooler
+    }
+
+    async fn connect(&self) -> Client {
+        connect_to(&format!("host={} user=postgres", self.directory.path().display())).await
+    }
+}
+
+impl Drop for Pooler {
+    fn drop(&mut self) {
+        self.process.kill().ok();
+        self.process.wait().ok();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn each_client_of_pgbouncer_keeps_its_own_isolation() {
+    let cluster = TestCluster::start_small();
+    let pooler = Pooler::start(&cluster).await;
+    let (client, other) = (pooler.connect().await, pooler.connect().await);
+    let pid_sql = "SELECT pg_backend_pid()";
+    assert_eq!(query_rows(&client, pid_sql).await, query_rows(&other, pid_sql).await);
+    for (sql, expected) in [
+        ("BEGIN; SET transaction_isolation = 'serializable'; COMMIT", "strict serializable"),
+        ("SET transaction_isolation = 'serializable'", "serializable"),
+        ("SET transaction_isolation = 'bounded staleness 5s'; SELECT mz_now()", "bounded staleness 5s"),
+        ("RESET transaction_isolation", "strict serializable"),
+    ] {
+        query_rows(&client, sql).await;
+        assert_eq!(query_rows(&other, SHOW_ISOLATION).await, ["strict serializable"], "{sql}");
+        assert_eq!(query_rows(&client, SHOW_ISOLATION).await, [expected], "{sql}");
+        assert_eq!(query_rows(&pooler.connect().await, SHOW_ISOLATION).await, ["strict serializable"], "{sql}");
+    }
+}
