@@ -126,8 +126,11 @@ fn is_relabeling(from: ScalarType, to: ScalarType) -> bool {
         return is_relabeling(from, to);
     }
     match (from, to) {
-        _ if from == to || from.without_modifier() == to => true,
-        (Int2, Int4) | (Float4, Float8) | (Json, Jsonb) | (Jsonb, Json) => true,
+        _ if from == to => true,
+        // Only a `bpchar` without a length stores its padding.
+        (Char(None), _) | (_, Char(None)) => false,
+        _ if from.without_modifier() == to => true,
+        (Int2, Int4) | (Float4, Float8) => true,
         (_, Int8 | MzTimestamp) => from.is_integer() || from.is_oid(),
         (_, Text | Varchar(None)) => from.is_string() || matches!(from, Unknown | InternalChar),
         _ => from.is_oid() && to.is_oid(),
@@ -139,7 +142,7 @@ impl Cast {
     pub fn can_fail(&self) -> bool {
         use ScalarType::*;
         let is_widening = self.from.is_integer() && matches!(self.to, Numeric(None) | Float4 | Float8);
-        !is_widening && self.to != Text
+        !is_widening && !matches!((self.from, self.to), (_, Text | Char(None)) | (Jsonb, Json))
     }
 
     /// Converts `datum`.
@@ -147,6 +150,9 @@ impl Cast {
         let Self { from, to, zone, .. } = *self;
         let converted = match (datum, from.get_element_type(), to.get_element_type()) {
             (Datum::Null, ..) => return Ok(datum),
+            _ if matches!(from, ScalarType::Char(_)) && (to == ScalarType::Char(None) || !to.is_string()) => {
+                return parse_text(pad_text(datum, from, arena), to, zone, arena);
+            }
             _ if to.is_string() || to == ScalarType::InternalChar => cast_to_text(datum, from, zone, arena),
             (Datum::Text(text), ..) => return parse_text(text, to, zone, arena),
             (Datum::Array(elements), Some(from), Some(to)) => {
@@ -155,6 +161,7 @@ impl Cast {
                 arena.store_array(elements.collect::<SqlResult<Vec<_>>>()?)
             }
             (Datum::Jsonb(document), ..) => return self.convert_json(document, arena),
+            (Datum::Json(text), ..) => return self.convert_json(arena.store_text(&jsonb::normalize(text)?), arena),
             _ if to.get_category() == 'N' && from.get_category() != 'D' || to == ScalarType::Bool => {
                 self.convert_number(datum)?
             }
@@ -165,6 +172,7 @@ impl Cast {
 
     fn convert_json<'a>(&self, document: &'a str, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         let (from, datum) = match jsonb::get_kind(document) {
+            _ if matches!(self.to, ScalarType::Json | ScalarType::Jsonb) => return Ok(Datum::Jsonb(document)),
             jsonb::Kind::Boolean if self.to == ScalarType::Bool => return Ok((document == "true").into()),
             jsonb::Kind::Number if self.to != ScalarType::Bool => {
                 (ScalarType::NUMERIC, Numeric::parse(document)?.into())
@@ -241,10 +249,19 @@ impl Cast {
     }
 }
 
+/// Returns a `character` value with its padding.
+fn pad_text<'a>(datum: Datum<'a>, from: ScalarType, arena: &'a Arena) -> &'a str {
+    match (datum, from) {
+        (Datum::Text(text), ScalarType::Char(Some(length))) if text.chars().count() == length as usize => text,
+        _ => arena.store_text(&to_text(datum, from, TimeZone::UTC)),
+    }
+}
+
 /// Converts to `text`. This differs from text output for `boolean` and for `character(n)`.
 pub(crate) fn cast_to_text<'a>(datum: Datum<'a>, from: ScalarType, zone: TimeZone, arena: &'a Arena) -> Datum<'a> {
     match datum {
         Datum::Null | Datum::Text(_) => datum,
+        Datum::PaddedText(_) => datum.as_text().into(),
         Datum::Jsonb(document) => Datum::Text(document),
         Datum::Bool(value) => Datum::Text(if value { "true" } else { "false" }),
         _ => Datum::Text(arena.store_text(&to_text(datum, from, zone))),

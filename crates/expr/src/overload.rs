@@ -126,9 +126,13 @@ impl Signature {
         let substitute = |declared: Declared, argument: ScalarType| match declared {
             Declared::Exact(scalar_type) => Some(scalar_type),
             Declared::Element => Some(element),
+            Declared::Array if matches!(self.name, "array_to_json" | "array_to_string") => {
+                element.get_printable_type().to_array().ok()
+            }
             Declared::Array => element.to_array().ok(),
             _ if argument == ScalarType::Unknown => Some(ScalarType::Text),
-            Declared::Any | Declared::NonArray => Some(argument),
+            // These functions print their argument, and only the binder can look up the name of an object.
+            Declared::Any | Declared::NonArray => Some(argument.get_printable_type()),
         };
         let results = self.results.iter().map(|(_, result)| substitute(*result, element));
         Some(Instance {

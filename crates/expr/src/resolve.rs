@@ -113,7 +113,15 @@ pub(crate) fn report_function_mismatch(name: &str, arguments: &[ScalarType], mis
 /// their types, so that a comparison with an indexed column needs no cast.
 fn find_comparison_types(left: ScalarType, right: ScalarType) -> Option<[ScalarType; 2]> {
     use ScalarType::*;
-    let (left, right) = (left.without_modifier(), right.without_modifier());
+    let types = find_unmodified_comparison_types(left.without_modifier(), right.without_modifier())?;
+    // Padding does not affect a comparison, so a `character(n)` is not converted to a padded `bpchar`.
+    let keep_length =
+        |operand, target| if matches!((operand, target), (Char(_), Char(None))) { operand } else { target };
+    Some([keep_length(left, types[0]), keep_length(right, types[1])])
+}
+
+fn find_unmodified_comparison_types(left: ScalarType, right: ScalarType) -> Option<[ScalarType; 2]> {
+    use ScalarType::*;
     let is_textual = |operand: ScalarType| operand.is_string() || operand == InternalChar;
     let common = match (left, right) {
         (Json, _) | (_, Json) => return None,

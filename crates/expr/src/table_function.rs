@@ -9,7 +9,8 @@ use tidemark_repr::{Arena, Column, Datum, Numeric, ScalarType, SqlResult, TimeZo
 
 use crate::builtin::array::split_by_delimiter;
 use crate::builtin::datetime::shift_datum;
-use crate::builtin::json::{extract_text, require_kind};
+use crate::builtin::json::{extract_text, get_document, require_kind};
+use crate::builtin::json_conversion::JsonType;
 use crate::builtin::pattern::split_by_regex;
 use crate::builtin::regex::Regex;
 use crate::builtin::{Call, report_invalid_parameter};
@@ -43,6 +44,16 @@ pub enum TableFunction {
     RegexpSplitToTable,
     /// `string_to_table`.
     StringToTable,
+    /// `json_array_elements`.
+    JsonArrayElements,
+    /// `json_array_elements_text`.
+    JsonArrayElementsText,
+    /// `json_each`.
+    JsonEach,
+    /// `json_each_text`.
+    JsonEachText,
+    /// `json_object_keys`.
+    JsonObjectKeys,
 }
 
 /// The overload that a call of a table function selects.
@@ -73,15 +84,15 @@ const DECLARATIONS: &[(&str, TableFunction)] = &[
     ("unnest(anyarray) -> anyelement", TableFunction::Unnest),
     ("_pg_expandarray(anyarray) -> x anyelement, n int4", TableFunction::ExpandArray),
     ("jsonb_array_elements(jsonb) -> value jsonb", TableFunction::JsonbArrayElements),
-    ("json_array_elements(json) -> value json", TableFunction::JsonbArrayElements),
+    ("json_array_elements(json) -> value json", TableFunction::JsonArrayElements),
     ("jsonb_array_elements_text(jsonb) -> value text", TableFunction::JsonbArrayElementsText),
-    ("json_array_elements_text(json) -> value text", TableFunction::JsonbArrayElementsText),
+    ("json_array_elements_text(json) -> value text", TableFunction::JsonArrayElementsText),
     ("jsonb_each(jsonb) -> key text, value jsonb", TableFunction::JsonbEach),
-    ("json_each(json) -> key text, value json", TableFunction::JsonbEach),
+    ("json_each(json) -> key text, value json", TableFunction::JsonEach),
     ("jsonb_each_text(jsonb) -> key text, value text", TableFunction::JsonbEachText),
-    ("json_each_text(json) -> key text, value text", TableFunction::JsonbEachText),
+    ("json_each_text(json) -> key text, value text", TableFunction::JsonEachText),
     ("jsonb_object_keys(jsonb) -> text", TableFunction::JsonbObjectKeys),
-    ("json_object_keys(json) -> text", TableFunction::JsonbObjectKeys),
+    ("json_object_keys(json) -> text", TableFunction::JsonObjectKeys),
     ("regexp_matches(text, text) -> text[]", TableFunction::RegexpMatches),
     ("regexp_matches(text, text, text) -> text[]", TableFunction::RegexpMatches),
     ("regexp_split_to_table(text, text) -> text", TableFunction::RegexpSplitToTable),
@@ -122,7 +133,7 @@ impl TableFunction {
     /// Returns the number of result columns.
     pub fn get_arity(&self) -> usize {
         match self {
-            Self::ExpandArray | Self::JsonbEach | Self::JsonbEachText => 2,
+            Self::ExpandArray | Self::JsonbEach | Self::JsonbEachText | Self::JsonEach | Self::JsonEachText => 2,
             _ => 1,
         }
     }
@@ -139,10 +150,6 @@ impl TableFunction {
             return Ok(());
         }
         let call = Call { arguments, argument_types: &[], arena, zone: TimeZone::UTC };
-        let convert_json = |document| match self {
-            Self::JsonbArrayElementsText | Self::JsonbEachText => extract_text(Some(document), arena),
-            _ => Datum::Jsonb(document),
-        };
         match self {
             Self::GenerateSeries(zone) => generate_series(&Call { zone: *zone, ..call }, emit),
             Self::GenerateSubscripts(first) => {
@@ -152,14 +159,15 @@ impl TableFunction {
             Self::Unnest | Self::ExpandArray => (call.get_array(0)?.iter().zip(1..))
                 .try_for_each(|(element, index)| emit(&[element, Datum::Int(index)][..self.get_arity()])),
             Self::JsonbArrayElements | Self::JsonbArrayElementsText => {
-                let array = require_kind(call.get_jsonb(0)?, Kind::Array, "extract elements from")?;
-                jsonb::list_elements(array).try_for_each(|element| emit(&[convert_json(element)]))
+                self.emit_elements(call.get_jsonb(0)?, arena, emit)
             }
+            Self::JsonArrayElements => self.emit_elements(call.get_json(0)?.trim_ascii(), arena, emit),
+            Self::JsonArrayElementsText => self.emit_elements(get_document(&call, JsonType::Json)?, arena, emit),
             Self::JsonbEach | Self::JsonbEachText | Self::JsonbObjectKeys => {
-                let object = require_kind(call.get_jsonb(0)?, Kind::Object, "extract members from")?;
-                jsonb::list_members(object).try_for_each(|(key, value)| {
-                    emit(&[call.store_text(&key)?, convert_json(value)][..self.get_arity()])
-                })
+                self.emit_members(call.get_jsonb(0)?, arena, emit)
+            }
+            Self::JsonEach | Self::JsonEachText | Self::JsonObjectKeys => {
+                self.emit_members(get_document(&call, JsonType::Json)?, arena, emit)
             }
             Self::RegexpMatches => Regex::compile(call.get_text(1)?, call.get_text_or(2, ""))?
                 .list_selected_matches(call.get_text(0)?)
@@ -168,7 +176,30 @@ impl TableFunction {
             Self::StringToTable => split_by_delimiter(&call).into_iter().flatten().try_for_each(|part| emit(&[part])),
         }
     }
+
+    fn convert_json<'a>(&self, document: &'a str, arena: &'a Arena) -> Datum<'a> {
+        match self {
+            Self::JsonbArrayElements | Self::JsonbEach => Datum::Jsonb(document),
+            Self::JsonArrayElements | Self::JsonEach => Datum::Json(document),
+            _ => extract_text(Some(document), arena),
+        }
+    }
+
+    fn emit_elements<'a>(&self, document: &'a str, arena: &'a Arena, emit: &mut Emit<'a, '_>) -> SqlResult<()> {
+        let array = require_kind(document, Kind::Array, "extract elements from")?;
+        jsonb::list_elements(array).try_for_each(|element| emit(&[self.convert_json(element, arena)]))
+    }
+
+    fn emit_members<'a>(&self, document: &'a str, arena: &'a Arena, emit: &mut Emit<'a, '_>) -> SqlResult<()> {
+        let object = require_kind(document, Kind::Object, "extract members from")?;
+        jsonb::list_members(object).try_for_each(|(key, value)| {
+            emit(&[arena.store_text(&key).into(), self.convert_json(value, arena)][..self.get_arity()])
+        })
+    }
 }
+
+/// The consumer of a table function's rows.
+type Emit<'a, 'e> = dyn FnMut(&[Datum<'a>]) -> SqlResult<()> + 'e;
 
 fn generate_series<'a>(call: &Call<'a, '_>, emit: &mut dyn FnMut(&[Datum<'a>]) -> SqlResult<()>) -> SqlResult<()> {
     let (mut current, stop) = (call.get_datum(0), call.get_datum(1));

@@ -5,6 +5,7 @@
 
 use tidemark_repr::TimeZone;
 
+use crate::builtin::json_conversion::JsonAggregate;
 use crate::{AggregateExpr, AggregateKind, Function, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
 
 impl Function {
@@ -31,8 +32,9 @@ impl ScalarExpr {
 
 impl AggregateExpr {
     fn set_time_zone(&mut self, zone: TimeZone) {
-        if let AggregateKind::JsonbAgg(_, own_zone) | AggregateKind::JsonbObjectAgg(_, own_zone) =
-            &mut self.function.kind
+        if let AggregateKind::Json(JsonAggregate { zone: own_zone, .. })
+        | AggregateKind::JsonbAgg(_, own_zone)
+        | AggregateKind::JsonbObjectAgg(_, own_zone) = &mut self.function.kind
         {
             *own_zone = zone;
         }

@@ -89,11 +89,14 @@ impl<'a> Reader<'a> {
             let message = format!("binary array has element type {oid} instead of {element_type}");
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        let (element_count, _lower_bound) = match dimension_count {
+        let (element_count, lower_bound) = match dimension_count {
             0 => (0, 1),
             1 => (self.read_i32()?, self.read_i32()?),
             _ => return Err(SqlError::unsupported("a multidimensional array")),
         };
+        if lower_bound != 1 && element_count > 0 && self.scalar_type != ScalarType::Int2Vector {
+            return Err(SqlError::unsupported(format_args!("an array with the lower bound {lower_bound}")));
+        }
         let mut elements = RowPacker::new();
         for _ in 0..element_count {
             elements.push(match self.read_i32()? {
@@ -166,7 +169,7 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
         Datum::Float(value) if scalar_type == ScalarType::Float4 => output.extend((value as f32).to_be_bytes()),
         Datum::Float(value) => output.extend(value.to_be_bytes()),
         Datum::Numeric(value) => write_numeric(value, output),
-        Datum::Text(_) | Datum::Jsonb(_) => {
+        Datum::Text(_) | Datum::PaddedText(_) | Datum::Jsonb(_) | Datum::Json(_) => {
             output.extend((scalar_type == ScalarType::Jsonb).then_some(JSONB_VERSION));
             write_text(datum, scalar_type, TimeZone::UTC, output);
         }
@@ -242,27 +245,36 @@ fn write_array(elements: &RowRef, element_type: ScalarType, is_one_based: bool, 
     elements.iter().for_each(|element| write_with_length(element, element_type, output));
 }
 
-/// Appends a record. Its type names no fields, so each has the widest type of its datum.
+/// Appends a record. A field without an annotation has the widest type of its datum.
 fn write_record(fields: &RowRef, output: &mut Vec<u8>) {
     output.extend((fields.count_columns() as u32).to_be_bytes());
-    for field in fields {
-        let field_type = match field {
-            Datum::Null | Datum::Text(_) => ScalarType::Text,
-            Datum::Bool(_) => ScalarType::Bool,
-            Datum::Int(_) => ScalarType::Int8,
-            Datum::Float(_) => ScalarType::Float8,
-            Datum::Numeric(_) => ScalarType::NUMERIC,
-            Datum::Date(_) => ScalarType::Date,
-            Datum::Time(_) => ScalarType::Time,
-            Datum::Timestamp(_) => ScalarType::Timestamp,
-            Datum::TimestampTz(_) => ScalarType::TimestampTz,
-            Datum::Interval(_) => ScalarType::Interval,
-            Datum::Uuid(_) => ScalarType::Uuid,
-            Datum::Jsonb(_) => ScalarType::Jsonb,
-            Datum::Bytes(_) => ScalarType::Bytea,
-            Datum::Array(_) => ScalarType::Record,
-        };
+    for (field, annotated_type) in fields.iter().map(crate::record::unpack_field) {
+        let field_type = if annotated_type == ScalarType::Unknown { infer_type(field) } else { annotated_type };
         output.extend(field_type.get_oid().to_be_bytes());
         write_with_length(field, field_type, output);
+    }
+}
+
+fn infer_type(datum: Datum<'_>) -> ScalarType {
+    match datum {
+        Datum::Null | Datum::Text(_) => ScalarType::Text,
+        Datum::Bool(_) => ScalarType::Bool,
+        Datum::Int(_) => ScalarType::Int8,
+        Datum::Float(_) => ScalarType::Float8,
+        Datum::Numeric(_) => ScalarType::NUMERIC,
+        Datum::Date(_) => ScalarType::Date,
+        Datum::Time(_) => ScalarType::Time,
+        Datum::Timestamp(_) => ScalarType::Timestamp,
+        Datum::TimestampTz(_) => ScalarType::TimestampTz,
+        Datum::Interval(_) => ScalarType::Interval,
+        Datum::Uuid(_) => ScalarType::Uuid,
+        Datum::Jsonb(_) => ScalarType::Jsonb,
+        Datum::Json(_) => ScalarType::Json,
+        Datum::PaddedText(_) => ScalarType::Char(None),
+        Datum::Bytes(_) => ScalarType::Bytea,
+        Datum::Array(elements) => {
+            let element = elements.iter().find(|element| !element.is_null()).unwrap_or_default();
+            infer_type(element).to_array().unwrap_or(ScalarType::Record)
+        }
     }
 }

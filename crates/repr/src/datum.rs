@@ -10,7 +10,7 @@ use crate::{Interval, Numeric, RowPacker, RowRef, WorkingSet, jsonb, key};
 ///
 /// `Eq`, `Ord` and `Hash` follow `GROUP BY` and `ORDER BY`: NULL equals NULL and sorts last,
 /// `1.0` equals `1.00`, and NaN equals NaN and exceeds every number. Values of different
-/// variants are never equal, so operands are cast to one type before they are compared.
+/// types are never equal, so operands are cast to one type before they are compared.
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Datum<'a> {
     /// NULL of any type.
@@ -26,6 +26,9 @@ pub enum Datum<'a> {
     Numeric(Numeric),
     /// Every character type. `character(n)` is stored without its padding.
     Text(&'a str),
+    /// A `bpchar` with trailing spaces, whose type has no length from which to restore them. It equals the `Text`
+    /// without them.
+    PaddedText(&'a str),
     /// Days since 1970-01-01. `i32::MIN` and `i32::MAX` are the infinities.
     Date(i32),
     /// Microseconds since midnight.
@@ -38,8 +41,11 @@ pub enum Datum<'a> {
     Interval(Interval),
     /// `uuid`.
     Uuid([u8; 16]),
-    /// `jsonb` or `json`, as normalized text (see [`jsonb`]).
+    /// `jsonb`, as normalized text (see [`jsonb`]). Format 1 also stored `json` this way.
     Jsonb(&'a str),
+    /// `json`, as its original text. It equals its normalized form, and is normalized where it is read as `jsonb`,
+    /// because the plans of format 1 have no cast between the two types.
+    Json(&'a str),
     /// `bytea`.
     Bytes(&'a [u8]),
     /// The elements of a one-dimensional array, or the fields of a record.
@@ -77,11 +83,12 @@ impl<'a> Datum<'a> {
         }
     }
 
-    /// Returns the value of a `Text`.
+    /// Returns the value of a `Text`, or that of a `PaddedText` without its padding.
     #[inline]
     pub fn as_text(&self) -> Option<&'a str> {
         match self {
             Datum::Text(value) => Some(value),
+            Datum::PaddedText(value) => Some(value.trim_end_matches(' ')),
             _ => None,
         }
     }
@@ -126,6 +133,9 @@ fn compare_other_datums(left: &Datum<'_>, right: &Datum<'_>) -> Ordering {
         (Interval(left), Interval(right)) => left.cmp(right),
         (Uuid(left), Uuid(right)) => left.cmp(right),
         (Jsonb(left), Jsonb(right)) => jsonb::compare_documents(left, right),
+        (Json(left), Json(right)) if left == right => Ordering::Equal,
+        (Json(_) | Jsonb(_), Json(_) | Jsonb(_)) => crate::Key::pack([*left]).cmp(&crate::Key::pack([*right])),
+        (Text(_) | PaddedText(_), Text(_) | PaddedText(_)) => left.as_text().cmp(&right.as_text()),
         (Bytes(left), Bytes(right)) => left.cmp(right),
         (Array(left), Array(right)) => left.iter().cmp(right.iter()),
         _ => key::get_type_tag(left).cmp(&key::get_type_tag(right)),
@@ -153,6 +163,7 @@ impl Hash for Datum<'_> {
         match self {
             Datum::Int(value) => value.hash(state),
             Datum::Text(value) => value.hash(state),
+            Datum::PaddedText(value) => value.trim_end_matches(' ').hash(state),
             other => crate::Key::pack([*other]).hash(state),
         }
     }
@@ -261,6 +272,8 @@ impl Arena {
             Datum::Interval(value) => Datum::Interval(value),
             Datum::Uuid(value) => Datum::Uuid(value),
             Datum::Jsonb(value) => Datum::Jsonb(self.store_text(value)),
+            Datum::Json(value) => Datum::Json(self.store_text(value)),
+            Datum::PaddedText(value) => Datum::PaddedText(self.store_text(value)),
             Datum::Bytes(value) => Datum::Bytes(self.store_bytes(value)),
             Datum::Array(value) => Datum::Array(self.store_row(value)),
         }

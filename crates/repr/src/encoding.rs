@@ -11,7 +11,7 @@
 //! | 5, 6, 7 | time, timestamp, timestamptz | 8 bytes |
 //! | 8 | interval | months (4), days (4), microseconds (8) |
 //! | 9 | uuid | 16 bytes |
-//! | 10 to 13 | text, jsonb, bytea, array | varint length, contents |
+//! | 10 to 15 | text, jsonb, bytea, array, json, padded text | varint length, contents |
 //! | 16 to 23 | integer | 1 to 8 bytes |
 //! | 32 to 47 | numeric | scale (1), coefficient (1 to 16) |
 //! | 64 to 127 | text | 0 to 63 bytes |
@@ -33,6 +33,8 @@ const TEXT: u8 = 10;
 const JSONB: u8 = 11;
 const BYTES: u8 = 12;
 const ARRAY: u8 = 13;
+const JSON: u8 = 14;
+const PADDED_TEXT: u8 = 15;
 const INT: u8 = 16;
 const INT_LAST: u8 = 23;
 const NUMERIC: u8 = 32;
@@ -145,6 +147,8 @@ pub(crate) fn write_datum(datum: Datum<'_>, output: &mut Vec<u8>) {
         }
         Datum::Uuid(value) => write_fixed(UUID, value, output),
         Datum::Jsonb(value) => write_variable(JSONB, value.as_bytes(), output),
+        Datum::Json(value) => write_variable(JSON, value.as_bytes(), output),
+        Datum::PaddedText(value) => write_variable(PADDED_TEXT, value.as_bytes(), output),
         Datum::Bytes(value) => write_variable(BYTES, value, output),
         Datum::Array(value) => write_variable(ARRAY, value.as_bytes(), output),
     }
@@ -223,6 +227,8 @@ pub(crate) fn read_datum<'a>(input: &mut &'a [u8]) -> Option<Datum<'a>> {
         }),
         UUID => Datum::Uuid(*payload.first_chunk()?),
         JSONB => Datum::Jsonb(read_text(payload)?),
+        JSON => Datum::Json(read_text(payload)?),
+        PADDED_TEXT => Datum::PaddedText(read_text(payload)?),
         BYTES => Datum::Bytes(payload),
         ARRAY => Datum::Array(RowRef::from_bytes(payload)),
         _ => return None,

@@ -192,14 +192,14 @@ pub(crate) fn get_type_tag(datum: &Datum<'_>) -> u8 {
         Datum::Int(_) => INT_ZERO,
         Datum::Float(_) => 0x30,
         Datum::Numeric(_) => 0x31,
-        Datum::Text(_) => 0x32,
+        Datum::Text(_) | Datum::PaddedText(_) => 0x32,
         Datum::Date(_) => 0x33,
         Datum::Time(_) => 0x34,
         Datum::Timestamp(_) => 0x35,
         Datum::TimestampTz(_) => 0x36,
         Datum::Interval(_) => 0x37,
         Datum::Uuid(_) => 0x38,
-        Datum::Jsonb(_) => 0x39,
+        Datum::Jsonb(_) | Datum::Json(_) => 0x39,
         Datum::Bytes(_) => 0x3a,
         Datum::Array(_) => 0x3b,
         Datum::Null => NULL_LAST,
@@ -277,6 +277,7 @@ fn write_tagged_key(datum: Datum<'_>, output: &mut Vec<u8>) {
             write_decimal(coefficient < 0, digits, scale.into(), output);
         }
         Datum::Text(value) => write_string(value.as_bytes(), output),
+        Datum::PaddedText(value) => write_string(value.trim_end_matches(' ').as_bytes(), output),
         Datum::Date(value) => write_integer(value.into(), output),
         Datum::Int(value) | Datum::Time(value) | Datum::Timestamp(value) | Datum::TimestampTz(value) => {
             write_integer(value, output)
@@ -286,6 +287,7 @@ fn write_tagged_key(datum: Datum<'_>, output: &mut Vec<u8>) {
         }
         Datum::Uuid(value) => output.extend_from_slice(&value),
         Datum::Jsonb(value) => jsonb::write_key(value, output),
+        Datum::Json(value) => jsonb::write_json_key(value, output),
         Datum::Bytes(value) => write_string(value, output),
         Datum::Array(elements) => {
             elements.iter().for_each(|datum| write_key(datum, output));

@@ -13,6 +13,7 @@ pub mod memory;
 mod numeric;
 pub mod planted;
 mod prefetch;
+pub mod record;
 mod row;
 mod scalar_type;
 mod small_bytes;

@@ -57,7 +57,7 @@ pub enum ScalarType {
     Interval,
     /// `uuid`.
     Uuid,
-    /// `json`, which is normalized like `jsonb`.
+    /// `json`.
     Json,
     /// `jsonb`.
     Jsonb,
@@ -287,6 +287,20 @@ impl ScalarType {
     pub fn is_oid(self) -> bool {
         use ScalarType::*;
         matches!(self, Oid | RegClass | RegType | RegProc | RegNamespace)
+    }
+
+    /// Returns whether values are object identifiers that the catalog turns into names.
+    pub fn is_object_name(self) -> bool {
+        matches!(self, Self::RegClass | Self::RegNamespace | Self::RegProc)
+    }
+
+    /// Returns the type to which a value is cast so that printing it does not need the catalog.
+    pub fn get_printable_type(self) -> Self {
+        match self.get_element_type() {
+            None if self.is_object_name() => Self::Text,
+            Some(element_type) if element_type.is_object_name() => Self::TEXT_ARRAY,
+            _ => self,
+        }
     }
 
     /// Returns whether this is `text`, `character varying`, `character` or `name`.

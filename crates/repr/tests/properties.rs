@@ -57,6 +57,12 @@ fn generate_value(scalar_type: ScalarType) -> BoxedStrategy<Row> {
             .boxed(),
         ScalarType::Uuid => any::<[u8; 16]>().prop_map(move |bytes| pack(Datum::Uuid(bytes))).boxed(),
         ScalarType::Jsonb => generate_json().prop_map(move |document| pack(Datum::Jsonb(&document))).boxed(),
+        ScalarType::Json => (generate_json(), select(&["", " "][..]))
+            .prop_map(move |(document, space)| pack(Datum::Json(&format!("{space}{document}"))))
+            .boxed(),
+        ScalarType::Char(None) => "[a\t ]{0,3}"
+            .prop_map(move |text| pack(if text.ends_with(' ') { Datum::PaddedText(&text) } else { Datum::Text(&text) }))
+            .boxed(),
         ScalarType::Bytea => {
             vec(select(&[0, 1, 2, 255][..]), 0..4).prop_map(move |bytes| pack(Datum::Bytes(&bytes))).boxed()
         }
@@ -72,7 +78,7 @@ fn generate_nullable(scalar_type: ScalarType) -> BoxedStrategy<Row> {
 
 fn generate_type() -> impl Strategy<Value = ScalarType> {
     let names = "bool int2 int8 float4 float8 numeric text date time timestamp timestamptz interval uuid jsonb bytea \
-        text[] numeric[] jsonb[]";
+        json bpchar text[] numeric[] jsonb[] bpchar[]";
     select(names.split_whitespace().map(|name| ScalarType::from_name(name).unwrap()).collect::<Vec<_>>())
 }
 

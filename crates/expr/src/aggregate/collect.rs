@@ -1,11 +1,11 @@
 //! The results of aggregates that store their inputs.
 
-use tidemark_repr::{Arena, Datum, Diff, KeyPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, jsonb};
+use tidemark_repr::{Arena, Datum, Diff, KeyPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::multiset::{Multiset, SortedRow};
 use super::{AggregateFunction, AggregateKind, OrderStatistic, SortDirection};
 use crate::builtin::check_value_size;
-use crate::builtin::json::{convert_to_json, convert_to_json_key};
+use crate::builtin::json_conversion::{JsonAggregate, JsonType};
 
 pub(super) fn finish_collection<'a>(
     rows: &'a Multiset,
@@ -51,23 +51,17 @@ fn sort_rows<'a>(rows: &'a Multiset, order: &[SortDirection]) -> SqlResult<Vec<&
 
 fn concatenate_rows<'a>(rows: &[&RowRef], kind: AggregateKind, arena: &'a Arena) -> SqlResult<Datum<'a>> {
     let values = rows.iter().map(|row| row.get_datum(0));
-    let document = match kind {
-        _ if rows.is_empty() => return Ok(Datum::Null),
-        AggregateKind::StringAgg => return Ok(join_strings(rows).map(|text| arena.store_text(&text)).into()),
-        AggregateKind::JsonbAgg(value_type, zone) => {
-            jsonb::build_array(values.map(|value| convert_to_json(value, value_type, zone)))
-        }
-        AggregateKind::JsonbObjectAgg(value_type, zone) => {
-            let members = rows.iter().map(|row| {
-                let key = convert_to_json_key(row.get_datum(0), ScalarType::Unknown, zone)?;
-                Ok((key, convert_to_json(row.get_datum(1), value_type, zone)))
-            });
-            jsonb::build_object(members.collect::<SqlResult<Vec<_>>>()?)
-        }
-        _ => return Ok(arena.store_array(values)),
+    let collect_jsonb = |key_type, value_type, zone| {
+        JsonAggregate { json_type: JsonType::Jsonb, key_type, value_type, zone }.collect_rows(rows, arena)
     };
-    jsonb::check_depth(&document)?;
-    Ok(Datum::Jsonb(arena.store_text(&document)))
+    match kind {
+        _ if rows.is_empty() => Ok(Datum::Null),
+        AggregateKind::StringAgg => Ok(join_strings(rows).map(|text| arena.store_text(&text)).into()),
+        AggregateKind::Json(aggregate) => aggregate.collect_rows(rows, arena),
+        AggregateKind::JsonbAgg(value_type, zone) => collect_jsonb(None, value_type, zone),
+        AggregateKind::JsonbObjectAgg(value_type, zone) => collect_jsonb(Some(ScalarType::Unknown), value_type, zone),
+        _ => Ok(arena.store_array(values)),
+    }
 }
 
 fn join_strings(rows: &[&RowRef]) -> Option<String> {

@@ -14,6 +14,7 @@ use tidemark_repr::{ScalarType, SqlResult, TimeZone};
 pub use accumulator::Accumulator;
 
 use crate::Resolution;
+use crate::builtin::json_conversion::{JsonAggregate, JsonType};
 use crate::overload::{Signature, select_overload};
 use crate::resolve::report_function_mismatch;
 
@@ -51,9 +52,11 @@ pub enum AggregateKind {
     StringAgg,
     /// `array_agg`.
     ArrayAgg,
-    /// `jsonb_agg`, with the type of its argument.
+    /// An aggregate that builds a JSON array or object.
+    Json(JsonAggregate),
+    /// `jsonb_agg` in plans of format 1, with the type of its argument.
     JsonbAgg(ScalarType, TimeZone),
-    /// `jsonb_object_agg(key, value)`, with the type of `value`.
+    /// `jsonb_object_agg(key, value)` in plans of format 1, with the type of `value`.
     JsonbObjectAgg(ScalarType, TimeZone),
     /// An aggregate with `WITHIN GROUP`. Its arguments are the sorted value, then the fraction of a percentile.
     OrderedSet {
@@ -62,6 +65,13 @@ pub enum AggregateKind {
         /// Whether the values are sorted in descending order.
         is_descending: bool,
     },
+}
+
+impl AggregateKind {
+    /// Returns whether the result depends on the order of the inputs.
+    pub fn is_order_sensitive(self) -> bool {
+        matches!(self, Self::StringAgg | Self::ArrayAgg | Self::Json(_) | Self::JsonbAgg(..) | Self::JsonbObjectAgg(..))
+    }
 }
 
 /// What an [`AggregateKind::OrderedSet`] selects from its sorted values.
@@ -126,6 +136,8 @@ const DECLARATIONS: &[(&str, &[&str])] = &[
     ("array_agg", &["(anyelement) -> anyarray"]),
     ("jsonb_agg", &["(any) -> jsonb"]),
     ("json_agg", &["(any) -> json"]),
+    // The binder's form of `json_agg` of a relation, whose rows it has converted.
+    ("json_agg_rows", &["(json) -> json"]),
     ("jsonb_object_agg", &["(any, any) -> jsonb"]),
     ("json_object_agg", &["(any, any) -> json"]),
 ];
@@ -156,6 +168,9 @@ pub fn resolve_aggregate(
         .map_err(|mismatch| report_function_mismatch(name, arguments, mismatch))?;
     let mut result_type = instance.result_types[0];
     let select = |statistic| AggregateKind::OrderedSet { statistic, is_descending: false };
+    let json_type = if result_type == ScalarType::Json { JsonType::Json } else { JsonType::Jsonb };
+    let collect_json =
+        |key_type, value_type| AggregateKind::Json(JsonAggregate { json_type, key_type, value_type, zone });
     let kind = match name {
         "percentile_cont" => select(OrderStatistic::ContinuousPercentile),
         "percentile_disc" => select(OrderStatistic::DiscretePercentile),
@@ -171,8 +186,9 @@ pub fn resolve_aggregate(
         "bit_or" => AggregateKind::BitOr,
         "string_agg" => AggregateKind::StringAgg,
         "array_agg" => AggregateKind::ArrayAgg,
-        "jsonb_agg" | "json_agg" => AggregateKind::JsonbAgg(arguments[0], zone),
-        "jsonb_object_agg" | "json_object_agg" => AggregateKind::JsonbObjectAgg(arguments[1], zone),
+        "jsonb_agg" | "json_agg" => collect_json(None, arguments[0]),
+        "json_agg_rows" => collect_json(None, ScalarType::Record),
+        "jsonb_object_agg" | "json_object_agg" => collect_json(Some(arguments[0]), arguments[1]),
         _ => AggregateKind::Dispersion {
             is_float: result_type == ScalarType::Float8,
             is_sample: !name.ends_with("_pop"),

@@ -9,6 +9,8 @@ pub(crate) mod datetime;
 mod extract;
 mod formatting;
 pub(crate) mod json;
+pub(crate) mod json_conversion;
+mod jsonb;
 mod math;
 pub(crate) mod pattern;
 pub(crate) mod regex;
@@ -35,6 +37,7 @@ fn list_definitions() -> impl Iterator<Item = &'static Definition> {
         datetime::TABLE,
         extract::TABLE,
         formatting::TABLE,
+        jsonb::TABLE,
         math::TABLE,
         pattern::TABLE,
         string::TABLE,
@@ -199,13 +202,27 @@ impl<'a> Call<'a, '_> {
         get_int -> i64: Int;
         get_float -> f64: Float;
         get_numeric -> Numeric: Numeric;
-        get_text -> &'a str: Text;
+        get_padded_text -> &'a str: Text | PaddedText;
         get_date -> i32: Date;
         get_microseconds -> i64: Time | Timestamp | TimestampTz;
         get_interval -> Interval: Interval;
-        get_jsonb -> &'a str: Jsonb;
+        get_json -> &'a str: Json | Jsonb;
         get_bytes -> &'a [u8]: Bytes;
         get_array -> &'a RowRef: Array;
+    }
+
+    #[inline]
+    pub fn get_text(&self, index: usize) -> SqlResult<&'a str> {
+        self.get_datum(index).as_text().ok_or_else(|| report_bad_arguments(&"get_text", self.arguments))
+    }
+
+    /// Returns the document at `index` in normalized form.
+    #[inline]
+    pub fn get_jsonb(&self, index: usize) -> SqlResult<&'a str> {
+        match self.get_datum(index) {
+            Datum::Json(text) => Ok(self.arena.store_text(&tidemark_repr::jsonb::normalize(text)?)),
+            _ => self.get_json(index),
+        }
     }
 
     /// Returns the argument at `index`, or NULL if the call has fewer arguments.

@@ -6,17 +6,25 @@ use super::regex::{Match, Regex};
 use super::{Call, Definition, check_value_size, define};
 
 pub(super) const TABLE: &[Definition] = &[
-    define("~~(text, text) -> bool", |call| Ok(match_like(call.get_text(0)?, call.get_text(1)?, false)?.into())),
-    define("!~~(text, text) -> bool", |call| Ok((!match_like(call.get_text(0)?, call.get_text(1)?, false)?).into())),
-    define("~~*(text, text) -> bool", |call| Ok(match_like(call.get_text(0)?, call.get_text(1)?, true)?.into())),
-    define("!~~*(text, text) -> bool", |call| Ok((!match_like(call.get_text(0)?, call.get_text(1)?, true)?).into())),
-    define("like_escape(text, text) -> text", convert_like_escape),
-    define("similar_to_escape(text) -> text", convert_similar_pattern),
-    define("similar_to_escape(text, text) -> text", convert_similar_pattern),
+    define("~~(text, text) -> bool", |call| Ok(test_like(call, false)?.into())),
+    define("!~~(text, text) -> bool", |call| Ok((!test_like(call, false)?).into())),
+    define("~~*(text, text) -> bool", |call| Ok(test_like(call, true)?.into())),
+    define("!~~*(text, text) -> bool", |call| Ok((!test_like(call, true)?).into())),
     define("~(text, text) -> bool", |call| Ok(match_regex(call, "")?.into())),
     define("!~(text, text) -> bool", |call| Ok((!match_regex(call, "")?).into())),
     define("~*(text, text) -> bool", |call| Ok(match_regex(call, "i")?.into())),
     define("!~*(text, text) -> bool", |call| Ok((!match_regex(call, "i")?).into())),
+    define("~~(bpchar, text) -> bool", |call| Ok(test_like(call, false)?.into())),
+    define("!~~(bpchar, text) -> bool", |call| Ok((!test_like(call, false)?).into())),
+    define("~~*(bpchar, text) -> bool", |call| Ok(test_like(call, true)?.into())),
+    define("!~~*(bpchar, text) -> bool", |call| Ok((!test_like(call, true)?).into())),
+    define("~(bpchar, text) -> bool", |call| Ok(match_regex(call, "")?.into())),
+    define("!~(bpchar, text) -> bool", |call| Ok((!match_regex(call, "")?).into())),
+    define("~*(bpchar, text) -> bool", |call| Ok(match_regex(call, "i")?.into())),
+    define("!~*(bpchar, text) -> bool", |call| Ok((!match_regex(call, "i")?).into())),
+    define("like_escape(text, text) -> text", convert_like_escape),
+    define("similar_to_escape(text) -> text", convert_similar_pattern),
+    define("similar_to_escape(text, text) -> text", convert_similar_pattern),
     define("regexp_like(text, text) -> bool", |call| Ok(match_regex(call, "")?.into())),
     define("regexp_like(text, text, text) -> bool", |call| Ok(match_regex(call, call.get_text(2)?)?.into())),
     define("regexp_count(text, text) -> int4", |call| {
@@ -38,6 +46,10 @@ pub(super) const TABLE: &[Definition] = &[
 
 fn report_invalid_escape(message: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message)
+}
+
+fn test_like(call: &Call<'_, '_>, ignores_case: bool) -> SqlResult<bool> {
+    match_like(call.get_padded_text(0)?, call.get_text(1)?, ignores_case)
 }
 
 /// Matches without recursion: after a mismatch, only the last `%` needs to consume more input.
@@ -118,7 +130,7 @@ fn convert_similar_pattern<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 }
 
 fn match_regex(call: &Call<'_, '_>, flags: &str) -> SqlResult<bool> {
-    Ok(Regex::compile_non_global(call.get_text(1)?, flags)?.is_match(call.get_text(0)?))
+    Ok(Regex::compile_non_global(call.get_text(1)?, flags)?.is_match(call.get_padded_text(0)?))
 }
 
 fn find_first_match<'a>(call: &Call<'a, '_>) -> SqlResult<Option<Match<'a>>> {

@@ -25,6 +25,7 @@ pub(super) const TABLE: &[Definition] = &[
     define("char_length(text) -> int4", count_characters),
     define("character_length(text) -> int4", count_characters),
     define("octet_length(text) -> int4", |call| Ok(Datum::Int(call.get_text(0)?.len() as i64))),
+    define("octet_length(bpchar) -> int4", |call| Ok(Datum::Int(call.get_padded_text(0)?.len() as i64))),
     define("bit_length(text) -> int4", |call| Ok(Datum::Int(call.get_text(0)?.len() as i64 * 8))),
     define("lower(text) -> text", |call| map_characters(call, |character| change_case(character, false))),
     define("upper(text) -> text", |call| map_characters(call, |character| change_case(character, true))),

@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use tidemark_repr::{Datum, ScalarType, SqlResult, parse_text};
+use tidemark_repr::{Datum, ScalarType, SqlResult, parse_text, record};
 
 use super::{Call, Definition, define, define_nullable, define_volatile};
 
@@ -29,6 +29,12 @@ pub(super) const TABLE: &[Definition] = &[
     define("pg_size_pretty(int8) -> text", |call| call.store_text(&format_size(call.get_int(0)?))),
     define_nullable("num_nulls(any...) -> int4", |call| Ok(count_arguments(call, true))),
     define_nullable("num_nonnulls(any...) -> int4", |call| Ok(count_arguments(call, false))),
+    // The binder applies this to some fields of a row constructor.
+    define("annotate_record_field(any) -> record", |call| {
+        // The name of an object has already replaced its identifier.
+        let field_type = call.get_type(0).get_printable_type();
+        Ok(record::annotate_field(call.get_datum(0), field_type, call.arena))
+    }),
     define_volatile("gen_random_uuid() -> uuid", |_| {
         let mut bytes: [u8; 16] = rand::random();
         (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);

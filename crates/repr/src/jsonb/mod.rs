@@ -3,6 +3,8 @@
 //! In that normalized text, object keys are unique and sorted by length and then by bytes, numbers
 //! have no exponent, and the only whitespace is one space after `,` and `:`. Every value inside a
 //! document is itself a normalized document, so navigation returns slices and output is a copy.
+//!
+//! A `json` value keeps its original text. Navigation also works on that, once it is trimmed.
 
 mod parse;
 
@@ -10,7 +12,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::fmt::Write;
 
-pub use parse::normalize;
+pub use parse::{normalize, validate_escapes, validate_syntax};
 
 use crate::key::{write_decimal, write_integer, write_string};
 use crate::{SqlError, SqlResult, SqlState};
@@ -72,7 +74,8 @@ fn list_children(document: &str, kind: Kind) -> impl Iterator<Item = &str> {
     let mut rest = document.get(1..).filter(|_| get_kind(document) == kind).unwrap_or("");
     std::iter::from_fn(move || {
         let (child, tail) = rest.split_at(measure_value(rest).0);
-        rest = tail.get(2..).unwrap_or("");
+        rest = tail.get(1..).unwrap_or("");
+        let child = child.trim_ascii();
         (!child.is_empty()).then_some(child)
     })
 }
@@ -168,6 +171,18 @@ pub fn compare_documents(left: &str, right: &str) -> Ordering {
 pub(crate) fn write_key(document: &str, output: &mut Vec<u8>) {
     output.push(u8::from(document != "[]"));
     write_value_key(document, output);
+}
+
+/// Appends the key of the normalized form of the `json` value `text`. A value that has none, as with `\u0000`,
+/// follows all others.
+pub(crate) fn write_json_key(text: &str, output: &mut Vec<u8>) {
+    match normalize(text) {
+        Ok(document) => write_key(&document, output),
+        Err(_) => {
+            output.push(2);
+            write_string(text.as_bytes(), output);
+        }
+    }
 }
 
 /// A container sorts by its length first.

@@ -8,10 +8,26 @@ use crate::{SqlError, SqlResult, SqlState};
 
 /// Validates `text` and returns its normalized form.
 pub fn normalize(text: &str) -> SqlResult<String> {
-    let mut input = text;
-    let document = scan_value(&mut input, 0)?;
+    scan_document(text, |input| scan_value(input, 0))
+}
+
+/// Validates `text` as `json`, in which `\u` takes any four hexadecimal digits and numbers have any size.
+pub fn validate_syntax(text: &str) -> SqlResult<()> {
+    scan_document(text, |input| skip_value(input, 0, skip_string))
+}
+
+/// Checks that every string of the `json` value `text` can be converted to SQL text.
+pub fn validate_escapes(text: &str) -> SqlResult<()> {
+    if !text.contains("\\u") {
+        return Ok(());
+    }
+    scan_document(text, |input| skip_value(input, 0, |input| expect_string(input).map(drop)))
+}
+
+fn scan_document<T>(mut input: &str, scan_root: impl Fn(&mut &str) -> SqlResult<T>) -> SqlResult<T> {
+    let root = scan_root(&mut input)?;
     skip_whitespace(&mut input);
-    if input.is_empty() { Ok(document) } else { Err(report_syntax_error(input)) }
+    if input.is_empty() { Ok(root) } else { Err(report_syntax_error(input)) }
 }
 
 fn report_syntax_error(rest: &str) -> SqlError {
@@ -62,29 +78,60 @@ fn scan_value(input: &mut &str, depth: usize) -> SqlResult<String> {
     if consume_token(input, "{") {
         let members = scan_items(input, "}", depth, |input| {
             skip_whitespace(input);
-            let key = scan_string(input).ok_or_else(|| report_syntax_error(input))?;
+            let key = expect_string(input)?;
             expect_token(input, ":")?;
             Ok((key, scan_value(input, depth + 1)?))
         });
         return members.map(build_object);
     }
-    let value = if input.starts_with('"') {
-        scan_string(input).map(|text| encode_string(&text))
-    } else {
-        let keyword = ["true", "false", "null"].into_iter().find(|keyword| consume_token(input, keyword));
-        keyword.map(str::to_owned).or_else(|| scan_number(input))
-    };
+    if input.starts_with('"') {
+        return Ok(encode_string(&expect_string(input)?));
+    }
+    let value = scan_keyword(input).map(str::to_owned).or_else(|| scan_number(input));
     value.ok_or_else(|| report_syntax_error(input))
 }
 
-fn scan_number(input: &mut &str) -> Option<String> {
+/// Consumes a value without building anything. `consume_string` consumes each of its strings.
+fn skip_value(input: &mut &str, depth: usize, consume_string: fn(&mut &str) -> SqlResult<()>) -> SqlResult<()> {
+    let skip_child = |input: &mut &str| skip_value(input, depth + 1, consume_string);
+    if consume_token(input, "[") {
+        return scan_items(input, "]", depth, skip_child).map(drop);
+    }
+    if consume_token(input, "{") {
+        let members = scan_items(input, "}", depth, |input| {
+            skip_whitespace(input);
+            consume_string(input)?;
+            expect_token(input, ":")?;
+            skip_child(input)
+        });
+        return members.map(drop);
+    }
+    if input.starts_with('"') {
+        return consume_string(input);
+    }
+    if scan_keyword(input).is_none() {
+        *input = split_number(input).ok_or_else(|| report_syntax_error(input))?.1;
+    }
+    Ok(())
+}
+
+fn scan_keyword(input: &mut &str) -> Option<&'static str> {
+    ["true", "false", "null"].into_iter().find(|keyword| consume_token(input, keyword))
+}
+
+/// Returns the number at the start of `input`, and the text after it.
+fn split_number(input: &str) -> Option<(DecimalLiteral<'_>, &str)> {
     let length = input.bytes().take_while(|byte| b"+-.0123456789eE".contains(byte)).count();
     let (text, rest) = input.split_at(length);
-    let DecimalLiteral { is_negative, integer, fraction, exponent } = DecimalLiteral::split(text)?;
-    let has_integer = integer == "0" || integer.starts_with(|digit| digit != '0');
-    let has_stray_point = text.contains('.') && fraction.is_empty();
-    if !has_integer || has_stray_point || text.starts_with('+') || exponent.unsigned_abs() as usize > MAX_LITERAL_DIGITS
-    {
+    let literal = DecimalLiteral::split(text)?;
+    let has_integer = literal.integer == "0" || literal.integer.starts_with(|digit| digit != '0');
+    let has_stray_point = text.contains('.') && literal.fraction.is_empty();
+    (has_integer && !has_stray_point && !text.starts_with('+')).then_some((literal, rest))
+}
+
+fn scan_number(input: &mut &str) -> Option<String> {
+    let (DecimalLiteral { is_negative, integer, fraction, exponent }, rest) = split_number(input)?;
+    if exponent.unsigned_abs() as usize > MAX_LITERAL_DIGITS {
         return None;
     }
     let scale = fraction.len() as i64 - i64::from(exponent);
@@ -96,8 +143,31 @@ fn scan_number(input: &mut &str) -> Option<String> {
     String::from_utf8(output).ok()
 }
 
+fn skip_string(input: &mut &str) -> SqlResult<()> {
+    let skip_escape = |input: &mut &str| scan_code_unit(input, "u").map(|_| ' ').or_else(|| scan_escape(input));
+    scan_string_with(input, skip_escape).map(drop).ok_or_else(|| report_syntax_error(input))
+}
+
+/// Consumes a string whose contents are valid SQL text.
+fn expect_string<'a>(input: &mut &'a str) -> SqlResult<Cow<'a, str>> {
+    match scan_string(input).ok_or_else(|| report_syntax_error(input))? {
+        Cow::Owned(text) if text.contains('\0') => {
+            Err(SqlError::new(SqlState::UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
+                .with_detail("\\u0000 cannot be converted to text."))
+        }
+        text => Ok(text),
+    }
+}
+
 /// Consumes a string and returns its contents.
 pub(super) fn scan_string<'a>(input: &mut &'a str) -> Option<Cow<'a, str>> {
+    scan_string_with(input, scan_escape)
+}
+
+fn scan_string_with<'a>(
+    input: &mut &'a str,
+    decode_escape: impl Fn(&mut &str) -> Option<char>,
+) -> Option<Cow<'a, str>> {
     let mut rest = input.strip_prefix('"')?;
     let mut decoded = String::new();
     loop {
@@ -108,15 +178,14 @@ pub(super) fn scan_string<'a>(input: &mut &'a str) -> Option<Cow<'a, str>> {
         }
         rest = tail.strip_prefix('\\')?;
         decoded.push_str(plain);
-        decoded.push(scan_escape(&mut rest)?);
+        decoded.push(decode_escape(&mut rest)?);
     }
 }
 
 fn scan_escape(input: &mut &str) -> Option<char> {
     if let Some(first) = scan_code_unit(input, "u") {
         let second = if (0xd800..0xdc00).contains(&first) { scan_code_unit(input, "\\u") } else { None };
-        let character = char::decode_utf16(std::iter::once(first).chain(second)).next()?.ok()?;
-        return (character != '\0').then_some(character);
+        return char::decode_utf16(std::iter::once(first).chain(second)).next()?.ok();
     }
     let (escape, rest) = input.split_at_checked(1)?;
     *input = rest;

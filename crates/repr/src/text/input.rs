@@ -48,7 +48,8 @@ pub fn parse_text<'a>(
         TimestampTz => Datum::TimestampTz(parse_timestamp(text, Some(zone))?),
         Interval => Datum::Interval(crate::Interval::parse(text)?),
         Uuid => Datum::Uuid(parse_uuid(text).ok_or_else(report_syntax)?),
-        Json | Jsonb => Datum::Jsonb(arena.store_text(&jsonb::normalize(text)?)),
+        Json => jsonb::validate_syntax(text).map(|()| Datum::Json(text))?,
+        Jsonb => Datum::Jsonb(arena.store_text(&jsonb::normalize(text)?)),
         Bytea => Datum::Bytes(arena.store_bytes(&parse_bytea(text).ok_or_else(report_syntax)?)),
         Int2Vector => {
             let elements = text.split_ascii_whitespace().map(|element| parse_integer(element, Int2));
@@ -82,6 +83,7 @@ pub fn apply_modifier(datum: Datum<'_>, scalar_type: ScalarType, truncates: bool
             Datum::Numeric(value.apply_modifier(precision, scale)?)
         }
         (Datum::Text(text), ScalarType::Varchar(length)) => Datum::Text(limit_text(text, length)?),
+        (Datum::Text(text), ScalarType::Char(None)) if text.ends_with(' ') => Datum::PaddedText(text),
         (Datum::Text(text), ScalarType::Char(length)) => Datum::Text(limit_text(text, length)?.trim_end_matches(' ')),
         (Datum::Text(text), ScalarType::Name) => Datum::Text(&text[..text.floor_char_boundary(MAX_NAME_BYTES)]),
         (Datum::Text(text), ScalarType::InternalChar) => Datum::Text(&text[..text.ceil_char_boundary(1)]),

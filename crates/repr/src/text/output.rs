@@ -4,7 +4,7 @@ use std::io::Write;
 
 use crate::datetime::{write_date, write_interval, write_time, write_timestamp};
 use crate::numeric::write_decimal_text;
-use crate::{Datum, Numeric, RowRef, ScalarType, TimeZone};
+use crate::{Datum, Numeric, RowRef, ScalarType, TimeZone, jsonb, record};
 
 /// Appends the text format of `datum`. NULL appends nothing.
 #[inline]
@@ -18,11 +18,14 @@ pub fn write_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone, out
         Datum::Int(value) => output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
         Datum::Float(value) => write_float(value, scalar_type == ScalarType::Float4, output),
         Datum::Numeric(value) => value.write_text(output),
-        Datum::Text(text) | Datum::Jsonb(text) => {
-            output.extend_from_slice(text.as_bytes());
-            if let ScalarType::Char(Some(length)) = scalar_type {
-                output.resize(output.len() + (length as usize).saturating_sub(text.chars().count()), b' ');
-            }
+        Datum::PaddedText(text) if !matches!(scalar_type, ScalarType::Char(None) | ScalarType::Unknown) => {
+            write_padded_text(text.trim_end_matches(' '), scalar_type, output)
+        }
+        Datum::Json(text) if scalar_type == ScalarType::Jsonb => {
+            output.extend_from_slice(jsonb::normalize(text).as_deref().unwrap_or(text).as_bytes())
+        }
+        Datum::Text(text) | Datum::PaddedText(text) | Datum::Jsonb(text) | Datum::Json(text) => {
+            write_padded_text(text, scalar_type, output)
         }
         Datum::Date(value) => write_date(value, output),
         Datum::Time(value) => write_time(value, output),
@@ -44,6 +47,14 @@ pub fn to_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone) -> Str
     write_text(datum, scalar_type, zone, &mut output);
     // `write_text` appends only whole strings and ASCII.
     String::from_utf8(output).unwrap_or_default()
+}
+
+#[inline]
+fn write_padded_text(text: &str, scalar_type: ScalarType, output: &mut Vec<u8>) {
+    output.extend_from_slice(text.as_bytes());
+    if let ScalarType::Char(Some(length)) = scalar_type {
+        output.resize(output.len() + (length as usize).saturating_sub(text.chars().count()), b' ');
+    }
 }
 
 fn write_object_name(oid: i64, scalar_type: ScalarType, output: &mut Vec<u8>) {
@@ -137,7 +148,8 @@ fn write_sequence(elements: &RowRef, scalar_type: ScalarType, zone: TimeZone, ou
     for (index, element) in elements.iter().enumerate() {
         output.extend((index > 0).then_some(separator));
         text.clear();
-        write_text(element, element_type, zone, &mut text);
+        let (value, value_type) = if is_record { record::unpack_field(element) } else { (element, element_type) };
+        write_text(value, value_type, zone, &mut text);
         if element.is_null() {
             output.extend_from_slice(if is_record { b"" } else { b"NULL" });
         } else if text.is_empty() || text.iter().any(is_special) || !is_record && text.eq_ignore_ascii_case(b"null") {

@@ -63,13 +63,7 @@ impl Binder<'_> {
         if let AggregateKind::OrderedSet { is_descending, .. } = &mut resolution.function.kind {
             *is_descending = call.within_group.as_ref().is_some_and(|item| item.descending);
         }
-        let is_ordered = matches!(
-            resolution.function.kind,
-            AggregateKind::StringAgg
-                | AggregateKind::ArrayAgg
-                | AggregateKind::JsonbAgg(..)
-                | AggregateKind::JsonbObjectAgg(..)
-        );
+        let is_ordered = resolution.function.kind.is_order_sensitive();
         for item in &call.order_by {
             let key = self.bind_expression(&item.expression)?.expression;
             if call.is_distinct && !arguments.contains(&key) {

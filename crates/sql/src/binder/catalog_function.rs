@@ -11,7 +11,7 @@ use crate::ast::{FunctionCall, ObjectName, Query};
 use crate::parser::{parse_expression, parse_object_name, parse_query};
 use crate::system::{find_procedure_oid, find_schema_oid, get_item_oid};
 
-use ScalarType::{Bool, Int4, Oid, RegClass, RegNamespace, RegProc, Text};
+use ScalarType::{Bool, Int4, Oid, RegClass, RegNamespace, Text};
 
 /// A function that is defined in SQL. Arguments after the first `required_count` are optional formatting flags.
 struct Macro {
@@ -37,6 +37,8 @@ const REGNAMESPACE_NAME: &str =
     "coalesce((SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1), $1::int8::text)";
 const REGPROC_NAME: &str = "coalesce((SELECT proname::text FROM pg_catalog.pg_proc WHERE oid = $1), \
      CASE WHEN $1 = 0 THEN '-' ELSE $1::int8::text END)";
+const ELEMENT_NAMES: &str = "CASE WHEN $1 IS NOT NULL THEN \
+     ARRAY(SELECT element::text FROM unnest($1) WITH ORDINALITY AS elements (element, number) ORDER BY number) END";
 const REGCLASS_OID: &str = "(SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n \
      ON n.oid = c.relnamespace WHERE CASE WHEN $1 LIKE '%\"%' THEN replace($1, '\"', '') ELSE lower($1) END \
      IN (n.nspname || '.' || c.relname, CASE WHEN n.nspname = ANY (current_schemas(true)) THEN c.relname::text END) \
@@ -102,11 +104,6 @@ const MACROS: &[Macro] = &[
     define_function(&["pg_is_in_recovery"], &[], 0, "false"),
     define_function(&["pg_my_temp_schema"], &[], 0, "0::oid"),
 ];
-
-/// Returns whether values of `scalar_type` are object identifiers that the catalog turns into names.
-pub(super) fn is_object_name(scalar_type: ScalarType) -> bool {
-    matches!(scalar_type, RegClass | RegNamespace | RegProc)
-}
 
 /// Returns the type of a parameter that is converted to `target`.
 pub(super) fn get_input_type(target: ScalarType) -> ScalarType {
@@ -185,7 +182,13 @@ impl Binder<'_> {
         context: CastContext,
     ) -> SqlResult<Option<ScalarExpr>> {
         let source = value.scalar_type;
-        if is_object_name(source) && target.is_string() && context != CastContext::Implicit {
+        if source.get_element_type().is_some_and(ScalarType::is_object_name)
+            && target.get_element_type().is_some_and(ScalarType::is_string)
+        {
+            let names = self.expand_macro(ELEMENT_NAMES, vec![value.clone()])?;
+            return self.coerce_value(names, target, context).map(Some);
+        }
+        if source.is_object_name() && target.is_string() {
             let body = match source {
                 RegClass => REGCLASS_NAME,
                 RegNamespace => REGNAMESPACE_NAME,
@@ -194,7 +197,7 @@ impl Binder<'_> {
             let name = self.expand_macro(body, vec![Typed::new(value.expression.clone(), Oid)])?;
             return self.coerce_value(name, target, context).map(Some);
         }
-        if !is_object_name(target) || !(source.is_string() || source == ScalarType::Unknown) {
+        if !target.is_object_name() || !(source.is_string() || source == ScalarType::Unknown) {
             return Ok(None);
         }
         match value.expression.as_literal() {

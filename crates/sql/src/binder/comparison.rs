@@ -1,6 +1,6 @@
 //! Comparisons of values and of rows: operators, `BETWEEN`, `IN`, `ANY`, `ALL` and the `IS` tests.
 
-use tidemark_expr::{Comparison, Function, ScalarExpr, find_common_type, resolve_operator};
+use tidemark_expr::{CastContext, Comparison, Function, ScalarExpr, find_common_type, resolve_operator};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::{Binder, Typed, build_syntax_error, list_types};
@@ -133,12 +133,16 @@ impl Binder<'_> {
     }
 
     /// Builds `values[0] = ANY (ARRAY[values[1..]])`.
-    fn build_membership_test(&mut self, values: Vec<Typed>) -> SqlResult<ScalarExpr> {
+    fn build_membership_test(&mut self, mut values: Vec<Typed>) -> SqlResult<ScalarExpr> {
         let common = find_common_type("IN", &list_types(&values))?;
-        let equality = resolve_operator("=", &[common; 2], self.context.time_zone)?;
-        let targets = vec![equality.argument_types[0]; values.len()];
-        let mut elements = self.coerce_all(values, &targets)?;
-        let arguments = vec![elements.remove(0), ScalarExpr::new_call(Function::MakeArray, elements)];
+        let equality = resolve_operator("=", &[values[0].scalar_type, common], self.context.time_zone)?;
+        let operand = self.coerce_value(values.remove(0), equality.argument_types[0], CastContext::Implicit)?;
+        let mut elements = Vec::new();
+        for value in values {
+            let element = Typed::new(self.coerce_value(value, common, CastContext::Implicit)?, common);
+            elements.push(self.coerce_value(element, equality.argument_types[1], CastContext::Implicit)?);
+        }
+        let arguments = vec![operand, ScalarExpr::new_call(Function::MakeArray, elements)];
         Ok(ScalarExpr::new_call(Function::Any(Box::new(equality.function)), arguments))
     }
 

@@ -1,7 +1,7 @@
 //! Scalar expressions.
 
 use tidemark_expr::{CastContext, Function, Resolution, ScalarExpr, find_common_type, resolve_operator};
-use tidemark_repr::{Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState, record};
 
 use super::scope::{Clause, Frame, Scope, Step};
 use super::{Binder, Typed, build_syntax_error, list_types};
@@ -219,7 +219,9 @@ impl Binder<'_> {
                 .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."));
         }
         let elements = self.bind_expressions(elements)?;
-        let (elements, element_type) = self.unify_types("ARRAY", elements)?;
+        let element_type = find_common_type("ARRAY", &list_types(&elements))?.without_modifier();
+        let targets = vec![element_type; elements.len()];
+        let elements = self.coerce_all(elements, &targets)?;
         Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, elements), element_type.to_array()?))
     }
 
@@ -237,13 +239,17 @@ impl Binder<'_> {
     }
 
     fn bind_row(&mut self, fields: &[Expr]) -> SqlResult<Typed> {
-        let fields = self.bind_expressions(fields)?;
-        // A record does not store the types of its fields, so a nested record would be formatted as an array.
-        if fields.iter().any(|field| field.scalar_type == ScalarType::Record) {
-            return Err(SqlError::unsupported("a nested row constructor"));
+        let mut values = Vec::new();
+        for field in self.bind_expressions(fields)? {
+            values.push(match field.scalar_type {
+                ScalarType::Char(_) => self.coerce_value(field, ScalarType::Char(None), CastContext::Implicit)?,
+                other if record::needs_annotation(other) => {
+                    self.apply_function("annotate_record_field", vec![field])?.expression
+                }
+                _ => field.expression,
+            });
         }
-        let fields = fields.into_iter().map(|field| field.expression);
-        Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, fields.collect()), ScalarType::Record))
+        Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, values), ScalarType::Record))
     }
 
     fn bind_field(&mut self, operand: &Expr, name: &str) -> SqlResult<Typed> {

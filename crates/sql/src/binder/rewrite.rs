@@ -5,13 +5,14 @@ use tidemark_repr::{ScalarType, SqlError, SqlResult};
 use super::{Binder, Typed};
 use crate::ast::{Expr, FunctionCall, ObjectName, WindowSpec};
 
-/// Functions that convert their only argument to JSON, which may be a whole row, and the type of that JSON.
-const JSON_FUNCTIONS: [(&str, &str); 5] = [
-    ("to_jsonb", "jsonb_build_object"),
-    ("jsonb_agg", "jsonb_build_object"),
-    ("to_json", "json_build_object"),
-    ("row_to_json", "json_build_object"),
-    ("json_agg", "json_build_object"),
+/// Functions that convert their only argument to JSON, which may be a whole row. Each has the function that converts
+/// the row's columns, and the function that takes the result.
+const JSON_FUNCTIONS: [(&str, &str, &str); 5] = [
+    ("to_jsonb", "jsonb_build_object", "to_jsonb"),
+    ("jsonb_agg", "jsonb_build_object", "jsonb_agg"),
+    ("to_json", "json_build_row", "to_json"),
+    ("row_to_json", "json_build_row", "to_json"),
+    ("json_agg", "json_build_row", "json_agg_rows"),
 ];
 
 /// Window functions in terms of `$1` = `rank()`, `$2` = `row_number()`, `$3` = the number of rows through the last
@@ -31,7 +32,7 @@ const DISTRIBUTIONS: [(&str, usize, &str); 3] = [
 impl Binder<'_> {
     /// If `call` converts a whole row to JSON, returns the call with an object of the row's columns instead.
     pub(super) fn rewrite_row_to_json(&self, call: &FunctionCall) -> SqlResult<Option<FunctionCall>> {
-        let Some((_, constructor)) = JSON_FUNCTIONS.iter().find(|(name, _)| *name == call.name) else {
+        let Some((_, constructor, consumer)) = JSON_FUNCTIONS.iter().find(|(name, ..)| *name == call.name) else {
             return Ok(None);
         };
         let name = match &call.arguments[..] {
@@ -53,7 +54,7 @@ impl Binder<'_> {
             ]
         });
         let arguments = vec![Expr::new_call(constructor, members.collect())];
-        Ok(Some(FunctionCall { name: call.name.replace("row_to_json", "to_json"), arguments, ..call.clone() }))
+        Ok(Some(FunctionCall { name: consumer.to_string(), arguments, ..call.clone() }))
     }
 
     /// Binds `call` if it is one of the window functions that derive from ranks and counts.

@@ -1,6 +1,6 @@
 //! The names that an expression can see, and the work that binding an expression leaves for its query.
 
-use tidemark_expr::{AggregateExpr, CastContext, JoinKind, ScalarExpr};
+use tidemark_expr::{AggregateExpr, JoinKind, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::window::TableCall;
@@ -262,12 +262,8 @@ impl Binder<'_> {
     /// Tells the lowering how to distinguish equal values of the column `id`, in case a subquery reads it.
     pub(super) fn record_representation(&mut self, id: ColumnId, scalar_type: ScalarType) -> SqlResult<()> {
         if self.frames.len() > 1 && !has_one_representation(scalar_type) {
-            let text = ScalarExpr::Column(id).cast(
-                scalar_type,
-                ScalarType::Text,
-                CastContext::Explicit,
-                self.context.time_zone,
-            )?;
+            // Unlike a cast to `text`, `concat` keeps the padding of a `bpchar`.
+            let text = self.apply_function("concat", vec![Typed::new(ScalarExpr::Column(id), scalar_type)])?.expression;
             self.lowering.representations.insert(id, text);
         }
         Ok(())

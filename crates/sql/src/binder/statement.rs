@@ -139,7 +139,7 @@ impl Binder<'_> {
             columns[*index].scalar_type =
                 if *effect == Effect::SetConfig { ScalarType::Text } else { ScalarType::Bool };
         }
-        if columns.iter().any(|column| super::catalog_function::is_object_name(column.scalar_type)) {
+        if columns.iter().any(|column| column.scalar_type.is_object_name()) {
             bound = self.convert_object_names(bound)?;
         }
         let needed = bound.list_needed_columns();
@@ -156,9 +156,7 @@ impl Binder<'_> {
     fn convert_object_names(&mut self, mut bound: BoundQuery) -> SqlResult<BoundQuery> {
         let (names, frame) = self.bind_in_frame(Frame::new(Scope::default(), Clause::new("SELECT")), |binder| {
             let mut names = Vec::new();
-            for column in
-                bound.columns.iter_mut().filter(|column| super::catalog_function::is_object_name(column.scalar_type))
-            {
+            for column in bound.columns.iter_mut().filter(|column| column.scalar_type.is_object_name()) {
                 let name = binder.coerce_value(column.to_value(), ScalarType::Text, CastContext::Explicit)?;
                 column.id = binder.allocate_column(true);
                 names.push((column.id, name));

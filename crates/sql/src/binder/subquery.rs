@@ -262,7 +262,8 @@ impl Binder<'_> {
         let directions =
             order.iter().map(|item| SortDirection { descending: item.descending, nulls_first: item.nulls_first });
         let function = AggregateFunction { kind: AggregateKind::ArrayAgg, order: directions.collect() };
-        let arguments = std::iter::once(column.id).chain(order.iter().map(|item| item.column)).map(ScalarExpr::Column);
+        let element = self.coerce_all(vec![column.to_value()], &[column.scalar_type.without_modifier()])?;
+        let arguments = element.into_iter().chain(order.iter().map(|item| ScalarExpr::Column(item.column)));
         let id = self.allocate_column(true);
         let aggregates = vec![(id, build_aggregate(function, arguments.collect()))];
         self.get_frame().steps.push(Step::Subquery(node.apply(Operator::Reduce { keys: Vec::new(), aggregates })));

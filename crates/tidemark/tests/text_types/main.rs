@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod copy;
+mod scripts;
 
 use common::TestCluster;
 use tidemark_conformance::ScratchPostgres;

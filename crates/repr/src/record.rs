@@ -1,0 +1,31 @@
+//! The fields of anonymous records.
+//!
+//! The type `record` names no field types, so a field's datum selects its output. Where types with different outputs
+//! share a datum variant, as `real` and `double precision` do, the field is annotated: it is stored as the array
+//! (TRUE, type OID, value). No SQL array has that form, because its elements have one type.
+
+use crate::{Arena, Datum, ScalarType};
+
+/// Returns whether a field of `field_type` needs [`annotate_field`].
+pub fn needs_annotation(field_type: ScalarType) -> bool {
+    let element_type = field_type.get_element_type().unwrap_or(field_type);
+    field_type == ScalarType::Int2Vector
+        || element_type.is_oid()
+        || matches!(element_type, ScalarType::Float4 | ScalarType::Record)
+}
+
+/// Returns the field that holds `value`, which is not NULL, and its type.
+pub fn annotate_field<'a>(value: Datum<'_>, field_type: ScalarType, arena: &'a Arena) -> Datum<'a> {
+    arena.store_array([Datum::Bool(true), field_type.get_oid().into(), value])
+}
+
+/// Returns the value of `field` and its type, which is `Unknown` if it has no annotation.
+pub fn unpack_field(field: Datum<'_>) -> (Datum<'_>, ScalarType) {
+    let parts = field.as_array().map(|parts| [0, 1, 2].map(|index| parts.get_datum(index)));
+    match parts {
+        Some([Datum::Bool(true), Datum::Int(oid), value]) => {
+            (value, ScalarType::from_oid(oid as u32).unwrap_or(ScalarType::Unknown))
+        }
+        _ => (field, ScalarType::Unknown),
+    }
+}
