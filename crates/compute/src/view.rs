@@ -78,8 +78,16 @@ impl View {
     }
 
     fn advance_upper(&self, partition: &HostedPartition, upper: Timestamp) {
+        self.assert_upper_advances(partition, upper);
         partition.advance_upper(upper);
         self.report_upper(upper);
+    }
+
+    /// The view's task and the network thread take turns to advance the upper. If they did so out of order, a
+    /// time would have been readable before its updates.
+    fn assert_upper_advances(&self, partition: &HostedPartition, upper: Timestamp) {
+        let current_upper = partition.get_store().get_upper();
+        assert!(upper > current_upper, "the upper of {} moves from {current_upper} to {upper}", self.item.name);
     }
 
     fn report_upper(&self, upper: Timestamp) {
@@ -205,6 +213,7 @@ impl View {
                 reported_at = Instant::now();
             }
         })?;
+        self.assert_upper_advances(partition, upper);
         // The views that one cut wakes share their system calls.
         self.worker.scheduler.get_deferred_writes().defer_writes(|| partition.advance_upper(upper));
         self.report_upper(upper);

@@ -21,6 +21,13 @@ pub(super) fn check_size(byte_count: usize, max_bytes: usize) -> SqlResult<()> {
     Ok(())
 }
 
+fn check_multiplicity(count: Diff) -> SqlResult<()> {
+    if count < 0 {
+        return Err(SqlError::internal(format!("a row has the negative multiplicity {count}")));
+    }
+    Ok(())
+}
+
 pub(super) struct PlanEvaluator {
     mfp: Option<MfpEvaluator>,
     reducer: Reducer,
@@ -60,6 +67,7 @@ impl PlanEvaluator {
 
     pub fn push_rows(&mut self, input: &RowBatch) -> SqlResult<()> {
         if let (None, ReducerState::Rows { rows, remaining_count: None }) = (&self.mfp, &mut self.reducer.0) {
+            input.iter().try_for_each(|(_, count)| check_multiplicity(count))?;
             rows.push_batch(input);
             return check_size(rows.get_byte_size(), self.max_bytes);
         }
@@ -121,9 +129,7 @@ impl Reducer {
 
     /// Adds `count` copies of `row`, and returns the size of the state in bytes.
     pub fn push_row(&mut self, row: &RowRef, count: Diff) -> SqlResult<usize> {
-        if count < 0 {
-            return Err(SqlError::internal(format!("the row {row:?} has the negative multiplicity {count}")));
-        }
+        check_multiplicity(count)?;
         match &mut self.0 {
             ReducerState::Rows { rows, remaining_count } => {
                 rows.push(row, remaining_count.as_mut().map_or(count, |remaining| take_count(remaining, count)));

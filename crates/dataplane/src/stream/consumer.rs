@@ -44,7 +44,7 @@ pub(super) struct CheckContext<'a> {
 #[derive(Clone, Copy)]
 pub(super) enum SourceEvent<'a> {
     SnapshotChunk(&'a UpdateBatch),
-    Advance { batches: &'a [UpdateBatch], upper: Timestamp },
+    Advance { batches: &'a [UpdateBatch], lower: Timestamp, upper: Timestamp },
     Refused(&'a Refusal),
 }
 
@@ -184,20 +184,29 @@ impl ConsumerState {
     /// Applies `event` of the stream `id` to the source at `index`. Returns the waker to wake once the
     /// consumer is unlocked.
     pub fn apply_event(&mut self, index: usize, id: u64, event: SourceEvent<'_>) -> Option<Waker> {
+        let result = self.record_event(index, id, event);
+        if let Err(error) = result {
+            self.failure = Some(error);
+            self.close_sources();
+        }
+        self.notify_reader()
+    }
+
+    fn record_event(&mut self, index: usize, id: u64, event: SourceEvent<'_>) -> Result<(), StreamError> {
         match event {
             SourceEvent::SnapshotChunk(batch) => {
                 if self.accept_message(index, id, measure_credit_bytes(std::slice::from_ref(batch))) {
-                    self.push_snapshot_chunk(index, batch.clone());
+                    self.push_snapshot_chunk(index, batch.clone())?;
                 }
             }
-            SourceEvent::Advance { batches, upper } => {
+            SourceEvent::Advance { batches, lower, upper } => {
                 if self.accept_message(index, id, measure_credit_bytes(batches)) {
-                    self.merger.push_advance(index, batches, upper);
+                    self.merger.push_advance(index, batches, lower, upper).map_err(StreamError::Failed)?;
                 }
             }
             SourceEvent::Refused(refusal) => self.record_refusal(index, id, refusal.clone()),
         }
-        self.notify_reader()
+        Ok(())
     }
 
     /// Accounts for a message of `byte_count` bytes. Returns false if it is for an abandoned attempt.
@@ -211,16 +220,14 @@ impl ConsumerState {
         true
     }
 
-    fn push_snapshot_chunk(&mut self, index: usize, batch: UpdateBatch) {
-        self.merger.push_snapshot_chunk(index, batch);
+    fn push_snapshot_chunk(&mut self, index: usize, batch: UpdateBatch) -> Result<(), StreamError> {
+        self.merger.push_snapshot_chunk(index, batch).map_err(StreamError::Failed)?;
         if self.merger.get_snapshot_bytes() > self.snapshot_limit_bytes {
-            self.failure = Some(StreamError::SnapshotTooLarge { limit_bytes: self.snapshot_limit_bytes });
-            self.close_sources();
-        } else if let Err(error) = self.snapshot_memory.grow_to(self.merger.get_snapshot_bytes()) {
-            self.failure = Some(StreamError::Failed(error));
-            self.close_sources();
+            return Err(StreamError::SnapshotTooLarge { limit_bytes: self.snapshot_limit_bytes });
         }
+        self.snapshot_memory.grow_to(self.merger.get_snapshot_bytes()).map_err(StreamError::Failed)?;
         self.grant_credit(index);
+        Ok(())
     }
 
     pub fn record_refusal(&mut self, index: usize, id: u64, refusal: Refusal) {

@@ -172,7 +172,7 @@ impl Fanout {
             });
         }
         for streams in self.streams.chunk_by_mut(|left, right| left.0.connection_key == right.0.connection_key) {
-            send_advance(streams, has_changes.then_some(&self.outputs), upper);
+            send_advance(streams, has_changes.then_some(&self.outputs), lower, upper);
         }
         if has_changes {
             self.outputs.iter_mut().for_each(Output::clear);
@@ -198,7 +198,7 @@ impl Fanout {
 }
 
 /// Sends one message to the connection of `streams`. `outputs` is `None` if the partition has no changes.
-fn send_advance(streams: &mut [(LiveStream, usize)], outputs: Option<&[Output]>, upper: Timestamp) {
+fn send_advance(streams: &mut [(LiveStream, usize)], outputs: Option<&[Output]>, lower: Timestamp, upper: Timestamp) {
     let (mut groups, mut unchanged_ids) = (SmallVec::new(), SmallVec::new());
     for streams in streams.chunk_by_mut(|left, right| left.1 == right.1) {
         let ids = streams.iter().map(|(live, _)| live.id);
@@ -213,5 +213,5 @@ fn send_advance(streams: &mut [(LiveStream, usize)], outputs: Option<&[Output]>,
     // The consumers with changes come first, because they have work to start.
     groups.extend((!unchanged_ids.is_empty()).then(|| StreamGroup { ids: unchanged_ids, batches: SmallVec::new() }));
     streams.iter_mut().for_each(|(live, _)| live.frontier = upper);
-    streams[0].0.stream.sender.send(&StreamResponse::Advance { upper, groups }).ok();
+    streams[0].0.stream.sender.send(&StreamResponse::Advance { lower, upper, groups }).ok();
 }

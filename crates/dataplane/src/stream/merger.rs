@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_repr::{Timestamp, UpdateBatch, prefetch_value};
+use tidemark_repr::{SqlError, SqlResult, Timestamp, UpdateBatch, prefetch_value};
 
 use super::{SourceUpdate, StreamAdvance, StreamStart};
 
@@ -15,7 +15,7 @@ struct Source {
     buffered_bytes: usize,
     /// The chunks of a snapshot that is not complete yet.
     partial_snapshot: Vec<UpdateBatch>,
-    /// The size of the rows of the snapshot, complete or not.
+    /// The size of the snapshot, complete or not.
     snapshot_bytes: usize,
 }
 
@@ -28,10 +28,17 @@ pub(super) struct Merger {
     blocking_count: usize,
 }
 
+#[cold]
+fn report_violation(frontier: Timestamp, received: String) -> SqlError {
+    let message = format!("an update stream at frontier {frontier} received {received}");
+    tracing::error!("{message}");
+    SqlError::internal(message)
+}
+
 impl Merger {
     pub fn new(source_count: usize, start: StreamStart) -> Self {
         let frontier = match start {
-            StreamStart::Snapshot { as_of } => as_of,
+            StreamStart::Snapshot { as_of } | StreamStart::Errors { as_of } => as_of,
             StreamStart::After { time } => time.saturating_add(1),
         };
         let sources = (0..source_count).map(|_| Source { frontier, ..Source::default() }).collect();
@@ -56,10 +63,8 @@ impl Merger {
 
     /// Returns where `source` continues if it is reopened.
     pub fn get_resume_point(&self, source: usize) -> StreamStart {
-        match (self.start, self.sources[source].frontier) {
-            (StreamStart::Snapshot { as_of }, frontier) if frontier == as_of => self.start,
-            (_, frontier) => StreamStart::After { time: frontier - 1 },
-        }
+        let frontier = self.sources[source].frontier;
+        if frontier == self.start.get_since() { self.start } else { StreamStart::After { time: frontier - 1 } }
     }
 
     pub fn has_partial_snapshot(&self, source: usize) -> bool {
@@ -73,34 +78,50 @@ impl Merger {
     pub fn discard_partial_snapshot(&mut self, source: usize) {
         let source = &mut self.sources[source];
         let chunks = std::mem::take(&mut source.partial_snapshot);
-        source.snapshot_bytes -= chunks.iter().map(|chunk| chunk.rows.get_byte_size()).sum::<usize>();
+        source.snapshot_bytes -= chunks.iter().map(UpdateBatch::get_byte_size).sum::<usize>();
     }
 
-    pub fn push_snapshot_chunk(&mut self, source: usize, batch: UpdateBatch) {
-        self.sources[source].snapshot_bytes += batch.rows.get_byte_size();
-        let chunks = &mut self.sources[source].partial_snapshot;
+    pub fn push_snapshot_chunk(&mut self, source: usize, batch: UpdateBatch) -> SqlResult<()> {
+        let Source { frontier, partial_snapshot: chunks, snapshot_bytes, .. } = &mut self.sources[source];
+        if *frontier != self.start.get_since() || batch.timestamp != *frontier {
+            return Err(report_violation(*frontier, format!("a snapshot at {}", batch.timestamp)));
+        }
         // The first chunk is kept even if it is empty, as the sign that the snapshot has begun.
         if chunks.is_empty() || !batch.is_empty() {
+            *snapshot_bytes += batch.get_byte_size();
             chunks.push(batch);
         }
+        Ok(())
     }
 
-    /// Records that `batches` are all updates of `source` from its frontier, or earlier, to `upper`.
-    pub fn push_advance(&mut self, source: usize, batches: &[UpdateBatch], upper: Timestamp) {
+    /// Records that `batches` are all updates of `source` from `lower` to `upper`. It fails unless they
+    /// continue at the frontier, because an update would be lost, repeated or reordered.
+    pub fn push_advance(
+        &mut self,
+        source: usize,
+        batches: &[UpdateBatch],
+        lower: Timestamp,
+        upper: Timestamp,
+    ) -> SqlResult<()> {
         let source = &mut self.sources[source];
-        if upper <= source.frontier {
-            return;
+        let timestamps = batches.iter().map(|batch| batch.timestamp);
+        let is_ordered = lower < upper && [lower].into_iter().chain(timestamps.clone()).chain([upper - 1]).is_sorted();
+        if lower != source.frontier || !is_ordered {
+            let message =
+                format!("the times from {lower} to {upper}, with updates at {:?}", Vec::from_iter(timestamps));
+            return Err(report_violation(source.frontier, message));
         }
         if !source.partial_snapshot.is_empty() {
             let chunks = std::mem::take(&mut source.partial_snapshot);
             source.batches.extend(chunks.into_iter().filter(|batch| !batch.is_empty()));
         }
-        for batch in batches.iter().filter(|batch| batch.timestamp >= source.frontier) {
+        for batch in batches {
             source.buffered_bytes += batch.get_byte_size();
             source.batches.push_back(batch.clone());
         }
         self.blocking_count -= usize::from(source.frontier == self.delivered_upper);
         source.frontier = upper;
+        Ok(())
     }
 
     pub fn has_advance(&self) -> bool {
@@ -144,7 +165,7 @@ mod tests {
         UpdateBatch::new(timestamp, [(Row::pack([Datum::Int(source as i64)]), 1)].into_iter().collect())
     }
 
-    /// Every source has one update at every time. Replicas restart snapshots and repeat updates.
+    /// Every source has one update at every time. Replicas restart snapshots.
     #[test]
     fn updates_are_delivered_once_and_in_order_across_switches() {
         for seed in 0..200 {
@@ -154,18 +175,19 @@ mod tests {
             while upper < END {
                 let source = random.random_range(0..SOURCE_COUNT);
                 match merger.get_resume_point(source) {
-                    StreamStart::Snapshot { .. } => {
+                    StreamStart::Snapshot { .. } | StreamStart::Errors { .. } => {
                         merger.discard_partial_snapshot(source);
-                        merger.push_snapshot_chunk(source, build_batch(source, AS_OF));
+                        merger.push_snapshot_chunk(source, build_batch(source, AS_OF)).unwrap();
                         if random.random_bool(0.5) {
-                            merger.push_advance(source, &[], AS_OF + 1);
+                            merger.push_advance(source, &[], AS_OF, AS_OF + 1).unwrap();
                         }
                     }
+                    StreamStart::After { time } if time + 1 == END => {}
                     StreamStart::After { time } => {
-                        let lower = time + 1 - random.random_range(0..3);
-                        let upper = END.min(lower + random.random_range(0..6));
+                        let lower = time + 1;
+                        let upper = END.min(lower + random.random_range(1..6));
                         let batches: Vec<_> = (lower..upper).map(|time| build_batch(source, time)).collect();
-                        merger.push_advance(source, &batches, upper);
+                        merger.push_advance(source, &batches, lower, upper).unwrap();
                     }
                 }
                 if let Some(advance) = random.random_bool(0.5).then(|| merger.take_advance()).flatten() {
@@ -180,6 +202,19 @@ mod tests {
             assert_eq!(delivered, Vec::from_iter((AS_OF..END).flat_map(list_updates)), "seed {seed}");
             assert!((0..SOURCE_COUNT).all(|source| merger.get_buffered_bytes(source) == 0));
         }
+    }
+
+    #[test]
+    fn a_message_that_does_not_continue_at_the_frontier_is_refused() {
+        let mut merger = Merger::new(1, StreamStart::After { time: 9 });
+        let cases: [(Timestamp, Timestamp, &[Timestamp]); 6] =
+            [(11, 20, &[]), (9, 20, &[]), (10, 10, &[]), (10, 20, &[9]), (10, 20, &[20]), (10, 20, &[12, 11])];
+        for (lower, upper, timestamps) in cases {
+            let batches: Vec<_> = timestamps.iter().map(|timestamp| build_batch(0, *timestamp)).collect();
+            assert!(merger.push_advance(0, &batches, lower, upper).is_err(), "{lower}, {upper}, {timestamps:?}");
+        }
+        assert!(merger.push_snapshot_chunk(0, build_batch(0, 10)).is_err());
+        assert_eq!(merger.take_advance(), None);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! message carries whole timestamps and the new frontier, so a stream can be reopened on any replica
 //! that has the changes after `f - 1`. A snapshot counts as the updates at its time; the client keeps
 //! it back until it is complete, and discards a partial one when it switches replicas.
+//! It checks that each message starts at its frontier, and fails the stream otherwise.
 //!
 //! Flow control is by credit in bytes, per stream. A stream without credit costs its worker no memory:
 //! it is only a position in the changelog.
@@ -55,7 +56,13 @@ pub enum StreamStart {
         /// The time of the snapshot.
         as_of: Timestamp,
     },
-    /// Every change after `time`.
+    /// Like `Snapshot` without its rows, for a consumer that must know whether its input fails. The worker
+    /// scans the partition only if the source's transformation can fail.
+    Errors {
+        /// The time of the errors.
+        as_of: Timestamp,
+    },
+    /// Every change after `time`. It can retract errors, so the consumer must have those at `time`.
     After {
         /// The last time that the consumer already has.
         time: Timestamp,
@@ -66,7 +73,7 @@ impl StreamStart {
     /// Returns the time after which the stream needs every change.
     fn get_since(self) -> Timestamp {
         match self {
-            Self::Snapshot { as_of: time } | Self::After { time } => time,
+            Self::Snapshot { as_of: time } | Self::Errors { as_of: time } | Self::After { time } => time,
         }
     }
 }
@@ -163,8 +170,8 @@ pub(crate) enum StreamRequest {
 pub(crate) enum StreamResponse {
     /// A part of the snapshot, possibly empty. The next `Advance` completes it.
     SnapshotChunk { id: u64, batch: UpdateBatch },
-    /// Moves the frontier of streams of one partition to `upper`.
-    Advance { upper: Timestamp, groups: SmallVec<[StreamGroup; 1]> },
+    /// Moves the frontier of streams of one partition from `lower` to `upper`.
+    Advance { lower: Timestamp, upper: Timestamp, groups: SmallVec<[StreamGroup; 1]> },
     /// Ends the stream.
     Refused { id: u64, refusal: Refusal },
 }

@@ -31,9 +31,9 @@ fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
     for response in responses {
         match response {
             StreamResponse::SnapshotChunk { id, batch } => events.push((*id, SourceEvent::SnapshotChunk(batch))),
-            StreamResponse::Advance { upper, groups } => {
+            StreamResponse::Advance { lower, upper, groups } => {
                 for group in groups {
-                    let event = SourceEvent::Advance { batches: &group.batches, upper: *upper };
+                    let event = SourceEvent::Advance { batches: &group.batches, lower: *lower, upper: *upper };
                     events.extend(group.ids.iter().map(|id| (*id, event)));
                 }
             }

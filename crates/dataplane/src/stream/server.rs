@@ -18,7 +18,7 @@ use tokio::task::AbortHandle;
 
 use super::catch_up::read_changes;
 use super::fanout::{LiveStream, OpenStream};
-use super::snapshot::SnapshotQueue;
+use super::snapshot::{SnapshotContents, SnapshotQueue};
 use super::transformation::{CHUNK_BYTES, check_message_size};
 use super::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
 use crate::host::{HostState, Refusal, Replica, StreamHold};
@@ -96,9 +96,13 @@ async fn serve_stream(
         StreamTask { host, stream: stream.clone(), hold: replica.create_stream_hold(start.get_since()), replica };
     // Fails at once if the changes after the start are gone.
     task.replica.read_store(|store| store.get_changes(start.get_since(), 0))?;
-    if let StreamStart::Snapshot { as_of } = start {
-        task = snapshots.send_snapshot(task, as_of).await?;
-    }
+    task = match start {
+        StreamStart::Snapshot { as_of } => {
+            snapshots.send_snapshot(task, as_of, SnapshotContents::RowsAndErrors).await?
+        }
+        StreamStart::Errors { as_of } => snapshots.send_snapshot(task, as_of, SnapshotContents::Errors).await?,
+        StreamStart::After { .. } => task,
+    };
     let mut frontier = start.get_since().saturating_add(1);
     let mut evicted_until = Instant::now();
     loop {
@@ -144,15 +148,20 @@ impl StreamTask {
         self.stream.sender.send(&message).map_err(|_| Refusal::Unavailable)
     }
 
-    pub async fn send_advance(&self, batches: SmallVec<[UpdateBatch; 1]>, upper: Timestamp) -> Result<(), Refusal> {
+    pub async fn send_advance(
+        &self,
+        batches: SmallVec<[UpdateBatch; 1]>,
+        lower: Timestamp,
+        upper: Timestamp,
+    ) -> Result<(), Refusal> {
         let byte_count = measure_credit_bytes(&batches);
         let groups = smallvec![StreamGroup { ids: smallvec![self.stream.id], batches }];
-        self.send_message(StreamResponse::Advance { upper, groups }, byte_count).await
+        self.send_message(StreamResponse::Advance { lower, upper, groups }, byte_count).await
     }
 
     /// Sends one message of the changes from `frontier` onwards, and returns the new frontier.
     async fn send_changes(&self, frontier: Timestamp) -> Result<Timestamp, Refusal> {
         let (batches, upper) = read_changes(self, frontier).await?;
-        self.send_advance(batches, upper).await.map(|()| upper)
+        self.send_advance(batches, frontier, upper).await.map(|()| upper)
     }
 }

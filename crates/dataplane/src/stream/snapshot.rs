@@ -13,7 +13,8 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tidemark_repr::{Diff, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
+use tidemark_expr::ScalarExpr;
+use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
 use tidemark_store::{Scan, Selection};
 use tokio::sync::oneshot;
 
@@ -28,9 +29,17 @@ const GATHER_DELAY: Duration = Duration::from_millis(10);
 /// The scan of a partition with fewer rows costs less than that delay.
 const MIN_SHARED_ROW_COUNT: usize = 30_000;
 
+/// What a stream receives of its source's state at its start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SnapshotContents {
+    RowsAndErrors,
+    Errors,
+}
+
 /// A stream during its snapshot.
 struct Member {
     task: StreamTask,
+    contents: SnapshotContents,
     /// Returns `task`. It is closed when the stream is.
     reply: oneshot::Sender<Result<StreamTask, Refusal>>,
 }
@@ -43,11 +52,33 @@ type ScanKey = (usize, Timestamp);
 pub(super) struct SnapshotQueue(Arc<Mutex<HashMap<ScanKey, Vec<Member>>>>);
 
 impl SnapshotQueue {
-    /// Sends the contents at `as_of` on the stream of `task` and completes that time.
-    pub async fn send_snapshot(&self, task: StreamTask, as_of: Timestamp) -> Result<StreamTask, Refusal> {
+    /// Sends the `contents` at `as_of` on the stream of `task` and completes that time.
+    pub async fn send_snapshot(
+        &self,
+        task: StreamTask,
+        as_of: Timestamp,
+        contents: SnapshotContents,
+    ) -> Result<StreamTask, Refusal> {
         task.replica.wait_until_complete(as_of).await?;
+        let can_fail = task.stream.mfp.as_ref().is_some_and(|mfp| mfp.list_scalars().any(ScalarExpr::can_fail));
+        let task = if contents == SnapshotContents::RowsAndErrors || can_fail {
+            self.send_scanned_chunks(task, as_of, contents).await?
+        } else {
+            let errors = task.replica.start_scan(as_of, Selection::All)?.get_errors().to_vec();
+            send_chunk(&task, contents, Ok(SmallVec::new()), as_of, errors).await?;
+            task
+        };
+        task.send_advance(SmallVec::new(), as_of, as_of + 1).await.map(|()| task)
+    }
+
+    async fn send_scanned_chunks(
+        &self,
+        task: StreamTask,
+        as_of: Timestamp,
+        contents: SnapshotContents,
+    ) -> Result<StreamTask, Refusal> {
         let (reply, result) = oneshot::channel();
-        let member = Member { task, reply };
+        let member = Member { task, contents, reply };
         if member.task.stream.mfp.as_deref().is_some_and(has_builtin)
             || member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT
         {
@@ -55,8 +86,7 @@ impl SnapshotQueue {
         } else {
             self.add_member(member, as_of);
         }
-        let task = result.await.unwrap_or(Err(Refusal::Unavailable))?;
-        task.send_advance(SmallVec::new(), as_of + 1).await.map(|()| task)
+        result.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     fn add_member(&self, member: Member, as_of: Timestamp) {
@@ -113,13 +143,15 @@ async fn serve_members(members: Vec<Member>, as_of: Timestamp) {
         job = host.scan_pool.run_slice(Urgency::Background, job, SharedScan::run_step).await;
         for (index, member) in members.iter_mut().enumerate() {
             let outputs = job.transformation.take_outputs(index);
-            let Some(Member { task, mut reply }) = member.take() else { continue };
+            let Some(Member { task, contents, mut reply }) = member.take() else { continue };
             let result = tokio::select! {
-                result = send_chunk(&task, outputs, as_of, errors.clone()) => result,
+                result = send_chunk(&task, contents, outputs, as_of, errors.clone()) => result,
                 () = reply.closed() => continue,
             };
             match result {
-                Ok(()) if !job.scan.is_exhausted() && !reply.is_closed() => *member = Some(Member { task, reply }),
+                Ok(()) if !job.scan.is_exhausted() && !reply.is_closed() => {
+                    *member = Some(Member { task, contents, reply })
+                }
                 result => drop(reply.send(result.map(|()| task))),
             }
         }
@@ -130,13 +162,17 @@ async fn serve_members(members: Vec<Member>, as_of: Timestamp) {
 /// Sends `errors` and `outputs` as one chunk. An empty one shows that the scan runs.
 async fn send_chunk(
     task: &StreamTask,
+    contents: SnapshotContents,
     outputs: Result<SmallVec<[UpdateBatch; 1]>, Refusal>,
     as_of: Timestamp,
     mut errors: Vec<(SqlError, Diff)>,
 ) -> Result<(), Refusal> {
     task.wait_for_credit().await;
     task.hold.renew(as_of);
-    let outputs = outputs?;
+    let mut outputs = outputs?;
+    if contents == SnapshotContents::Errors {
+        outputs.iter_mut().for_each(|output| output.rows = RowBatch::default());
+    }
     let mut rows = RowBatchBuilder::with_capacity(outputs.iter().map(|output| output.rows.get_byte_size()).sum());
     for output in outputs {
         rows.push_batch(&output.rows);
