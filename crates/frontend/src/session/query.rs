@@ -175,6 +175,7 @@ impl Session {
         let as_of = self.evaluate_timestamp(plan.as_of.as_ref(), parameters, "AS OF")?;
         let up_to = self.evaluate_timestamp(plan.up_to.as_ref(), parameters, "UP TO")?;
         let (StatementSnapshot { timestamp, catalog }, hold) = self.select_historical_snapshot(prepared, as_of).await?;
+        let read_timestamp = self.ask_oracle().await?.timestamp;
         // A subscription can outlive any snapshot hold that is reasonable.
         self.timeline.discard_oracle_answer();
         if let Some(up_to) = up_to.filter(|&up_to| up_to < timestamp) {
@@ -189,7 +190,8 @@ impl Session {
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
         let (user, privileges) = (&self.settings.bind_context.user, &compiled.get_row_source().privileges);
         let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, privileges);
-        let request = SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, parameters, context };
+        let request =
+            SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, read_timestamp, parameters, context };
         Subscription::start(&self.frontend, request).map(Box::new)
     }
 

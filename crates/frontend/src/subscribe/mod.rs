@@ -6,22 +6,26 @@
 
 mod copy;
 mod envelope;
+mod evaluation;
+mod failures;
+mod multiset;
 mod sequencer;
+mod upsert;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidemark_dataflow::{Dataflow, Limits};
-use tidemark_dataplane::{StreamAdvance, StreamSource, StreamStart, UpdateStream};
+use tidemark_dataplane::{StreamAdvance, StreamSource, UpdateStream};
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{Datum, PartitionId, Row, RowBatch, RowPacker, SqlError, SqlResult, Timestamp, planted};
+use tidemark_repr::{Datum, PartitionId, Row, RowPacker, SqlError, SqlResult, Timestamp};
 use tidemark_sql::Catalog;
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
 use self::envelope::Envelope;
+use self::evaluation::Evaluation;
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;
@@ -36,6 +40,8 @@ pub struct SubscriptionRequest<'a> {
     /// A published time at which every input is readable.
     pub as_of: SnapshotHold,
     pub up_to: Option<Timestamp>,
+    /// The oracle's read timestamp when the statement started.
+    pub read_timestamp: Timestamp,
     pub parameters: &'a [Datum<'a>],
     pub context: &'a dyn Context,
 }
@@ -47,10 +53,9 @@ pub struct Subscription {
     stream: UpdateStream,
     /// The dataflow source of each stream source.
     source_indexes: Vec<usize>,
-    dataflow: Dataflow,
+    evaluation: Evaluation,
     /// The `AS OF` time, until the dataflow has completed it.
     snapshot_hold: Option<SnapshotHold>,
-    with_snapshot: bool,
     sequencer: Sequencer,
     /// What the sequencer has delivered and the caller has not taken.
     events: VecDeque<Event>,
@@ -67,13 +72,24 @@ pub struct Subscription {
 impl Subscription {
     /// Builds the dataflow and opens its streams.
     pub fn start(frontend: &Frontend, request: SubscriptionRequest<'_>) -> SqlResult<Self> {
-        let SubscriptionRequest { plan, catalog, access, as_of: snapshot_hold, up_to, parameters, context } = request;
+        let SubscriptionRequest {
+            plan,
+            catalog,
+            access,
+            as_of: snapshot_hold,
+            up_to,
+            read_timestamp,
+            parameters,
+            context,
+        } = request;
         let as_of = snapshot_hold.get_timestamp();
         let relation = bind_relation(&plan.relation, parameters, context);
-        let limits = Limits { memory_limit_bytes: frontend.config.max_result_bytes, ..Limits::default() };
-        let dataflow = Dataflow::new(&relation)?.with_limits(limits);
+        // A subscription whose last time has no result must not end as if it were complete.
+        let first_live_time = up_to.map_or(read_timestamp, |up_to| read_timestamp.min(up_to.saturating_sub(1)));
+        let limit_bytes = frontend.config.max_result_bytes;
+        let evaluation = Evaluation::new(&relation, plan, &catalog, as_of, first_live_time, limit_bytes)?;
         let (mut sources, mut source_indexes, mut holds) = (Vec::new(), Vec::new(), Vec::new());
-        for (source_index, source) in dataflow.get_sources().iter().enumerate() {
+        for (source_index, source) in evaluation.get_sources().iter().enumerate() {
             let collection = source.collection;
             let item = catalog
                 .get_item(collection)
@@ -89,10 +105,6 @@ impl Subscription {
             }
             holds.push(frontend.reads.hold_subscription(collection));
         }
-        let start = match plan.with_snapshot || !is_stateless(&relation) {
-            true => StreamStart::Snapshot { as_of },
-            false => StreamStart::After { time: as_of + Timestamp::from(planted::is_active("resume-off-by-one")) },
-        };
         let envelope = Envelope {
             column_count: relation.get_arity(),
             upsert_key_count: plan.upsert_key_count,
@@ -102,11 +114,10 @@ impl Subscription {
         Ok(Self {
             access,
             catalog,
-            stream: frontend.streams.open_with_snapshot_limit(sources, start, frontend.config.max_result_bytes),
+            stream: frontend.streams.open_with_snapshot_limit(sources, evaluation.get_stream_start(), limit_bytes),
             source_indexes,
-            dataflow,
+            evaluation,
             snapshot_hold: Some(snapshot_hold),
-            with_snapshot: plan.with_snapshot,
             sequencer: Sequencer::new(plan.with_progress, as_of, up_to),
             events: VecDeque::new(),
             envelope,
@@ -165,11 +176,10 @@ impl Subscription {
     async fn advance(&mut self) -> SqlResult<()> {
         let due_time = self.sequencer.get_due_time();
         if self.sequencer.get_upper() >= due_time {
-            let published = self.access.wait_until_readable(due_time).await?;
-            let input_bytes = self.sequencer.get_buffered_bytes();
-            let result = self.sequencer.deliver_events(published, &mut self.events);
-            self.output_bytes += input_bytes - self.sequencer.get_buffered_bytes();
-            return result;
+            return self.wait_and_deliver_events(due_time).await;
+        }
+        if let Some(failure) = self.evaluation.get_failure() {
+            return self.wait_and_deliver_events(failure.timestamp).await;
         }
         self.resize_memory(0)?;
         let advance = tokio::select! {
@@ -183,32 +193,31 @@ impl Subscription {
         self.resize_memory(0)
     }
 
+    /// Waits until `due_time` is published. Then it delivers the published events, and fails if an error follows them.
+    async fn wait_and_deliver_events(&mut self, due_time: Timestamp) -> SqlResult<()> {
+        let published = self.access.wait_until_readable(due_time).await?;
+        let input_bytes = self.sequencer.get_buffered_bytes();
+        self.sequencer.deliver_events(published, &mut self.events);
+        self.output_bytes += input_bytes - self.sequencer.get_buffered_bytes();
+        match self.evaluation.get_failure() {
+            Some(failure) if failure.timestamp <= published && !self.sequencer.is_finished() => {
+                Err(failure.error.clone())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Reserves what the subscription holds, and `input_bytes` more.
     fn resize_memory(&self, input_bytes: usize) -> SqlResult<()> {
-        let held_bytes = self.dataflow.get_state_bytes() + self.sequencer.get_buffered_bytes() + self.output_bytes;
+        let held_bytes = self.evaluation.get_state_bytes() + self.sequencer.get_buffered_bytes() + self.output_bytes;
         self.memory.resize(held_bytes + input_bytes)
     }
 
     fn process_advance(&mut self, advance: &StreamAdvance) -> SqlResult<()> {
         let updates = advance.updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
-        let mut updates = updates.peekable();
-        if let Some(as_of) = self.snapshot_hold.as_ref().map(SnapshotHold::get_timestamp) {
-            while let Some((source_index, batch)) = updates.next_if(|(_, batch)| batch.timestamp <= as_of) {
-                self.dataflow.push(source_index, batch)?;
-            }
-            if advance.upper <= as_of {
-                return Ok(());
-            }
-            let mut snapshot = self.dataflow.step(as_of)?;
-            if !self.with_snapshot {
-                snapshot.rows = RowBatch::default();
-            }
-            self.sequencer.push_batch(snapshot);
-            self.snapshot_hold = None;
-        }
-        self.dataflow.advance_to(advance.upper, updates, |batch| self.sequencer.push_batch(batch))?;
-        self.sequencer.advance_upper(advance.upper);
-        Ok(())
+        // The first advance of a stream completes its start time.
+        self.snapshot_hold = None;
+        self.evaluation.process_updates(updates, advance.upper, &mut self.sequencer)
     }
 }
 
@@ -232,14 +241,4 @@ fn bind_relation(relation: &RelationExpr, parameters: &[Datum<'_>], context: &dy
         }
     });
     relation
-}
-
-/// Returns whether the changes of `relation` depend only on the simultaneous changes of its inputs.
-fn is_stateless(relation: &RelationExpr) -> bool {
-    use RelationExpr::{Filter, FlatMap, Get, Map, Project, Union};
-    let reads_timestamp =
-        |scalar: &ScalarExpr| scalar.contains(|operand| *operand == ScalarExpr::Context(ContextValue::MzNow));
-    matches!(relation, Get { .. } | Map { .. } | Filter { .. } | Project { .. } | FlatMap { .. } | Union { .. })
-        && !relation.list_scalars().into_iter().any(reads_timestamp)
-        && relation.list_inputs().into_iter().all(is_stateless)
 }

@@ -2,10 +2,11 @@
 //!
 //! A marker is `min(upper, published, UP TO)`, and exactly the changes below it precede it. So no
 //! row and no marker is ahead of the oracle, and a client that resumes at a marker misses nothing.
+//! No marker lies inside a [`ChangeSpan`], so the query has a result at the time from which a client resumes.
 
 use std::collections::VecDeque;
 
-use tidemark_repr::{RowBatch, SqlResult, Timestamp, UpdateBatch};
+use tidemark_repr::{RowBatch, Timestamp};
 
 /// Markers that follow no change are at least this far apart, so idle subscribers cost few system calls.
 const IDLE_PROGRESS_INTERVAL_MS: Timestamp = 20;
@@ -29,13 +30,21 @@ impl Event {
     }
 }
 
+/// The consolidated changes from `lower` through `timestamp`. The query has no result at the earlier of these times.
+#[derive(Debug)]
+pub struct ChangeSpan {
+    pub lower: Timestamp,
+    pub timestamp: Timestamp,
+    pub rows: RowBatch,
+}
+
 /// The changes of a subscription that are complete and not yet delivered.
 pub struct Sequencer {
     /// Whether markers are delivered.
     with_progress: bool,
-    /// Consolidated changes, ascending by timestamp.
-    batches: VecDeque<UpdateBatch>,
-    /// The first time whose changes may be missing from `batches`.
+    /// Ascending by timestamp.
+    spans: VecDeque<ChangeSpan>,
+    /// The first time whose changes may be missing from `spans`.
     upper: Timestamp,
     /// The latest marker, at first the `AS OF` time.
     progress: Timestamp,
@@ -47,18 +56,20 @@ impl Sequencer {
     /// Starts at the published time `as_of`. `up_to` is at least `as_of`.
     pub fn new(with_progress: bool, as_of: Timestamp, up_to: Option<Timestamp>) -> Self {
         let up_to = up_to.unwrap_or(Timestamp::MAX);
-        Self { with_progress, batches: VecDeque::new(), upper: as_of, progress: as_of, up_to, is_started: false }
+        Self { with_progress, spans: VecDeque::new(), upper: as_of, progress: as_of, up_to, is_started: false }
     }
 
-    /// Adds the changes of the next timestamp.
-    pub fn push_batch(&mut self, batch: UpdateBatch) {
-        if !batch.is_empty() {
-            self.batches.push_back(batch);
+    /// Adds the changes of the next timestamps.
+    pub fn push_span(&mut self, span: ChangeSpan) {
+        assert!(span.lower >= self.upper, "changes at {} are below the upper {}", span.lower, self.upper);
+        if !span.rows.is_empty() || span.lower < span.timestamp {
+            self.spans.push_back(span);
         }
     }
 
     /// Records that all changes below `upper` have been pushed.
     pub fn advance_upper(&mut self, upper: Timestamp) {
+        assert!(upper >= self.upper, "the upper of a subscription decreases from {} to {upper}", self.upper);
         self.upper = upper;
     }
 
@@ -74,7 +85,7 @@ impl Sequencer {
 
     /// Returns the size of the undelivered changes.
     pub fn get_buffered_bytes(&self) -> usize {
-        self.batches.iter().map(UpdateBatch::get_byte_size).sum()
+        self.spans.iter().map(|span| span.rows.get_byte_size()).sum()
     }
 
     /// Returns whether the marker at the `UP TO` time has been delivered.
@@ -84,37 +95,35 @@ impl Sequencer {
 
     /// Returns the least marker that is worth delivering.
     pub fn get_due_time(&self) -> Timestamp {
-        let due_time = match self.batches.front() {
+        let due_time = match self.spans.front() {
             // Waiting for the first advance reports a compacted input before any row.
             _ if !self.is_started => self.progress + 1,
-            Some(batch) => batch.timestamp + 1,
+            Some(span) => span.timestamp + 1,
             None if self.with_progress => self.progress + IDLE_PROGRESS_INTERVAL_MS,
             None => Timestamp::MAX,
         };
         due_time.min(self.up_to)
     }
 
-    /// Appends the events that are complete and below `published`. It stops with an error at a
-    /// timestamp at which the query fails.
-    pub fn deliver_events(&mut self, published: Timestamp, output: &mut VecDeque<Event>) -> SqlResult<()> {
-        if !std::mem::replace(&mut self.is_started, true) {
+    /// Appends the events that are complete and below `published`.
+    pub fn deliver_events(&mut self, published: Timestamp, output: &mut VecDeque<Event>) {
+        if !self.is_started {
+            self.is_started = true;
             output.extend(self.with_progress.then_some(Event::Progress(self.progress)));
         }
-        let marker = self.upper.min(published).min(self.up_to);
-        while let Some(batch) = self.batches.pop_front_if(|batch| batch.timestamp < marker) {
-            // A retracted error fails too: the query had no result when the subscription started.
-            if let Some((error, _)) = batch.errors.first() {
-                return Err(error.clone());
+        let limit = self.upper.min(published).min(self.up_to);
+        while let Some(span) = self.spans.pop_front_if(|span| span.timestamp < limit) {
+            if !span.rows.is_empty() {
+                output.push_back(Event::Changes(span.timestamp, span.rows));
             }
-            output.push_back(Event::Changes(batch.timestamp, batch.rows));
-            let next_timestamp = self.batches.front().map_or(marker, |next| next.timestamp);
-            self.push_marker(next_timestamp.min(marker), output);
+            self.push_marker(limit, output);
         }
-        self.push_marker(marker, output);
-        Ok(())
+        self.push_marker(limit, output);
     }
 
-    fn push_marker(&mut self, marker: Timestamp, output: &mut VecDeque<Event>) {
+    /// Advances the marker to `limit`, or to the next undelivered span.
+    fn push_marker(&mut self, limit: Timestamp, output: &mut VecDeque<Event>) {
+        let marker = self.spans.front().map_or(limit, |next| next.lower.min(limit));
         if marker > self.progress {
             self.progress = marker;
             output.extend(self.with_progress.then_some(Event::Progress(marker)));
@@ -151,7 +160,8 @@ mod tests {
             for (kind, distance) in steps.into_iter().chain([(0, 1000), (2, 5000)]) {
                 let upper = sequencer.get_upper();
                 if kind == 1 {
-                    sequencer.push_batch(UpdateBatch::new(upper, [(Row::EMPTY, 1)].into_iter().collect()));
+                    let rows = [(Row::EMPTY, 1)].into_iter().collect();
+                    sequencer.push_span(ChangeSpan { lower: upper, timestamp: upper, rows });
                     changed_times.push(upper);
                 }
                 match kind {
@@ -159,7 +169,7 @@ mod tests {
                     _ => sequencer.advance_upper(upper + distance),
                 }
                 if !sequencer.is_finished() && sequencer.get_due_time() <= published.min(sequencer.get_upper()) {
-                    sequencer.deliver_events(published, &mut output).unwrap();
+                    sequencer.deliver_events(published, &mut output);
                 }
                 prop_assert!(output.iter().all(|event| describe_event(event).0 <= published));
             }

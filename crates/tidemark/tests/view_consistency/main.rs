@@ -4,9 +4,11 @@
 mod common;
 mod lagging_views;
 mod own_writes;
+mod subscriptions;
 mod temporal_filters;
+mod upsert_envelope;
 
-use common::{TestCluster, query_rows};
+use common::{TestCluster, query_integer, query_rows};
 use tokio_postgres::Client;
 
 /// Starts one node of each role and runs `statements`.
@@ -28,4 +30,10 @@ async fn query_sorted_rows(client: &Client, sql: &str) -> Vec<String> {
     let mut rows = query_rows(client, sql).await;
     rows.sort();
     rows
+}
+
+/// Runs a write and returns its timestamp.
+async fn commit_write(client: &Client, sql: &str) -> i64 {
+    query_rows(client, sql).await;
+    query_integer(client, "SHOW last_commit_timestamp").await
 }

@@ -1,0 +1,161 @@
+//! Turns the advances of a subscription's inputs into the changes of its result.
+
+use tidemark_dataflow::{Dataflow, Limits, Source};
+use tidemark_dataplane::StreamStart;
+use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
+use tidemark_query::{can_operator_fail, find_unique_key};
+use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, planted};
+use tidemark_sql::Catalog;
+use tidemark_sql::plan::SubscribePlan;
+
+use super::failures::{Failure, FailureTracker};
+use super::sequencer::Sequencer;
+use super::upsert::UpsertState;
+
+/// The state of a subscription's query.
+pub struct Evaluation {
+    dataflow: Dataflow,
+    failures: FailureTracker,
+    /// `None` without `ENVELOPE UPSERT`, or if its key is known to be unique.
+    upsert_state: Option<UpsertState>,
+    as_of: Timestamp,
+    is_as_of_complete: bool,
+    with_snapshot: bool,
+    /// Whether the rows of the inputs at `as_of` are needed.
+    needs_input_rows: bool,
+    limit_bytes: usize,
+}
+
+impl Evaluation {
+    /// Evaluates `relation`, the bound query of `plan`, with at most `limit_bytes` of state. See
+    /// [`FailureTracker`] for `first_live_time`.
+    pub fn new(
+        relation: &RelationExpr,
+        plan: &SubscribePlan,
+        catalog: &Catalog,
+        as_of: Timestamp,
+        first_live_time: Timestamp,
+        limit_bytes: usize,
+    ) -> SqlResult<Self> {
+        let is_unique = |key_count: usize| {
+            find_unique_key(relation, catalog).is_some_and(|key| key.iter().all(|column| *column < key_count))
+        };
+        let upsert_state = plan.upsert_key_count.filter(|key_count| !is_unique(*key_count)).map(UpsertState::new);
+        let limits = Limits { memory_limit_bytes: limit_bytes, ..Limits::default() };
+        Ok(Self {
+            dataflow: Dataflow::new(relation)?.with_limits(limits),
+            failures: FailureTracker::new(as_of, first_live_time),
+            needs_input_rows: plan.with_snapshot || upsert_state.is_some() || depends_on_old_rows(relation, catalog),
+            upsert_state,
+            as_of,
+            is_as_of_complete: false,
+            with_snapshot: plan.with_snapshot,
+            limit_bytes,
+        })
+    }
+
+    pub fn get_sources(&self) -> &[Source] {
+        self.dataflow.get_sources()
+    }
+
+    /// Returns where the stream of the sources must begin.
+    pub fn get_stream_start(&self) -> StreamStart {
+        if self.needs_input_rows {
+            return StreamStart::Snapshot { as_of: self.as_of };
+        }
+        StreamStart::Errors { as_of: self.as_of + Timestamp::from(planted::is_active("resume-off-by-one")) }
+    }
+
+    /// Returns the error that follows the changes so far, once it is certain.
+    pub fn get_failure(&self) -> Option<&Failure> {
+        self.failures.get_failure()
+    }
+
+    pub fn get_state_bytes(&self) -> usize {
+        let upsert_bytes = self.upsert_state.as_ref().map_or(0, UpsertState::get_byte_size);
+        self.dataflow.get_state_bytes() + self.failures.get_byte_size() + upsert_bytes
+    }
+
+    /// Processes all `updates` below `upper`, each with the index of its source, and passes the result to `sequencer`.
+    pub fn process_updates<'a>(
+        &mut self,
+        updates: impl Iterator<Item = (usize, &'a UpdateBatch)>,
+        upper: Timestamp,
+        sequencer: &mut Sequencer,
+    ) -> SqlResult<()> {
+        let (mut updates, mut outputs) = (updates.peekable(), Vec::new());
+        if !self.is_as_of_complete {
+            while let Some((source_index, batch)) = updates.next_if(|(_, batch)| batch.timestamp <= self.as_of) {
+                self.dataflow.push(source_index, batch)?;
+            }
+            outputs.push(self.dataflow.step(self.as_of)?);
+            self.is_as_of_complete = true;
+        }
+        self.dataflow.advance_to(upper, updates, |batch| outputs.push(batch))?;
+        for batch in outputs {
+            self.process_output(batch, sequencer)?;
+        }
+        sequencer.advance_upper(self.failures.advance_upper(upper));
+        Ok(())
+    }
+
+    fn process_output(&mut self, batch: UpdateBatch, sequencer: &mut Sequencer) -> SqlResult<()> {
+        let span = self.failures.push_batch(batch)?;
+        if let Some(mut span) = span {
+            if let Some(state) = &mut self.upsert_state {
+                span.rows = state.apply_changes(&span.rows)?;
+            }
+            if self.with_snapshot || span.timestamp > self.as_of {
+                sequencer.push_span(span);
+            }
+        }
+        self.check_state_size()
+    }
+
+    fn check_state_size(&self) -> SqlResult<()> {
+        if self.get_state_bytes() <= self.limit_bytes {
+            return Ok(());
+        }
+        let message = format!("the state of the subscription exceeds the memory limit of {} bytes", self.limit_bytes);
+        let hint = match self.upsert_state {
+            Some(_) => {
+                "ENVELOPE UPSERT keeps every row unless its key contains a primary key or the GROUP BY columns. \
+                 Use such a key, or raise --max-result-bytes."
+            }
+            None => {
+                "Subscribe with a snapshot at a time at which the query does not fail, or raise --max-result-bytes."
+            }
+        };
+        Err(SqlError::new(SqlState::OUT_OF_MEMORY, message).with_hint(hint))
+    }
+}
+
+/// Returns whether the frontend needs the earlier rows of the inputs of `relation`, to compute its changes or to
+/// find its errors.
+fn depends_on_old_rows(relation: &RelationExpr, catalog: &Catalog) -> bool {
+    use RelationExpr::{Filter, FlatMap, Map, Project, Union};
+    if runs_on_worker(relation) {
+        return false;
+    }
+    !matches!(relation, Map { .. } | Filter { .. } | Project { .. } | FlatMap { .. } | Union { .. })
+        || reads_timestamp(relation)
+        || can_operator_fail(relation, catalog)
+        || relation.list_inputs().into_iter().any(|input| depends_on_old_rows(input, catalog))
+}
+
+/// Returns whether all of `relation` is part of one source. Its worker reports the errors of the earlier rows.
+fn runs_on_worker(relation: &RelationExpr) -> bool {
+    use RelationExpr::{Filter, Get, Map, Project};
+    match relation {
+        Get { .. } => true,
+        Map { input, .. } | Filter { input, .. } | Project { input, .. } => {
+            !reads_timestamp(relation) && runs_on_worker(input)
+        }
+        _ => false,
+    }
+}
+
+fn reads_timestamp(operator: &RelationExpr) -> bool {
+    let is_mz_now = |operand: &ScalarExpr| *operand == ScalarExpr::Context(ContextValue::MzNow);
+    operator.list_scalars().into_iter().any(|scalar| scalar.contains(is_mz_now))
+}
