@@ -10,6 +10,7 @@
 //! restarts from an empty, rolled-back or corrupt disk. The `rejoin` module has the argument.
 
 mod config;
+pub mod disk;
 mod error;
 mod group;
 mod host;
@@ -19,6 +20,7 @@ mod raft;
 mod rejoin;
 mod replica;
 mod snapshot;
+mod snapshot_manifest;
 mod snapshot_writer;
 mod status;
 mod supervisor;

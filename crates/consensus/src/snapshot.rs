@@ -18,17 +18,20 @@ use tempfile::NamedTempFile;
 use tidemark_repr::LogPosition;
 use tokio::sync::watch;
 
-use crate::wal::{FileIdentity, MembershipEntry, WalConfig, decode_body, encode_frame, split_frame, sync_directory};
+use crate::snapshot_manifest::Manifest;
+use crate::wal::{
+    FileIdentity, MembershipEntry, RESTORE_HINT, TEMPORARY_EXTENSION, WalConfig, build_copy_path,
+    create_temporary_file, decode_header_frame, encode_header_frame, sync_directory,
+};
 use crate::{Snapshot, SnapshotWriter};
 
 const MANIFEST_NAME: &str = "snapshot.manifest";
 const DATA_EXTENSION: &str = "snapshot";
-const TEMPORARY_EXTENSION: &str = "tmp";
 const CHUNK_BYTES: u64 = 1 << 20;
 /// A replaced snapshot stays readable by a peer for this long after the peer's last request.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Describes a snapshot, on disk and on the wire.
+/// Describes a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotDescriptor {
     /// Random; distinguishes snapshots at the same position.
@@ -81,6 +84,12 @@ impl SnapshotStore {
                 quarantine_snapshot(directory)?;
                 None
             }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return Err(io::Error::new(
+                    error.kind(),
+                    format!("{error} in {}, and {RESTORE_HINT}", directory.display()),
+                ));
+            }
             result => result?,
         };
         let data_path = current.as_ref().map(|current| get_data_path(directory, &current.descriptor));
@@ -126,14 +135,13 @@ impl SnapshotStore {
 
     pub fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
         let _guard = self.lock_files()?;
-        tempfile::Builder::new().suffix(&format!(".{TEMPORARY_EXTENSION}")).tempfile_in(&self.directory)
+        create_temporary_file(&self.directory)
     }
 
     /// Makes `staged` the current snapshot, unless the current one is later. Blocks.
     pub fn replace_current(&self, staged: StagedSnapshot) -> io::Result<()> {
         let StagedSnapshot { descriptor, file } = staged;
-        let mut frame = Vec::new();
-        encode_frame(&(&self.identity, &descriptor), &mut frame)?;
+        let frame = encode_header_frame(&Manifest::new(&self.identity, &descriptor))?;
         let mut manifest = self.create_temporary_file()?;
         manifest.write_all(&frame)?;
         manifest.as_file().sync_all()?;
@@ -199,9 +207,10 @@ fn load_snapshot(directory: &Path, identity: &FileIdentity) -> io::Result<Option
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
-    let (body, _) = split_frame(&manifest).ok_or_else(|| report_corruption("the snapshot manifest is corrupt"))?;
-    identity.check_header(body)?;
-    let (_, descriptor): (FileIdentity, SnapshotDescriptor) = decode_body(body)?;
+    let manifest = decode_header_frame::<Manifest>(&manifest)?;
+    let (manifest, _) = manifest.ok_or_else(|| report_corruption("the snapshot manifest is corrupt"))?;
+    let (stored_identity, descriptor) = manifest.into_parts();
+    identity.check_identity(&stored_identity)?;
     let file = match File::open(get_data_path(directory, &descriptor)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             return Err(report_corruption("the snapshot's data file is missing"));
@@ -219,7 +228,7 @@ fn quarantine_snapshot(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         if has_extension(&path, DATA_EXTENSION) || path.ends_with(MANIFEST_NAME) {
-            fs::rename(&path, path.with_extension("corrupt"))?;
+            fs::rename(&path, build_copy_path(&path, "corrupt"))?;
         }
     }
     sync_directory(directory)

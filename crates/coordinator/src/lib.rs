@@ -16,6 +16,7 @@ mod placement;
 mod register;
 mod slow_replicas;
 mod state;
+mod stored;
 mod term;
 #[cfg(test)]
 mod tests;

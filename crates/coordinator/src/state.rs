@@ -13,6 +13,8 @@ use tidemark_rpc::control::MetadataUpdate;
 use tidemark_rpc::{CommitOutcome, Cut, CutHistory, LogAdvance, Metadata, TransactionId};
 use tidemark_timeline::{CutTime, OracleValue, SkippedTime};
 
+use crate::stored::{decode_snapshot, encode_snapshot};
+
 /// How long after its deadline the outcome of a transaction is remembered.
 const DECISION_RETENTION_MS: u64 = 60_000;
 /// The number of request results that are remembered for retries.
@@ -37,7 +39,7 @@ pub(crate) struct Command {
 pub(crate) struct LogCuts {
     pub(crate) position: Option<LogPosition>,
     pub(crate) advances: VecDeque<(Timestamp, LogAdvance)>,
-    compacted_through: Timestamp,
+    pub(crate) compacted_through: Timestamp,
 }
 
 /// What the coordinators agree on.
@@ -133,12 +135,12 @@ impl State {
     }
 
     pub(crate) fn encode(&self) -> anyhow::Result<Vec<u8>> {
-        Ok(postcard::to_stdvec(&(bytes::Bytes::from(rmp_serde::to_vec_named(self)?), &self.logs))?)
+        Ok(encode_snapshot(rmp_serde::to_vec_named(self)?, &self.logs)?)
     }
 
     pub(crate) fn decode(snapshot: &[u8]) -> anyhow::Result<Self> {
-        let (named, logs): (&[u8], _) = postcard::from_bytes(snapshot)?;
-        Ok(Self { logs, ..decode_named(named)? })
+        let (named, logs) = decode_snapshot(snapshot)?;
+        Ok(Self { logs, ..decode_named(&named)? })
     }
 }
 

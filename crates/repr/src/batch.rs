@@ -19,6 +19,16 @@ pub struct RowBatch {
 }
 
 impl RowBatch {
+    /// Reassembles the result of [`RowBatch::into_parts`].
+    pub fn from_parts((entry_count, bytes): (usize, Bytes)) -> Self {
+        Self { entry_count, bytes }
+    }
+
+    /// Returns the number of entries and the buffer.
+    pub fn into_parts(self) -> (usize, Bytes) {
+        (self.entry_count, self.bytes)
+    }
+
     /// Returns the number of entries.
     #[inline]
     pub fn len(&self) -> usize {

@@ -4,10 +4,13 @@
 //! change is visible in memory before it is durable. Purges are not recorded: segments below the
 //! snapshot are deleted oldest first, and a restart derives the purged position from what remains.
 
+mod frame;
 mod index;
 mod record;
 mod recovery;
 mod segment;
+mod stored;
+mod sync_mark;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -23,14 +26,14 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_repr::LogPosition;
 use tokio::sync::{Notify, oneshot};
 
+pub use self::frame::{decode_header_frame, encode_header_frame};
 use self::index::{LogIndex, Source};
 use self::record::Record;
-pub use self::record::{
-    Body, ENTRY_OVERHEAD_BYTES, FileIdentity, LogEntry, Membership, MembershipEntry, Vote, decode_body, encode_frame,
-    split_frame,
-};
-pub use self::segment::sync_directory;
+pub use self::record::{Body, ENTRY_OVERHEAD_BYTES, FileIdentity, LogEntry, Membership, MembershipEntry, Vote};
+pub use self::recovery::RESTORE_HINT;
 use self::segment::{Location, Segment, get_segment_path};
+pub use self::segment::{TEMPORARY_EXTENSION, build_copy_path, create_temporary_file, sync_directory};
+pub use self::stored::{StoredIdentity, StoredMembership};
 use self::writer::Writer;
 use crate::GroupOptions;
 
@@ -82,7 +85,6 @@ impl Wal {
     /// Replays the segments and starts the writer. The log then continues `snapshot`. Blocks.
     pub fn open(config: WalConfig, snapshot: Option<LogPosition>) -> io::Result<Arc<Self>> {
         let recovered = recovery::recover_segments(&config)?;
-        let sequence = recovered.segments.back().map_or(0, |segment| segment.sequence);
         let wal = Arc::new(Self {
             config,
             index: Mutex::new(recovered.index),
@@ -94,7 +96,7 @@ impl Wal {
             has_changed: Notify::new(),
         });
         wal.align_with_snapshot(snapshot)?;
-        let writer = Writer::new(wal.clone(), sequence, recovered.last_length);
+        let writer = Writer::new(wal.clone(), recovered.end);
         let thread = std::thread::Builder::new().name("wal".into());
         *wal.writer.lock() = Some(thread.spawn(|| writer.write_batches())?);
         Ok(wal)
@@ -119,13 +121,25 @@ impl Wal {
             tracing::warn!(?first, ?snapshot, "discarding a log that does not continue the snapshot");
             index.purged = snapshot;
             drop(index);
+            self.link_segment_copies()?;
             self.truncate_entries(0);
         } else {
             return Err(io::Error::other(format!(
-                "the log starts at {first:?} and does not continue the snapshot at {snapshot:?}"
+                "the log starts at {first:?} and does not continue the snapshot at {snapshot:?}, and {RESTORE_HINT}"
             )));
         }
         Ok(())
+    }
+
+    /// Keeps the recovered segments beyond their deletion. They are never written again, so a hard link is a copy that
+    /// needs no free space.
+    fn link_segment_copies(&self) -> io::Result<()> {
+        for segment in self.segments.lock().iter() {
+            let path = get_segment_path(&self.config.directory, segment.sequence);
+            let copy_path = build_copy_path(&path, "discarded");
+            std::fs::hard_link(&path, &copy_path).or_else(|_| std::fs::copy(&path, &copy_path).map(drop))?;
+        }
+        sync_directory(&self.config.directory)
     }
 
     pub fn lock_index(&self) -> MutexGuard<'_, LogIndex> {

@@ -6,9 +6,15 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::record::{LogEntry, Record, decode_body, split_frame};
+use tempfile::NamedTempFile;
+
+use super::frame::Framing;
+use super::record::{LogEntry, Record};
+use super::stored::StoredRecord;
 
 const EXTENSION: &str = "wal";
+/// Files with this extension are deleted when a replica opens.
+pub const TEMPORARY_EXTENSION: &str = "tmp";
 
 /// A segment that exists on disk.
 pub struct Segment {
@@ -17,10 +23,16 @@ pub struct Segment {
     pub end_index: u64,
 }
 
+/// An open segment.
+pub struct SegmentFile {
+    pub file: File,
+    pub framing: Framing,
+}
+
 /// The frame of an entry on disk.
 #[derive(Clone)]
 pub struct Location {
-    pub file: Arc<File>,
+    pub segment: Arc<SegmentFile>,
     pub offset: u64,
     pub length: usize,
 }
@@ -28,8 +40,10 @@ pub struct Location {
 impl Location {
     pub fn read_entry(&self) -> io::Result<LogEntry> {
         let mut frame = vec![0; self.length];
-        self.file.read_exact_at(&mut frame, self.offset)?;
-        match split_frame(&frame).map(|(body, _)| decode_body(body)) {
+        let SegmentFile { file, framing } = &*self.segment;
+        file.read_exact_at(&mut frame, self.offset)?;
+        let decode_record = |(body, _)| framing.get_format().decode_value::<StoredRecord>(body).map(Record::from);
+        match framing.split_frame(&frame, self.offset).map(decode_record) {
             Some(Ok(Record::Entry(entry))) => Ok(entry),
             _ => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -59,4 +73,13 @@ pub fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
 /// Makes the creations, renames and deletions in `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+pub fn create_temporary_file(directory: &Path) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new().suffix(&format!(".{TEMPORARY_EXTENSION}")).tempfile_in(directory)
+}
+
+/// Returns `PATH.RANDOM.EXTENSION`, so that a copy of discarded data never replaces an earlier one.
+pub fn build_copy_path(path: &Path, extension: &str) -> PathBuf {
+    path.with_added_extension(format!("{:08x}.{extension}", rand::random::<u32>()))
 }

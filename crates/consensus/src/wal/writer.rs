@@ -12,8 +12,11 @@ use std::time::{Duration, Instant};
 
 use tidemark_repr::LogPosition;
 
-use super::record::{Record, SegmentHeader, Vote, encode_frame};
-use super::segment::{Location, Segment, get_segment_path, sync_directory};
+use super::frame::{Framing, Salt, encode_header_frame};
+use super::record::{Record, Vote};
+use super::segment::{Location, Segment, SegmentFile, create_temporary_file, get_segment_path, sync_directory};
+use super::stored::{SegmentHeader, StoredRecord};
+use super::sync_mark::SyncMark;
 use super::{Batch, Wal};
 use crate::snapshot_writer::release_page_cache;
 
@@ -28,23 +31,30 @@ const PAGE_CACHE_WINDOW_BYTES: u64 = 1 << 20;
 /// The encoding buffer is shrunk to this capacity after a larger batch.
 const RETAINED_BUFFER_BYTES: usize = 8 << 20;
 
+/// The files to which a batch is written.
+struct Output {
+    segment: Arc<SegmentFile>,
+    salt: Salt,
+    mark_file: File,
+}
+
 pub struct Writer {
     wal: Arc<Wal>,
-    /// The segment that is being written. A restart always begins a new one.
-    file: Option<Arc<File>>,
+    /// A restart always begins a new segment.
+    output: Option<Arc<Output>>,
     sequence: u64,
-    /// The record bytes of segment `sequence`.
+    /// The record bytes of segment `sequence`, all of which are fsynced.
     length: u64,
-    /// The size of `file`, including padding.
+    /// The size of that segment, including padding.
     padded_length: u64,
     vote: Option<Vote>,
     buffer: Vec<u8>,
 }
 
 impl Writer {
-    pub fn new(wal: Arc<Wal>, sequence: u64, length: u64) -> Self {
+    pub fn new(wal: Arc<Wal>, SyncMark { sequence, length }: SyncMark) -> Self {
         let vote = wal.lock_index().vote;
-        Self { wal, file: None, sequence, length, padded_length: 0, vote, buffer: Vec::new() }
+        Self { wal, output: None, sequence, length, padded_length: 0, vote, buffer: Vec::new() }
     }
 
     /// Writes batches until the log is closed. The callbacks of unwritten records are dropped.
@@ -66,11 +76,12 @@ impl Writer {
         if batch.records.is_empty() {
             return Ok(());
         }
-        let file = match &self.file {
-            Some(file) if self.length < self.wal.config.options.segment_bytes => file.clone(),
+        let output = match &self.output {
+            Some(output) if self.length < self.wal.config.options.segment_bytes => output.clone(),
             _ => self.create_segment()?,
         };
-        let locations = self.encode_records(&batch.records, &file)?;
+        let file = &output.segment.file;
+        let locations = self.encode_records(&batch.records, &output)?;
         let byte_count = self.buffer.len();
         let end = self.length + byte_count as u64;
         if end > self.padded_length && byte_count <= MAX_PADDED_BATCH_BYTES {
@@ -79,52 +90,58 @@ impl Writer {
         let start_time = Instant::now();
         file.write_all_at(&self.buffer, self.length)?;
         file.sync_data()?;
+        SyncMark { sequence: self.sequence, length: end }.write_to(&output.mark_file)?;
         metrics::histogram!("tidemark_wal_write_seconds").record(start_time.elapsed());
         metrics::counter!("tidemark_wal_written_bytes_total").increment(byte_count as u64);
         self.padded_length = self.padded_length.max(self.length + self.buffer.len() as u64);
         if end / PAGE_CACHE_WINDOW_BYTES > self.length / PAGE_CACHE_WINDOW_BYTES {
-            release_page_cache(&file, end - end % PAGE_CACHE_WINDOW_BYTES);
+            release_page_cache(file, end - end % PAGE_CACHE_WINDOW_BYTES);
         }
         self.length = end;
         self.wal.set_locations(locations);
         Ok(())
     }
 
-    fn encode_records(&mut self, records: &[Record], file: &Arc<File>) -> io::Result<Vec<(LogPosition, Location)>> {
+    fn encode_records(&mut self, records: &[Record], output: &Output) -> io::Result<Vec<(LogPosition, Location)>> {
         self.buffer.clear();
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
         let mut locations = Vec::with_capacity(records.len());
         for record in records {
             let start = self.buffer.len();
-            encode_frame(record, &mut self.buffer)?;
+            output.salt.encode_frame(&StoredRecord::from(record), self.length, &mut self.buffer)?;
             match record {
                 Record::Vote(vote) => self.vote = Some(*vote),
                 Record::Truncate { .. } => {}
                 Record::Entry(entry) => {
                     let (offset, length) = (self.length + start as u64, self.buffer.len() - start);
-                    locations.push((entry.position, Location { file: file.clone(), offset, length }));
+                    locations.push((entry.position, Location { segment: output.segment.clone(), offset, length }));
                 }
             }
         }
         Ok(locations)
     }
 
-    fn create_segment(&mut self) -> io::Result<Arc<File>> {
+    /// The segment gets its name only when its header is durable, so an invalid header is always corruption.
+    fn create_segment(&mut self) -> io::Result<Arc<Output>> {
         let config = &self.wal.config;
-        let identity = config.identity.clone();
-        let header = SegmentHeader { identity, previous_length: self.length, vote: self.vote };
-        let mut frame = Vec::new();
-        encode_frame(&header, &mut frame)?;
-        let sequence = self.sequence + 1;
-        let path = get_segment_path(&config.directory, sequence);
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
-        file.write_all_at(&frame, 0)?;
-        file.sync_data()?;
+        let (sequence, salt) = (self.sequence + 1, Salt(rand::random()));
+        let frame = encode_header_frame(&SegmentHeader {
+            identity: (&config.identity).into(),
+            previous_length: self.length,
+            vote: self.vote.map(Into::into),
+            salt: Some(salt.0),
+        })?;
+        let mark_file = SyncMark::open_file(&config.directory)?;
+        let file = create_temporary_file(&config.directory)?;
+        file.as_file().write_all_at(&frame, 0)?;
+        file.as_file().sync_data()?;
+        let file = file.persist(get_segment_path(&config.directory, sequence))?;
         sync_directory(&config.directory)?;
         self.wal.segments.lock().push_back(Segment { sequence, end_index: 0 });
         self.sequence = sequence;
         self.length = frame.len() as u64;
         self.padded_length = self.length;
-        Ok(self.file.insert(Arc::new(file)).clone())
+        let segment = Arc::new(SegmentFile { file, framing: Framing::Version2 { salt } });
+        Ok(self.output.insert(Arc::new(Output { segment, salt, mark_file })).clone())
     }
 }

@@ -8,12 +8,16 @@
 //! A batch takes effect only if all its fragments are in the log in order, with no other fragment
 //! between them. A leader reports only the last fragment of a batch as a head, so no cut divides one.
 
+use std::io;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_consensus::disk::{decode_versioned, encode_versioned};
 
 use super::Record;
+use super::stored::StoredRecord;
 
-/// The payload of one log entry.
+/// The payload of one log entry, as `postcard` in every format. The reassembled batch names its format.
 #[derive(Serialize, Deserialize)]
 struct Fragment<'a> {
     /// Distinguishes the fragments of batches that were only partly appended.
@@ -25,15 +29,22 @@ struct Fragment<'a> {
 
 /// Encodes `records` as at least one entry payload of about `fragment_bytes` at most. Batches of one
 /// term must have distinct values of `batch_id`.
-pub fn encode_batch(records: &[Record], batch_id: u32, fragment_bytes: usize) -> postcard::Result<Vec<Bytes>> {
-    let estimate_size = |record: &Record| record.get_byte_size() + 32 * (1 + record.writes.len());
-    let batch = postcard::to_extend(records, Vec::with_capacity(records.iter().map(estimate_size).sum()))?;
+pub fn encode_batch(records: &[Record], batch_id: u32, fragment_bytes: usize) -> io::Result<Vec<Bytes>> {
+    let estimate_size = |record: &Record| record.get_byte_size() + 48 * (1 + record.writes.len());
+    let mut batch = Vec::with_capacity(records.iter().map(estimate_size).sum());
+    encode_versioned(&records.iter().map(StoredRecord::from).collect::<Vec<_>>(), &mut batch)?;
     let count = batch.len().div_ceil(fragment_bytes) as u32;
     let encode_fragment = |(bytes, index): (&[u8], u32)| {
         let buffer = Vec::with_capacity(bytes.len() + 20);
-        postcard::to_extend(&Fragment { batch_id, index, count, bytes }, buffer).map(Bytes::from)
+        postcard::to_extend(&Fragment { batch_id, index, count, bytes }, buffer)
+            .map(Bytes::from)
+            .map_err(io::Error::other)
     };
     batch.chunks(fragment_bytes).zip(0..).map(encode_fragment).collect()
+}
+
+fn decode_batch(bytes: &[u8]) -> io::Result<Vec<Record>> {
+    Ok(decode_versioned::<Vec<StoredRecord>>(bytes)?.into_iter().map(Record::from).collect())
 }
 
 /// Reassembles batches from consecutive entry payloads, and skips the incomplete ones.
@@ -46,11 +57,11 @@ pub struct BatchDecoder {
 
 impl BatchDecoder {
     /// Returns the records of the batch that `payload` completes, or none.
-    pub fn decode_entry(&mut self, payload: &[u8]) -> postcard::Result<Vec<Record>> {
-        let Fragment { batch_id, index, count, bytes } = postcard::from_bytes(payload)?;
+    pub fn decode_entry(&mut self, payload: &[u8]) -> io::Result<Vec<Record>> {
+        let Fragment { batch_id, index, count, bytes } = postcard::from_bytes(payload).map_err(io::Error::other)?;
         let expected = self.expected.take();
         if count == 1 {
-            return postcard::from_bytes(bytes);
+            return decode_batch(bytes);
         } else if index == 0 {
             self.buffer.clear();
         } else if expected != Some((batch_id, index)) {
@@ -58,7 +69,7 @@ impl BatchDecoder {
         }
         self.buffer.extend_from_slice(bytes);
         if index + 1 == count {
-            return postcard::from_bytes(&self.buffer);
+            return decode_batch(&self.buffer);
         }
         self.expected = Some((batch_id, index + 1));
         Ok(Vec::new())
@@ -73,7 +84,7 @@ mod tests {
 
     fn encode_transaction(batch_id: u32) -> Vec<Bytes> {
         let id = TransactionId { deadline: batch_id.into(), nonce: u128::MAX };
-        encode_batch(&[Record::new_abort(id)], batch_id, 8).unwrap()
+        encode_batch(&[Record::new_abort(id)], batch_id, 12).unwrap()
     }
 
     #[test]

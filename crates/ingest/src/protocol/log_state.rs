@@ -7,7 +7,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use tidemark_repr::{LogPosition, PartitionId, Timestamp};
 use tidemark_rpc::TransactionId;
 use tidemark_rpc::write::PartitionWrites;
@@ -37,18 +36,17 @@ pub struct CutEffects {
     pub outcomes: Vec<(TransactionId, Outcome)>,
 }
 
-/// Everything but the tables that a replica derives from its log and the cuts. This is an on-disk
-/// format.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// Everything but the tables that a replica derives from its log and the cuts.
+#[derive(Clone, Debug, Default)]
 pub struct LogState {
     /// The last entry that a cut has covered.
-    position: Option<LogPosition>,
+    pub(super) position: Option<LogPosition>,
     /// The timestamp of the last cut.
-    timestamp: Timestamp,
+    pub(super) timestamp: Timestamp,
     /// The covered prepares that are undecided, in deadline order.
-    prepared: BTreeMap<TransactionId, Record>,
+    pub(super) prepared: BTreeMap<TransactionId, Record>,
     /// The commit timestamps of recent transactions, in deadline order.
-    committed: BTreeMap<TransactionId, Timestamp>,
+    pub(super) committed: BTreeMap<TransactionId, Timestamp>,
 }
 
 impl LogState {

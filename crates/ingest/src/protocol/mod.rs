@@ -24,6 +24,7 @@ mod record;
 mod sequencer;
 #[cfg(test)]
 mod simulation;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod validation;
@@ -32,4 +33,5 @@ pub use fragment::{BatchDecoder, encode_batch};
 pub use log_state::{LogState, Outcome};
 pub use record::Record;
 pub use sequencer::{AdmissionLimits, Sequencer};
+pub use stored::{StoredLogState, StoredPartition};
 pub use validation::{TableReader, extract_keys};

@@ -1,12 +1,11 @@
-//! The records of a log. This is an on-disk format.
+//! The records of a log.
 
-use serde::{Deserialize, Serialize};
 use tidemark_repr::{Key, PartitionId};
 use tidemark_rpc::TransactionId;
 use tidemark_rpc::write::{PartitionReads, PartitionWrites, Submission, SubmissionKind};
 
 /// One log's part of a validated transaction.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Record {
     /// The transaction.
     pub id: TransactionId,
@@ -17,7 +16,7 @@ pub struct Record {
 }
 
 /// The kinds of [`Record`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum RecordKind {
     /// A single-log transaction.
     Commit,
@@ -28,11 +27,12 @@ pub enum RecordKind {
 }
 
 /// A read set without expressions, which keeps their encoding out of the on-disk format.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct StoredReads {
-    partition: PartitionId,
+    /// The table partition.
+    pub partition: PartitionId,
     /// `None` stands for the whole partition.
-    keys: Option<Vec<Key>>,
+    pub keys: Option<Vec<Key>>,
 }
 
 impl StoredReads {

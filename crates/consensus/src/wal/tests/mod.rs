@@ -1,5 +1,8 @@
 //! Checks the write-ahead log against an in-memory model.
 
+mod damage;
+mod formats;
+
 use std::fs;
 use std::path::Path;
 
@@ -166,29 +169,4 @@ proptest! {
         prop_assert_eq!(Model::read_from(&wal, None), recovered);
         close_wal(&wal);
     }
-}
-
-/// Writes three entries, flips a byte in the payload of the one at `index`, and reopens the log.
-fn reopen_sole_replica_with_corrupt_entry(index: u8) -> io::Result<usize> {
-    let directory = tempfile::tempdir().unwrap();
-    let config = create_config(directory.path(), false);
-    let wal = Wal::open(config.clone(), None).unwrap();
-    let mut model = Model::default();
-    (0..3).for_each(|_| model.append_entry(&wal, 50));
-    close_wal(&wal);
-    let path = get_segment_path(directory.path(), 1);
-    let mut bytes = fs::read(&path).unwrap();
-    let offset = bytes.windows(50).position(|window| window == [index | 1; 50]).unwrap();
-    bytes[offset] ^= 0x10;
-    fs::write(path, bytes).unwrap();
-    let wal = Wal::open(config, None)?;
-    close_wal(&wal);
-    Ok(Model::read_from(&wal, None).entries.len())
-}
-
-#[test]
-fn sole_replica_discards_a_torn_tail_and_refuses_earlier_corruption() {
-    assert_eq!(reopen_sole_replica_with_corrupt_entry(2).unwrap(), 2);
-    let error = reopen_sole_replica_with_corrupt_entry(0).unwrap_err();
-    assert!(error.to_string().contains("is corrupt and the group has no peer"), "{error}");
 }

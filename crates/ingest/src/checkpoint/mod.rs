@@ -1,39 +1,33 @@
 //! The checkpoint file: a replica's state after one cut, with each table's retained history.
 //!
-//! The file is the format version followed by length-prefixed `postcard` frames: the header, each
+//! The file is the format version followed by length-prefixed frames: the header, each
 //! table's rows, and each table's since and history, in partition order. The consensus layer adds the
 //! checksum and the deployment identifier.
+
+mod stored;
+#[cfg(test)]
+mod tests;
 
 use std::io::{BufReader, Read, Write};
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, ensure};
+use tidemark_consensus::disk::{Format, Stored, encode_value};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp, UpdateBatch};
 use tidemark_store::{Change, Partition, Scan, Selection};
 
+use self::stored::{HistoryHeader, StoredChanges, StoredHeader, StoredRows, TableHeader};
 use crate::protocol::LogState;
 use crate::tables::{Table, Tables};
 
-/// The version of the checkpoint layout and of the log records that follow a checkpoint.
-pub const FORMAT_VERSION: u32 = 1;
-
 /// Everything in a checkpoint but the tables.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct CheckpointHeader {
     /// Tables that are dropped in this metadata version may be missing. A replica with older
     /// metadata would take them for empty.
     pub metadata_version: u64,
     /// The protocol state.
     pub state: LogState,
-}
-
-#[derive(Serialize, Deserialize)]
-struct TableHeader {
-    partition: PartitionId,
-    key_columns: Vec<usize>,
-    last_write: Timestamp,
 }
 
 /// A checkpoint that can be written on another thread while the replica applies later cuts.
@@ -59,20 +53,22 @@ impl PinnedCheckpoint {
     pub fn write_to(self, output: impl Write) -> anyhow::Result<()> {
         let as_of = self.header.state.get_upper() - 1;
         let mut writer = FrameWriter { output, buffer: Vec::new() };
-        writer.output.write_all(&FORMAT_VERSION.to_le_bytes())?;
-        writer.write_frame(&self.header)?;
+        writer.output.write_all(&(Format::CURRENT as u32).to_le_bytes())?;
+        let CheckpointHeader { metadata_version, ref state } = self.header;
+        writer.write_frame(&StoredHeader { metadata_version, state: state.into() })?;
         // All rows precede all history, because a pin slows compaction until its scan ends.
         let mut stores = Vec::new();
         for (partition, Table { store, key_columns, last_write, .. }, scan) in self.tables {
-            writer.write_frame(&Some(TableHeader { partition, key_columns, last_write }))?;
-            writer.write_list(scan.filter(|rows| !rows.is_empty()))?;
+            writer.write_frame(&Some(TableHeader { partition: partition.into(), key_columns, last_write }))?;
+            writer
+                .write_list(scan.filter(|rows| !rows.is_empty()).map(|rows| StoredRows { rows: rows.into_parts() }))?;
             stores.push(store);
         }
         writer.write_frame(&None::<TableHeader>)?;
         for store in stores {
             let (since, history) = read_history(&store, as_of);
-            writer.write_frame(&since)?;
-            writer.write_list(history)?;
+            writer.write_frame(&HistoryHeader { since })?;
+            writer.write_list(history.into_iter().map(StoredChanges::from))?;
         }
         Ok(writer.output.flush()?)
     }
@@ -104,12 +100,11 @@ pub struct CheckpointReader<Input> {
 impl<Input: Read> CheckpointReader<Input> {
     /// Reads the header.
     pub fn open(input: Input) -> anyhow::Result<Self> {
-        let mut frames = FrameReader { input: BufReader::new(input), buffer: Vec::new() };
-        let version = frames.read_u32()?;
-        if version != FORMAT_VERSION {
-            bail!("the checkpoint has format version {version}, but this binary reads version {FORMAT_VERSION}");
-        }
-        Ok(Self { header: frames.read_frame()?, frames })
+        let mut input = BufReader::new(input);
+        let format = Format::from_version(read_u32(&mut input)?)?;
+        let mut frames = FrameReader { input, format, buffer: Vec::new() };
+        let StoredHeader { metadata_version, state } = frames.read_frame()?;
+        Ok(Self { header: CheckpointHeader { metadata_version, state: state.into() }, frames })
     }
 
     /// Loads the tables.
@@ -120,16 +115,20 @@ impl<Input: Read> CheckpointReader<Input> {
             let TableHeader { partition, key_columns, last_write } = header;
             let store = Partition::new(key_columns.clone(), upper - 1);
             let mut max_column_count = 0;
-            while let Some(rows) = self.frames.read_frame::<Option<RowBatch>>()? {
+            while let Some(StoredRows { rows }) = self.frames.read_frame()? {
+                let rows = RowBatch::from_parts(rows);
                 max_column_count = rows.iter().map(|(row, _)| row.count_columns()).fold(max_column_count, Ord::max);
                 store.apply_upserts(upper - 1, rows.iter().map(|(row, _)| Change::Upsert(row)));
             }
-            tables.insert_table(partition, Table { store: Arc::new(store), key_columns, last_write, max_column_count });
+            tables.insert_table(
+                partition.into(),
+                Table { store: Arc::new(store), key_columns, last_write, max_column_count },
+            );
         }
         for (_, table) in tables.iter() {
-            let (since, mut history) = (self.frames.read_frame()?, Vec::new());
-            while let Some(batch) = self.frames.read_frame()? {
-                history.push(batch);
+            let (HistoryHeader { since }, mut history) = (self.frames.read_frame()?, Vec::new());
+            while let Some(StoredChanges { timestamp, rows }) = self.frames.read_frame()? {
+                history.push(UpdateBatch::new(timestamp, RowBatch::from_parts(rows)));
             }
             table.store.restore_history(since, history);
         }
@@ -144,15 +143,15 @@ struct FrameWriter<Output> {
 }
 
 impl<Output: Write> FrameWriter<Output> {
-    fn write_frame(&mut self, value: &impl Serialize) -> anyhow::Result<()> {
+    fn write_frame(&mut self, value: &impl Stored) -> anyhow::Result<()> {
         self.buffer.clear();
-        self.buffer = postcard::to_extend(value, std::mem::take(&mut self.buffer))?;
+        encode_value(value, &mut self.buffer)?;
         let length = u32::try_from(self.buffer.len()).context("a checkpoint frame exceeds 4 GiB")?;
         self.output.write_all(&length.to_le_bytes())?;
         Ok(self.output.write_all(&self.buffer)?)
     }
 
-    fn write_list<Item: Serialize>(&mut self, items: impl IntoIterator<Item = Item>) -> anyhow::Result<()> {
+    fn write_list<Item: Stored>(&mut self, items: impl IntoIterator<Item = Item>) -> anyhow::Result<()> {
         for item in items {
             self.write_frame(&Some(item))?;
         }
@@ -162,21 +161,22 @@ impl<Output: Write> FrameWriter<Output> {
 
 struct FrameReader<Input> {
     input: BufReader<Input>,
+    format: Format,
     buffer: Vec<u8>,
 }
 
 impl<Input: Read> FrameReader<Input> {
-    fn read_u32(&mut self) -> anyhow::Result<u32> {
-        let mut bytes = [0; 4];
-        self.input.read_exact(&mut bytes).context("the checkpoint is truncated")?;
-        Ok(u32::from_le_bytes(bytes))
-    }
-
-    fn read_frame<Value: DeserializeOwned>(&mut self) -> anyhow::Result<Value> {
-        let length = self.read_u32()?;
+    fn read_frame<Value: Stored>(&mut self) -> anyhow::Result<Value> {
+        let length = read_u32(&mut self.input)?;
         self.buffer.clear();
         let read_bytes = (&mut self.input).take(length.into()).read_to_end(&mut self.buffer)?;
         ensure!(read_bytes == length as usize, "the checkpoint ends inside a frame of {length} bytes");
-        postcard::from_bytes(&self.buffer).context("the checkpoint has a malformed frame")
+        self.format.decode_value(&self.buffer).context("the checkpoint has a malformed frame")
     }
+}
+
+fn read_u32(input: &mut impl Read) -> anyhow::Result<u32> {
+    let mut bytes = [0; 4];
+    input.read_exact(&mut bytes).context("the checkpoint is truncated")?;
+    Ok(u32::from_le_bytes(bytes))
 }

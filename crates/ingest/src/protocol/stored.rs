@@ -1,0 +1,191 @@
+//! The stored types of a log's records and state. [`tidemark_consensus::disk`] has the rules for changing them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_consensus::disk::{Stored, StoredPosition};
+use tidemark_repr::{CollectionId, Key, PartitionId, RowBatch};
+use tidemark_rpc::TransactionId;
+use tidemark_rpc::write::PartitionWrites;
+
+use super::LogState;
+use super::record::{Record, RecordKind, StoredReads};
+
+/// The deadline and the nonce of a [`TransactionId`], in both formats.
+#[derive(Serialize, Deserialize)]
+pub struct StoredTransactionId(u64, u128);
+
+/// The collection and the index of a [`PartitionId`], in both formats.
+#[derive(Serialize, Deserialize)]
+pub struct StoredPartition(u32, u32);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoredRecord {
+    #[serde(rename = "i")]
+    id: StoredTransactionId,
+    #[serde(rename = "k")]
+    kind: StoredKind,
+    #[serde(rename = "w")]
+    writes: Vec<StoredWrites>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredKind {
+    #[serde(rename = "c")]
+    Commit,
+    #[serde(rename = "p")]
+    Prepare(Vec<StoredReadSet>),
+    #[serde(rename = "a")]
+    Abort,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredReadSet {
+    #[serde(rename = "p")]
+    partition: StoredPartition,
+    /// `None` stands for the whole partition.
+    #[serde(rename = "k")]
+    keys: Option<Vec<Key>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredWrites {
+    #[serde(rename = "p")]
+    partition: StoredPartition,
+    #[serde(rename = "k")]
+    key_columns: Vec<usize>,
+    /// The parts of a [`RowBatch`].
+    #[serde(rename = "c")]
+    changes: (usize, Bytes),
+}
+
+/// A [`LogState`].
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoredLogState {
+    position: Option<StoredPosition>,
+    timestamp: u64,
+    prepared: Vec<StoredRecord>,
+    committed: Vec<(StoredTransactionId, u64)>,
+}
+
+impl From<TransactionId> for StoredTransactionId {
+    fn from(TransactionId { deadline, nonce }: TransactionId) -> Self {
+        Self(deadline, nonce)
+    }
+}
+
+impl From<StoredTransactionId> for TransactionId {
+    fn from(StoredTransactionId(deadline, nonce): StoredTransactionId) -> Self {
+        Self { deadline, nonce }
+    }
+}
+
+impl From<PartitionId> for StoredPartition {
+    fn from(PartitionId { collection, index }: PartitionId) -> Self {
+        Self(collection.0, index)
+    }
+}
+
+impl From<StoredPartition> for PartitionId {
+    fn from(StoredPartition(collection, index): StoredPartition) -> Self {
+        Self { collection: CollectionId(collection), index }
+    }
+}
+
+impl From<&Record> for StoredRecord {
+    fn from(Record { id, kind, writes }: &Record) -> Self {
+        let store_reads = |StoredReads { partition, keys }| StoredReadSet { partition: partition.into(), keys };
+        let store_writes = |PartitionWrites { partition, key_columns, changes }| StoredWrites {
+            partition: partition.into(),
+            key_columns,
+            changes: changes.into_parts(),
+        };
+        let kind = match kind {
+            RecordKind::Commit => StoredKind::Commit,
+            RecordKind::Prepare(reads) => StoredKind::Prepare(reads.iter().cloned().map(store_reads).collect()),
+            RecordKind::Abort => StoredKind::Abort,
+        };
+        Self { id: (*id).into(), kind, writes: writes.iter().cloned().map(store_writes).collect() }
+    }
+}
+
+impl From<StoredRecord> for Record {
+    fn from(StoredRecord { id, kind, writes }: StoredRecord) -> Self {
+        let load_reads = |StoredReadSet { partition, keys }| StoredReads { partition: partition.into(), keys };
+        let load_writes = |StoredWrites { partition, key_columns, changes }| PartitionWrites {
+            partition: partition.into(),
+            key_columns,
+            changes: RowBatch::from_parts(changes),
+        };
+        let kind = match kind {
+            StoredKind::Commit => RecordKind::Commit,
+            StoredKind::Prepare(reads) => RecordKind::Prepare(reads.into_iter().map(load_reads).collect()),
+            StoredKind::Abort => RecordKind::Abort,
+        };
+        Self { id: id.into(), kind, writes: writes.into_iter().map(load_writes).collect() }
+    }
+}
+
+impl From<&LogState> for StoredLogState {
+    fn from(LogState { position, timestamp, prepared, committed }: &LogState) -> Self {
+        Self {
+            position: position.map(Into::into),
+            timestamp: *timestamp,
+            prepared: prepared.values().map(Into::into).collect(),
+            committed: committed.iter().map(|(&id, &timestamp)| (id.into(), timestamp)).collect(),
+        }
+    }
+}
+
+impl From<StoredLogState> for LogState {
+    fn from(StoredLogState { position, timestamp, prepared, committed }: StoredLogState) -> Self {
+        Self {
+            position: position.map(Into::into),
+            timestamp,
+            prepared: prepared.into_iter().map(Record::from).map(|record| (record.id, record)).collect(),
+            committed: committed.into_iter().map(|(id, timestamp)| (id.into(), timestamp)).collect(),
+        }
+    }
+}
+
+// Format 1.
+
+#[derive(Deserialize)]
+pub enum Format1Kind {
+    Commit,
+    Prepare(Vec<(StoredPartition, Option<Vec<Key>>)>),
+    Abort,
+}
+
+impl Stored for StoredRecord {
+    type Format1 = (StoredTransactionId, Format1Kind, Vec<(StoredPartition, Vec<usize>, (usize, Bytes))>);
+
+    fn from_format_1((id, kind, writes): Self::Format1) -> Self {
+        let kind = match kind {
+            Format1Kind::Commit => StoredKind::Commit,
+            Format1Kind::Prepare(reads) => StoredKind::Prepare(
+                reads.into_iter().map(|(partition, keys)| StoredReadSet { partition, keys }).collect(),
+            ),
+            Format1Kind::Abort => StoredKind::Abort,
+        };
+        let convert_writes = |(partition, key_columns, changes)| StoredWrites { partition, key_columns, changes };
+        Self { id, kind, writes: writes.into_iter().map(convert_writes).collect() }
+    }
+}
+
+impl Stored for StoredLogState {
+    type Format1 = (
+        Option<StoredPosition>,
+        u64,
+        Vec<(StoredTransactionId, <StoredRecord as Stored>::Format1)>,
+        Vec<(StoredTransactionId, u64)>,
+    );
+
+    fn from_format_1((position, timestamp, prepared, committed): Self::Format1) -> Self {
+        let prepared = prepared.into_iter().map(|(_, record)| Stored::from_format_1(record)).collect();
+        Self { position, timestamp, prepared, committed }
+    }
+}
