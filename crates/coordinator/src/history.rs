@@ -13,11 +13,15 @@ use crate::state::State;
 
 /// A lagging view holds this much before its upper, which covers the delay of its reports.
 const LAGGING_MARGIN_MS: u64 = 1000;
+/// History younger than this is never revoked, so that short transactions and healthy views work.
+const PROTECTED_HISTORY_MS: u64 = 2000;
+/// The kind of the holds of `RETAIN HISTORY`.
+const RETENTION: &str = "retention";
 
 pub(crate) struct HistoryPolicy {
     leases: LeaseTable,
     /// When each collection last had a subscriber.
-    subscribed_at_ms: BTreeMap<CollectionId, u64>,
+    subscribed_at: BTreeMap<CollectionId, Timestamp>,
     /// The `RETAIN HISTORY` durations, and the catalog version that they come from.
     retentions: (Option<u64>, Vec<(CollectionId, u64)>),
     default_history_ms: u64,
@@ -29,21 +33,21 @@ impl HistoryPolicy {
         let frontends = state.metadata.list_nodes(Role::Frontend).filter(|node| node.status == NodeStatus::Up);
         Self {
             leases: LeaseTable::new(to_millis(config.hold_lease), frontends.map(|node| node.id), now_ms),
-            subscribed_at_ms: state.subscribed.iter().map(|collection| (*collection, now_ms)).collect(),
+            subscribed_at: state.subscribed.iter().map(|collection| (*collection, state.last_cut)).collect(),
             retentions: (None, Vec::new()),
             default_history_ms: to_millis(config.default_history),
             resume_history_ms: to_millis(config.resume_history),
         }
     }
 
-    pub(crate) fn record_holds(&mut self, frontend: NodeId, summary: HoldSummary, now_ms: u64) {
-        self.subscribed_at_ms.extend(summary.subscribed.iter().map(|collection| (*collection, now_ms)));
+    pub(crate) fn record_holds(&mut self, frontend: NodeId, summary: HoldSummary, last_cut: Timestamp, now_ms: u64) {
+        self.subscribed_at.extend(summary.subscribed.iter().map(|collection| (*collection, last_cut)));
         self.leases.renew_lease(frontend, summary, now_ms);
     }
 
     /// Returns the subscribed collections if they differ from the replicated set.
     pub(crate) fn find_subscription_change(&self, state: &State) -> Option<BTreeSet<CollectionId>> {
-        let subscribed = self.subscribed_at_ms.keys();
+        let subscribed = self.subscribed_at.keys();
         subscribed.clone().ne(&state.subscribed).then(|| subscribed.copied().collect())
     }
 
@@ -56,16 +60,19 @@ impl HistoryPolicy {
     ) -> Option<Compaction> {
         let catalog = &state.metadata.catalog;
         self.leases.expire_leases(now_ms);
-        self.subscribed_at_ms.retain(|collection, subscribed_at_ms| {
-            now_ms < *subscribed_at_ms + self.resume_history_ms && catalog.get_item(*collection).is_some()
-        });
+        let subtract = |duration_ms| state.skipped_time.subtract_duration(published, duration_ms);
+        let resume_since = subtract(self.resume_history_ms);
+        self.subscribed_at.retain(|id, subscribed_at| *subscribed_at > resume_since && catalog.get_item(*id).is_some());
         if self.retentions.0 != Some(catalog.get_version()) {
             let durations = catalog.list_collections().map(|item| (item.id, item.get_retain_history_ms()));
             self.retentions = (Some(catalog.get_version()), durations.filter(|(_, ms)| *ms > 0).collect());
         }
-        let mut ranges = RangeHolds::new(state.skipped_time.subtract_duration(published, self.default_history_ms));
-        for (_, collection, since) in self.list_ranges(state, published, summary) {
-            ranges.hold_range(collection, since);
+        let mut ranges = RangeHolds::new(subtract(self.default_history_ms), subtract(PROTECTED_HISTORY_MS));
+        for (kind, collection, since) in self.list_ranges(state, published, summary) {
+            match kind {
+                RETENTION => ranges.retain_range(collection, since),
+                _ => ranges.hold_range(collection, since),
+            }
         }
         ranges.propagate_to_inputs(|id| catalog.get_item(id).into_iter().flat_map(|item| &item.dependencies).copied());
         self.leases.build_compaction(published, ranges)
@@ -80,8 +87,8 @@ impl HistoryPolicy {
     ) -> Vec<(&'static str, CollectionId, Timestamp)> {
         let subtract = |duration_ms| state.skipped_time.subtract_duration(published, duration_ms);
         let resume_since = subtract(self.resume_history_ms);
-        let retained = self.retentions.1.iter().map(|(id, duration_ms)| ("retention", *id, subtract(*duration_ms)));
-        let subscribed = self.subscribed_at_ms.keys().map(|id| ("subscription", *id, resume_since));
+        let retained = self.retentions.1.iter().map(|(id, duration_ms)| (RETENTION, *id, subtract(*duration_ms)));
+        let subscribed = self.subscribed_at.keys().map(|id| ("subscription", *id, resume_since));
         // A view that lags for longer is rebuilt, so no read behind it can succeed at an older time.
         let reads = self.leases.list_summaries().flat_map(|(_, summary)| &summary.ranges);
         let reads = reads.map(|(id, since)| ("read", *id, resume_since.max(*since)));

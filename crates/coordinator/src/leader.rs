@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Timestamp};
 use tidemark_rpc::control::{ClusterDescription, FeedEvent, MetadataChange, NodeDescription, NodeReport, Report};
 use tidemark_rpc::{CommitDecision, Cut, LogAdvance, LogDescriptor, Metadata, Role};
-use tidemark_timeline::{CutClock, CutSchedule, FrontierMerger, FrontierSummary, OracleValue, Pacer};
+use tidemark_timeline::{CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, OracleValue, Pacer};
 
 use crate::config::{Config, to_millis};
 use crate::cut_builder::CutBuilder;
@@ -42,6 +42,7 @@ pub(crate) struct Leader {
     log_leaders: LogLeaders,
     history: HistoryPolicy,
     requests: BTreeMap<u128, ChangeRequest>,
+    last_cut: Timestamp,
     published: Timestamp,
     summary: Arc<FrontierSummary>,
     /// The metadata version of the last change to a placement.
@@ -68,6 +69,7 @@ impl Leader {
             log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
             requests: BTreeMap::new(),
+            last_cut: state.last_cut,
             published: 0,
             summary: Arc::default(),
             placement_version: state.metadata.version,
@@ -109,7 +111,9 @@ impl Leader {
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
-            (Report::Holds(summary), Some(_)) => self.history.record_holds(node, summary, self.active_ms),
+            (Report::Holds(summary), Some(_)) => {
+                self.history.record_holds(node, summary, self.last_cut, self.active_ms)
+            }
         }
     }
 
@@ -138,7 +142,10 @@ impl Leader {
     /// Builds the command that follows `state`. It must be committed before the next one is built.
     pub(crate) fn build_command(&mut self, state: &State, wall_clock_ms: u64, now_ms: u64) -> Command {
         self.active_ms += (now_ms - std::mem::replace(&mut self.last_cut_ms, now_ms)).min(MAX_COUNTED_GAP_MS);
-        let time = self.clock.choose_time(state.last_cut, wall_clock_ms.max(self.config.min_timestamp), now_ms);
+        self.last_cut =
+            self.clock.choose_timestamp(state.last_cut, wall_clock_ms.max(self.config.min_timestamp), now_ms);
+        let interval_ms = to_millis(self.config.tick.max(self.config.idle_tick));
+        let time = CutTime::new(state.last_cut, self.last_cut, interval_ms, is_serving(&state.metadata));
         self.schedule.record_cut(time.timestamp, now_ms);
         let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
@@ -248,6 +255,14 @@ impl Leader {
         let holds = self.history.describe_holds(state, self.published, &self.summary);
         ClusterDescription { leader, term, published: self.published, nodes: nodes.collect(), holds }
     }
+}
+
+/// Returns false while all frontends or all ingest workers are down, so that nothing is written.
+fn is_serving(metadata: &Metadata) -> bool {
+    [Role::Frontend, Role::Ingest].into_iter().all(|role| {
+        let mut nodes = metadata.list_nodes(role).peekable();
+        nodes.peek().is_none() || nodes.any(|node| node.status == tidemark_rpc::NodeStatus::Up)
+    })
 }
 
 fn mark_logs_initialized(metadata: &Metadata, advances: &[LogAdvance]) -> Vec<MetadataChange> {

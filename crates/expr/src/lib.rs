@@ -3,6 +3,7 @@
 mod aggregate;
 mod builtin;
 mod cast;
+pub mod clock;
 mod evaluate;
 mod failure;
 mod function;

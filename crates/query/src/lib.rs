@@ -4,6 +4,7 @@
 //! a [`PreparedQuery`] or a [`PreparedMutation`] once per catalog version, and executes it in a
 //! [`Transaction`] against a [`ReadSource`], in production the [`ClusterSource`].
 
+mod clock_plan;
 mod cluster;
 mod executor;
 mod explain;

@@ -7,6 +7,7 @@ use tidemark_expr::{Finishing, RelationExpr};
 use tidemark_repr::{CollectionId, SqlResult};
 use tidemark_sql::Catalog;
 
+use crate::clock_plan::ClockPlan;
 use crate::executor::{LoweringMode, Program, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
 use crate::optimize;
@@ -21,6 +22,8 @@ pub struct PreparedQuery {
     own_writes_program: OnceLock<SqlResult<Arc<Program>>>,
     collections: Vec<CollectionId>,
     system_relations: Vec<String>,
+    /// Present if the result can change through the passing of time alone.
+    pub(crate) clock_plan: Option<Arc<ClockPlan>>,
 }
 
 impl PreparedQuery {
@@ -35,7 +38,13 @@ impl PreparedQuery {
                 columns.len() - 1
             });
         }
-        let plan = optimize(relation.project(columns), catalog);
+        let relation = relation.project(columns);
+        let clock_plan = ClockPlan::new(&relation, catalog);
+        Ok(Self { clock_plan, ..Self::from_optimized(optimize(relation, catalog), finishing, catalog)? })
+    }
+
+    /// Lowers the optimized `plan`, followed by `finishing`, whose result columns must come first.
+    pub(crate) fn from_optimized(plan: RelationExpr, finishing: Finishing, catalog: &Catalog) -> SqlResult<Self> {
         let mut system_relations = BTreeSet::new();
         plan.visit(&mut |operator| {
             if let RelationExpr::System { name, .. } = operator {
@@ -47,6 +56,7 @@ impl PreparedQuery {
             own_writes_program: OnceLock::new(),
             collections: plan.list_collections().into_iter().collect(),
             system_relations: system_relations.into_iter().collect(),
+            clock_plan: None,
             plan,
             finishing,
         })

@@ -45,15 +45,40 @@ impl Entry {
         self.row.extend_from_slice(row.as_bytes());
     }
 
-    /// Returns the size of the entry if it has a row, and otherwise zero.
-    pub fn get_live_bytes(&self) -> usize {
-        let heap_bytes = if self.row.spilled() { self.row.capacity() } else { 0 };
-        if self.count == 0 { 0 } else { size_of::<Self>() + heap_bytes }
+    /// Returns the memory of the entry, with its key and its row.
+    pub fn get_byte_count(&self) -> usize {
+        let row_bytes = if self.row.spilled() { self.row.capacity() } else { 0 };
+        size_of::<Self>() + self.key.get_heap_size() + row_bytes
     }
 
     #[inline]
     pub fn prefetch_row(&self) {
         prefetch_value(self.row.as_slice());
+    }
+}
+
+/// The sizes of a table's entries.
+#[derive(Default)]
+pub(crate) struct EntrySizes {
+    pub live_row_count: usize,
+    pub live_bytes: usize,
+    /// The entries of deleted rows, which exist only because an older version is readable.
+    pub deleted_bytes: usize,
+}
+
+impl EntrySizes {
+    pub fn add_entry(&mut self, entry: &Entry) {
+        self.live_row_count += usize::from(entry.count != 0);
+        *self.get_total_mut(entry) += entry.get_byte_count();
+    }
+
+    pub fn remove_entry(&mut self, entry: &Entry) {
+        self.live_row_count -= usize::from(entry.count != 0);
+        *self.get_total_mut(entry) -= entry.get_byte_count();
+    }
+
+    fn get_total_mut(&mut self, entry: &Entry) -> &mut usize {
+        if entry.count == 0 { &mut self.deleted_bytes } else { &mut self.live_bytes }
     }
 }
 

@@ -28,11 +28,41 @@ pub(crate) struct OrderedIndex {
     pub build_position: Option<Slot>,
     /// Items that may be removable once the index's since has reached the timestamp.
     garbage: VecDeque<(Timestamp, IndexItem)>,
+    /// The memory of `garbage`, and of the items of `tree` that no current version has.
+    version_bytes: usize,
+}
+
+/// Returns the memory of `item` in a tree node or a queue, both of which can be half empty.
+fn measure_item((key, _): &IndexItem) -> usize {
+    2 * size_of::<(IndexItem, Timestamp)>() + key.get_heap_size()
 }
 
 impl OrderedIndex {
     pub fn new(columns: &[usize]) -> Self {
-        Self { columns: columns.into(), tree: BTreeMap::new(), build_position: Some(0), garbage: VecDeque::new() }
+        Self {
+            columns: columns.into(),
+            tree: BTreeMap::new(),
+            build_position: Some(0),
+            garbage: VecDeque::new(),
+            version_bytes: 0,
+        }
+    }
+
+    pub fn get_version_bytes(&self) -> usize {
+        self.version_bytes
+    }
+
+    /// Records that the latest version with `item` ends at `end`.
+    fn set_end(&mut self, item: IndexItem, end: Timestamp) {
+        let item_bytes = measure_item(&item);
+        if end != LIVE {
+            self.garbage.push_back((end, item.clone()));
+            self.version_bytes += 2 * item_bytes;
+        }
+        let previous_end = self.tree.insert(item, end);
+        if previous_end.is_some_and(|previous_end| previous_end != LIVE) {
+            self.version_bytes -= item_bytes;
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -46,10 +76,8 @@ impl OrderedIndex {
     /// Indexes a version that existed before the index.
     pub fn add_version(&mut self, slot: Slot, row: &RowRef, end: Timestamp) {
         let item = (extract_key(row, &self.columns), slot);
-        let latest_end = self.tree.entry(item.clone()).or_insert(0);
-        if *latest_end < end {
-            *latest_end = end;
-            self.garbage.extend((end != LIVE).then_some((end, item)));
+        if self.tree.get(&item).is_none_or(|latest_end| *latest_end < end) {
+            self.set_end(item, end);
         }
     }
 
@@ -60,10 +88,11 @@ impl OrderedIndex {
             return;
         }
         if let Some(item) = old {
-            self.tree.insert(item.clone(), timestamp);
-            self.garbage.push_back((timestamp, item));
+            self.set_end(item, timestamp);
         }
-        self.tree.extend(new.map(|item| (item, LIVE)));
+        if let Some(item) = new {
+            self.set_end(item, LIVE);
+        }
     }
 
     /// Examines one item of the garbage through `expired_time`. Returns false if there is none.
@@ -72,6 +101,7 @@ impl OrderedIndex {
             self.garbage.shrink_to(4 * self.garbage.len().max(256));
             return false;
         };
+        self.version_bytes -= measure_item(&item);
         self.remove_item_if_unused(item, expired_time, pinned);
         true
     }
@@ -83,6 +113,7 @@ impl OrderedIndex {
             && *entry.get() <= expired_time
             && pinned.iter_versions(*slot).all(|version| extract_key(version.row, &self.columns) != *key)
         {
+            self.version_bytes -= measure_item(entry.key());
             entry.remove();
         }
     }

@@ -158,8 +158,8 @@ impl Partition {
     pub fn get_stats(&self) -> PartitionStats {
         let state = self.state.read();
         PartitionStats {
-            row_count: state.table.live_row_count,
-            live_bytes: state.table.live_bytes,
+            row_count: state.table.sizes.live_row_count,
+            live_bytes: state.table.sizes.live_bytes,
             version_bytes: state.table.get_version_bytes(),
             index_item_count: state.table.count_index_items(),
             changelog_bytes: state.changelog.get_byte_count(),

@@ -29,6 +29,9 @@ impl Default for PrimaryIndex {
 }
 
 impl PrimaryIndex {
+    /// The memory per slot just after a resize, when 5/16 of the buckets are used.
+    pub const BYTES_PER_SLOT: usize = size_of::<Bucket>() * 16 / 5;
+
     #[inline]
     fn wrap_position(&self, position: usize) -> usize {
         position & (self.buckets.len() - 1)

@@ -14,7 +14,7 @@ use foldhash::fast::RandomState;
 use tidemark_repr::{Diff, Key, RowRef, Timestamp, prefetch_value};
 
 use crate::chain_shortcuts::ChainShortcuts;
-use crate::entry::{Entry, Slab, Slot};
+use crate::entry::{Entry, EntrySizes, Slab, Slot};
 use crate::ordered_index::{LIVE, OrderedIndex};
 use crate::pinned_versions::{PinnedVersion, PinnedVersions, find_pinning_snapshot};
 use crate::primary_index::PrimaryIndex;
@@ -53,8 +53,7 @@ pub(crate) struct Table {
     /// Every version that ended through this time has left the undo log.
     expired_time: Timestamp,
     pinned: PinnedVersions,
-    pub live_row_count: usize,
-    pub live_bytes: usize,
+    pub sizes: EntrySizes,
 }
 
 impl Table {
@@ -63,8 +62,12 @@ impl Table {
         Self { key_columns: key_columns.into(), as_of, first_unsealed, ..Self::default() }
     }
 
+    /// Returns the memory that exists only for versions that are no longer current.
     pub fn get_version_bytes(&self) -> usize {
-        self.undo_log.get_byte_count() + self.pinned.get_byte_count()
+        let deleted_count = self.primary.get_slot_count() - self.sizes.live_row_count;
+        let entry_bytes = self.sizes.deleted_bytes + deleted_count * PrimaryIndex::BYTES_PER_SLOT;
+        let index_bytes: usize = self.indexes.iter().map(OrderedIndex::get_version_bytes).sum();
+        self.undo_log.get_byte_count() + self.pinned.get_byte_count() + entry_bytes + index_bytes
     }
 
     fn compute_hash(&self, key: &Key) -> u32 {
@@ -134,13 +137,13 @@ impl Table {
         let slot = self.entries.allocate(key);
         self.primary.insert_slot(hash, slot);
         if timestamp > self.as_of {
+            self.sizes.add_entry(&self.entries[slot]);
             return self.replace_row(slot, row, timestamp, count);
         }
         let entry = &mut self.entries[slot];
         entry.set_row(row);
         (entry.begin, entry.count) = (timestamp, count);
-        self.live_row_count += 1;
-        self.live_bytes += entry.get_live_bytes();
+        self.sizes.add_entry(entry);
         self.indexes.iter_mut().for_each(|index| index.apply_change(slot, None, Some(row), timestamp));
     }
 
@@ -150,11 +153,9 @@ impl Table {
             entry.previous = self.undo_log.push_version(slot, entry, timestamp);
             entry.begin = timestamp;
         }
-        self.live_row_count -= usize::from(entry.count != 0);
-        self.live_bytes -= entry.get_live_bytes();
+        self.sizes.remove_entry(entry);
         change(entry);
-        self.live_row_count += usize::from(entry.count != 0);
-        self.live_bytes += entry.get_live_bytes();
+        self.sizes.add_entry(entry);
     }
 
     fn replace_row(&mut self, slot: Slot, row: &RowRef, timestamp: Timestamp, count: Diff) {
@@ -315,6 +316,7 @@ impl Table {
         let entry = &self.entries[slot];
         if entry.count == 0 && self.undo_log.get_record(entry.previous).is_none() && !self.pinned.has_versions(slot) {
             self.primary.remove_slot(self.compute_hash(&entry.key), slot);
+            self.sizes.remove_entry(entry);
             self.entries.release(slot);
         }
     }

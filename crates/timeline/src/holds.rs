@@ -14,6 +14,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, Timestamp};
 
+use crate::leases::lower_since;
+
 /// The standing hold trails the published timestamp by this much.
 const STANDING_HOLD_MS: u64 = 500;
 /// A report lists at most this many snapshots; older ones are revoked.
@@ -119,7 +121,7 @@ fn merge_ranges(
     added: impl Iterator<Item = (CollectionId, Timestamp)>,
 ) {
     for (collection, since) in added {
-        ranges.entry(collection).and_modify(|held| *held = since.min(*held)).or_insert(since);
+        lower_since(ranges, collection, since);
     }
 }
 

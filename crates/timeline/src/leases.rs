@@ -22,6 +22,10 @@ pub struct Compaction {
     pub default_since: Timestamp,
     /// The collections whose range holds reach below `default_since`.
     pub sinces: BTreeMap<CollectionId, Timestamp>,
+    /// A worker above its history budget may revoke holds below this time.
+    pub revocable_before: Timestamp,
+    /// The sinces that `RETAIN HISTORY` requires, of a collection or of its consumers. They are never revoked.
+    pub retained: BTreeMap<CollectionId, Timestamp>,
 }
 
 impl Compaction {
@@ -81,6 +85,8 @@ impl LeaseTable {
             snapshots: snapshots.into_iter().collect(),
             default_since: ranges.default_since,
             sinces: ranges.sinces,
+            revocable_before: ranges.revocable_before,
+            retained: ranges.retained,
         })
     }
 }
@@ -89,7 +95,9 @@ impl LeaseTable {
 #[derive(Debug)]
 pub struct RangeHolds {
     default_since: Timestamp,
+    revocable_before: Timestamp,
     sinces: BTreeMap<CollectionId, Timestamp>,
+    retained: BTreeMap<CollectionId, Timestamp>,
 }
 
 impl RangeHolds {
@@ -97,17 +105,22 @@ impl RangeHolds {
     /// since finds the input still readable when its stream opens.
     const INPUT_MARGIN_MS: u64 = 500;
 
-    /// Starts with the history that every collection keeps.
-    pub fn new(default_since: Timestamp) -> Self {
-        Self { default_since, sinces: BTreeMap::new() }
+    /// Starts with the history that every collection keeps. The part from `revocable_before` on is never revoked.
+    pub fn new(default_since: Timestamp, revocable_before: Timestamp) -> Self {
+        Self { default_since, revocable_before, sinces: BTreeMap::new(), retained: BTreeMap::new() }
     }
 
-    /// Keeps the changes of `collection` after `since`.
+    /// Keeps the changes of `collection` after `since`, unless a worker needs the memory.
     pub fn hold_range(&mut self, collection: CollectionId, since: Timestamp) {
         if since < self.default_since {
-            let held = self.sinces.entry(collection).or_insert(since);
-            *held = since.min(*held);
+            lower_since(&mut self.sinces, collection, since);
         }
+    }
+
+    /// Keeps the changes of `collection` after `since`, whatever that costs.
+    pub fn retain_range(&mut self, collection: CollectionId, since: Timestamp) {
+        self.hold_range(collection, since);
+        lower_since(&mut self.retained, collection, since);
     }
 
     /// Extends every hold to the transitive inputs. An input's id is below its consumer's.
@@ -115,14 +128,21 @@ impl RangeHolds {
         &mut self,
         get_inputs: impl Fn(CollectionId) -> Inputs,
     ) {
-        let mut next = self.sinces.last_key_value().map(|(id, since)| (*id, *since));
-        while let Some((collection, since)) = next {
-            for input in get_inputs(collection) {
-                self.hold_range(input, since.saturating_sub(Self::INPUT_MARGIN_MS));
+        for sinces in [&mut self.sinces, &mut self.retained] {
+            let mut next = sinces.last_key_value().map(|(id, since)| (*id, *since));
+            while let Some((collection, since)) = next {
+                for input in get_inputs(collection) {
+                    lower_since(sinces, input, since.saturating_sub(Self::INPUT_MARGIN_MS));
+                }
+                next = sinces.range(..collection).next_back().map(|(id, since)| (*id, *since));
             }
-            next = self.sinces.range(..collection).next_back().map(|(id, since)| (*id, *since));
         }
     }
+}
+
+/// Makes the entry of `collection` at most `since`.
+pub(crate) fn lower_since(sinces: &mut BTreeMap<CollectionId, Timestamp>, collection: CollectionId, since: Timestamp) {
+    sinces.entry(collection).and_modify(|held| *held = since.min(*held)).or_insert(since);
 }
 
 #[cfg(test)]
@@ -135,22 +155,23 @@ mod tests {
         let summary = HoldSummary { since: 900, snapshots: vec![40], ..HoldSummary::default() };
         table.renew_lease(NodeId(1), summary, 4_000);
         table.expire_leases(4_999);
-        assert_eq!(table.build_compaction(1_000, RangeHolds::new(0)), None);
+        assert_eq!(table.build_compaction(1_000, RangeHolds::new(0, 0)), None);
         table.expire_leases(5_000);
-        let compaction = table.build_compaction(1_000, RangeHolds::new(0)).unwrap();
+        let compaction = table.build_compaction(1_000, RangeHolds::new(0, 0)).unwrap();
         assert_eq!((compaction.index_since, compaction.snapshots), (900, vec![40]));
         table.expire_leases(9_000);
-        let compaction = table.build_compaction(1_000, RangeHolds::new(0)).unwrap();
+        let compaction = table.build_compaction(1_000, RangeHolds::new(0, 0)).unwrap();
         assert_eq!((compaction.index_since, compaction.snapshots), (1_000, vec![]));
     }
 
     #[test]
     fn a_range_hold_reaches_transitive_inputs_only() {
-        let mut ranges = RangeHolds::new(50_000);
+        let mut ranges = RangeHolds::new(50_000, 0);
         ranges.hold_range(CollectionId(5), 20_000);
-        ranges.hold_range(CollectionId(4), 60_000);
+        ranges.retain_range(CollectionId(2), 60_000);
         ranges.propagate_to_inputs(|id| id.0.checked_sub(2).map(CollectionId));
         let expected = [(1, 19_000), (3, 19_500), (5, 20_000)].map(|(id, t)| (CollectionId(id), t));
         assert_eq!(ranges.sinces, BTreeMap::from(expected));
+        assert_eq!(ranges.retained, BTreeMap::from([(CollectionId(0), 59_500), (CollectionId(2), 60_000)]));
     }
 }

@@ -10,6 +10,7 @@ mod leases;
 mod oracle;
 mod pacing;
 mod selection;
+mod staleness;
 mod worker_frontiers;
 
 pub use clock::{CutClock, CutTime, SkippedTime};
@@ -19,4 +20,5 @@ pub use leases::{Compaction, LeaseTable, RangeHolds};
 pub use oracle::{OracleValue, QuorumRound, QuorumStep, Register};
 pub use pacing::{CutSchedule, Pacer};
 pub use selection::{Bound, InputFrontier, Isolation, Selection, SelectionError, SelectionRequest, select_timestamp};
+pub use staleness::OracleSamples;
 pub use worker_frontiers::WorkerFrontiers;

@@ -17,7 +17,7 @@ pub enum Isolation {
     Serializable,
     /// As `Serializable`, but refused when that time is too old.
     BoundedStaleness {
-        /// The largest distance from the oracle's read timestamp.
+        /// The largest distance from the oracle's read timestamp, and the largest age of a write that is missed.
         max_staleness_ms: u64,
     },
 }
@@ -43,6 +43,8 @@ pub struct SelectionRequest<'a> {
     pub read_timestamp: Timestamp,
     /// The highest timestamp that the session has observed or written.
     pub session_floor: Timestamp,
+    /// For bounded staleness: a timestamp that reflects every write which is older than the bound.
+    pub staleness_floor: Timestamp,
     /// The statement's `AS OF` time.
     pub as_of: Option<Timestamp>,
     /// The collections that are known or predicted to be read.
@@ -116,6 +118,7 @@ pub enum SelectionError {
 ///     isolation: Isolation::StrictSerializable,
 ///     read_timestamp: 100,
 ///     session_floor: 0,
+///     staleness_floor: 0,
 ///     as_of: None,
 ///     inputs: &[lagging],
 /// };
@@ -148,7 +151,7 @@ fn select_within_bounds(request: &SelectionRequest) -> Result<Selection, Selecti
     if let Some(input) = slowest {
         let timestamp = input.upper.saturating_sub(1);
         if let Isolation::BoundedStaleness { max_staleness_ms } = request.isolation
-            && request.read_timestamp - timestamp > max_staleness_ms
+            && (request.read_timestamp - timestamp > max_staleness_ms || timestamp < request.staleness_floor)
         {
             return Err(SelectionError::TooStale(*input));
         }

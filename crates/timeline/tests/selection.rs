@@ -23,6 +23,7 @@ fn run_case(line: &str) -> String {
         isolation,
         read_timestamp: find_number("read").unwrap(),
         session_floor: find_number("floor").unwrap_or(0),
+        staleness_floor: find_number("staleness_floor").unwrap_or(0),
         as_of: find_number("as_of"),
         inputs: &inputs,
     };

@@ -135,9 +135,10 @@ impl Simulation {
 
     fn commit_cut(&mut self) -> Result<(), &'static str> {
         self.now_ms += self.random.random_range(0..15);
-        let time = self.leader.clock.choose_time(self.last_cut, self.now_ms + self.wall_clock_offset_ms, self.now_ms);
-        ensure(time.timestamp > self.last_cut + 1, "a cut reopened a closed time")?;
-        self.last_cut = time.timestamp;
+        let timestamp =
+            self.leader.clock.choose_timestamp(self.last_cut, self.now_ms + self.wall_clock_offset_ms, self.now_ms);
+        ensure(timestamp > self.last_cut + 1, "a cut reopened a closed time")?;
+        self.last_cut = timestamp;
         self.leader.pacer.record_cut(self.get_committed_value(), self.now_ms);
         if let Some(value) = self.leader.pacer.release_cuts(self.leader.merger.get_paced_upper(), self.now_ms) {
             self.clients[0].highest = self.clients[0].highest.max(value);
@@ -206,7 +207,7 @@ impl Simulation {
                 self.leader.leases.renew_lease(NodeId(client as u32), summary.clone(), self.now_ms);
                 self.leader.leases.expire_leases(self.now_ms);
                 let Some(compaction) =
-                    self.leader.leases.build_compaction(self.clients[0].published, RangeHolds::new(0))
+                    self.leader.leases.build_compaction(self.clients[0].published, RangeHolds::new(0, 0))
                 else {
                     return Ok(());
                 };

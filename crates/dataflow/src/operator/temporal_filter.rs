@@ -11,119 +11,19 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use smallvec::SmallVec;
-use tidemark_expr::{Comparison, ContextValue, Function, ScalarExpr};
-use tidemark_repr::{Arena, Datum, Diff, Row, RowRef, ScalarType, SqlError, SqlResult, Timestamp};
+use tidemark_expr::ScalarExpr;
+pub(crate) use tidemark_expr::clock::uses_mz_now;
+use tidemark_expr::clock::{ClockComparison, replace_mz_now};
+use tidemark_repr::{Datum, Diff, Row, RowRef, SqlError, SqlResult, Timestamp};
 
 use super::decoder::{DecodedRow, RowDecoder};
 use crate::graph::{Operator, Output};
 use crate::state::ELEMENT_OVERHEAD_BYTES;
 
-/// A timestamp that is never reached (the year 6429) and converts to every supported type.
-const END_OF_TIME: Timestamp = 1 << 47;
-
-fn is_mz_now(expression: &ScalarExpr) -> bool {
-    matches!(expression, ScalarExpr::Context(ContextValue::MzNow))
-}
-
-/// Returns whether `expression` depends on the timestamp.
-pub(crate) fn uses_mz_now(expression: &ScalarExpr) -> bool {
-    expression.contains(is_mz_now)
-}
-
 /// Creates the error for a use of `mz_now()` that is not a temporal filter.
 pub(crate) fn report_misplaced_mz_now() -> SqlError {
     SqlError::unsupported("this use of mz_now() in a materialized view or subscription")
         .with_hint("Compare mz_now() with an expression of the row, in a condition of WHERE or HAVING.")
-}
-
-/// Returns whether `expression` is a non-decreasing function of `mz_now()` alone.
-fn is_clock(expression: &ScalarExpr) -> bool {
-    let ScalarExpr::Call { function, arguments } = expression else {
-        return is_mz_now(expression);
-    };
-    // Months have no fixed length, and neither have days in a zone with daylight saving time.
-    let is_fixed_offset = |operand: &ScalarExpr| match operand.as_literal() {
-        Some(Datum::Interval(interval)) => interval.months == 0 && interval.days == 0,
-        literal => matches!(literal, Some(Datum::Int(_) | Datum::Numeric(_))),
-    };
-    match (function, &arguments[..]) {
-        (Function::Cast(cast), [operand]) => {
-            use ScalarType::{Float8, Numeric, TimestampTz};
-            is_mz_now(operand) && matches!(cast.to, Numeric(None) | Float8 | TimestampTz)
-        }
-        (Function::Builtin(builtin), [operand, offset]) => {
-            matches!(builtin.get_name(), "+" | "-") && is_fixed_offset(offset) && is_clock(operand)
-        }
-        _ => false,
-    }
-}
-
-/// Returns `expression` with the column `column` in place of `mz_now()`.
-fn replace_mz_now(expression: &ScalarExpr, column: usize) -> ScalarExpr {
-    let mut expression = expression.clone();
-    expression.visit_mut(&mut |node| {
-        if is_mz_now(node) {
-            *node = ScalarExpr::Column(column);
-        }
-    });
-    expression
-}
-
-/// The comparison `clock comparison bound`.
-struct Condition {
-    /// A non-decreasing function of column 0, which is the timestamp.
-    clock: ScalarExpr,
-    comparison: Comparison,
-    bound: ScalarExpr,
-}
-
-impl Condition {
-    /// Adds the conditions within `expression`. Returns `false` if it has another use of `mz_now()`.
-    fn collect_conditions(expression: &ScalarExpr, conditions: &mut Vec<Self>) -> bool {
-        if let Some((comparison, left, right)) = expression.as_comparison() {
-            for (comparison, clock, bound) in [(comparison, left, right), (comparison.commute(), right, left)] {
-                if is_clock(clock) && !uses_mz_now(bound) {
-                    conditions.push(Self { clock: replace_mz_now(clock, 0), comparison, bound: bound.clone() });
-                    return true;
-                }
-            }
-        }
-        let mut is_supported = !is_mz_now(expression);
-        expression.visit_children(|child| is_supported &= Self::collect_conditions(child, conditions));
-        is_supported
-    }
-
-    /// Returns the first timestamp at which the clock reaches `bound`, or exceeds it if `is_strict`.
-    fn find_crossing(&self, bound: Datum, is_strict: bool, arena: &Arena) -> Timestamp {
-        if let (ScalarExpr::Column(_), Datum::Int(bound)) = (&self.clock, bound) {
-            return bound.saturating_add(is_strict.into()).clamp(0, END_OF_TIME as i64) as Timestamp;
-        }
-        let (mut low, mut high) = (0, END_OF_TIME);
-        while low < high {
-            let middle = low.midpoint(high);
-            match self.clock.evaluate(&[Datum::Int(middle as i64)], arena) {
-                Ok(clock) if clock < bound || (clock == bound && is_strict) => low = middle + 1,
-                // A clock fails by overflow, which counts as exceeding the bound.
-                _ => high = middle,
-            }
-        }
-        low
-    }
-
-    /// Adds the timestamps at which the value of the comparison changes for `row`.
-    fn add_breakpoints<'a>(&'a self, row: &DecodedRow<'a>, breakpoints: &mut Breakpoints) {
-        // A bound that is NULL or fails gives the same result at every timestamp.
-        let Some(bound) = row.evaluate(&self.bound).ok().filter(|bound| !bound.is_null()) else {
-            return;
-        };
-        let strictness: &[bool] = match self.comparison {
-            Comparison::Lt | Comparison::GtEq => &[false],
-            Comparison::LtEq | Comparison::Gt => &[true],
-            Comparison::Eq | Comparison::NotEq => &[false, true],
-        };
-        let crossings = strictness.iter().map(|is_strict| self.find_crossing(bound, *is_strict, row.arena));
-        breakpoints.extend(crossings.filter(|crossing| *crossing < END_OF_TIME));
-    }
 }
 
 type Breakpoints = SmallVec<[Timestamp; 4]>;
@@ -188,7 +88,7 @@ pub(crate) struct TemporalFilter {
     temporal_predicates: Vec<ScalarExpr>,
     /// The predicates of the same filter that do not read the timestamp.
     row_predicates: Vec<ScalarExpr>,
-    conditions: Vec<Condition>,
+    conditions: Vec<ClockComparison>,
     decoder: RowDecoder,
     schedule: Schedule,
 }
@@ -197,7 +97,7 @@ impl TemporalFilter {
     pub fn new(temporal_predicates: &[ScalarExpr], row_predicates: Vec<ScalarExpr>) -> SqlResult<Self> {
         let mut conditions = Vec::new();
         let is_supported =
-            Condition::collect_conditions(&ScalarExpr::And(temporal_predicates.to_vec()), &mut conditions);
+            ClockComparison::collect_comparisons(&ScalarExpr::And(temporal_predicates.to_vec()), &mut conditions);
         if !is_supported {
             return Err(report_misplaced_mz_now());
         }
@@ -212,7 +112,11 @@ impl Operator for TemporalFilter {
     fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
         let mut decoded = self.decoder.decode_row(row);
         let mut breakpoints = Breakpoints::from_slice(&[0]);
-        self.conditions.iter().for_each(|condition| condition.add_breakpoints(&decoded, &mut breakpoints));
+        for condition in &self.conditions {
+            // A bound that fails gives the same result at every timestamp.
+            let bound = decoded.evaluate(&condition.bound).unwrap_or(Datum::Null);
+            breakpoints.extend(condition.list_breakpoints(bound, decoded.arena));
+        }
         breakpoints.sort_unstable();
         breakpoints.dedup();
         let current_index = breakpoints.partition_point(|start| *start <= output.get_timestamp()) - 1;

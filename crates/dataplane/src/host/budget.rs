@@ -10,8 +10,6 @@
 use tidemark_repr::Timestamp;
 use tidemark_store::Retention;
 
-/// History younger than this is never revoked, so that short transactions and healthy views work.
-const PROTECTED_HISTORY_MS: u64 = 2_000;
 /// Each step revokes this fraction of the revocable time span, and then memory is measured again.
 const STEP_DIVISOR: u64 = 16;
 const MIN_STEP_MS: u64 = 100;
@@ -80,11 +78,11 @@ impl HistoryBudget {
         retention.snapshots.retain(|snapshot| *snapshot >= self.floor);
     }
 
-    /// Revokes the holds at and shortly after `oldest_hold`. Returns the new floor, or `None` if only
-    /// protected history is left.
-    pub fn revoke_oldest(&mut self, oldest_hold: Timestamp, published: Timestamp) -> Option<Timestamp> {
+    /// Revokes the holds at and shortly after `oldest_hold`. Returns the new floor, or `None` if no
+    /// hold is below `revocable_before`.
+    pub fn revoke_oldest(&mut self, oldest_hold: Timestamp, revocable_before: Timestamp) -> Option<Timestamp> {
         let oldest_hold = oldest_hold.max(self.floor);
-        let span_ms = published.saturating_sub(PROTECTED_HISTORY_MS).checked_sub(oldest_hold)?;
+        let span_ms = revocable_before.checked_sub(oldest_hold)?;
         self.floor = oldest_hold + (span_ms / STEP_DIVISOR).max(MIN_STEP_MS).min(span_ms);
         (span_ms > 0).then_some(self.floor)
     }
@@ -129,7 +127,7 @@ mod tests {
     #[test]
     fn the_oldest_holds_are_revoked_first() {
         let mut budget = HistoryBudget::default();
-        assert_eq!(budget.revoke_oldest(10_000, 100_000), Some(15_500));
+        assert_eq!(budget.revoke_oldest(10_000, 98_000), Some(15_500));
         let mut retention = build_retention();
         budget.apply_revocations(&mut retention, Timestamp::MAX);
         assert_eq!(retention, Retention { since: 15_500, index_since: 99_000, snapshots: vec![90_000] });
@@ -138,7 +136,7 @@ mod tests {
     #[test]
     fn contracts_and_recent_history_survive() {
         let mut budget = HistoryBudget::default();
-        while budget.revoke_oldest(10_000, 100_000).is_some() {}
+        while budget.revoke_oldest(10_000, 98_000).is_some() {}
         for (contract_since, since) in [(40_000, 40_000), (Timestamp::MAX, 98_000)] {
             let mut retention = build_retention();
             budget.apply_revocations(&mut retention, contract_since);

@@ -4,8 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use hashbrown::HashMap;
-use tidemark_repr::{CollectionId, Timestamp};
+use tidemark_repr::Timestamp;
 use tidemark_rpc::ThreadPriority;
 use tidemark_sql::catalog::Catalog;
 use tidemark_store::Retention;
@@ -20,8 +19,6 @@ const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Slow transactions and checkpoints mostly end within this time, and then pin no version.
 const PIN_DELAY_MS: u64 = 5_000;
 const INDEX_BUILD_ENTRY_COUNT: usize = 4096;
-/// A contract also covers this much more history per level of views, as the coordinator's holds do.
-const CONTRACT_MARGIN_MS: u64 = 1_000;
 
 pub(super) fn start_thread(host: Weak<HostState>) -> std::io::Result<()> {
     let run_rounds = move || {
@@ -40,28 +37,10 @@ pub(super) fn start_thread(host: Weak<HostState>) -> std::io::Result<()> {
 #[derive(Default)]
 struct Maintenance {
     catalog: Arc<Catalog>,
-    /// The history that `RETAIN HISTORY` requires of each collection, for itself or its consumers.
-    contracts_ms: HashMap<CollectionId, u64>,
     indexes_checked_at: Option<Instant>,
     /// The result of the previous round.
     history_bytes: usize,
     budget: HistoryBudget,
-}
-
-fn compute_contracts_ms(catalog: &Catalog) -> HashMap<CollectionId, u64> {
-    let mut contracts_ms = HashMap::new();
-    // An input's id is below its consumer's, so every consumer is visited first.
-    for item in catalog.list_items().rev() {
-        let contract_ms = item.get_retain_history_ms().max(contracts_ms.get(&item.id).copied().unwrap_or(0));
-        if contract_ms > 0 {
-            let contract_ms = contract_ms.saturating_add(CONTRACT_MARGIN_MS);
-            for collection in item.dependencies.iter().chain([&item.id]) {
-                let required_ms = contracts_ms.entry(*collection).or_insert(0);
-                *required_ms = contract_ms.max(*required_ms);
-            }
-        }
-    }
-    contracts_ms
 }
 
 impl Maintenance {
@@ -81,7 +60,6 @@ impl Maintenance {
     fn update_indexes(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
         let catalog = host.cluster.get_metadata().catalog.clone();
         if !Arc::ptr_eq(&catalog, &self.catalog) {
-            self.contracts_ms = compute_contracts_ms(&catalog);
             self.catalog = catalog;
             self.indexes_checked_at = None;
         }
@@ -98,14 +76,13 @@ impl Maintenance {
 
     fn compact_replicas(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
         let compaction = host.cluster.compaction.borrow().clone();
-        let published = host.cluster.get_published_timestamp();
         let pin_delay_ms = if self.history_bytes < host.config.history_budget_bytes { PIN_DELAY_MS } else { 0 };
         let (mut live_bytes, mut history_bytes, mut oldest_hold) = (0, 0, Timestamp::MAX);
         let mut retained_bytes = Vec::with_capacity(replicas.len());
         for replica in replicas {
             replica.remove_cancelled_waiters();
-            let contract_ms = self.contracts_ms.get(&replica.id.collection);
-            let contract_since = contract_ms.map_or(Timestamp::MAX, |duration| published.saturating_sub(*duration));
+            let retained_since = compaction.retained.get(&replica.id.collection).copied();
+            let contract_since = retained_since.unwrap_or(Timestamp::MAX);
             let retention = self.build_retention(replica, &compaction, contract_since, replica.old_reads.end_round());
             replica.store.compact_with_pin_delay(&retention, pin_delay_ms);
             let stats = replica.store.get_stats();
@@ -113,7 +90,7 @@ impl Maintenance {
             history_bytes += stats.get_history_bytes();
             let oldest_version = retention.snapshots.first().copied().unwrap_or(retention.index_since);
             let oldest_change = Some(replica.store.get_since()).filter(|since| *since < contract_since);
-            let is_retained = contract_ms.is_some() && oldest_change.is_none();
+            let is_retained = retained_since.is_some() && oldest_change.is_none();
             retained_bytes.push(if is_retained { stats.get_history_bytes() } else { 0 });
             oldest_hold = oldest_hold
                 .min(oldest_version.max(replica.store.get_as_of()))
@@ -123,7 +100,7 @@ impl Maintenance {
         metrics::gauge!("tidemark_history_budget_bytes").set(host.config.history_budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set(history_bytes as f64);
         self.history_bytes = history_bytes;
-        self.revoke_holds(host, history_bytes, oldest_hold, published);
+        self.revoke_holds(host, history_bytes, oldest_hold, compaction.revocable_before);
         self.restrict_replicas(host, replicas, &retained_bytes);
     }
 
@@ -145,10 +122,10 @@ impl Maintenance {
         retention
     }
 
-    fn revoke_holds(&mut self, host: &HostState, history_bytes: usize, oldest_hold: Timestamp, published: Timestamp) {
+    fn revoke_holds(&mut self, host: &HostState, history_bytes: usize, oldest_hold: Timestamp, limit: Timestamp) {
         let budget_bytes = host.config.history_budget_bytes;
         if history_bytes > budget_bytes
-            && let Some(floor) = self.budget.revoke_oldest(oldest_hold, published)
+            && let Some(floor) = self.budget.revoke_oldest(oldest_hold, limit)
         {
             metrics::counter!("tidemark_hold_revocations_total").increment(1);
             tracing::debug!(history_bytes, budget_bytes, floor, "revoked the holds below the floor");

@@ -4,7 +4,7 @@ use tidemark_dataplane::{
     HostConfig, IntrospectionClient, PeekClient, StreamClient, StreamError, StreamSource, StreamStart,
 };
 use tidemark_repr::SqlState;
-use tidemark_sql::catalog::CatalogOp;
+use tidemark_timeline::Compaction;
 
 use crate::fixture::*;
 use crate::peeks::read_rows;
@@ -74,17 +74,25 @@ async fn requests_wait_for_history_that_is_being_restored() {
 async fn the_budget_revokes_the_oldest_holds_but_not_retained_history() {
     const BUDGET_BYTES: usize = 400_000;
     const END: u64 = 100_000;
-    let deployment = Deployment::start().await;
+    let mut deployment = Deployment::start().await;
+    let compaction = tokio::sync::watch::Sender::default();
+    deployment.client_view.compaction = compaction.subscribe();
     let config = HostConfig { history_budget_bytes: BUDGET_BYTES, ..HostConfig::default() };
     let worker = deployment.start_worker_with_config(1, config).await;
     let (held, retained) = (deployment.create_view("held", &[1]), deployment.create_view("retained", &[1]));
-    deployment.apply_operation(CatalogOp::SetRetainHistory { id: retained.collection, retain_history_ms: END });
     let hosted = [load_partition(&worker, held, 400), load_partition(&worker, retained, 10)];
     for timestamp in (1000..=END).step_by(1000) {
         rewrite_rows(&hosted[0], timestamp, 400);
         rewrite_rows(&hosted[1], timestamp, 10);
     }
-    deployment.allow_compaction(AS_OF, END, vec![2000, END - 5000]);
+    compaction.send_replace(std::sync::Arc::new(Compaction {
+        index_since: END,
+        snapshots: vec![2000, END - 5000],
+        default_since: AS_OF,
+        revocable_before: END - 2000,
+        retained: [(retained.collection, 0)].into(),
+        ..Compaction::default()
+    }));
     deployment.publish_timestamp(END);
     wait_until(|| worker.host.list_statuses().iter().map(|status| status.history_bytes).sum::<usize>() <= BUDGET_BYTES)
         .await;

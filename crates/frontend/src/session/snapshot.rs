@@ -268,10 +268,17 @@ impl Session {
             inputs.iter_mut().for_each(|input| self.apply_cached_uppers(input, &oracle_answer));
         }
         let TimestampRequest { isolation, as_of, .. } = *request;
+        let staleness_floor = match isolation {
+            Isolation::BoundedStaleness { max_staleness_ms } => {
+                self.frontend.reads.find_timestamp_of_age(max_staleness_ms).unwrap_or(read_timestamp)
+            }
+            _ => 0,
+        };
         let mut result = select_timestamp(&SelectionRequest {
             isolation,
             read_timestamp,
             session_floor: floor,
+            staleness_floor,
             as_of,
             inputs: &inputs,
         });
@@ -359,7 +366,8 @@ fn convert_selection_error(
         SelectionError::TooStale(input) => {
             let (name, mode) = (format_name(input), format_isolation(request.isolation));
             let lag_ms = (oracle_answer.timestamp + 1).saturating_sub(input.upper);
-            SqlError::new(SqlState::SERIALIZATION_FAILURE, format!("{name} lags by {lag_ms} ms, which exceeds {mode}"))
+            let message = format!("{name} lags by at least {lag_ms} ms, and may miss writes that exceed {mode}");
+            SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
         }
         SelectionError::AheadOfOracle(selection) => {
             SqlError::internal(format!("timestamp {} is not published", selection.timestamp))

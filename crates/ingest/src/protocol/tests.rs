@@ -43,7 +43,12 @@ impl Leader {
             |key| PartitionReads { keys: vec![Key::pack([Datum::Int(key)])], ..PartitionReads::new(PARTITION) };
         let changes = [(Row::pack([Datum::Int(written_key)]), UPSERT)].into_iter().collect();
         let writes = vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes }];
-        let request = CommitRequest { read_timestamp: 11, reads: read_key.map(read_set).into_iter().collect(), writes };
+        let request = CommitRequest {
+            read_timestamp: 11,
+            deadline: None,
+            reads: read_key.map(read_set).into_iter().collect(),
+            writes,
+        };
         self.sequencer.submit(
             Submission { id: build_id(number), kind, request: Arc::new(request) },
             number,

@@ -27,6 +27,7 @@ impl Transaction {
         source: &impl ReadSource,
     ) -> SqlResult<u64> {
         self.check_writable("COPY FROM")?;
+        self.resolve_clock_reads(context, source).await?;
         let mut completer = RowCompleter::new(get_table(&plan.table)?, &plan.columns, context);
         if !plan.is_changes {
             let completed = completer.complete_rows(rows).await?;

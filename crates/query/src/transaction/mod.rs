@@ -6,6 +6,7 @@
 //! only if the whole statement succeeds.
 
 mod buffer;
+mod clock_reads;
 mod copy;
 mod mutation;
 mod read_set;
@@ -22,6 +23,7 @@ use tidemark_sql::Catalog;
 
 pub use self::buffer::MAX_TRANSACTION_BYTES;
 use self::buffer::WriteBuffer;
+use self::clock_reads::ClockReads;
 pub use self::mutation::{MutationResult, PreparedMutation};
 use self::read_set::ReadSet;
 use crate::executor::{Batch, Fetch, Program, execute_program};
@@ -37,6 +39,7 @@ pub struct Transaction {
     writes: WriteBuffer,
     /// A rollback to a savepoint keeps the reads, because the client has seen their results.
     reads: Mutex<ReadSet>,
+    clock_reads: ClockReads,
     has_unrecorded_reads: AtomicBool,
     /// The savepoints, oldest first, each with the length of `writes` at its creation.
     savepoints: Vec<(String, usize)>,
@@ -77,6 +80,20 @@ impl Transaction {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
+        let rows = self.run_query(query, context, source).await?;
+        if let Some(plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) {
+            let parameters = context.parameters.iter().copied().collect();
+            Box::pin(self.record_clock_read(plan, parameters, context, source)).await?;
+        }
+        Ok(rows)
+    }
+
+    async fn run_query(
+        &self,
+        query: &PreparedQuery,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<Vec<Row>> {
         let source = &WrittenViewSource::new(source, self);
         execute_program(self.select_program(query, context.catalog)?, self, context, source).await
     }
@@ -99,7 +116,16 @@ impl Transaction {
             }
         }
         batch.run_rounds(&WrittenViewSource::new(source, self)).await;
-        batch.take_results().collect()
+        let mut results: Vec<_> = batch.take_results().collect();
+        let success_count = results.iter().flatten().count();
+        for (index, (query, parameters)) in queries.iter().flatten().take(success_count).enumerate() {
+            let Some(plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) else { continue };
+            if let Err(error) = Box::pin(self.record_clock_read(plan, parameters.to_row(), context, source)).await {
+                results.splice(index.., [Err(error)]);
+                break;
+            }
+        }
+        results
     }
 
     fn select_program<'a>(&self, query: &'a PreparedQuery, catalog: &Catalog) -> SqlResult<&'a Arc<Program>> {
@@ -142,7 +168,8 @@ impl Transaction {
     pub fn into_commit_request(self, catalog: &Catalog) -> Option<CommitRequest> {
         self.has_writes().then(|| {
             let (read_timestamp, reads) = self.reads.into_inner().into_partition_reads(catalog);
-            CommitRequest { read_timestamp, reads, writes: self.writes.into_partition_writes() }
+            let deadline = self.clock_reads.get_deadline();
+            CommitRequest { read_timestamp, deadline, reads, writes: self.writes.into_partition_writes() }
         })
     }
 
@@ -153,11 +180,15 @@ impl Transaction {
 
     /// Returns whether the reads that follow must be recorded and merged with own writes.
     pub(crate) fn begin_reads(&self) -> bool {
-        let is_recording = !self.is_read_only || self.has_writes();
+        let is_recording = self.is_recording();
         if !is_recording {
             self.has_unrecorded_reads.store(true, Ordering::Relaxed);
         }
         is_recording
+    }
+
+    fn is_recording(&self) -> bool {
+        !self.is_read_only || self.has_writes()
     }
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {

@@ -20,6 +20,7 @@ use tidemark_store::Selection;
 
 use super::Transaction;
 use super::table_writer::{TableWriter, generate_hidden_key, get_table};
+use crate::clock_plan::list_clock_comparisons;
 use crate::executor::{MAX_KEYS_PER_PEEK, concatenate_batches};
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
@@ -128,6 +129,7 @@ impl Transaction {
     ) -> SqlResult<MutationResult> {
         self.check_writable(mutation.get_command())?;
         let rows = self.execute_query(&mutation.query, context, source).await?;
+        self.resolve_clock_reads(context, source).await?;
         let item = &*mutation.table;
         match &mutation.kind {
             MutationKind::Insert(on_conflict) => {
@@ -160,7 +162,9 @@ impl Transaction {
     ) -> SqlResult<MutationResult> {
         let mut writer = MutationWriter::new(item, returning, context)?;
         let mut on_conflict = on_conflict.clone();
+        let mut comparisons = Vec::new();
         if let OnConflict::DoUpdate { new_row, filter } = &mut on_conflict {
+            comparisons = list_clock_comparisons(new_row.iter().chain(&*filter))?;
             new_row.iter_mut().chain(filter).for_each(|expression| expression.bind(context.parameters, context.values));
         }
         let has_conflict = match on_conflict {
@@ -184,6 +188,14 @@ impl Transaction {
             return self.finish_statement(writer);
         }
         if let OnConflict::DoUpdate { new_row, filter } = &on_conflict {
+            for comparison in &comparisons {
+                for datums in rows.iter().filter_map(|row| writer.find_conflict_datums(row)) {
+                    let arena = Arena::new();
+                    // A bound that fails gives the same result at every timestamp.
+                    let bound = comparison.bound.evaluate(&datums, &arena).unwrap_or(Datum::Null);
+                    self.clock_reads.record_bound(comparison, bound, context.timestamp);
+                }
+            }
             let moved_rows = writer.list_moved_rows(rows, new_row, filter.as_ref())?;
             writer.keys.rows.extend(self.look_up_keys(item, &moved_rows, context, source).await?.rows);
         }
@@ -355,6 +367,18 @@ impl<'a> MutationWriter<'a> {
         }
     }
 
+    /// Returns the row that conflicts with `excluded`, followed by `excluded`, if there is one.
+    fn find_conflict_datums<'r>(&'r self, excluded: &'r RowRef) -> Option<Vec<Datum<'r>>> {
+        let existing = self.keys.rows.get(&self.extract_key(excluded))?;
+        let table = self.writer.table;
+        let mut datums = Vec::from_iter(existing.iter());
+        let missing_count = table.columns.len().saturating_sub(datums.len());
+        datums.extend(table.padding.iter().skip(table.padding.count_columns().saturating_sub(missing_count)));
+        datums.resize(table.columns.len(), Datum::Null);
+        datums.extend(excluded);
+        Some(datums)
+    }
+
     /// Returns what `DO UPDATE` makes of the row that conflicts with `excluded`, if there is one and it
     /// passes `filter`.
     fn evaluate_update(
@@ -363,13 +387,7 @@ impl<'a> MutationWriter<'a> {
         new_row: &[ScalarExpr],
         filter: Option<&ScalarExpr>,
     ) -> SqlResult<Option<Row>> {
-        let Some(existing) = self.keys.rows.get(&self.extract_key(excluded)) else { return Ok(None) };
-        let table = self.writer.table;
-        let mut datums = existing.unpack();
-        let missing_count = table.columns.len().saturating_sub(datums.len());
-        datums.extend(table.padding.iter().skip(table.padding.count_columns().saturating_sub(missing_count)));
-        datums.resize(table.columns.len(), Datum::Null);
-        datums.extend(excluded);
+        let Some(datums) = self.find_conflict_datums(excluded) else { return Ok(None) };
         let arena = Arena::new();
         if let Some(filter) = filter
             && !filter.evaluate(&datums, &arena)?.is_true()

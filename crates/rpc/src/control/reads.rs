@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidemark_repr::{CollectionId, Timestamp, planted};
 use tidemark_sql::catalog::Catalog;
-use tidemark_timeline::{LocalHolds, OracleValue, SnapshotHold, SubscriptionHold};
+use tidemark_timeline::{LocalHolds, OracleSamples, OracleValue, SnapshotHold, SubscriptionHold};
 
 use super::{ControlClient, Metadata, OracleClient, Report};
 use crate::Network;
@@ -30,6 +30,7 @@ pub struct ReadSnapshot {
 #[derive(Default)]
 struct ReadState {
     holds: LocalHolds,
+    samples: OracleSamples,
     /// Recent metadata, ascending. Versions may be missing.
     versions: VecDeque<Arc<Metadata>>,
 }
@@ -57,13 +58,15 @@ pub struct ReadCoordinator {
     control: ControlClient,
     oracle: OracleClient,
     state: Arc<Mutex<ReadState>>,
+    started_at: Instant,
 }
 
 impl ReadCoordinator {
     /// Starts the background tasks on the current runtime. A frontend calls it once.
     pub fn start(network: &Network, control: &ControlClient) -> Self {
         let oracle = OracleClient::start(network, control.get_coordinator_addresses());
-        let coordinator = Self { control: control.clone(), oracle, state: Arc::default() };
+        let coordinator = Self { control: control.clone(), oracle, state: Arc::default(), started_at: Instant::now() };
+        tokio::spawn(coordinator.clone().sample_oracle());
         tokio::spawn(coordinator.clone().report_holds());
         tokio::spawn(coordinator.clone().record_metadata_versions());
         coordinator
@@ -88,10 +91,13 @@ impl ReadCoordinator {
         self.resolve_catalog(value).await
     }
 
-    /// Returns the latest published time that this node knows and that is at least `floor`, without a
-    /// round trip. It can miss other sessions' acknowledged writes, so it serves stale modes only.
-    pub async fn acquire_stale_snapshot(&self, floor: Timestamp) -> ReadSnapshot {
-        self.resolve_catalog(self.control.wait_until_published(floor).await).await
+    /// Returns a timestamp that reflects every write which was acknowledged more than `age_ms` ago, if one is known.
+    pub fn find_timestamp_of_age(&self, age_ms: u64) -> Option<Timestamp> {
+        self.state.lock().samples.find_timestamp(age_ms, self.get_now_ms())
+    }
+
+    fn get_now_ms(&self) -> u64 {
+        self.started_at.elapsed().as_millis() as u64
     }
 
     /// Holds a time other than a snapshot's own, such as that of `AS OF`.
@@ -132,6 +138,15 @@ impl ReadCoordinator {
             if metadata.changed().await.is_err() {
                 return;
             }
+        }
+    }
+
+    async fn sample_oracle(self) {
+        loop {
+            let started_ms = self.get_now_ms();
+            let value = self.oracle.advance(self.control.get_published()).await;
+            self.state.lock().samples.record_round(started_ms, value.timestamp);
+            tokio::time::sleep(HOLD_REPORT_INTERVAL).await;
         }
     }
 

@@ -74,17 +74,17 @@ impl WriteClient {
         }
         let memory = MemoryReservation::reserve_bytes(request.get_byte_size()).map_err(CommitError::Refused)?;
         wait_until_admitted(&self.workers.control, &request).await.map_err(CommitError::Refused)?;
-        let is_blind = request.reads.is_empty();
+        let (is_blind, deadline) = (request.reads.is_empty(), request.deadline.unwrap_or(Timestamp::MAX));
         let parts = split_request(request, &self.workers.control.get_metadata()).map_err(CommitError::Refused)?;
         let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();
         if parts.len() == 1 {
-            return self.commit_parts(&parts, is_blind).await;
+            return self.commit_parts(&parts, is_blind, deadline).await;
         }
         // A task of its own finishes or aborts the prepares even if the caller is cancelled.
         let client = self.clone();
         let task = tokio::spawn(async move {
             let _memory = memory;
-            client.commit_parts(&parts, is_blind).await
+            client.commit_parts(&parts, is_blind, deadline).await
         });
         task.await.unwrap_or_else(|error| Err(CommitError::Unknown(error.to_string())))
     }
@@ -95,7 +95,12 @@ impl WriteClient {
         Part { log, route: route.clone(), request: Arc::new(request) }
     }
 
-    async fn commit_parts(&self, parts: &[Part], is_blind: bool) -> Result<Timestamp, CommitError> {
+    async fn commit_parts(
+        &self,
+        parts: &[Part],
+        is_blind: bool,
+        deadline: Timestamp,
+    ) -> Result<Timestamp, CommitError> {
         let control = &self.workers.control;
         let byte_size: usize = parts.iter().map(|part| part.request.get_byte_size()).sum();
         let allowance_ms = (byte_size / BYTES_PER_MS) as u64;
@@ -103,7 +108,8 @@ impl WriteClient {
         let mut lifetime_ms = if parts.len() == 1 { SINGLE_LOG_LIFETIME_MS } else { CROSS_LOG_LIFETIME_MS };
         while Instant::now() < expiry {
             let published = control.get_published().timestamp;
-            let id = TransactionId { deadline: published + lifetime_ms + allowance_ms, nonce: rand::random() };
+            let id =
+                TransactionId { deadline: deadline.min(published + lifetime_ms + allowance_ms), nonce: rand::random() };
             let result = match parts {
                 [part] => commit_in_one_log(part, id, expiry).await,
                 _ => self.commit_across_logs(parts, id, is_blind, expiry).await,
@@ -111,6 +117,9 @@ impl WriteClient {
             match result {
                 Ok(timestamp) => return Ok(timestamp),
                 Err(AttemptError::Failed(error)) => return Err(error),
+                Err(AttemptError::Expired) if id.deadline == deadline => {
+                    return Err(CommitError::DeadlinePassed(deadline));
+                }
                 Err(AttemptError::Expired) => lifetime_ms = SINGLE_LOG_LIFETIME_MS.min(2 * lifetime_ms),
             }
             timeout(EXPIRY_BACKOFF, control.wait_until_published(id.deadline)).await.ok();

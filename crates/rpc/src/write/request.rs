@@ -16,6 +16,10 @@ pub const DELETE: Diff = -1;
 pub struct CommitRequest {
     /// The published timestamp of every read. Unused when `reads` is empty.
     pub read_timestamp: Timestamp,
+    /// The last timestamp at which the transaction's comparisons with `mz_now()` keep their results. It reaches
+    /// the logs as part of the transaction's identifier.
+    #[serde(skip)]
+    pub deadline: Option<Timestamp>,
     /// What must be unchanged since `read_timestamp`. Empty for a blind write, which never
     /// conflicts.
     pub reads: Vec<PartitionReads>,
@@ -70,6 +74,9 @@ pub enum CommitError {
     /// The read set changed after the read timestamp. Nothing was written.
     #[error("could not serialize access due to a concurrent write")]
     Conflict,
+    /// The request's deadline passed before a cut committed it. Nothing was written.
+    #[error("could not serialize access because a comparison with mz_now() changed its result after timestamp {0}")]
+    DeadlinePassed(Timestamp),
     /// The transaction was applied once or not at all.
     #[error("the outcome of the commit is unknown: {0}")]
     Unknown(String),
@@ -85,6 +92,8 @@ impl From<CommitError> for SqlError {
             CommitError::Conflict => {
                 SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction.")
             }
+            CommitError::DeadlinePassed(_) => SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Retry the transaction, or compare with now() if the result need not hold at the commit."),
             CommitError::Unknown(_) => SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message),
             CommitError::Refused(error) => error,
         }

@@ -40,6 +40,10 @@ impl Binder<'_> {
             && let Some(existing) = self.find_typed_item(&qualified_name, kind.get_type())?
         {
             self.check_item_ownership(existing)?;
+            if existing.kind == kind {
+                // An unchanged view keeps its history, its subscribers and its dependents.
+                return Ok(changes);
+            }
             changes.operations.push(CatalogOp::DropItems { ids: vec![existing.id], if_exists: true, cascade: false });
         }
         changes.append(self.build_create_item(name, kind, definition.if_not_exists && !definition.or_replace));

@@ -100,11 +100,16 @@ impl Parser<'_> {
         Ok(scalar_type)
     }
 
-    /// Parses a quoted duration such as `'1s'` and returns it in milliseconds.
+    /// Parses a quoted duration such as `'1s'` and returns it in milliseconds. Years and months get their
+    /// longest length in the calendar, so that a retention is never shorter than stated.
     pub(super) fn parse_duration_ms(&mut self) -> SqlResult<u64> {
         self.accept("interval");
         let text = self.parse_string()?;
-        u64::try_from(Interval::parse(&text)?.to_total_microseconds().div_euclid(1000))
+        let interval = Interval::parse(&text)?;
+        let (years, months) = (interval.months / 12, interval.months % 12);
+        let calendar_days = years.saturating_mul(365).saturating_add((years + 3) / 4 + months * 31);
+        let interval = Interval { months: 0, days: interval.days.saturating_add(calendar_days), ..interval };
+        u64::try_from(interval.to_total_microseconds().div_euclid(1000))
             .map_err(|_| build_modifier_error(format!("duration \"{text}\" must not be negative")))
     }
 }

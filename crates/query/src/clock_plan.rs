@@ -1,0 +1,249 @@
+//! The queries that tell when the result of a query can change through the passing of time alone.
+//!
+//! With the stored rows fixed, a result changes only at a breakpoint of one of its comparisons with `mz_now()`, in
+//! the query or in a view below it. Up to the first such breakpoint the input of every comparison is constant, so it
+//! suffices to find the least bound ahead of the clock among each comparison's present input rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+
+use tidemark_expr::clock::{ClockComparison, uses_mz_now};
+use tidemark_expr::{ColumnOrder, ContextValue, Finishing, Function, JoinKind, LocalId, RelationExpr, ScalarExpr};
+use tidemark_repr::{CollectionId, Datum, SqlError, SqlResult};
+use tidemark_sql::Catalog;
+
+use crate::view_definition::find_definition;
+use crate::{PreparedQuery, optimize};
+
+/// A query that depends on `mz_now()`.
+#[derive(Debug)]
+pub(crate) struct ClockPlan {
+    relation: RelationExpr,
+    /// The values of the session that the query reads.
+    pub context_values: Vec<ContextValue>,
+    /// Planned on first use, because only transactions that write need them.
+    bound_queries: OnceLock<SqlResult<Vec<BoundQuery>>>,
+}
+
+/// A comparison, and the query for its least bound that has a breakpoint in the future.
+#[derive(Debug)]
+pub(crate) struct BoundQuery {
+    pub comparison: ClockComparison,
+    pub query: PreparedQuery,
+}
+
+impl ClockPlan {
+    /// Returns `None` if the unoptimized `relation` at most passes the value of `mz_now()` on.
+    pub fn new(relation: &RelationExpr, catalog: &Catalog) -> Option<Arc<Self>> {
+        let mut analysis = Analysis::default();
+        analysis.find_clock_columns(relation);
+        let reads_temporal_view = relation.list_collections().into_iter().any(|id| catalog.is_temporal(id));
+        if !reads_temporal_view && analysis.inputs.is_empty() && !analysis.has_opaque_use {
+            return None;
+        }
+        let mut context_values = vec![ContextValue::MzNow];
+        relation.visit(&mut |operator| {
+            for scalar in operator.list_scalars() {
+                scalar.visit(&mut |node| match node {
+                    ScalarExpr::Context(value) if !context_values.contains(value) => context_values.push(value.clone()),
+                    _ => {}
+                });
+            }
+        });
+        Some(Arc::new(Self { relation: relation.clone(), context_values, bound_queries: OnceLock::new() }))
+    }
+
+    /// Returns one query for each comparison.
+    pub fn get_bound_queries(&self, catalog: &Catalog) -> SqlResult<&[BoundQuery]> {
+        self.bound_queries.get_or_init(|| self.plan_bound_queries(catalog)).as_deref().map_err(Clone::clone)
+    }
+
+    fn plan_bound_queries(&self, catalog: &Catalog) -> SqlResult<Vec<BoundQuery>> {
+        let plan = optimize(expand_temporal_views(self.relation.clone(), catalog), catalog);
+        let mut analysis = Analysis::default();
+        analysis.find_clock_columns(&plan);
+        analysis.check_uses()?;
+        let plan_query = |(comparison, plan)| {
+            let finishing = Finishing {
+                order: vec![ColumnOrder { column: 0, descending: false, nulls_first: false }],
+                limit: Some(ScalarExpr::new_literal(Datum::Int(1))),
+                ..Finishing::new_identity(1)
+            };
+            Ok(BoundQuery { comparison, query: PreparedQuery::from_optimized(plan, finishing, catalog)? })
+        };
+        analysis.inputs.into_iter().map(plan_query).collect()
+    }
+}
+
+/// Returns the comparisons with `mz_now()` in `scalars`. It fails for a condition whose breakpoints are unknown.
+pub(crate) fn list_clock_comparisons<'a>(
+    scalars: impl Iterator<Item = &'a ScalarExpr>,
+) -> SqlResult<Vec<ClockComparison>> {
+    let (mut analysis, mut comparisons) = (Analysis::default(), Vec::new());
+    for scalar in scalars {
+        analysis.inspect_scalar(scalar, &ClockColumns::new(), &mut comparisons);
+    }
+    analysis.check_uses().map(|()| comparisons)
+}
+
+/// Replaces each view that a temporal filter feeds with a binding of its definition.
+fn expand_temporal_views(mut plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    let find_view = |plan: &RelationExpr| -> Option<(CollectionId, &RelationExpr)> {
+        // A view's inputs have lower identifiers, so each is bound once, outside all its readers.
+        let view = plan.list_collections().into_iter().rfind(|id| catalog.is_temporal(*id))?;
+        Some((view, find_definition(catalog, view)?))
+    };
+    while let Some((view, definition)) = find_view(&plan) {
+        // The binder counts up from zero.
+        let id = LocalId(u32::MAX - view.0);
+        plan.visit_mut(&mut |operator| match *operator {
+            RelationExpr::Get { collection, arity, .. } if collection == view => {
+                *operator = RelationExpr::LocalGet { id, arity }
+            }
+            _ => {}
+        });
+        plan = RelationExpr::Let { id, value: Box::new(definition.clone()), body: Box::new(plan) };
+    }
+    plan
+}
+
+/// The columns whose values derive from `mz_now()` other than through a [`ClockComparison`].
+type ClockColumns = BTreeSet<usize>;
+
+#[derive(Default)]
+struct Analysis<'a> {
+    /// The bindings in scope, outermost first.
+    bindings: Vec<(LocalId, &'a RelationExpr)>,
+    binding_columns: BTreeMap<LocalId, ClockColumns>,
+    /// Each comparison with a plan for its bounds that have a breakpoint in the future.
+    inputs: Vec<(ClockComparison, RelationExpr)>,
+    /// Whether `mz_now()` decides something at breakpoints that are unknown.
+    has_opaque_use: bool,
+}
+
+impl<'a> Analysis<'a> {
+    fn check_uses(&self) -> SqlResult<()> {
+        if self.has_opaque_use {
+            return Err(SqlError::unsupported("this condition on mz_now() in a transaction that writes")
+                .with_detail("The commit cannot check that the condition still has the same result.")
+                .with_hint("Compare mz_now() itself with an expression of the row, or use now()."));
+        }
+        Ok(())
+    }
+
+    fn find_clock_columns(&mut self, plan: &'a RelationExpr) -> ClockColumns {
+        if let RelationExpr::Let { id, value, body } = plan {
+            let columns = self.find_clock_columns(value);
+            self.binding_columns.insert(*id, columns);
+            self.bindings.push((*id, value));
+            let columns = self.find_clock_columns(body);
+            self.bindings.pop();
+            return columns;
+        }
+        let comparison_count = self.inputs.len();
+        let mut columns = self.find_input_columns(plan);
+        for (index, scalar) in plan.list_scalars().into_iter().enumerate() {
+            let mut comparisons = Vec::new();
+            if self.inspect_scalar(scalar, &columns, &mut comparisons) {
+                match plan {
+                    RelationExpr::Map { input, .. } => columns.extend([input.get_arity() + index]),
+                    RelationExpr::Values { arity, .. } => columns.extend([index % arity]),
+                    _ => self.has_opaque_use = true,
+                }
+            }
+            comparisons.into_iter().for_each(|comparison| self.add_comparison(comparison, plan, index));
+        }
+        match plan {
+            RelationExpr::LocalGet { id, .. } => self.binding_columns.get(id).cloned().unwrap_or_default(),
+            RelationExpr::Project { columns: selected, .. } => {
+                (0..selected.len()).filter(|index| columns.contains(&selected[*index])).collect()
+            }
+            RelationExpr::Reduce { .. } => ClockColumns::new(),
+            RelationExpr::Recursive { .. } => {
+                self.has_opaque_use |= self.inputs.len() > comparison_count || !columns.is_empty();
+                columns
+            }
+            _ => columns,
+        }
+    }
+
+    /// Returns the clock columns of the row that the scalars of `plan` read.
+    fn find_input_columns(&mut self, plan: &'a RelationExpr) -> ClockColumns {
+        let inputs = plan.list_inputs();
+        let is_join = matches!(plan, RelationExpr::Join { .. } | RelationExpr::BinaryJoin { .. });
+        let mut columns = ClockColumns::new();
+        for (index, input) in inputs.iter().enumerate() {
+            let input_columns = self.find_clock_columns(input);
+            if input_columns.is_empty() {
+                continue;
+            }
+            if let (RelationExpr::BinaryJoin { keys, .. }, 1) = (plan, index) {
+                self.has_opaque_use |= keys.iter().any(|key| !key.right.list_columns().is_disjoint(&input_columns));
+            }
+            let offset = if is_join { inputs[..index].iter().map(|input| input.get_arity()).sum() } else { 0 };
+            columns.extend(input_columns.into_iter().map(|column| offset + column));
+        }
+        columns
+    }
+
+    /// Adds the clock comparisons of `scalar`, and returns whether its value derives from `mz_now()` otherwise.
+    fn inspect_scalar(
+        &mut self,
+        scalar: &ScalarExpr,
+        columns: &ClockColumns,
+        found: &mut Vec<ClockComparison>,
+    ) -> bool {
+        if let Some(comparison) = ClockComparison::from_expression(scalar) {
+            self.has_opaque_use |= !comparison.bound.list_columns().is_disjoint(columns);
+            found.push(comparison);
+            return false;
+        }
+        let mut is_derived = match scalar {
+            ScalarExpr::Column(column) => columns.contains(column),
+            _ => *scalar == ScalarExpr::Context(ContextValue::MzNow),
+        };
+        scalar.visit_children(|child| is_derived |= self.inspect_scalar(child, columns, found));
+        if let ScalarExpr::Call { function, .. } = scalar {
+            use Function::{All, Any, Compare, IsNotDistinct};
+            self.has_opaque_use |= is_derived && matches!(function, Compare(_) | IsNotDistinct | Any(_) | All(_));
+        }
+        is_derived
+    }
+
+    /// Records `comparison`, which is in the scalar at `index` of `operator`.
+    fn add_comparison(&mut self, comparison: ClockComparison, operator: &RelationExpr, index: usize) {
+        let Some(rows) = build_scalar_input(operator, index) else {
+            self.has_opaque_use = true;
+            return;
+        };
+        let arity = rows.get_arity();
+        let rows = rows.filter(vec![comparison.build_future_predicate()]);
+        let mut plan = rows.map(vec![comparison.bound.clone()]).project(vec![arity]);
+        for &(id, value) in self.bindings.iter().rev() {
+            let mut is_read = false;
+            plan.visit(&mut |node| is_read |= matches!(node, RelationExpr::LocalGet { id: read, .. } if *read == id));
+            if is_read {
+                plan = RelationExpr::Let { id, value: Box::new(value.clone()), body: Box::new(plan) };
+            }
+        }
+        self.inputs.push((comparison, plan));
+    }
+}
+
+/// Returns a superset of the rows for which the scalar at `index` of `operator` affects the result.
+fn build_scalar_input(operator: &RelationExpr, index: usize) -> Option<RelationExpr> {
+    let list_stable = |predicates: &[ScalarExpr]| -> Vec<ScalarExpr> {
+        predicates.iter().filter(|predicate| !uses_mz_now(predicate) && !predicate.is_volatile()).cloned().collect()
+    };
+    Some(match (operator, operator.list_inputs().as_slice()) {
+        (RelationExpr::Values { .. }, _) => RelationExpr::new_unit(),
+        (RelationExpr::Filter { input, predicates }, _) => input.clone().filter(list_stable(predicates)),
+        (RelationExpr::Map { input, expressions }, _) => input.clone().map(expressions[..index].to_vec()),
+        (RelationExpr::BinaryJoin { left, right, keys, residual, .. }, _) if index >= 2 * keys.len() => {
+            let (left, right, keys) = (left.clone(), right.clone(), keys.clone());
+            RelationExpr::BinaryJoin { kind: JoinKind::Inner, left, right, keys, residual: list_stable(residual) }
+        }
+        (_, &[input]) => input.clone(),
+        _ => return None,
+    })
+}

@@ -1,0 +1,105 @@
+//! Reads of the clock: the deadline by which a transaction must commit.
+//!
+//! A result that compares `mz_now()` is valid until its first breakpoint. The logs validate the rows that a
+//! transaction read, including those from which the breakpoint was found, and no cut after the deadline commits it.
+//!
+//! Most transactions never write, so a clock read is only recorded until the first write. The write buffer is empty
+//! for all such reads, and later ones are resolved at once. Each therefore sees the same own writes as its statement.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_expr::ContextValue;
+use tidemark_expr::clock::ClockComparison;
+use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, Timestamp};
+
+use super::Transaction;
+use crate::clock_plan::ClockPlan;
+use crate::{ReadSource, StatementContext};
+
+/// Bounds the memory of a long transaction that has not written yet.
+const MAX_PENDING_COUNT: usize = 1024;
+
+/// One execution of a query that depends on the clock.
+struct ClockRead {
+    plan: Arc<ClockPlan>,
+    parameters: Row,
+    /// The results of the plan's context values.
+    values: Vec<SqlResult<Row>>,
+    system_rows: Vec<(String, Vec<Row>)>,
+}
+
+#[derive(Default)]
+pub(super) struct ClockReads {
+    pending: Mutex<Vec<Arc<ClockRead>>>,
+    deadline: Mutex<Option<Timestamp>>,
+}
+
+impl ClockReads {
+    /// Returns the last timestamp at which all resolved reads have the same result.
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        *self.deadline.lock()
+    }
+
+    /// Records that `comparison` was evaluated at `timestamp` for a row whose bound is `bound`.
+    pub fn record_bound(&self, comparison: &ClockComparison, bound: Datum, timestamp: Timestamp) {
+        let arena = Arena::new();
+        let breakpoints = comparison.list_breakpoints(bound, &arena).filter(|breakpoint| *breakpoint > timestamp);
+        let mut deadline = self.deadline.lock();
+        *deadline = breakpoints.map(|breakpoint| breakpoint - 1).chain(*deadline).min();
+    }
+}
+
+impl Transaction {
+    /// Records that the query of `plan` was executed with `parameters`.
+    pub(super) async fn record_clock_read(
+        &self,
+        plan: &Arc<ClockPlan>,
+        parameters: Row,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<()> {
+        let values = plan.context_values.iter().map(|value| context.values.get_value(value)).collect();
+        let read = ClockRead { plan: plan.clone(), parameters, values, system_rows: context.system_rows.to_vec() };
+        self.clock_reads.pending.lock().push(Arc::new(read));
+        if self.has_writes() || self.clock_reads.pending.lock().len() >= MAX_PENDING_COUNT {
+            self.resolve_clock_reads(context, source).await?;
+        }
+        Ok(())
+    }
+
+    /// Lowers the deadline for all pending reads. It must precede every change of the write buffer.
+    pub(super) async fn resolve_clock_reads(
+        &self,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<()> {
+        // A read stays pending if the statement is cancelled, because a savepoint can revive the transaction.
+        let reads = self.clock_reads.pending.lock().clone();
+        for read in reads {
+            Box::pin(self.resolve_clock_read(&read, context, source)).await?;
+            self.clock_reads.pending.lock().retain(|pending| !Arc::ptr_eq(pending, &read));
+        }
+        Ok(())
+    }
+
+    async fn resolve_clock_read(
+        &self,
+        read: &ClockRead,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<()> {
+        let values = |value: &ContextValue| match read.plan.context_values.iter().position(|known| known == value) {
+            Some(index) => read.values[index].clone(),
+            None => Err(SqlError::internal(format!("{value:?} was not recorded with its query"))),
+        };
+        let parameters = &read.parameters.unpack();
+        let context = StatementContext { parameters, values: &values, system_rows: &read.system_rows, ..*context };
+        for bounds in read.plan.get_bound_queries(context.catalog)? {
+            for row in self.run_query(&bounds.query, &context, source).await? {
+                self.clock_reads.record_bound(&bounds.comparison, row.get_datum(0), context.timestamp);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! A commit validates the comparisons with `mz_now()` that its transaction has read.
+
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, query_error, query_integer, query_rows};
+
+const SCHEMA: &str = "
+    CREATE TABLE auctions (id int PRIMARY KEY, closes_at bigint);
+    CREATE TABLE bids (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2;
+    CREATE TABLE notes (id bigint);
+    CREATE MATERIALIZED VIEW open_auctions AS SELECT id FROM auctions WHERE mz_now() < closes_at;
+    CREATE MATERIALIZED VIEW open_counts AS SELECT id, count(*) FROM open_auctions GROUP BY id;
+    CREATE VIEW closed_auctions AS SELECT id FROM auctions WHERE mz_now() - 1 >= closes_at";
+
+/// Each reads whether the auction `ID` is open.
+const READS: [&str; 10] = [
+    "SELECT * FROM open_auctions WHERE id = ID",
+    "SELECT * FROM open_counts WHERE id = ID",
+    "SELECT * FROM closed_auctions WHERE id = ID",
+    "SELECT * FROM auctions WHERE id = ID AND mz_now() < closes_at",
+    "SELECT mz_now() <= closes_at FROM auctions WHERE id = ID",
+    "SELECT count(*) FILTER (WHERE closes_at > mz_now()) FROM auctions WHERE id = ID",
+    "SELECT * FROM auctions a LEFT JOIN auctions b ON a.id = b.id AND mz_now() < least(a.closes_at, b.closes_at) WHERE a.id = ID",
+    "INSERT INTO notes SELECT id FROM open_auctions WHERE id = ID",
+    "INSERT INTO notes VALUES (0); SELECT * FROM open_auctions WHERE id = ID",
+    "INSERT INTO auctions VALUES (ID, 0) ON CONFLICT (id) DO UPDATE SET closes_at = 0 WHERE mz_now() > auctions.closes_at",
+];
+
+async fn start_cluster() -> (TestCluster, Client) {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, SCHEMA).await;
+    (cluster, client)
+}
+
+/// Opens `count` transactions in which auction 1 is about to close and auction 2 is not. Returns once 1 has closed.
+async fn begin_before_closing(cluster: &TestCluster, client: &Client, count: usize) -> Vec<Client> {
+    // A slow machine needs a later closing time.
+    for margin_ms in [1_000, 4_000, 16_000, 50_000] {
+        let closes_at = query_integer(client, "SELECT mz_now()").await + margin_ms;
+        query_rows(
+            client,
+            &format!("DELETE FROM auctions; INSERT INTO auctions VALUES (1, {closes_at}), (2, 2 * {closes_at})"),
+        )
+        .await;
+        let (mut bidders, mut timestamp) = (Vec::new(), 0);
+        for _ in 0..count {
+            let bidder = cluster.connect(0).await;
+            timestamp = query_integer(&bidder, "BEGIN; SELECT mz_now()").await;
+            bidders.push(bidder);
+        }
+        if timestamp < closes_at {
+            assert_eq!(
+                query_rows(client, &format!("SELECT * FROM open_auctions AS OF {}", closes_at + 1)).await,
+                ["2"]
+            );
+            return bidders;
+        }
+    }
+    panic!("the transactions did not begin before the closing time");
+}
+
+#[tokio::test]
+async fn a_commit_fails_only_if_a_comparison_that_it_read_has_changed() {
+    let (cluster, client) = start_cluster().await;
+    // The first write commits across logs, and the second in one.
+    for table in ["bids", "notes"] {
+        let bidders = begin_before_closing(&cluster, &client, 2 * READS.len()).await;
+        for (index, (read, bidders)) in READS.iter().zip(bidders.chunks(2)).enumerate() {
+            let format_sql = |id| format!("{}; INSERT INTO {table} VALUES ({index}); COMMIT", read.replace("ID", id));
+            let (state, message) = query_error(&bidders[0], &format_sql("1")).await;
+            assert!(state == "40001" && message.contains("mz_now()"), "{read}: {state} {message}");
+            query_rows(&bidders[1], &format_sql("2")).await;
+        }
+    }
+    assert_eq!(query_integer(&client, "SELECT count(*) FROM bids").await, READS.len() as i64);
+}
+
+#[tokio::test]
+async fn a_read_is_validated_although_the_transaction_later_changes_its_row() {
+    let (cluster, client) = start_cluster().await;
+    let bidders = begin_before_closing(&cluster, &client, 1).await;
+    let sql = "SELECT * FROM open_auctions; UPDATE auctions SET closes_at = 2 * closes_at; COMMIT";
+    assert_eq!(query_error(&bidders[0], sql).await.0, "40001");
+}
+
+#[tokio::test]
+async fn the_value_of_the_clock_may_be_stored_but_not_hidden_in_a_condition() {
+    let (_cluster, client) = start_cluster().await;
+    query_rows(&client, "BEGIN; SELECT mz_now(); INSERT INTO notes VALUES (mz_now() / 1000); COMMIT").await;
+    for condition in ["mz_now() % 1000 < id", "id < (SELECT max(mz_now() + id) FROM notes)"] {
+        query_rows(&client, &format!("SELECT * FROM notes WHERE {condition}")).await;
+        assert_eq!(query_error(&client, &format!("DELETE FROM notes WHERE {condition}")).await.0, "0A000");
+    }
+}
