@@ -46,7 +46,7 @@ impl MetadataDraft {
     /// Adds changes to nodes, logs or placements, which cannot fail.
     pub(crate) fn push_changes(&mut self, changes: impl IntoIterator<Item = MetadataChange>) {
         for change in changes {
-            self.try_push_change(change).ok();
+            self.try_push_change(change).expect("only a change to the catalog can fail");
         }
     }
 
@@ -95,6 +95,7 @@ impl MetadataDraft {
             incarnation: self.metadata.version,
             status: NodeStatus::Up,
             is_draining: existing.is_some_and(|node| node.is_draining),
+            has_stored_identity: true,
         }))
     }
 

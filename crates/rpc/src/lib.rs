@@ -1,6 +1,7 @@
 //! Connections between nodes, and the client of the coordinator.
 
 pub mod control;
+mod identity;
 mod thread_priority;
 mod transport;
 pub mod write;
@@ -11,6 +12,7 @@ pub use control::{
     CommitDecision, CommitOutcome, ControlClient, Cut, CutHistory, LogAdvance, LogDescriptor, LogHead, LogStatus,
     Metadata, NodeDescriptor, NodeStatus, ReadCoordinator, ReadSnapshot, Role, TransactionId,
 };
+pub use identity::DeploymentIdentity;
 pub use thread_priority::ThreadPriority;
 pub use transport::{
     Connection, DeferredWrites, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver, RpcClient,
@@ -24,8 +26,10 @@ pub struct NodeContext {
     pub name: String,
     /// An existing directory for this node alone.
     pub data_directory: PathBuf,
-    /// Identifies the deployment in files and handshakes.
+    /// The operator's name for the deployment, in files and handshakes. It need not be unique.
     pub deployment_id: String,
+    /// The deployment's random identity.
+    pub deployment_identity: DeploymentIdentity,
     /// The node's port.
     pub network: Network,
     /// The registered connection to the coordinators.

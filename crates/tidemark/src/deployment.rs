@@ -13,10 +13,10 @@ pub const DEFAULT_DATA_DIRECTORY: &str = "tidemark-data";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const CERTIFICATES_HINT: &str = "a deployment with certificates requires --certificates-dir";
 
-/// The identity of a deployment. Every node serves it and stores it in its data directory.
+/// The name and the coordinators of a deployment. Every node serves it and stores it in its data directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Deployment {
-    /// Keeps the nodes and files of different deployments apart.
+    /// The value of `--deployment-id`.
     pub deployment_id: String,
     /// The addresses of all coordinators, in a fixed order.
     pub coordinator_addresses: Vec<String>,
@@ -80,7 +80,10 @@ impl TargetOptions {
             Registration { name: name.into(), role: Role::Frontend, address, coordinator_index: None, cluster: None };
         let control = start_control(&network, coordinator_addresses, Some(registration)).await?;
         control.drain_node(name).await?;
-        Ok(NodeContext { name: name.into(), data_directory: self.data_dir.clone(), deployment_id, network, control })
+        let deployment_identity = crate::node::fetch_identity(&network, control.get_coordinator_addresses()).await?;
+        network.set_deployment_identity(deployment_identity);
+        let data_directory = self.data_dir.clone();
+        Ok(NodeContext { name: name.into(), data_directory, deployment_id, deployment_identity, network, control })
     }
 }
 

@@ -110,6 +110,7 @@ impl Deployment {
             address,
             cluster: None,
             incarnation,
+            has_stored_identity: true,
             status: NodeStatus::Up,
             is_draining: false,
         }));

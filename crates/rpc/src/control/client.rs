@@ -52,14 +52,7 @@ impl ControlClient {
     /// Background tasks run on the current runtime until it stops.
     pub async fn start(network: &Network, config: ControlConfig) -> anyhow::Result<Self> {
         let ControlConfig { coordinator_addresses, registration } = config;
-        anyhow::ensure!(!coordinator_addresses.is_empty(), "no coordinator address is configured");
-        let coordinators = coordinator_addresses.iter();
-        let state = Arc::new(ClientState {
-            link: FeedLink::start(network, &coordinator_addresses),
-            coordinators: coordinators.map(|address| RpcClient::new(network, address, Service::Control)).collect(),
-            coordinator_addresses,
-        });
-        let mut client = Self { node_id: NodeId(u32::MAX), state };
+        let mut client = Self::start_unregistered(network, coordinator_addresses)?;
         match registration {
             Some(registration) => client.register_node(registration).await?,
             None => drop(client.wait_for_metadata(1).await),
@@ -67,7 +60,20 @@ impl ControlClient {
         Ok(client)
     }
 
-    async fn register_node(&mut self, registration: Registration) -> anyhow::Result<()> {
+    /// Starts following the feed, and waits for nothing.
+    pub fn start_unregistered(network: &Network, coordinator_addresses: Vec<String>) -> anyhow::Result<Self> {
+        anyhow::ensure!(!coordinator_addresses.is_empty(), "no coordinator address is configured");
+        let coordinators = coordinator_addresses.iter();
+        let state = Arc::new(ClientState {
+            link: FeedLink::start(network, &coordinator_addresses),
+            coordinators: coordinators.map(|address| RpcClient::new(network, address, Service::Control)).collect(),
+            coordinator_addresses,
+        });
+        Ok(Self { node_id: NodeId(u32::MAX), state })
+    }
+
+    /// Registers this process as the current incarnation of a node. Call it once, before the client is cloned.
+    pub async fn register_node(&mut self, registration: Registration) -> anyhow::Result<()> {
         let request = ControlRequest::Register { request_id: rand::random(), registration: registration.clone() };
         let registered = loop {
             match self.call_leader(&request).await {

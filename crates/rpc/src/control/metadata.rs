@@ -60,6 +60,9 @@ pub struct NodeDescriptor {
     pub status: NodeStatus,
     /// Whether its logs and views are being moved away.
     pub is_draining: bool,
+    /// False if the node last registered under a release whose data directories have no deployment identity.
+    #[serde(default)]
+    pub has_stored_identity: bool,
 }
 
 impl NodeDescriptor {

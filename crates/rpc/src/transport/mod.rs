@@ -5,6 +5,8 @@
 //! a `postcard` message; an empty frame is a heartbeat. Messages of one connection arrive in order,
 //! and a connection that loses a message is closed.
 
+mod dial;
+mod handshake;
 mod network;
 mod receiver;
 mod request;
@@ -29,7 +31,7 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {}
 
 impl<T: Serialize + DeserializeOwned + Send + 'static> Message for T {}
 
-/// A protocol that a node serves on its port.
+/// A protocol that a node serves on its port. The handshake names it by index, so variants are only appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Service {
     /// Raft votes and log replication.
@@ -62,6 +64,8 @@ pub enum Service {
     Discovery,
     /// A node's readiness and latencies, for the web page.
     Health,
+    /// Tells a starting node a coordinator's [`DeploymentIdentity`](crate::DeploymentIdentity).
+    Identity,
 }
 
 impl Service {

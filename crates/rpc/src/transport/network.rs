@@ -3,21 +3,24 @@
 use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
+use super::dial::{connect_to_any, create_socket};
+use super::handshake::{Admission, Answer, Endpoint, PROTOCOL_VERSIONS};
 use super::sender::Outbox;
 use super::{Message, NodeCredentials, Receiver, RpcError, Sender, Service};
+use crate::DeploymentIdentity;
 
-const PROTOCOL_VERSION: u32 = 1;
+/// Callers redial many times per second, so refusals by incompatible peers are logged at most this often.
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further connections are closed at once. Otherwise, in a storm, every handshake would time out.
 pub(super) const MAX_CONCURRENT_HANDSHAKES: usize = 256;
@@ -51,14 +54,6 @@ impl NetworkConfig {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    protocol_version: u32,
-    deployment_id: String,
-    name: String,
-    service: Service,
-}
-
 /// A socket after the TLS handshake, if there is one.
 struct Socket {
     reader: Box<dyn AsyncRead + Unpin + Send + Sync>,
@@ -76,17 +71,16 @@ impl Socket {
         Self { reader: Box::new(reader), writer: Box::new(writer) }
     }
 
-    async fn write_handshake(&mut self, message: &impl Serialize) -> anyhow::Result<()> {
-        let body = postcard::to_stdvec(message)?;
+    async fn write_handshake(&mut self, body: &[u8]) -> anyhow::Result<()> {
         let length = u16::try_from(body.len())?.to_be_bytes();
-        self.writer.write_all(&[&length[..], &body].concat()).await?;
+        self.writer.write_all(&[&length[..], body].concat()).await?;
         Ok(self.writer.flush().await?)
     }
 
-    async fn read_handshake<T: Message>(&mut self) -> anyhow::Result<T> {
+    async fn read_handshake(&mut self) -> anyhow::Result<Vec<u8>> {
         let mut body = vec![0; self.reader.read_u16().await?.into()];
         self.reader.read_exact(&mut body).await?;
-        Ok(postcard::from_bytes(&body)?)
+        Ok(body)
     }
 
     fn into_connection<Out: Message, In: Message>(self, service: Service) -> Connection<Out, In> {
@@ -103,7 +97,10 @@ pub type Connection<Out, In> = (Sender<Out>, Receiver<In>);
 struct NetworkState {
     config: NetworkConfig,
     address: String,
-    services: Mutex<HashMap<Service, mpsc::Sender<Socket>>>,
+    identity: OnceLock<DeploymentIdentity>,
+    /// The listeners by the index of their service.
+    services: Mutex<HashMap<u32, mpsc::Sender<Socket>>>,
+    refusal_logged_at: Mutex<Option<Instant>>,
     accept_task: AbortHandle,
 }
 
@@ -128,7 +125,9 @@ impl Network {
         Ok(Self(Arc::new_cyclic(|state| NetworkState {
             address: config.advertised_address.clone().unwrap_or(bound_address),
             config,
+            identity: OnceLock::new(),
             services: Mutex::default(),
+            refusal_logged_at: Mutex::default(),
             accept_task: tokio::spawn(accept_connections(listener, state.clone())).abort_handle(),
         })))
     }
@@ -138,11 +137,17 @@ impl Network {
         &self.0.address
     }
 
+    /// From now on refuses connections from and to the nodes of a deployment other than `identity`.
+    pub fn set_deployment_identity(&self, identity: DeploymentIdentity) {
+        let current = *self.0.identity.get_or_init(|| identity);
+        assert_eq!(current, identity, "a process belongs to one deployment");
+    }
+
     /// Starts serving `service`, replacing an earlier listener. Until then, and after the listener is
     /// dropped, connections to it are refused.
     pub fn listen<Out: Message, In: Message>(&self, service: Service) -> Listener<Out, In> {
         let (sender, sockets) = mpsc::channel(ACCEPT_BACKLOG);
-        self.0.services.lock().insert(service, sender);
+        self.0.services.lock().insert(service as u32, sender);
         Listener { service, sockets, message_types: PhantomData }
     }
 
@@ -161,17 +166,7 @@ impl Network {
 
     async fn dial(&self, address: &str, service: Service) -> anyhow::Result<Socket> {
         let config = &self.0.config;
-        let peer = tokio::net::lookup_host(address).await?.next().context("no address found")?;
-        let socket = create_socket(peer)?;
-        // A node on its own loopback address also dials from it, so that packet filters and proxies
-        // on one machine can tell the nodes apart.
-        let own_ip = config.listen_address.ip();
-        if [own_ip, peer.ip()].iter().all(|ip| ip.is_ipv4() && ip.is_loopback())
-            && own_ip != std::net::Ipv4Addr::LOCALHOST
-        {
-            socket.bind(SocketAddr::new(own_ip, 0))?;
-        }
-        let stream = socket.connect(peer).await?;
+        let stream = connect_to_any(tokio::net::lookup_host(address).await?, config.listen_address.ip()).await?;
         stream.set_nodelay(!service.coalesces_requests())?;
         let mut socket = match &config.credentials {
             Some(credentials) => {
@@ -180,54 +175,58 @@ impl Network {
             }
             None => Socket::from_tcp(stream),
         };
-        let hello = Hello {
-            protocol_version: PROTOCOL_VERSION,
-            deployment_id: config.deployment_id.clone(),
-            name: config.name.clone(),
-            service,
-        };
-        socket.write_handshake(&hello).await?;
-        match socket.read_handshake::<Result<(), String>>().await? {
-            Ok(()) => Ok(socket),
-            Err(reason) => bail!(reason),
+        socket.write_handshake(&self.0.build_endpoint().encode_hello(service)?).await?;
+        match postcard::from_bytes::<Answer>(&socket.read_handshake().await?)? {
+            Ok(Admission::Accepted { .. }) => Ok(socket),
+            Ok(Admission::ServiceUnavailable) => bail!("the node does not serve {service:?} now"),
+            Err(reason) => {
+                self.0.log_refusal(address, &reason);
+                bail!(reason)
+            }
         }
     }
 }
 
-fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
-}
-
 impl NetworkState {
+    fn build_endpoint(&self) -> Endpoint {
+        Endpoint {
+            versions: PROTOCOL_VERSIONS,
+            name: self.config.name.clone(),
+            deployment_id: self.config.deployment_id.clone(),
+            identity: self.identity.get().copied(),
+        }
+    }
+
+    fn log_refusal(&self, peer: &str, reason: &str) {
+        let mut logged_at = self.refusal_logged_at.lock();
+        if logged_at.is_none_or(|time| time.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            *logged_at = Some(Instant::now());
+            tracing::warn!(peer, reason, "a peer is incompatible");
+        }
+    }
+
     async fn accept_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
         let mut socket = match &self.config.credentials {
             Some(credentials) => Socket::from_tls(credentials.acceptor.accept(stream).await?),
             None => Socket::from_tcp(stream),
         };
-        let hello: Hello = socket.read_handshake().await?;
-        let admission = self.admit_peer(&hello);
-        socket.write_handshake(&admission.as_ref().map(|_| ()).map_err(|e| e.to_string())).await?;
-        admission.with_context(|| format!("refused {}", hello.name))?.send(socket);
+        let (peer, service_index) = Endpoint::decode_hello(&socket.read_handshake().await?)?;
+        let listener = self.services.lock().get(&service_index).cloned();
+        let permit = listener.and_then(|listener| listener.try_reserve_owned().ok());
+        let (answer, permit): (Answer, _) = match self.build_endpoint().admit_peer(&peer, service_index) {
+            Ok(version) if permit.is_some() => (Ok(Admission::Accepted { version }), permit),
+            Ok(_) => (Ok(Admission::ServiceUnavailable), None),
+            Err(reason) => {
+                self.log_refusal(&peer.name, &reason);
+                (Err(reason), None)
+            }
+        };
+        socket.write_handshake(&postcard::to_stdvec(&answer)?).await?;
+        if let Some(permit) = permit {
+            permit.send(socket);
+        }
         Ok(())
-    }
-
-    fn admit_peer(&self, hello: &Hello) -> anyhow::Result<mpsc::OwnedPermit<Socket>> {
-        let NetworkConfig { name, deployment_id, .. } = &self.config;
-        ensure!(
-            hello.protocol_version == PROTOCOL_VERSION,
-            "{name} speaks protocol version {PROTOCOL_VERSION}, not {}",
-            hello.protocol_version
-        );
-        ensure!(
-            hello.deployment_id == *deployment_id || hello.service == Service::Discovery,
-            "{name} belongs to deployment {deployment_id:?}, not {:?}",
-            hello.deployment_id
-        );
-        let listener = self.services.lock().get(&hello.service).cloned();
-        listener
-            .and_then(|listener| listener.try_reserve_owned().ok())
-            .with_context(|| format!("{name} does not serve {:?} now", hello.service))
     }
 }
 

@@ -1,5 +1,6 @@
 //! `tidemark node`: the process of one node.
 
+mod identity;
 mod options;
 
 use std::num::NonZeroUsize;
@@ -9,12 +10,14 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Parser;
 use tidemark_coordinator::CoordinatorContext;
-use tidemark_rpc::control::{ControlConfig, Registration};
+use tidemark_rpc::control::Registration;
 use tidemark_rpc::{
     ControlClient, Network, NetworkConfig, NodeContext, NodeCredentials, Role, Service, serve_requests,
 };
 use tracing_subscriber::EnvFilter;
 
+pub use identity::fetch_identity;
+use identity::{CoordinatorOptions, DirectoryIdentity};
 pub use options::parse_role;
 use options::{NodeCommand, NodeOptions};
 
@@ -118,6 +121,7 @@ async fn stop_sessions(monitor: &Monitor, timeout: Duration) {
 struct BoundNode {
     options: NodeOptions,
     deployment: Deployment,
+    directory: DirectoryIdentity,
     network: Network,
     monitor: Arc<Monitor>,
 }
@@ -134,6 +138,7 @@ impl BoundNode {
             !listen_address.ip().is_unspecified() || options.advertise.is_some(),
             "--listen {listen_address} names no host and requires --advertise"
         );
+        let directory = DirectoryIdentity::read(&options.data_dir, options.role, &options.name)?;
         let deployment = find_deployment(&options, credentials.clone()).await?;
         let network = Network::bind(NetworkConfig {
             listen_address,
@@ -153,29 +158,47 @@ impl BoundNode {
             certificates_directory: options.certificates_dir.as_deref(),
         };
         let monitor = Monitor::start(monitor_config, &network).await?;
-        Ok(Self { options, deployment, network, monitor })
+        Ok(Self { options, deployment, directory, network, monitor })
     }
 
     async fn register(self, coordinator_index: Option<u32>) -> anyhow::Result<NodeContext> {
-        let Self { options, deployment: Deployment { deployment_id, coordinator_addresses }, network, monitor } = self;
-        let registration = Some(Registration {
+        let Self { options, deployment, mut directory, network, monitor } = self;
+        let deployment_identity = fetch_identity(&network, &deployment.coordinator_addresses).await?;
+        directory.check_deployment(deployment_identity)?;
+        network.set_deployment_identity(deployment_identity);
+        let mut control = ControlClient::start_unregistered(&network, deployment.coordinator_addresses.clone())?;
+        // A deposed leader can send old metadata, but it publishes no cut.
+        let published = control.wait_until_published(1).await;
+        directory
+            .join_deployment(deployment_identity, &*control.wait_for_metadata(published.metadata_version).await)?;
+        if let Err(error) = files::write_json(&Deployment::get_path(&options.data_dir), &deployment) {
+            tracing::warn!("{error:#}");
+        }
+        let registration = Registration {
             name: options.name.clone(),
             role: options.role,
             address: network.get_address().into(),
             coordinator_index,
             cluster: (options.role == Role::Compute).then_some((options.cluster, options.replication_factor)),
-        });
-        let control = ControlClient::start(&network, ControlConfig { coordinator_addresses, registration }).await?;
+        };
+        control.register_node(registration).await?;
         monitor.set_control(&control);
-        tracing::info!(id = %control.get_node_id(), "registered");
-        Ok(NodeContext { name: options.name, data_directory: options.data_dir, deployment_id, network, control })
+        tracing::info!(id = %control.get_node_id(), deployment = %deployment_identity, "registered");
+        Ok(NodeContext {
+            name: options.name,
+            data_directory: options.data_dir,
+            deployment_id: deployment.deployment_id,
+            deployment_identity,
+            network,
+            control,
+        })
     }
 }
 
 /// A node that joined before restarts from its stored copy if the node that it joined is gone.
 async fn find_deployment(options: &NodeOptions, credentials: Option<NodeCredentials>) -> anyhow::Result<Deployment> {
     let path = Deployment::get_path(&options.data_dir);
-    let deployment = match &options.join {
+    Ok(match &options.join {
         None => Deployment {
             deployment_id: options.deployment_id.clone(),
             coordinator_addresses: options.coordinators.clone(),
@@ -184,11 +207,7 @@ async fn find_deployment(options: &NodeOptions, credentials: Option<NodeCredenti
             Err(_) if path.exists() => files::read_json(&path)?,
             result => result.with_context(|| format!("cannot join {address}"))?,
         },
-    };
-    if let Err(error) = files::write_json(&path, &deployment) {
-        tracing::warn!("{error:#}");
-    }
-    Ok(deployment)
+    })
 }
 
 async fn run_frontend(node: BoundNode, mut config: tidemark_frontend::Config) -> anyhow::Result<()> {
@@ -201,11 +220,19 @@ async fn run_frontend(node: BoundNode, mut config: tidemark_frontend::Config) ->
     std::future::pending().await
 }
 
-async fn run_coordinator(node: BoundNode, config: tidemark_coordinator::Config) -> anyhow::Result<()> {
+async fn run_coordinator(mut node: BoundNode, config: tidemark_coordinator::Config) -> anyhow::Result<()> {
     let (address, addresses) = (node.network.get_address(), &node.deployment.coordinator_addresses);
     let index = addresses.iter().position(|listed| listed == address).with_context(|| {
         format!("this coordinator's address {address} is not among --coordinators {}", addresses.join(","))
-    })? as u32;
+    })?;
+    let options = CoordinatorOptions {
+        index,
+        may_initialize: config.initialize,
+        is_rejoin_forced: config.force_coordinator_rejoin,
+    };
+    let identity = node.directory.agree_with_coordinators(&node.network, addresses, options).await?;
+    node.network.set_deployment_identity(identity);
+    let index = index as u32;
     let context = CoordinatorContext {
         index,
         coordinator_addresses: addresses.clone(),

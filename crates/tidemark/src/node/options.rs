@@ -40,7 +40,7 @@ pub struct NodeOptions {
     /// The advertised addresses of all coordinators, in the same order on every node.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", required_unless_present = "join")]
     pub coordinators: Vec<String>,
-    /// Keeps the nodes and files of different deployments apart.
+    /// A name for the deployment, which is the same on all its nodes and never changes.
     #[arg(long, default_value = "tidemark")]
     pub deployment_id: String,
     /// The node port of any running node, which replaces --coordinators and --deployment-id.

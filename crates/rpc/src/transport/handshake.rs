@@ -1,0 +1,154 @@
+//! The first message in each direction of a connection, and the rule by which a peer is admitted. No I/O.
+//!
+//! Every protocol version must be able to tell every other why it is refused. So the layouts of
+//! [`Greeting`] and of the error in [`Answer`] never change, and [`Extension`] only grows at its end.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::Service;
+use crate::DeploymentIdentity;
+
+/// The protocol versions that a build speaks, both bounds included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct VersionRange {
+    pub min: u32,
+    pub max: u32,
+}
+
+pub(super) const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 2, max: 2 };
+
+impl VersionRange {
+    fn find_highest_common(self, other: Self) -> Option<u32> {
+        let highest = self.max.min(other.max);
+        (highest >= self.min.max(other.min)).then_some(highest)
+    }
+}
+
+impl fmt::Display for VersionRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { min, max } = self;
+        if min == max { write!(formatter, "version {min}") } else { write!(formatter, "versions {min} to {max}") }
+    }
+}
+
+/// All that version 1 sends.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    max_version: u32,
+    deployment_id: String,
+    name: String,
+    /// The index of a variant of [`Service`], which the receiver may not have.
+    service_index: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Extension {
+    min_version: u32,
+    identity: Option<DeploymentIdentity>,
+}
+
+/// One end of a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Endpoint {
+    pub versions: VersionRange,
+    pub name: String,
+    pub deployment_id: String,
+    /// `None` for a tool, and for a node that has not learned it yet.
+    pub identity: Option<DeploymentIdentity>,
+}
+
+/// The answer to a compatible peer.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Admission {
+    Accepted { version: u32 },
+    ServiceUnavailable,
+}
+
+/// The error says why the two ends are incompatible, which no retry changes.
+pub(super) type Answer = Result<Admission, String>;
+
+impl Endpoint {
+    /// Encodes the message with which this end dials `service`.
+    pub fn encode_hello(self, service: Service) -> postcard::Result<Vec<u8>> {
+        let Self { versions, name, deployment_id, identity } = self;
+        let greeting = Greeting { max_version: versions.max, deployment_id, name, service_index: service as u32 };
+        postcard::to_stdvec(&(greeting, Extension { min_version: versions.min, identity }))
+    }
+
+    /// Returns the dialing end, and the index of the service that it asks for.
+    pub fn decode_hello(bytes: &[u8]) -> postcard::Result<(Self, u32)> {
+        let (Greeting { max_version, deployment_id, name, service_index }, rest) = postcard::take_from_bytes(bytes)?;
+        let Extension { min_version, identity } = match max_version {
+            1 => Extension { min_version: 1, identity: None },
+            _ => postcard::from_bytes(rest)?,
+        };
+        let versions = VersionRange { min: min_version, max: max_version };
+        Ok((Self { versions, name, deployment_id, identity }, service_index))
+    }
+
+    /// Returns the version in which this end serves the service `service_index` to `peer`, or the reason for a refusal.
+    pub fn admit_peer(&self, peer: &Self, service_index: u32) -> Result<u32, String> {
+        let Self { versions, name, deployment_id, identity } = self;
+        let Some(version) = versions.find_highest_common(peer.versions) else {
+            return Err(format!(
+                "{name} speaks protocol {versions}, and {} speaks {}; run the same release on both",
+                peer.name, peer.versions
+            ));
+        };
+        if service_index == Service::Discovery as u32 {
+            return Ok(version);
+        }
+        if *deployment_id != peer.deployment_id {
+            return Err(format!(
+                "{name} belongs to deployment {deployment_id:?}, not {:?}; check --deployment-id and --coordinators",
+                peer.deployment_id
+            ));
+        }
+        match identity.zip(peer.identity) {
+            Some((own, other)) if own != other && service_index != Service::Identity as u32 => Err(format!(
+                "{name} belongs to deployment {own}, not {other}; check --coordinators and the data directories of both"
+            )),
+            _ => Ok(version),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_endpoint(name: &str, min: u32, max: u32) -> Endpoint {
+        Endpoint { versions: VersionRange { min, max }, name: name.into(), deployment_id: "d".into(), identity: None }
+    }
+
+    #[test]
+    fn peers_agree_on_their_highest_common_version() {
+        let admit = |min, max| build_endpoint("a", 3, 5).admit_peer(&build_endpoint("b", min, max), 0);
+        assert_eq!([admit(2, 3), admit(4, 4), admit(5, 9)], [Ok(3), Ok(4), Ok(5)]);
+        let expected = "a speaks protocol versions 3 to 5, and b speaks version 2; run the same release on both";
+        assert_eq!(admit(2, 2).unwrap_err(), expected);
+        assert!(admit(6, 7).is_err());
+    }
+
+    #[test]
+    fn hellos_of_earlier_and_later_versions_are_decoded() {
+        assert_eq!(Endpoint::decode_hello(b"\x01\x01d\x01b\x05"), Ok((build_endpoint("b", 1, 1), 5)));
+        let with_unknown_service_and_field = b"\x09\x01d\x01b\x7f\x02\x00\xaa";
+        assert_eq!(Endpoint::decode_hello(with_unknown_service_and_field), Ok((build_endpoint("b", 2, 9), 127)));
+        assert_eq!(build_endpoint("b", 2, 3).encode_hello(Service::Peek).unwrap(), b"\x03\x01d\x01b\x05\x02\x00");
+    }
+
+    #[test]
+    fn another_identity_may_only_ask_for_the_identity() {
+        let build = |identity: Option<u64>| Endpoint {
+            identity: identity.map(DeploymentIdentity),
+            ..build_endpoint("a", 2, 2)
+        };
+        let admit = |identity, service: Service| build(Some(1)).admit_peer(&build(identity), service as u32);
+        assert!(admit(Some(2), Service::Raft).unwrap_err().contains("0000000000000001, not 0000000000000002"));
+        assert_eq!(admit(Some(2), Service::Identity), Ok(2));
+        assert_eq!([admit(Some(1), Service::Raft), admit(None, Service::Control)], [Ok(2), Ok(2)]);
+    }
+}

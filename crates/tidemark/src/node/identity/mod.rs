@@ -1,0 +1,255 @@
+//! Ties a data directory to one deployment, and refuses the directory of another.
+
+mod coordinator_list;
+mod decision;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tidemark_rpc::{DeploymentIdentity, Metadata, Network, Role, RpcClient, Service, serve_requests};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use self::coordinator_list::{CoordinatorList, CoordinatorPosition};
+pub use self::decision::CoordinatorOptions;
+use self::decision::{Decision, DirectoryState, decide_identity};
+use crate::files;
+
+/// Covers a handshake and one round trip.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Nodes start in any order, so a shorter wait is normal.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The contents of `identity.json`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct IdentityRecord {
+    deployment: DeploymentIdentity,
+    role: Role,
+    name: String,
+    coordinator: Option<CoordinatorPosition>,
+    /// See [`DirectoryState::Established`].
+    is_established: bool,
+}
+
+impl IdentityRecord {
+    fn get_state(&self) -> DirectoryState {
+        if self.is_established {
+            DirectoryState::Established(self.deployment)
+        } else {
+            DirectoryState::Adopted(self.deployment)
+        }
+    }
+}
+
+/// A coordinator answers with this and its [`CoordinatorList`] on [`Service::Identity`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct IdentityResponse {
+    state: DirectoryState,
+    /// Set once this process has seen its identity on a majority.
+    confirmed: Option<DeploymentIdentity>,
+}
+
+/// The identity of a node's data directory.
+pub struct DirectoryIdentity {
+    directory: PathBuf,
+    role: Role,
+    name: String,
+    coordinator: Option<CoordinatorPosition>,
+    record: Option<IdentityRecord>,
+    /// What a coordinator serves.
+    response: watch::Sender<IdentityResponse>,
+}
+
+impl DirectoryIdentity {
+    /// Reads the identity of `directory`. It fails if the directory has the replicas of a node other than `name`.
+    pub fn read(directory: &Path, role: Role, name: &str) -> anyhow::Result<Self> {
+        let path = get_record_path(directory);
+        let record: Option<IdentityRecord> = path.exists().then(|| files::read_json(&path)).transpose()?;
+        let has_entries = |child: &str| directory.join(child).read_dir().is_ok_and(|entries| entries.count() > 0);
+        let has_replicas = has_entries("logs") || has_entries("coordinator");
+        if let Some(owner) = record.as_ref().filter(|_| has_replicas) {
+            ensure!(
+                owner.role == role && owner.name == name,
+                "the data directory {} belongs to {} node {:?}, not to {role} node {name:?}; check --name and --data-dir",
+                directory.display(),
+                owner.role,
+                owner.name
+            );
+        }
+        let state = match &record {
+            Some(record) => record.get_state(),
+            None if has_replicas => DirectoryState::Unidentified,
+            None => DirectoryState::Empty,
+        };
+        let response = watch::Sender::new(IdentityResponse { state, confirmed: None });
+        Ok(Self { directory: directory.into(), role, name: name.into(), coordinator: None, record, response })
+    }
+
+    fn get_state(&self) -> DirectoryState {
+        self.response.borrow().state
+    }
+
+    /// Writes only a change, so that a node can restart on a full disk.
+    fn store_record(&mut self, deployment: DeploymentIdentity, is_established: bool) -> anyhow::Result<()> {
+        let record = IdentityRecord {
+            deployment,
+            role: self.role,
+            name: self.name.clone(),
+            coordinator: self.coordinator,
+            is_established,
+        };
+        if self.record.as_ref() != Some(&record) {
+            files::write_json(&get_record_path(&self.directory), &record)?;
+            self.response.send_modify(|response| response.state = record.get_state());
+            self.record = Some(record);
+        }
+        Ok(())
+    }
+
+    fn describe_refusal(&self, identity: DeploymentIdentity) -> String {
+        let owner = match self.get_state().get_identity() {
+            Some(own) => format!("belongs to deployment {own}"),
+            None => "belongs to another deployment or node, or is a copy from before an upgrade".into(),
+        };
+        format!(
+            "the data directory {} {owner}, but the coordinators run deployment {identity}; check --name, --data-dir \
+             and --coordinators here and on the coordinators, or start this node with an empty directory",
+            self.directory.display()
+        )
+    }
+
+    /// Fails if the directory belongs to a deployment other than `identity`.
+    pub fn check_deployment(&self, identity: DeploymentIdentity) -> anyhow::Result<()> {
+        ensure!(self.get_state().get_identity().is_none_or(|own| own == identity), self.describe_refusal(identity));
+        Ok(())
+    }
+
+    /// Makes the directory part of the running deployment `identity`. Call it before the node registers.
+    ///
+    /// Replicas without an identity are accepted only from a node that `metadata` lists and that has never had one.
+    pub fn join_deployment(&mut self, identity: DeploymentIdentity, metadata: &Metadata) -> anyhow::Result<()> {
+        let is_upgrading = metadata.find_node(&self.name).is_some_and(|node| !node.has_stored_identity);
+        ensure!(self.get_state() != DirectoryState::Unidentified || is_upgrading, self.describe_refusal(identity));
+        self.store_record(identity, true)
+    }
+
+    /// Waits until this coordinator shares an identity with a majority, and serves it from then on.
+    pub async fn agree_with_coordinators(
+        &mut self,
+        network: &Network,
+        addresses: &[String],
+        options: CoordinatorOptions,
+    ) -> anyhow::Result<DeploymentIdentity> {
+        let position = CoordinatorPosition { index: options.index, count: addresses.len() };
+        if let Some(stored) = self.record.as_ref().and_then(|record| record.coordinator) {
+            ensure!(
+                stored == position,
+                "the data directory {} belongs to {stored}, but --coordinators makes this node {position}; \
+                 list all coordinators in their original order",
+                self.directory.display()
+            );
+        }
+        self.coordinator = Some(position);
+        let (list, served) =
+            (CoordinatorList { addresses: addresses.into(), index: options.index }, self.response.subscribe());
+        let answer_query = move |()| std::future::ready((*served.borrow(), list.clone()));
+        tokio::spawn(serve_requests(network, Service::Identity, answer_query));
+        let mut retries = Retries::new();
+        loop {
+            match self.poll_coordinators(network, addresses, options).await? {
+                Decision::Confirm(identity) => {
+                    self.response.send_modify(|response| response.confirmed = Some(identity));
+                    return Ok(identity);
+                }
+                Decision::Adopt(identity) => self.store_record(identity, false)?,
+                Decision::Generate => self.store_record(DeploymentIdentity(rand::random()), false)?,
+                Decision::Refuse(identity) => bail!(self.describe_refusal(identity)),
+                Decision::Wait(reason) => retries.wait_for_next(reason).await,
+            }
+        }
+    }
+
+    /// Asks each other coordinator once, and returns as soon as the answers suffice.
+    async fn poll_coordinators(
+        &self,
+        network: &Network,
+        addresses: &[String],
+        options: CoordinatorOptions,
+    ) -> anyhow::Result<Decision> {
+        let mut states = vec![None; addresses.len()];
+        states[options.index] = Some(self.get_state());
+        let peers = addresses.iter().enumerate().filter(|(index, _)| *index != options.index);
+        let mut queries: FuturesUnordered<_> =
+            peers.map(async |(index, address)| (index, query_coordinator(network, address).await)).collect();
+        loop {
+            // The override applies to coordinators that have failed to answer, not to the slower ones.
+            let is_rejoin_forced = options.is_rejoin_forced && queries.is_empty();
+            let decision = decide_identity(CoordinatorOptions { is_rejoin_forced, ..options }, &states);
+            if !matches!(decision, Decision::Wait(_)) {
+                return Ok(decision);
+            }
+            let Some((index, response)) = queries.next().await else { return Ok(decision) };
+            let Ok((response, list)) = response else { continue };
+            match list.check_addresses(addresses, index) {
+                Ok(()) => states[index] = Some(response.state),
+                // A majority shares the list of a coordinator that has confirmed, so the local list is the wrong one.
+                Err(error) if response.confirmed.is_some() => return Err(error),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+fn get_record_path(directory: &Path) -> PathBuf {
+    directory.join("identity.json")
+}
+
+async fn query_coordinator(network: &Network, address: &str) -> anyhow::Result<(IdentityResponse, CoordinatorList)> {
+    let client = RpcClient::new(network, address, Service::Identity);
+    Ok(tokio::time::timeout(QUERY_TIMEOUT, client.call(())).await??)
+}
+
+/// Waits until one of the coordinators at `addresses` has confirmed the deployment's identity, and returns it.
+/// It fails if `addresses` is not that coordinator's list.
+pub async fn fetch_identity(network: &Network, addresses: &[String]) -> anyhow::Result<DeploymentIdentity> {
+    ensure!(!addresses.is_empty(), "no coordinator address is configured");
+    let fetch_from = async |index: usize| {
+        let address = &addresses[index];
+        let mut retries = Retries::new();
+        loop {
+            let reason = match query_coordinator(network, address).await {
+                Ok((IdentityResponse { confirmed: Some(identity), .. }, list)) => {
+                    return list.check_addresses(addresses, index).map(|()| identity);
+                }
+                Ok(_) => format!("the coordinator at {address} waits for the others"),
+                Err(error) => format!("the coordinator at {address} does not answer: {error}"),
+            };
+            retries.wait_for_next(&reason).await;
+        }
+    };
+    futures::future::select_all((0..addresses.len()).map(|index| Box::pin(fetch_from(index)))).await.0
+}
+
+/// Spaces the attempts of a starting node, which waits for as long as its coordinators are absent.
+struct Retries {
+    warning_time: Instant,
+}
+
+impl Retries {
+    fn new() -> Self {
+        Self { warning_time: Instant::now() + WARNING_INTERVAL }
+    }
+
+    async fn wait_for_next(&mut self, reason: &str) {
+        if Instant::now() >= self.warning_time {
+            tracing::warn!("cannot confirm the deployment's identity yet: {reason}");
+            *self = Self::new();
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
