@@ -2,8 +2,9 @@
 //! types and SQLSTATE. A script holds no expected output; PostgreSQL provides it.
 //!
 //! A statement ends with a semicolon at the end of a line. Rows are compared in order if the statement has an
-//! `ORDER BY` outside all parentheses. After the line `-- views: on`, each valid query is also maintained as a
-//! materialized view, which is compared again after every later write, until `-- views: off`.
+//! `ORDER BY` outside all parentheses, or follows the line `-- order: on`. After the line `-- views: on`, each valid
+//! query is also maintained as a materialized view, which is compared again after every later write, until
+//! `-- views: off`.
 
 use std::path::PathBuf;
 
@@ -51,7 +52,9 @@ pub fn split_statements(text: &str) -> Vec<String> {
 
 async fn run_script(pair: &Pair, text: &str, config: &Config, report: &mut Report) -> anyhow::Result<()> {
     let (mut views, mut creates_views) = (MaintainedViews::default(), false);
+    let mut compares_order = false;
     for chunk in text.split(";\n") {
+        compares_order |= chunk.contains("-- order: on");
         if chunk.contains("-- views: ") {
             views.drop_views(&pair.tidemark).await?;
             creates_views = chunk.contains("-- views: on");
@@ -61,7 +64,8 @@ async fn run_script(pair: &Pair, text: &str, config: &Config, report: &mut Repor
         }
         let sql = &remove_comments(chunk);
         let (is_query, is_write) = (is_query(sql), is_write(sql));
-        let is_valid = !sql.is_empty() && compare_statement(pair, sql, is_query || is_write, report).await?;
+        let is_valid =
+            !sql.is_empty() && compare_statement(pair, sql, is_query || is_write, compares_order, report).await?;
         if is_write {
             report.change_count += 1;
             views.compare_views(&pair.tidemark, &pair.postgres, report).await?;
@@ -101,7 +105,13 @@ async fn compare_mutations(pair: &Pair, text: &str, config: &Config, report: &mu
 }
 
 /// Returns whether both servers executed `sql` with the same result.
-async fn compare_statement(pair: &Pair, sql: &str, has_description: bool, report: &mut Report) -> anyhow::Result<bool> {
+async fn compare_statement(
+    pair: &Pair,
+    sql: &str,
+    has_description: bool,
+    compares_order: bool,
+    report: &mut Report,
+) -> anyhow::Result<bool> {
     if has_description {
         let (expected, actual) =
             tokio::try_join!(describe_statement(&pair.postgres, sql), describe_statement(&pair.tidemark, sql))?;
@@ -115,7 +125,7 @@ async fn compare_statement(pair: &Pair, sql: &str, has_description: bool, report
     }
     let (mut expected, mut actual) =
         tokio::try_join!(fetch_answer(&pair.postgres, sql), fetch_answer(&pair.tidemark, sql))?;
-    if !has_outer_order(sql) {
+    if !compares_order && !has_outer_order(sql) {
         (expected, actual) = (sort_answer(expected), sort_answer(actual));
     }
     report.query_count += 1;

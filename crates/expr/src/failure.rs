@@ -1,5 +1,7 @@
 //! Which expressions can raise an error. Planners use it to decide on which rows an expression may be evaluated.
 
+use tidemark_repr::ScalarType;
+
 use crate::{Function, ScalarExpr};
 
 /// Functions and operators that return a value for all arguments, in every overload.
@@ -23,6 +25,38 @@ const TOTAL_FUNCTIONS: [&str; 17] = [
     "cardinality",
 ];
 const LIKE_OPERATORS: [&str; 4] = ["~~", "~~*", "!~~", "!~~*"];
+/// Functions and operators that fail only if the result is out of range, or for an invalid pattern or unit, which is
+/// almost always a constant.
+const OVERFLOWING_FUNCTIONS: [&str; 28] = [
+    "+",
+    "-",
+    "*",
+    "||",
+    "[]",
+    "~",
+    "~*",
+    "!~",
+    "!~*",
+    "abs",
+    "round",
+    "floor",
+    "ceil",
+    "length",
+    "substr",
+    "substring",
+    "split_part",
+    "left",
+    "right",
+    "replace",
+    "concat",
+    "md5",
+    "date_trunc",
+    "date_bin",
+    "date_part",
+    "extract",
+    "to_char",
+    "timezone",
+];
 
 impl ScalarExpr {
     /// Returns whether evaluation can raise an error.
@@ -32,7 +66,30 @@ impl ScalarExpr {
 
     /// Returns whether a function of the row's columns can raise an error, as opposed to one of constants.
     pub fn can_fail_for_row(&self) -> bool {
-        self.contains(|node| node.can_root_fail() && node.contains(|operand| operand.as_column().is_some()))
+        self.contains(|node| node.can_root_fail() && node.reads_column())
+    }
+
+    /// Returns whether a function of the row's columns is undefined for ordinary values, as a division or a cast
+    /// from text is. Queries guard such calls, so they justify a costlier plan; a possible overflow does not.
+    pub fn can_reject_row(&self) -> bool {
+        self.contains(|node| node.can_root_fail() && node.is_root_partial() && node.reads_column())
+    }
+
+    fn reads_column(&self) -> bool {
+        self.contains(|node| node.as_column().is_some())
+    }
+
+    fn is_root_partial(&self) -> bool {
+        match self {
+            Self::Call { function: Function::Builtin(builtin), arguments } => match builtin.get_name() {
+                "/" | "%" => arguments.last().is_some_and(Self::reads_column),
+                name => !OVERFLOWING_FUNCTIONS.contains(&name) && !LIKE_OPERATORS.contains(&name),
+            },
+            Self::Call { function: Function::Cast(cast), .. } => {
+                (cast.from.is_string() || matches!(cast.from, ScalarType::Jsonb)) && !cast.to.is_string()
+            }
+            _ => false,
+        }
     }
 
     fn can_root_fail(&self) -> bool {

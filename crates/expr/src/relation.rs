@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, Row};
 
-use crate::{AggregateFunction, ScalarExpr, TableFunction};
+use crate::{AggregateFunction, ScalarExpr, SortDirection, TableFunction};
 
 /// The name of a `Let` or `Recursive` binding. An inner binding shadows an outer one with the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -142,7 +142,7 @@ pub enum RelationExpr {
         /// A `bigint` that reads no column. NULL means zero.
         offset: Option<ScalarExpr>,
     },
-    /// Appends one column per window function. Peers are ordered by the whole row.
+    /// Appends one column per window function. Peers are ordered by `peer_order`, and then by the whole row.
     Window {
         /// The input.
         input: Box<RelationExpr>,
@@ -150,6 +150,9 @@ pub enum RelationExpr {
         partition_key: Vec<usize>,
         /// The order within a window partition.
         order: Vec<ColumnOrder>,
+        /// The order among the rows that `order` does not separate. They remain peers.
+        #[serde(default)]
+        peer_order: Vec<ColumnOrder>,
         /// The appended columns.
         functions: Vec<WindowExpr>,
     },
@@ -179,6 +182,9 @@ pub enum RelationExpr {
         step: Box<RelationExpr>,
         /// Whether rows that were already produced are discarded (`UNION` rather than `UNION ALL`).
         is_distinct: bool,
+        /// Whether a last column numbers the rows in the order of their production. `step` does not see it.
+        #[serde(default)]
+        with_ordinality: bool,
     },
     /// The rows of `input`. No operator above it can raise an error for a row that `input` discards, because only
     /// predicates that cannot fail are pushed below it. The optimizer removes it.
@@ -232,6 +238,13 @@ pub struct ColumnOrder {
     pub nulls_first: bool,
 }
 
+impl ColumnOrder {
+    /// Creates the default order of `column`: ascending, with NULLs last.
+    pub fn new_ascending(column: usize) -> Self {
+        Self { column, descending: false, nulls_first: false }
+    }
+}
+
 /// One aggregate of a [`RelationExpr::Reduce`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AggregateExpr {
@@ -269,7 +282,7 @@ pub enum WindowExpr {
     FirstValue(ScalarExpr, WindowFrame),
     /// `last_value`: the expression on the last row of the frame, or NULL for an empty frame.
     LastValue(ScalarExpr, WindowFrame),
-    /// An aggregate over the rows of the frame.
+    /// An aggregate over the rows of the frame, in their order.
     Aggregate(AggregateExpr, WindowFrame),
 }
 
@@ -361,6 +374,27 @@ macro_rules! list_scalars {
 }
 
 impl AggregateExpr {
+    /// Returns whether the result depends on the order of the rows that the sort keys do not separate.
+    pub fn follows_input_order(&self) -> bool {
+        self.function.kind.is_order_sensitive() && !self.is_distinct
+    }
+
+    /// Appends `order` to the sort keys.
+    pub fn extend_order(&mut self, order: &[ColumnOrder]) {
+        for &ColumnOrder { column, descending, nulls_first } in order {
+            let key = ScalarExpr::Column(column);
+            if !self.get_sort_keys().contains(&key) {
+                self.arguments.push(key);
+                self.function.order.push(SortDirection { descending, nulls_first });
+            }
+        }
+    }
+
+    /// Returns the trailing arguments that are sort keys.
+    pub fn get_sort_keys(&self) -> &[ScalarExpr] {
+        &self.arguments[self.arguments.len() - self.function.order.len()..]
+    }
+
     /// Returns the arguments and the filter.
     pub fn list_scalars(&self) -> Vec<&ScalarExpr> {
         self.arguments.iter().chain(&self.filter).collect()
@@ -373,6 +407,18 @@ impl AggregateExpr {
 }
 
 impl WindowExpr {
+    /// Returns whether the result depends on the order among peers.
+    pub fn follows_peer_order(&self) -> bool {
+        match self {
+            Self::Rank | Self::DenseRank => false,
+            Self::Aggregate(aggregate, frame) => {
+                aggregate.follows_input_order()
+                    || [frame.start, frame.end].iter().any(|bound| matches!(bound, FrameBound::Rows(_)))
+            }
+            _ => true,
+        }
+    }
+
     /// Returns the scalar expressions of the function.
     pub fn list_scalars(&self) -> Vec<&ScalarExpr> {
         match self {
@@ -467,8 +513,8 @@ impl RelationExpr {
             | Self::TopK { input, .. }
             | Self::Negate { input }
             | Self::Threshold { input }
-            | Self::Barrier { input }
-            | Self::Recursive { initial: input, .. } => input.get_arity(),
+            | Self::Barrier { input } => input.get_arity(),
+            Self::Recursive { initial, with_ordinality, .. } => initial.get_arity() + usize::from(*with_ordinality),
             Self::Map { input, expressions } => input.get_arity() + expressions.len(),
             Self::Project { columns, .. } => columns.len(),
             Self::FlatMap { input, function, with_ordinality, .. } => {

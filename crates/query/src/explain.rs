@@ -73,12 +73,13 @@ fn describe_operator(plan: &RelationExpr, catalog: &Catalog) -> String {
             let group = describe_clause("group", name_columns(group_key));
             format!("TopK{group}{}{}", describe_order(order), describe_limit(limit, offset))
         }
-        RelationExpr::Window { partition_key, order, functions, .. } => {
+        RelationExpr::Window { partition_key, order, peer_order, functions, .. } => {
             let functions = join_items(functions.iter().map(describe_window_function));
             format!(
-                "Window {functions}{}{}",
+                "Window {functions}{}{}{}",
                 describe_clause("partition", name_columns(partition_key)),
-                describe_order(order)
+                describe_order(order),
+                describe_clause("peers", name_columns(&peer_order.iter().map(|item| item.column).collect::<Vec<_>>()))
             )
         }
         RelationExpr::Union { .. } => "Union".to_owned(),

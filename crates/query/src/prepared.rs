@@ -8,9 +8,9 @@ use tidemark_repr::{CollectionId, SqlResult};
 use tidemark_sql::Catalog;
 
 use crate::clock_plan::ClockPlan;
-use crate::executor::{LoweringMode, Program, lower_query};
+use crate::executor::{LoweringMode, Program, is_produced_in_order, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
-use crate::optimize;
+use crate::optimizer::{optimize, prune_columns};
 
 /// An optimized and lowered query. It is valid while the collections that it reads and their indexes do not change.
 #[derive(Debug)]
@@ -44,7 +44,15 @@ impl PreparedQuery {
     }
 
     /// Lowers the optimized `plan`, followed by `finishing`, whose result columns must come first.
-    pub(crate) fn from_optimized(plan: RelationExpr, finishing: Finishing, catalog: &Catalog) -> SqlResult<Self> {
+    pub(crate) fn from_optimized(
+        mut plan: RelationExpr,
+        mut finishing: Finishing,
+        catalog: &Catalog,
+    ) -> SqlResult<Self> {
+        if is_produced_in_order(&plan, &finishing.order) {
+            finishing.order.clear();
+            plan = prune_columns(plan.project(finishing.project.clone()));
+        }
         let mut system_relations = BTreeSet::new();
         plan.visit(&mut |operator| {
             if let RelationExpr::System { name, .. } = operator {

@@ -26,6 +26,7 @@ mod system;
 
 pub use binder::{Footprint, bind};
 pub use catalog::{Catalog, CatalogOp, Item, ItemKind};
+pub use logical::RowOrder;
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};
 pub use system::{build_system_rows, get_system_columns};

@@ -139,6 +139,8 @@ pub struct InsertPlan {
     /// The new rows, with all stored columns. Defaults and assignment casts are applied, constraints are not
     /// checked, and a hidden key is NULL. `INSERT ... VALUES` without a subquery is one `Values` operator.
     pub source: RelationExpr,
+    /// The order in which the rows are inserted. Its sort columns follow the stored ones in `source`.
+    pub finishing: Finishing,
     /// What happens to a row whose key exists.
     pub on_conflict: OnConflict,
     /// The `RETURNING` list over the written row. Empty without the clause.

@@ -173,8 +173,8 @@ impl GraphBuilder {
             RelationExpr::TopK { group_key, order, limit, offset, .. } => {
                 self.add_keyed_node(|| TopK::new(group_key, order, limit, offset, is_monotonic), inputs, arity)?
             }
-            RelationExpr::Window { partition_key, order, functions, .. } => {
-                self.add_keyed_node(|| Ok(Window::new(partition_key, order, functions)), inputs, arity)?
+            RelationExpr::Window { partition_key, order, peer_order, functions, .. } => {
+                self.add_keyed_node(|| Ok(Window::new(partition_key, order, peer_order, functions)), inputs, arity)?
             }
             RelationExpr::Union { .. } => self.add_node(Scale { factor: 1 }, inputs, arity),
             RelationExpr::Barrier { .. } => inputs.remove(0),

@@ -16,7 +16,7 @@ use tidemark_repr::{Diff, Key, KeyPacker, Row, SqlResult};
 
 use super::RETAINED_LIST_CAPACITY;
 use super::keyed::{KeyedOperator, Update};
-use super::window_function::{evaluate_functions, find_reach};
+use super::window_function::{WindowFunctions, find_reach};
 use crate::graph::Output;
 use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, SlotIndex, SortEntryPacker};
 
@@ -35,7 +35,7 @@ pub(crate) struct WindowPartition {
 /// Appends one column per window function.
 pub(crate) struct Window {
     partition_key: Vec<usize>,
-    functions: Vec<WindowExpr>,
+    functions: WindowFunctions,
     /// The greatest distance at which a row affects another's output, if there is one.
     reach: Option<usize>,
     entry_packer: SortEntryPacker,
@@ -49,13 +49,18 @@ fn measure_copies(entry: &[u8], count: Diff) -> usize {
 }
 
 impl Window {
-    pub fn new(partition_key: &[usize], order: &[ColumnOrder], functions: &[WindowExpr]) -> Self {
+    pub fn new(
+        partition_key: &[usize],
+        order: &[ColumnOrder],
+        peer_order: &[ColumnOrder],
+        functions: &[WindowExpr],
+    ) -> Self {
         let mut reaches = functions.iter().map(find_reach);
         Self {
             partition_key: partition_key.to_vec(),
-            functions: functions.to_vec(),
+            functions: WindowFunctions { functions: functions.to_vec(), order: order.to_vec() },
             reach: reaches.try_fold(0, |greatest, reach| Some(reach?.max(greatest))),
-            entry_packer: SortEntryPacker::new(order),
+            entry_packer: SortEntryPacker::new(&[order, peer_order].concat()),
             changed_slots: Vec::new(),
             row_bytes: 0,
         }
@@ -113,7 +118,7 @@ impl WindowPartition {
         &mut self,
         entry: &Key,
         reach: usize,
-        functions: &[WindowExpr],
+        functions: &WindowFunctions,
         output: &mut Output,
     ) -> SqlResult<()> {
         let preceding = self.rows.range_mut::<Key, _>(..entry).rev();
@@ -133,13 +138,13 @@ impl WindowPartition {
 fn update_outputs(
     rows: &mut [(&Key, &mut Copies)],
     updated: Range<usize>,
-    functions: &[WindowExpr],
+    functions: &WindowFunctions,
     output: &mut Output,
 ) -> SqlResult<()> {
     let entries: Vec<&[u8]> = (rows.iter())
         .flat_map(|(entry, copies)| std::iter::repeat_n(entry.as_bytes(), copies.count as usize))
         .collect();
-    let mut results = evaluate_functions(&entries, functions, output)?.into_iter();
+    let mut results = functions.evaluate_rows(&entries, output)?.into_iter();
     for (index, (_, copies)) in rows.iter_mut().enumerate() {
         let current: SmallVec<_> = results.by_ref().take(copies.count as usize).collect();
         if !updated.contains(&index) || current == copies.emitted {

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use tidemark_expr::{Accumulator, AggregateExpr, FrameBound, ScalarExpr, WindowExpr, WindowFrame};
+use tidemark_expr::{
+    Accumulator, AggregateExpr, AggregateFunction, ColumnOrder, FrameBound, ScalarExpr, SortDirection, WindowExpr,
+    WindowFrame,
+};
 use tidemark_repr::{Arena, Datum, Diff, Row, RowPacker, SqlResult};
 
 use super::reduce::append_arguments;
@@ -34,45 +37,54 @@ struct InputRow<'a> {
     dense_rank: usize,
 }
 
-/// Returns each row of the sorted `entries` followed by the values of `functions`, or its error.
-pub(super) fn evaluate_functions(
-    entries: &[&[u8]],
-    functions: &[WindowExpr],
-    output: &Output,
-) -> SqlResult<Vec<SqlResult<Row>>> {
-    let rows = decode_rows(entries);
-    let argument_arena = Arena::new();
-    let mut evaluators: Vec<_> =
-        (functions.iter()).map(|function| Evaluator::new(function, &rows, &argument_arena)).collect();
-    let mut packer = RowPacker::new();
-    let mut arena = Arena::new();
-    let mut results = Vec::with_capacity(entries.len());
-    let mut result_bytes = 0;
-    for (index, entry) in entries.iter().enumerate() {
-        arena.reset();
-        packer.clear();
-        packer.push_row(split_sort_entry(entry).1);
-        let status = evaluators.iter_mut().try_for_each(|evaluator| {
-            packer.push(evaluator.evaluate_row(index, &arena)?);
-            Ok(())
-        });
-        result_bytes += packer.as_row().as_bytes().len();
-        output.check_limits(result_bytes)?;
-        results.push(status.map(|()| packer.finish()));
-    }
-    Ok(results)
+/// The functions of one window.
+pub(super) struct WindowFunctions {
+    pub functions: Vec<WindowExpr>,
+    /// Rows that are equal in these columns are peers.
+    pub order: Vec<ColumnOrder>,
 }
 
-fn decode_rows<'a>(entries: &[&'a [u8]]) -> Vec<InputRow<'a>> {
-    let are_peers = |left: &&[u8], right: &&[u8]| split_sort_entry(left).0 == split_sort_entry(right).0;
-    let mut rows = Vec::with_capacity(entries.len());
-    for (group_index, peer_entries) in entries.chunk_by(are_peers).enumerate() {
-        let peers = rows.len()..rows.len() + peer_entries.len();
-        rows.extend(peer_entries.iter().map(|entry| InputRow {
-            columns: split_sort_entry(entry).1.unpack(),
-            peers: peers.clone(),
-            dense_rank: group_index + 1,
-        }));
+impl WindowFunctions {
+    /// Returns each row of the sorted `entries` followed by the values of the functions, or its error.
+    pub fn evaluate_rows(&self, entries: &[&[u8]], output: &Output) -> SqlResult<Vec<SqlResult<Row>>> {
+        let rows = decode_rows(entries, &self.order);
+        let argument_arena = Arena::new();
+        let mut evaluators: Vec<_> =
+            (self.functions.iter()).map(|function| Evaluator::new(function, &rows, &argument_arena)).collect();
+        let mut packer = RowPacker::new();
+        let mut arena = Arena::new();
+        let mut results = Vec::with_capacity(entries.len());
+        let mut result_bytes = 0;
+        for (index, entry) in entries.iter().enumerate() {
+            arena.reset();
+            packer.clear();
+            packer.push_row(split_sort_entry(entry).1);
+            let status = evaluators.iter_mut().try_for_each(|evaluator| {
+                packer.push(evaluator.evaluate_row(index, &arena)?);
+                Ok(())
+            });
+            result_bytes += packer.as_row().as_bytes().len();
+            output.check_limits(result_bytes)?;
+            results.push(status.map(|()| packer.finish()));
+        }
+        Ok(results)
+    }
+}
+
+fn decode_rows<'a>(entries: &[&'a [u8]], order: &[ColumnOrder]) -> Vec<InputRow<'a>> {
+    let decode_row =
+        |entry: &&'a [u8]| InputRow { columns: split_sort_entry(entry).1.unpack(), peers: 0..0, dense_rank: 0 };
+    let are_peers = |left: &InputRow, right: &InputRow| {
+        order.iter().all(|item| left.columns[item.column] == right.columns[item.column])
+    };
+    let mut rows: Vec<_> = entries.iter().map(decode_row).collect();
+    let mut peers = 0..0;
+    for (group_index, peer_rows) in rows.chunk_by_mut(are_peers).enumerate() {
+        peers = peers.end..peers.end + peer_rows.len();
+        for row in peer_rows {
+            row.peers = peers.clone();
+            row.dense_rank = group_index + 1;
+        }
     }
     rows
 }
@@ -95,7 +107,8 @@ fn find_frame(frame: &WindowFrame, rows: &[InputRow], index: usize) -> Range<usi
 
 /// An aggregate over a frame that moves forward. Each row is added once and retracted once.
 struct SlidingAggregate<'a> {
-    aggregate: &'a AggregateExpr,
+    /// If it collects its inputs, its last sort key is the index of the row.
+    function: AggregateFunction,
     /// For each row: its arguments, nothing if the filter rejects it, or its error.
     arguments: Vec<SqlResult<Option<Vec<Datum<'a>>>>>,
     accumulator: Accumulator,
@@ -106,15 +119,18 @@ struct SlidingAggregate<'a> {
 
 impl<'a> SlidingAggregate<'a> {
     fn new(aggregate: &'a AggregateExpr, rows: &[InputRow<'a>], arena: &'a Arena) -> Self {
-        let evaluate_arguments = |row: &InputRow<'a>| {
+        let (mut function, is_ordered) = (aggregate.function.clone(), aggregate.follows_input_order());
+        function.order.extend(is_ordered.then_some(SortDirection { descending: false, nulls_first: false }));
+        let evaluate_arguments = |(row, index): (&InputRow<'a>, i64)| {
             let mut columns = row.columns.clone();
             let range = append_arguments(aggregate, &mut columns, arena)?;
+            columns.extend(is_ordered.then_some(Datum::Int(index)));
             Ok(range.map(|range| columns.split_off(range.start)))
         };
         Self {
-            aggregate,
-            arguments: rows.iter().map(evaluate_arguments).collect(),
-            accumulator: Accumulator::new(&aggregate.function, aggregate.is_distinct),
+            arguments: rows.iter().zip(0..).map(evaluate_arguments).collect(),
+            accumulator: Accumulator::new(&function, aggregate.is_distinct),
+            function,
             frame: 0..0,
             result: None,
         }
@@ -134,7 +150,7 @@ impl<'a> SlidingAggregate<'a> {
         self.update_rows(self.frame.start..frame.start, -1);
         self.frame = frame;
         let result = self.result.get_or_insert_with(|| {
-            let datum = self.accumulator.finish(&self.aggregate.function, arena)?;
+            let datum = self.accumulator.finish(&self.function, arena)?;
             Ok(Row::pack([datum]))
         });
         Ok(result.as_ref().map_err(Clone::clone)?.get_datum(0))

@@ -78,6 +78,7 @@ pub fn create_window(
     functions: Vec<WindowExpr>,
 ) -> RelationExpr {
     RelationExpr::Window {
+        peer_order: Vec::new(),
         input: Box::new(input),
         partition_key: partition_key.to_vec(),
         order: vec![order],

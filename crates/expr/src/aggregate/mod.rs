@@ -68,6 +68,11 @@ pub enum AggregateKind {
 }
 
 impl AggregateKind {
+    /// Returns whether the aggregate builds an object, and so fails for a NULL key.
+    pub fn rejects_null_key(self) -> bool {
+        matches!(self, Self::Json(JsonAggregate { key_type: Some(_), .. }) | Self::JsonbObjectAgg(..))
+    }
+
     /// Returns whether the result depends on the order of the inputs.
     pub fn is_order_sensitive(self) -> bool {
         matches!(self, Self::StringAgg | Self::ArrayAgg | Self::Json(_) | Self::JsonbAgg(..) | Self::JsonbObjectAgg(..))

@@ -213,6 +213,22 @@ impl StepRunner<'_> {
         evaluate_operator_with_limits(&node, &[input], self.budget.build_limits(self.memory, input.get_byte_size())?)
     }
 
+    /// Appends each copy of `rows` to `result`, followed by its index there.
+    fn append_numbered_rows(&mut self, rows: &RowBatch, result: &mut RowBatchBuilder) -> SqlResult<()> {
+        let mut packer = RowPacker::new();
+        for (row, diff) in rows {
+            for _ in 0..diff {
+                self.budget.charge_rows(1)?;
+                packer.clear();
+                packer.push_row(row);
+                packer.push(Datum::Int(result.len() as i64));
+                result.push(packer.as_row(), 1);
+                self.memory.check_room(result.get_byte_size())?;
+            }
+        }
+        Ok(())
+    }
+
     fn evaluate_recursion(&mut self, recursion: &Recursion) -> SqlResult<RowBatch> {
         let row_limit =
             match recursion.limit.as_ref().map(|limit| limit.build_reduction(self.parameters, false)).transpose()? {
@@ -232,8 +248,12 @@ impl StepRunner<'_> {
                     .map(|(row, _)| (row, 1))
                     .collect();
             }
-            result.push_batch(&working);
             self.memory = memory_before;
+            if recursion.with_ordinality {
+                self.append_numbered_rows(&working, &mut result)?;
+            } else {
+                result.push_batch(&working);
+            }
             if working.is_empty() || result.len() >= row_limit {
                 return Ok(result.finish());
             }

@@ -13,6 +13,7 @@ use tidemark_sql::Catalog;
 use super::access::JoinedColumn;
 use super::fetch::Fetch;
 use super::finishing::RowLimit;
+use super::order::{contains_negation, is_produced_in_order};
 use super::program::{Operation, Program, Recursion, Round, Slot, Step};
 use super::stream::Stream;
 use crate::optimizer::{Analyzer, COLLECTION_ROW_COUNT};
@@ -146,6 +147,10 @@ fn replace_context_values(plan: &mut RelationExpr, finishing: &mut Finishing) ->
     (parameter_count, values)
 }
 
+fn has_volatile_scalar(plan: &RelationExpr) -> bool {
+    plan.list_scalars().into_iter().any(ScalarExpr::is_volatile)
+}
+
 impl Lowering<'_> {
     fn allocate_slot(&mut self, inputs: &[Slot], round_trip_count: usize) -> Slot {
         let round = inputs.iter().map(|input| self.slot_rounds[*input]).max().unwrap_or(0);
@@ -179,8 +184,12 @@ impl Lowering<'_> {
     }
 
     fn lower_to_slot(&mut self, plan: &RelationExpr, hints: &Hints<'_>) -> SqlResult<Slot> {
-        let stream = self.lower_plan(plan, hints)?;
-        let limit = hints.limit.clone().filter(|_| !self.mode.is_deterministic());
+        let mut hints = hints.clone();
+        if let Some(limit) = hints.limit.as_mut().filter(|limit| is_produced_in_order(plan, &limit.order)) {
+            limit.order.clear();
+        }
+        let stream = self.lower_plan(plan, &hints)?;
+        let limit = hints.limit.filter(|_| !self.mode.is_deterministic());
         Ok(match limit.filter(|_| stream.as_slot().is_none()) {
             Some(limit) => self.add_step(&stream.list_slots(), Operation::Limit(stream.into_pipeline(), limit)),
             None => self.materialize_stream(stream),
@@ -207,19 +216,21 @@ impl Lowering<'_> {
             let arity = input.get_arity();
             hints.map_columns(keeps_rows, |column| (column < arity).then_some(column))
         };
+        let is_volatile = has_volatile_scalar(plan);
         let stream = match plan {
             RelationExpr::Project { input, columns } => self
                 .lower_plan(input, &hints.map_columns(true, |column| Some(columns[column])))?
                 .project(columns.clone()),
             RelationExpr::Map { input, expressions } => {
-                self.lower_plan(input, &select_prefix(input, true))?.map(expressions)
+                self.lower_plan(input, &select_prefix(input, true))?.split_copies_if(is_volatile).map(expressions)
             }
             RelationExpr::Filter { input, predicates } => {
-                self.lower_plan(input, &select_prefix(input, false))?.filter(predicates)
+                self.lower_plan(input, &select_prefix(input, false))?.split_copies_if(is_volatile).filter(predicates)
             }
-            RelationExpr::FlatMap { input, function, arguments, with_ordinality } => {
-                self.lower_plan(input, &select_prefix(input, false))?.flat_map(function, arguments, *with_ordinality)
-            }
+            RelationExpr::FlatMap { input, function, arguments, with_ordinality } => self
+                .lower_plan(input, &select_prefix(input, false))?
+                .split_copies_if(is_volatile)
+                .flat_map(function, arguments, *with_ordinality),
             RelationExpr::BinaryJoin { kind: JoinKind::Full, left, right, keys, residual } => {
                 self.lower_full_join(left, right, keys, residual)?
             }
@@ -239,7 +250,6 @@ impl Lowering<'_> {
             _ => return Ok(Stream::new(self.lower_blocking(plan, hints)?, plan.get_arity())),
         };
         // A stream may be evaluated twice, the first time for lookup keys, so it must be repeatable.
-        let is_volatile = plan.list_scalars().into_iter().any(ScalarExpr::is_volatile);
         Ok(if is_volatile { self.restart_stream(stream) } else { stream })
     }
 
@@ -307,15 +317,15 @@ impl Lowering<'_> {
                 return Ok(self.add_step(&[input], Operation::Negate(input)));
             }
             RelationExpr::Union { inputs } => return self.lower_union(inputs),
-            RelationExpr::Recursive { id, initial, step, is_distinct } => {
-                return self.lower_recursion(*id, initial, step, *is_distinct, hints);
+            RelationExpr::Recursive { id, initial, step, is_distinct, with_ordinality } => {
+                return self.lower_recursion(*id, initial, step, *is_distinct, *with_ordinality, hints);
             }
             RelationExpr::Reduce { input, group_key, aggregates } => {
                 let input_hints = hints.map_columns(false, |column| group_key.get(column)?.as_column());
                 if let Some(slot) = self.lower_aggregate_fetch(input, group_key, aggregates, &input_hints)? {
                     return Ok(slot);
                 }
-                let stream = self.lower_plan(input, &input_hints)?;
+                let stream = self.lower_plan(input, &input_hints)?.split_copies_if(has_volatile_scalar(plan));
                 return Ok(self.add_aggregation(stream, group_key.clone(), aggregates.clone()));
             }
             RelationExpr::TopK { input, group_key, order, limit, offset } => {
@@ -343,10 +353,9 @@ impl Lowering<'_> {
     }
 
     fn lower_union(&mut self, plans: &[RelationExpr]) -> SqlResult<Slot> {
-        let mut has_negation = false;
+        let has_negation = plans.iter().any(contains_negation);
         let mut inputs = Vec::new();
         for plan in plans {
-            plan.visit(&mut |operator| has_negation |= matches!(operator, RelationExpr::Negate { .. }));
             inputs.push(self.lower_to_slot(plan, &Hints::default())?);
         }
         Ok(self.add_step(&inputs.clone(), Operation::Union { inputs, has_negation }))
@@ -358,6 +367,7 @@ impl Lowering<'_> {
         initial: &RelationExpr,
         step: &RelationExpr,
         is_distinct: bool,
+        with_ordinality: bool,
         hints: &Hints<'_>,
     ) -> SqlResult<Slot> {
         let limit = hints.limit.clone();
@@ -370,6 +380,9 @@ impl Lowering<'_> {
         self.is_in_recursion = was_in_recursion;
         let body = self.steps.split_off(first_step);
         let inputs: Vec<Slot> = (working..self.slot_rounds.len()).chain([next]).collect();
-        Ok(self.add_step(&inputs, Operation::Recursive(Recursion { initial, working, body, next, is_distinct, limit })))
+        Ok(self.add_step(
+            &inputs,
+            Operation::Recursive(Recursion { initial, working, body, next, is_distinct, with_ordinality, limit }),
+        ))
     }
 }

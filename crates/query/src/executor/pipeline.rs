@@ -40,6 +40,7 @@ pub(super) enum Stage {
     Map { first_register: usize, expressions: Vec<ScalarExpr> },
     FlatMap { first_register: usize, function: TableFunction, arguments: Vec<ScalarExpr>, with_ordinality: bool },
     Join(JoinStage),
+    SplitCopies,
 }
 
 /// A join of the rows so far with `right`. The kind is not `Full`.
@@ -223,6 +224,12 @@ impl<'a> Scope<'a> {
                             registers[first_register + datums.len()] = Datum::Int(ordinal);
                         }
                         self.run_stages(index + 1, registers, diff, sink)
+                    });
+                }
+                Stage::SplitCopies => {
+                    return (0..diff.abs()).try_for_each(|_| {
+                        sink.budget.charge_rows(1)?;
+                        self.run_stages(index + 1, registers, diff.signum(), sink)
                     });
                 }
                 Stage::Join(join) => {

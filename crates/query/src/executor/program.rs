@@ -75,6 +75,7 @@ pub(super) struct Recursion {
     /// The slot in which `body` leaves the rows of the next iteration.
     pub(super) next: Slot,
     pub(super) is_distinct: bool,
+    pub(super) with_ordinality: bool,
     /// An unordered limit on the result, which can end an otherwise endless recursion.
     pub(super) limit: Option<RowLimit>,
 }

@@ -90,6 +90,12 @@ impl Stream {
         self
     }
 
+    /// Passes on each copy of a row separately, so that a volatile function is called once for each.
+    pub(super) fn split_copies_if(mut self, is_volatile: bool) -> Self {
+        self.pipeline.stages.extend(is_volatile.then_some(Stage::SplitCopies));
+        self
+    }
+
     pub(super) fn filter(mut self, predicates: &[ScalarExpr]) -> Self {
         if !predicates.is_empty() {
             let predicates = predicates.iter().map(|predicate| self.bind_registers(predicate)).collect();

@@ -7,11 +7,13 @@
 //! execution order. Each predicate sits on the lowest operator that has its columns, and no
 //! operator produces a column that nothing reads. `Let` identifiers are unique.
 
+mod aggregates;
 mod barrier;
 mod bindings;
 mod failures;
 mod join_order;
 mod joins;
+mod maps;
 mod predicates;
 mod projections;
 mod properties;
@@ -23,6 +25,7 @@ use tidemark_sql::Catalog;
 pub use failures::can_operator_fail;
 pub(crate) use failures::can_plan_fail;
 pub(crate) use joins::swap_key;
+pub(crate) use projections::prune_columns;
 pub(crate) use properties::{Analyzer, COLLECTION_ROW_COUNT};
 
 /// Returns columns in which no two rows of the optimized `plan` are equal, if some are known.
@@ -38,6 +41,8 @@ pub fn optimize(mut plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
     let correlated_inputs = bindings::find_correlated_inputs(&plan);
     bindings::inline_bindings(&mut plan, &correlated_inputs);
     plan.visit_mut(&mut simplify::fold_scalars);
+    plan.visit_mut(&mut aggregates::align_collecting_aggregates);
+    plan.visit_mut(&mut maps::postpone_partial_maps);
     let plan = predicates::Pushdown::new(catalog, &correlated_inputs).push_predicates(plan, Vec::new());
     let mut plan = projections::prune_columns(plan);
     plan.visit_mut(&mut simplify::simplify_operator);

@@ -108,7 +108,11 @@ fn rewrite_for_input(plan: &RelationExpr, predicate: &ScalarExpr) -> Option<Scal
 }
 
 /// Replaces the columns from `input_arity` on with the `expressions` that compute them.
-fn inline_expressions(predicate: &ScalarExpr, input_arity: usize, expressions: &[ScalarExpr]) -> Option<ScalarExpr> {
+pub(super) fn inline_expressions(
+    predicate: &ScalarExpr,
+    input_arity: usize,
+    expressions: &[ScalarExpr],
+) -> Option<ScalarExpr> {
     let mut predicate = predicate.clone();
     while !reads_only(&predicate, &(0..input_arity)) {
         predicate.replace_columns(|column| match column.checked_sub(input_arity) {
@@ -125,7 +129,7 @@ fn inline_expressions(predicate: &ScalarExpr, input_arity: usize, expressions: &
 /// Turns an upper bound on `row_number()` into a `TopK` below the `Window`, which column pruning
 /// then removes unless the number itself is selected.
 fn limit_row_number(plan: &mut RelationExpr, predicates: &mut Vec<ScalarExpr>) {
-    let RelationExpr::Window { input, partition_key, order, functions } = plan else {
+    let RelationExpr::Window { input, partition_key, order, peer_order, functions } = plan else {
         return;
     };
     if !functions.iter().all(|function| *function == WindowExpr::RowNumber) {
@@ -149,7 +153,7 @@ fn limit_row_number(plan: &mut RelationExpr, predicates: &mut Vec<ScalarExpr>) {
         **input = RelationExpr::TopK {
             input: Box::new(input.take()),
             group_key: partition_key.clone(),
-            order: order.clone(),
+            order: [&order[..], peer_order].concat(),
             limit: Some(ScalarExpr::new_literal(limit.max(0))),
             offset: None,
         };

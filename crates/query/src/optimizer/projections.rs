@@ -41,14 +41,14 @@ impl Demand {
         }
     }
 
-    fn remap_ordering(&self, key: &mut Vec<usize>, order: &mut [ColumnOrder]) {
+    fn remap_ordering<'a>(&self, key: &mut Vec<usize>, order: impl IntoIterator<Item = &'a mut ColumnOrder>) {
         *key = self.list_positions(key);
-        order.iter_mut().for_each(|item| item.column = self.get_position(item.column));
+        order.into_iter().for_each(|item| item.column = self.get_position(item.column));
     }
 }
 
 /// Removes the unread columns below the root of `plan`, which has no n-ary `Join`.
-pub(super) fn prune_columns(plan: RelationExpr) -> RelationExpr {
+pub(crate) fn prune_columns(plan: RelationExpr) -> RelationExpr {
     let columns: Vec<usize> = (0..plan.get_arity()).collect();
     Pruner::default().select_columns(plan, &columns)
 }
@@ -164,9 +164,10 @@ impl Pruner {
     }
 
     fn prune_flat_map(&mut self, plan: &mut RelationExpr, demand: Demand) -> Demand {
-        let arity = plan.get_arity();
-        let RelationExpr::FlatMap { input, arguments, .. } = plan else { return demand };
+        let RelationExpr::FlatMap { input, function, arguments, with_ordinality } = plan else { return demand };
         let input_arity = input.get_arity();
+        *with_ordinality &= demand.0.contains(&(input_arity + function.get_arity()));
+        let arity = input_arity + function.get_arity() + usize::from(*with_ordinality);
         let needed = Demand::with_expressions(demand.split_at(input_arity).0, &*arguments);
         needed.remap_expressions(arguments);
         self.prune_input(input, &needed.0);
@@ -199,7 +200,7 @@ impl Pruner {
     }
 
     fn prune_window(&mut self, plan: &mut RelationExpr, demand: Demand) -> Demand {
-        let RelationExpr::Window { input, partition_key, order, functions } = plan else { return demand };
+        let RelationExpr::Window { input, partition_key, order, peer_order, functions } = plan else { return demand };
         let input_arity = input.get_arity();
         let (passed, kept) = demand.split_at(input_arity);
         if kept.is_empty() {
@@ -207,10 +208,14 @@ impl Pruner {
             return demand;
         }
         retain_indexes(functions, &kept);
-        let columns: Vec<usize> =
-            order.iter().map(|item| item.column).chain(partition_key.iter().chain(passed).copied()).collect();
+        let columns: Vec<usize> = order
+            .iter()
+            .chain(&*peer_order)
+            .map(|item| item.column)
+            .chain(partition_key.iter().chain(passed).copied())
+            .collect();
         let needed = Demand::with_expressions(&columns, functions.iter().flat_map(|function| function.list_scalars()));
-        needed.remap_ordering(partition_key, order);
+        needed.remap_ordering(partition_key, order.iter_mut().chain(peer_order));
         needed.remap_expressions(functions.iter_mut().flat_map(|function| function.list_scalars_mut()));
         self.prune_input(input, &needed.0);
         Demand::new(needed.0.into_iter().chain(kept.into_iter().map(|index| input_arity + index)))

@@ -55,27 +55,36 @@ pub struct MutationResult {
 impl PreparedMutation {
     /// Plans an `INSERT`.
     pub fn new_insert(plan: InsertPlan, catalog: &Catalog) -> SqlResult<Self> {
-        Self::new(plan.table, MutationKind::Insert(plan.on_conflict), plan.source, plan.returning, catalog)
+        Self::new(
+            plan.table,
+            MutationKind::Insert(plan.on_conflict),
+            plan.source,
+            plan.finishing,
+            plan.returning,
+            catalog,
+        )
     }
 
     /// Plans an `UPDATE`.
     pub fn new_update(plan: UpdatePlan, catalog: &Catalog) -> SqlResult<Self> {
-        Self::new(plan.table, MutationKind::Update, plan.selection, plan.returning, catalog)
+        let finishing = Finishing::new_identity(plan.selection.get_arity());
+        Self::new(plan.table, MutationKind::Update, plan.selection, finishing, plan.returning, catalog)
     }
 
     /// Plans a `DELETE`.
     pub fn new_delete(plan: DeletePlan, catalog: &Catalog) -> SqlResult<Self> {
-        Self::new(plan.table, MutationKind::Delete, plan.selection, plan.returning, catalog)
+        let finishing = Finishing::new_identity(plan.selection.get_arity());
+        Self::new(plan.table, MutationKind::Delete, plan.selection, finishing, plan.returning, catalog)
     }
 
     fn new(
         table: Arc<Item>,
         kind: MutationKind,
         rows: RelationExpr,
+        finishing: Finishing,
         returning: Vec<ScalarExpr>,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
-        let finishing = Finishing::new_identity(rows.get_arity());
         Ok(Self { table, kind, query: PreparedQuery::new(rows, finishing, catalog)?, returning })
     }
 

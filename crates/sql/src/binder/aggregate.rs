@@ -3,37 +3,46 @@
 use tidemark_expr::{AggregateExpr, AggregateKind, ScalarExpr, SortDirection, resolve_aggregate};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
-use super::scope::{Clause, Scope};
+use super::scope::{Clause, Frame, Step};
 use super::{Binder, Typed, list_types};
 use crate::ast::FunctionCall;
 use crate::catalog::check_column_count;
 use crate::logical::ColumnSet;
 
 impl Binder<'_> {
-    /// Adds `call` to the aggregates of the innermost query, and returns its column.
+    /// Adds `call` to the aggregates of the query that it belongs to, and returns its column.
     pub(super) fn bind_aggregate(&mut self, call: &FunctionCall) -> SqlResult<Typed> {
-        let clause = self.get_frame().clause;
-        if !clause.allows_aggregates {
-            let message = format!("aggregate functions are not allowed in {}", clause.name);
-            return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
-        }
         let outer_steps = self.take_steps();
         let (aggregate, scalar_type) = self
             .bind_in_clause(Clause::new("the arguments of an aggregate"), |binder| binder.bind_aggregate_call(call))?;
-        let frame = self.get_frame();
-        let steps = std::mem::replace(&mut frame.steps, outer_steps);
-        if steps.is_empty() && reads_only_outer_columns(&aggregate, &frame.scope) {
-            return Err(SqlError::unsupported("an aggregate of only the columns of an outer query"));
-        }
+        let steps = std::mem::replace(&mut self.get_frame().steps, outer_steps);
+        let new_id = self.allocate_column(aggregate.function.kind != AggregateKind::Count);
+        let frame = self.find_aggregating_frame(&list_read_columns(&aggregate, &steps))?;
         check_column_count(frame.aggregates.len())?;
         frame.input_steps.extend(steps);
-        let existing = frame.aggregates.iter().find(|(_, existing)| *existing == aggregate).map(|(id, _)| *id);
-        let id = existing.unwrap_or_else(|| {
-            let id = self.allocate_column(aggregate.function.kind != AggregateKind::Count);
-            self.get_frame().aggregates.push((id, aggregate));
-            id
-        });
+        let id = frame.aggregates.iter().find(|(_, existing)| *existing == aggregate).map_or(new_id, |(id, _)| *id);
+        if id == new_id {
+            frame.aggregates.push((id, aggregate));
+        }
+        self.record_representation(id, scalar_type)?;
         Ok(Typed::new(ScalarExpr::Column(id), scalar_type))
+    }
+
+    /// Returns the query of an aggregate that reads `columns`: the innermost one that has any of them.
+    fn find_aggregating_frame(&mut self, columns: &ColumnSet) -> SqlResult<&mut Frame> {
+        let reads_aggregate = |frame: &Frame| frame.aggregates.iter().any(|(id, _)| columns.contains(id));
+        let is_read =
+            |frame: &Frame| reads_aggregate(frame) || columns.iter().any(|id| frame.scope.contains_column(*id));
+        let index = self.frames.iter().rposition(is_read).unwrap_or(self.frames.len() - 1);
+        let frame = &mut self.frames[index];
+        if !frame.clause.allows_aggregates {
+            let message = format!("aggregate functions are not allowed in {}", frame.clause.name);
+            return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
+        }
+        if reads_aggregate(frame) {
+            return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested"));
+        }
+        Ok(frame)
     }
 
     pub(super) fn bind_aggregate_call(&mut self, call: &FunctionCall) -> SqlResult<(AggregateExpr, ScalarType)> {
@@ -86,9 +95,15 @@ impl Binder<'_> {
     }
 }
 
-/// Returns whether the aggregate belongs to an outer query by the rules of SQL.
-fn reads_only_outer_columns(aggregate: &AggregateExpr, scope: &Scope) -> bool {
-    let read: ColumnSet = aggregate.list_scalars().into_iter().flat_map(ScalarExpr::list_columns).collect();
-    let mut own = scope.relations.iter().flat_map(|relation| &relation.columns).chain(&scope.columns);
-    !read.is_empty() && !own.any(|column| read.contains(&column.id))
+/// Returns the columns that `aggregate` reads, directly or through the `steps` of its arguments.
+fn list_read_columns(aggregate: &AggregateExpr, steps: &[Step]) -> ColumnSet {
+    let mut columns: ColumnSet = aggregate.list_scalars().into_iter().flat_map(ScalarExpr::list_columns).collect();
+    for step in steps {
+        match step {
+            Step::Subquery(subquery) => columns.extend(subquery.list_free_columns()),
+            Step::Value(_, value) | Step::Guard(_, value) => columns.extend(value.list_columns()),
+            Step::Window(_) | Step::TableFunction(_) => unreachable!("the arguments of an aggregate allow neither"),
+        }
+    }
+    columns
 }

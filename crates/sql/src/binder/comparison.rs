@@ -11,6 +11,15 @@ fn build_conjunction(mut operands: Vec<ScalarExpr>) -> ScalarExpr {
     if operands.len() == 1 { operands.swap_remove(0) } else { ScalarExpr::And(operands) }
 }
 
+/// Builds `record IS NULL`, which holds if every field is NULL, or `record IS NOT NULL`, which holds if none is.
+fn test_record_fields(record: ScalarExpr, is_negated: bool) -> ScalarExpr {
+    let quantify = if is_negated { Function::Any } else { Function::All };
+    let has_nulls =
+        ScalarExpr::new_call(quantify(Box::new(Function::IsNotDistinct)), vec![ScalarExpr::new_null(), record]);
+    let has_nulls = ScalarExpr::Coalesce(vec![has_nulls, ScalarExpr::new_literal(true)]);
+    if is_negated { ScalarExpr::new_not(has_nulls) } else { has_nulls }
+}
+
 fn pair_fields(left: Vec<Typed>, right: Vec<Typed>) -> SqlResult<impl DoubleEndedIterator<Item = (Typed, Typed)>> {
     if left.len() != right.len() {
         return Err(build_syntax_error("unequal number of entries in row expressions"));
@@ -83,6 +92,9 @@ impl Binder<'_> {
 
     pub(super) fn bind_is_null(&mut self, operand: &Expr, is_negated: bool) -> SqlResult<Typed> {
         let tests = self.bind_fields(operand)?.into_iter().map(|field| {
+            if field.scalar_type == ScalarType::Record && !matches!(operand, Expr::Row(_)) {
+                return test_record_fields(field.expression, is_negated);
+            }
             let is_null = ScalarExpr::new_is_null(field.expression);
             if is_negated { ScalarExpr::new_not(is_null) } else { is_null }
         });

@@ -3,6 +3,7 @@
 use tidemark_expr::{CastContext, Function, Resolution, ScalarExpr, find_common_type, resolve_operator};
 use tidemark_repr::{Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState, record};
 
+use super::guard::{Precondition, test_false, test_not_null, test_true};
 use super::scope::{Clause, Frame, Scope, Step};
 use super::{Binder, Typed, build_syntax_error, list_types};
 use crate::ast::{Expr, QueryBody};
@@ -21,8 +22,8 @@ impl Binder<'_> {
             Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
             Expr::Binary { operator, left, right } => self.bind_binary(operator, left, right),
             Expr::Subscript { operand, index, end } => self.bind_subscript(operand, index, end.as_deref()),
-            Expr::And(operands) => self.bind_connective(operands, "AND", ScalarExpr::And),
-            Expr::Or(operands) => self.bind_connective(operands, "OR", ScalarExpr::Or),
+            Expr::And(operands) => self.bind_connective(operands, "AND", ScalarExpr::And, test_false),
+            Expr::Or(operands) => self.bind_connective(operands, "OR", ScalarExpr::Or, test_true),
             Expr::Not(operand) => self.bind_test(operand, "NOT", Function::Not),
             Expr::IsNull { operand, is_negated } => self.bind_is_null(operand, *is_negated),
             Expr::IsBool { operand, value: Some(true) } => self.bind_test(operand, "IS TRUE", Function::IsTrue),
@@ -131,9 +132,14 @@ impl Binder<'_> {
         operands: &[Expr],
         keyword: &str,
         build: fn(Vec<ScalarExpr>) -> ScalarExpr,
+        is_decisive: fn(ScalarExpr) -> ScalarExpr,
     ) -> SqlResult<Typed> {
-        let operands = operands.iter().map(|operand| self.bind_condition(operand, keyword));
-        Ok(Typed::new_bool(build(operands.collect::<SqlResult<_>>()?)))
+        let mut bound = Vec::new();
+        for operand in operands {
+            let precondition = Precondition { operands: &bound, is_decisive, needs_last: false };
+            bound.push(self.bind_guarded(precondition, |binder| binder.bind_condition(operand, keyword))?);
+        }
+        Ok(Typed::new_bool(build(bound)))
     }
 
     fn bind_test(&mut self, operand: &Expr, keyword: &str, function: Function) -> SqlResult<Typed> {
@@ -157,6 +163,24 @@ impl Binder<'_> {
         Ok(Typed::new(ScalarExpr::Column(id), value.scalar_type))
     }
 
+    /// Binds a part of a `CASE` that follows `conditions`, of which the last must be true if `is_result` is.
+    fn bind_case_part(&mut self, part: &Expr, conditions: &[ScalarExpr], is_result: bool) -> SqlResult<Typed> {
+        let precondition = Precondition { operands: conditions, is_decisive: test_true, needs_last: is_result };
+        self.bind_guarded(precondition, |binder| binder.bind_expression(part))
+    }
+
+    /// Binds the operands of `COALESCE`.
+    pub(super) fn bind_alternatives(&mut self, operands: &[Expr]) -> SqlResult<Vec<Typed>> {
+        let (mut values, mut types) = (Vec::new(), Vec::new());
+        for operand in operands {
+            let precondition = Precondition { operands: &values, is_decisive: test_not_null, needs_last: false };
+            let value = self.bind_guarded(precondition, |binder| binder.bind_expression(operand))?;
+            values.push(value.expression);
+            types.push(value.scalar_type);
+        }
+        Ok(values.into_iter().zip(types).map(|(value, scalar_type)| Typed::new(value, scalar_type)).collect())
+    }
+
     fn bind_case(
         &mut self,
         operand: Option<&Expr>,
@@ -166,16 +190,16 @@ impl Binder<'_> {
         let operand = operand.map(|operand| self.bind_case_operand(operand)).transpose()?;
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for (condition, result) in branches {
-            let mut condition = self.bind_expression(condition)?;
+            let mut condition = self.bind_case_part(condition, &conditions, false)?;
             if let Some(operand) = &operand {
                 let operands = vec![self.copy_value(operand)?, condition];
                 condition = self.apply_operator("=", operands)?;
             }
             conditions.push(self.coerce_argument(condition, ScalarType::Bool, "CASE/WHEN")?);
-            results.push(self.bind_expression(result)?);
+            results.push(self.bind_case_part(result, &conditions, true)?);
         }
         // PostgreSQL considers the type of ELSE first.
-        results.insert(0, self.bind_expression(otherwise.unwrap_or(&Expr::Null))?);
+        results.insert(0, self.bind_case_part(otherwise.unwrap_or(&Expr::Null), &conditions, false)?);
         let (mut results, scalar_type) = self.unify_types("CASE", results)?;
         let otherwise = results.remove(0);
         let expression = self.build_case(conditions.into_iter().zip(results).collect(), otherwise)?;

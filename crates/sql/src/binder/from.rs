@@ -106,6 +106,10 @@ impl Binder<'_> {
             _ => (item.build_get(), item.get_key_columns()),
         };
         let (node, mut columns) = self.build_leaf(plan, item.get_columns(), Some(key).filter(|key| !key.is_empty()));
+        let node = match &item.kind {
+            ItemKind::View(view) => self.declare_leaf_order(node, &view.order),
+            _ => node,
+        };
         let primary_key = item.as_table().map(|_| key.iter().map(|index| columns[*index].id).collect());
         if let Some(hidden_key) = item.as_table().and_then(|table| table.hidden_key) {
             columns.remove(hidden_key);
@@ -121,9 +125,8 @@ impl Binder<'_> {
         alias: Option<&Alias>,
     ) -> SqlResult<(Node, Scope)> {
         self.count_relation()?;
-        let bind_query = |binder: &mut Self| binder.bind_typed_query(query);
-        let (node, columns) =
-            if is_lateral { bind_query(self) } else { self.bind_without_lateral(bind_query) }?.into_relation();
+        let bind_query = |binder: &mut Self| binder.bind_relation(query);
+        let (node, columns) = if is_lateral { bind_query(self) } else { self.bind_without_lateral(bind_query) }?;
         Ok((node, Scope::new_derived(columns, alias)?))
     }
 
@@ -145,7 +148,11 @@ impl Binder<'_> {
             first.name.clone_from(&alias.name);
         }
         let name = ObjectName { schema: None, name: call.name.clone() };
-        Ok((node, Scope::new(ScopeRelation { name, columns, primary_key: None }, alias)?))
+        let mut scope = Scope::new(ScopeRelation { name, columns, primary_key: None }, alias)?;
+        if let [only] = &scope.columns[..] {
+            scope.scalar_relations.push(ScopeColumn { name: scope.relations[0].name.name.clone(), ..only.clone() });
+        }
+        Ok((node, scope))
     }
 
     fn bind_function_rows(
@@ -279,10 +286,11 @@ fn build_join(operator: JoinOperator, left: Node, right: Node, condition: Condit
     };
     // A subquery in the condition is computed by the input that it reads. If it reads both, the right input does.
     for step in condition.steps {
-        let Step::Subquery(subquery) = &step else {
-            return Err(SqlError::unsupported("a volatile operand of CASE in the condition of an outer join"));
+        let free = match &step {
+            Step::Subquery(subquery) => subquery.list_free_columns(),
+            Step::Guard(_, condition) => condition.list_columns(),
+            _ => return Err(SqlError::unsupported("a volatile operand of CASE in the condition of an outer join")),
         };
-        let free = subquery.list_free_columns();
         let reads = |input: &Node| !free.is_disjoint(&ColumnSet::from_iter(input.list_columns()));
         match (reads(&left), reads(&right)) {
             (_, false) => left = step.attach(left),

@@ -44,7 +44,11 @@ impl Binder<'_> {
         if is_table_function(&call.name) {
             return self.bind_table_function_value(call);
         }
-        let arguments = self.bind_expressions(&call.arguments)?;
+        let arguments = if call.name == "coalesce" {
+            self.bind_alternatives(&call.arguments)?
+        } else {
+            self.bind_expressions(&call.arguments)?
+        };
         self.apply_function(&call.name, arguments)
     }
 

@@ -6,7 +6,7 @@ use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 use super::scope::{Scope, Step, attach_steps};
 use super::{Binder, Typed, count_nodes};
 use crate::ast::Expr;
-use crate::logical::{ColumnId, ColumnSet, Node, Operator};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, RowOrder};
 
 /// The result of `GROUPING` has one bit for each argument.
 const MAX_GROUPING_ARGUMENT_COUNT: usize = 31;
@@ -42,7 +42,14 @@ impl Binder<'_> {
     ) -> SqlResult<Node> {
         let frame = self.get_frame();
         let mut input = attach_steps(input, std::mem::take(&mut frame.input_steps));
-        let (aggregates, calls) = (std::mem::take(&mut frame.aggregates), std::mem::take(&mut frame.grouping_calls));
+        let (mut aggregates, calls) =
+            (std::mem::take(&mut frame.aggregates), std::mem::take(&mut frame.grouping_calls));
+        let mut collecting =
+            aggregates.iter_mut().map(|(_, call)| call).filter(|call| call.follows_input_order()).peekable();
+        if collecting.peek().is_some() {
+            let order = self.derive_order(&mut input);
+            collecting.for_each(|call| call.extend_order(&order.columns));
+        }
         let evaluate_calls = |set: &ColumnSet| -> SqlResult<Vec<_>> {
             calls.iter().map(|(id, arguments)| Ok((*id, compute_grouping_mask(arguments, &keys, set)?))).collect()
         };
@@ -71,7 +78,8 @@ impl Binder<'_> {
                 self.copy_node(&input)?.apply(Operator::Reduce { keys: present, aggregates: aggregates.clone() });
             inputs.push((reduced.map(nulls).map(evaluate_calls(set)?), columns.clone()));
         }
-        Ok(Node::Union { inputs, columns })
+        // Unlike those of `UNION ALL`, the rows have no order.
+        Ok(Node::Union { inputs, columns }.apply(Operator::Order(RowOrder::default())))
     }
 }
 
@@ -127,7 +135,7 @@ impl Grouping<'_> {
         let mut scalars = Vec::new();
         match step {
             Step::Subquery(node) => node.collect_scalars_mut(&mut scalars),
-            Step::Value(_, expression) => scalars.push(expression),
+            Step::Value(_, expression) | Step::Guard(_, expression) => scalars.push(expression),
             Step::Window(window) => {
                 scalars.extend(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key));
                 scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()));

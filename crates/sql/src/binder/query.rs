@@ -3,6 +3,7 @@
 use tidemark_expr::{CastContext, ColumnOrder, RelationExpr, ScalarExpr, find_common_type};
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
+use super::order::convert_to_positions;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, list_ids};
 use super::select::{Source, Target, find_target};
 use super::{Binder, Typed, build_syntax_error};
@@ -23,27 +24,6 @@ pub(super) struct BoundQuery {
 impl BoundQuery {
     pub fn new(node: Node, columns: Vec<ScopeColumn>) -> Self {
         Self { node, columns, order: Vec::new(), limit: None, offset: None }
-    }
-
-    /// Returns the result columns followed by the sort columns that are not among them.
-    pub fn list_needed_columns(&self) -> Vec<ColumnId> {
-        let mut columns = list_ids(&self.columns);
-        for item in &self.order {
-            if !columns.contains(&item.column) {
-                columns.push(item.column);
-            }
-        }
-        columns
-    }
-
-    /// Returns the rows as a multiset, in which the order matters only for the limit and the offset.
-    pub fn into_relation(self) -> (Node, Vec<ScopeColumn>) {
-        if self.limit.is_none() && self.offset.is_none() {
-            return (self.node, self.columns);
-        }
-        let columns = self.list_needed_columns();
-        let top_k = TopK { columns, group_key: Vec::new(), order: self.order, limit: self.limit, offset: self.offset };
-        (self.node.apply(Operator::TopK(Box::new(top_k))), self.columns)
     }
 }
 
@@ -79,6 +59,29 @@ impl Binder<'_> {
         }
         self.common_tables.truncate(outer_table_count);
         Ok(bound)
+    }
+
+    /// Applies the `ORDER BY`, `LIMIT` and `OFFSET` of `query`, which is the input of another query.
+    pub(super) fn finish_query(&mut self, query: BoundQuery) -> (Node, Vec<ScopeColumn>) {
+        let BoundQuery { mut node, columns, order, limit, offset } = query;
+        let has_limit = limit.is_some() || offset.is_some();
+        if order.is_empty() && !has_limit {
+            return (node, columns);
+        }
+        let order = self.complete_order(&mut node, &order, has_limit);
+        if has_limit {
+            let mut needed = list_ids(&columns);
+            convert_to_positions(&mut order.columns.clone(), &mut needed);
+            let top_k = TopK { columns: needed, group_key: Vec::new(), order: order.columns.clone(), limit, offset };
+            node = node.apply(Operator::TopK(Box::new(top_k)));
+        }
+        (node.declare_order(order), columns)
+    }
+
+    /// Binds `query` as the input of another query.
+    pub(super) fn bind_relation(&mut self, query: &Query) -> SqlResult<(Node, Vec<ScopeColumn>)> {
+        let bound = self.bind_typed_query(query)?;
+        Ok(self.finish_query(bound))
     }
 
     /// Binds `query` and gives columns without a type the type `text`.
@@ -134,7 +137,7 @@ impl Binder<'_> {
 
     /// Binds an `ORDER BY` that sees only the result columns of `bound`.
     fn bind_output_order(&mut self, bound: BoundQuery, order_by: &[OrderItem]) -> SqlResult<BoundQuery> {
-        let (node, columns) = bound.into_relation();
+        let (node, columns) = self.finish_query(bound);
         let targets =
             columns.iter().map(|column| Target { name: column.name.clone(), source: Source::Bound(column.to_value()) });
         let targets: Vec<_> = targets.collect();
@@ -215,7 +218,7 @@ impl Binder<'_> {
     }
 
     fn convert_operand(&mut self, operand: BoundQuery, targets: &[Column]) -> SqlResult<Operand> {
-        let (node, mut columns) = operand.into_relation();
+        let (node, mut columns) = self.finish_query(operand);
         let types: Vec<_> = targets.iter().map(|column| column.scalar_type).collect();
         Ok((self.convert_columns(node, &mut columns, &types)?, list_ids(&columns)))
     }
@@ -234,7 +237,10 @@ impl Binder<'_> {
             left.0 = left.0.apply(Operator::Distinct(left.1.clone()));
         }
         let node = match operator {
-            SetOperator::Union => Node::Union { inputs: vec![left, right], columns: ids.clone() },
+            SetOperator::Union => Node::Union {
+                inputs: [left, right].into_iter().flat_map(list_union_operands).collect(),
+                columns: ids.clone(),
+            },
             SetOperator::Except => subtract_operands(left, right, ids.clone()),
             // The intersection of A and B is A - (A - B).
             SetOperator::Intersect => {
@@ -252,6 +258,14 @@ impl Binder<'_> {
         };
         let needs_distinct = operator == SetOperator::Union && !is_all;
         Ok(BoundQuery::new(if needs_distinct { node.apply(Operator::Distinct(ids)) } else { node }, columns))
+    }
+}
+
+/// Returns the operands of `operand` if it is itself a `UNION ALL`, so that one column numbers all of them.
+fn list_union_operands(operand: Operand) -> Vec<Operand> {
+    match operand {
+        (Node::Union { inputs, columns }, contributed) if columns == contributed => inputs,
+        other => vec![other],
     }
 }
 

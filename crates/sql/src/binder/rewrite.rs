@@ -43,6 +43,12 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         let Ok(relation) = self.resolve_relation(&name) else { return Ok(None) };
+        if let [only] = &relation.columns[..]
+            && self.frames.iter().flat_map(|frame| &frame.scope.scalar_relations).any(|scalar| scalar.id == only.id)
+        {
+            let arguments = vec![Expr::Column { relation: Some(name), name: only.name.clone() }];
+            return Ok(Some(FunctionCall { arguments, ..call.clone() }));
+        }
         // The row that an outer join adds is NULL as a whole, which its columns cannot express.
         if relation.columns.iter().any(|column| self.columns[column.id].is_null_extended) {
             return Err(SqlError::unsupported("a whole-row reference to the nullable side of an outer join"));

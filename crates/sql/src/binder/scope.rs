@@ -41,6 +41,8 @@ pub(super) struct Scope {
     pub relations: Vec<ScopeRelation>,
     /// What unqualified names can refer to, in the order of `*`.
     pub columns: Vec<ScopeColumn>,
+    /// The result of each function in `FROM` that returns a scalar, under the name of its entry.
+    pub scalar_relations: Vec<ScopeColumn>,
 }
 
 impl Scope {
@@ -50,7 +52,7 @@ impl Scope {
             rename_columns(&mut relation.columns, alias)?;
             relation.name = ObjectName { schema: None, name: alias.name.clone() };
         }
-        Ok(Self { columns: relation.columns.clone(), relations: vec![relation] })
+        Ok(Self { columns: relation.columns.clone(), relations: vec![relation], scalar_relations: Vec::new() })
     }
 
     /// Creates the scope of `columns`, which only `alias` can qualify.
@@ -72,7 +74,12 @@ impl Scope {
         }
         self.relations.extend(other.relations);
         self.columns.extend(other.columns);
+        self.scalar_relations.extend(other.scalar_relations);
         Ok(())
+    }
+
+    pub fn contains_column(&self, id: ColumnId) -> bool {
+        self.relations.iter().flat_map(|relation| &relation.columns).chain(&self.columns).any(|column| column.id == id)
     }
 
     fn find_relation(&self, name: &ObjectName) -> SqlResult<Option<&ScopeRelation>> {
@@ -146,6 +153,8 @@ pub(super) enum Step {
     Subquery(Node),
     /// A volatile expression that is read several times but must be evaluated once.
     Value(ColumnId, ScalarExpr),
+    /// The condition under which later steps are needed.
+    Guard(ColumnId, ScalarExpr),
     Window(Window),
     TableFunction(TableCall),
 }
@@ -154,7 +163,7 @@ impl Step {
     pub fn attach(self, input: Node) -> Node {
         match self {
             Self::Subquery(subquery) => input.join(JoinKind::Left, subquery, Vec::new()),
-            Self::Value(id, expression) => input.map(vec![(id, expression)]),
+            Self::Value(id, expression) | Self::Guard(id, expression) => input.map(vec![(id, expression)]),
             Self::Window(window) => input.apply(Operator::Window(window)),
             Self::TableFunction(call) => call.attach(input),
         }
@@ -173,6 +182,8 @@ pub(super) struct Frame {
     pub is_lateral: bool,
     /// What the expressions bound so far need, in dependency order.
     pub steps: Vec<Step>,
+    /// The windows, and what their keys and arguments need.
+    pub window_steps: Vec<Step>,
     /// What the group keys and the arguments of aggregates need.
     pub input_steps: Vec<Step>,
     pub aggregates: Vec<(ColumnId, AggregateExpr)>,
@@ -188,6 +199,7 @@ impl Frame {
             clause,
             is_lateral: false,
             steps: Vec::new(),
+            window_steps: Vec::new(),
             input_steps: Vec::new(),
             aggregates: Vec::new(),
             grouping_calls: Vec::new(),
@@ -238,8 +250,14 @@ impl Binder<'_> {
         Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
     }
 
+    /// Returns the column `name`, or else the result of the scalar function in `FROM` with that name.
     pub(super) fn find_column_in_frames(&self, name: &str) -> SqlResult<Option<&ScopeColumn>> {
-        self.frames.iter().rev().find_map(|frame| find_column(&frame.scope.columns, name).transpose()).transpose()
+        let mut scopes = self.frames.iter().rev().map(|frame| &frame.scope);
+        if let Some(column) = scopes.clone().find_map(|scope| find_column(&scope.columns, name).transpose()) {
+            return column.map(Some);
+        }
+        let owner = scopes.find(|scope| scope.relations.iter().any(|relation| relation.name.name == name));
+        owner.map_or(Ok(None), |scope| find_column(&scope.scalar_relations, name))
     }
 
     pub(super) fn resolve_column(&mut self, relation: Option<&ObjectName>, name: &str) -> SqlResult<Typed> {

@@ -6,13 +6,14 @@ use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::expression::derive_column_name;
 use super::grouping::Grouping;
+use super::order::convert_to_positions;
 use super::query::BoundQuery;
-use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, find_column, list_ids};
-use super::window::resolve_window;
+use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, find_column};
+use super::window::{Expansion, resolve_window};
 use super::{Binder, Typed, build_syntax_error};
-use crate::ast::{Expr, OrderItem, Select, SelectItem};
+use crate::ast::{Expr, GroupBy, OrderItem, Select, SelectItem};
 use crate::catalog::check_column_count;
-use crate::logical::{ColumnId, ColumnSet, Node, Operator, TopK};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, RowOrder, TopK, reads_any};
 
 /// An entry of a select list, with wildcards expanded.
 pub(super) struct Target<'a> {
@@ -31,6 +32,9 @@ struct Computed<'a> {
     source: Source<'a>,
     value: Typed,
     id: ColumnId,
+    /// For a group key, the index of the target that it names, if an earlier target has the same value. With
+    /// grouping sets such a key can be NULL while the other is not.
+    repeated_target: Option<usize>,
 }
 
 /// The bound clauses above `GROUP BY`.
@@ -41,6 +45,7 @@ struct Projection<'a> {
     order: Vec<ColumnOrder>,
     distinct_on: Vec<ColumnId>,
     steps: Vec<Step>,
+    window_steps: Vec<Step>,
     having: Vec<ScalarExpr>,
     having_steps: Vec<Step>,
 }
@@ -89,7 +94,7 @@ impl Binder<'_> {
         }
         let targets = self.expand_targets(&select.items)?;
         let group_by = select.group_by.as_ref();
-        let keys = self.bind_group_keys(group_by.map_or(&[], |group_by| &group_by.expressions), &targets, &node)?;
+        let keys = group_by.map_or(Ok(Vec::new()), |group_by| self.bind_group_keys(group_by, &targets, &node))?;
         let to_ids = |set: &Vec<usize>| set.iter().map(|index| keys[*index].id).collect();
         let sets =
             group_by.map_or_else(|| vec![ColumnSet::new()], |group_by| group_by.sets.iter().map(to_ids).collect());
@@ -106,22 +111,74 @@ impl Binder<'_> {
             let keys = self.rewrite_grouped_columns(&node, keys, sets.len() > 1, &mut projection)?;
             node = self.build_reduce(node, keys, &sets)?;
         }
-        node = attach_steps(node, projection.having_steps).filter(projection.having);
-        node = self.attach_select_steps(node, projection.steps);
-        let all_ids: Vec<_> = projection.computed.iter().map(|computed| computed.id).collect();
-        node = node
-            .map(projection.computed.into_iter().map(|computed| (computed.id, computed.value.expression)).collect());
-        let (columns, order) = (projection.columns, projection.order);
-        if select.is_distinct {
-            if all_ids.len() > columns.len() {
-                let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
-                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        self.attach_projection(node, projection, select.is_distinct)
+    }
+
+    fn attach_projection(
+        &mut self,
+        mut node: Node,
+        projection: Projection<'_>,
+        is_distinct: bool,
+    ) -> SqlResult<BoundQuery> {
+        let Projection { computed, columns, order, distinct_on, mut steps, window_steps, having, having_steps } =
+            projection;
+        if is_distinct && computed.len() > columns.len() {
+            let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        let mut outputs: Vec<_> =
+            computed.into_iter().map(|computed| (computed.id, computed.value.expression)).collect();
+        let sort_ids: Vec<_> = order.iter().map(|item| item.column).chain(distinct_on.iter().copied()).collect();
+        let sort_outputs = sort_ids.iter().flat_map(|id| outputs.iter().find(|output| output.0 == *id));
+        let sort_keys: Vec<_> = sort_outputs.map(|(_, key)| key.clone()).collect();
+        let expansion = Expansion::extract_from(&mut steps);
+        // PostgreSQL expands table functions after `DISTINCT ON` if there is an `ORDER BY` and neither reads them.
+        let is_expansion_last = !distinct_on.is_empty()
+            && !order.is_empty()
+            && !expansion.columns.is_empty()
+            && !sort_keys.iter().any(|key| reads_any(key, &expansion.columns));
+
+        node = attach_steps(node, having_steps).filter(having);
+        node = attach_steps(self.attach_windows(node, window_steps, sort_keys), steps);
+        if is_expansion_last {
+            node = node.map(outputs.extract_if(.., |(id, _)| sort_ids.contains(id)).collect());
+            let input_ids = node.list_columns();
+            node = self.apply_distinct_on(node, input_ids, distinct_on, &order)?;
+            node = self.attach_expansion(node, expansion).map(outputs);
+        } else {
+            let output_ids = outputs.iter().map(|(id, _)| *id).collect();
+            node = self.attach_expansion(node, expansion).map(outputs);
+            if is_distinct {
+                node = node.apply(Operator::Distinct(output_ids));
+            } else if !distinct_on.is_empty() {
+                node = self.apply_distinct_on(node, output_ids, distinct_on, &order)?;
             }
-            node = node.apply(Operator::Distinct(list_ids(&columns)));
-        } else if !projection.distinct_on.is_empty() {
-            node = apply_distinct_on(node, all_ids, projection.distinct_on, &order)?;
         }
         Ok(BoundQuery { order, ..BoundQuery::new(node, columns) })
+    }
+
+    /// Keeps `columns` of the first row of `input` for each value of `group_key`.
+    fn apply_distinct_on(
+        &mut self,
+        mut input: Node,
+        mut columns: Vec<ColumnId>,
+        group_key: Vec<ColumnId>,
+        order_by: &[ColumnOrder],
+    ) -> SqlResult<Node> {
+        let (prefix, rest) =
+            order_by.split_at(order_by.iter().take_while(|item| group_key.contains(&item.column)).count());
+        let unsorted_key = group_key.iter().filter(|id| !prefix.iter().any(|item| item.column == **id));
+        let unsorted_key: Vec<_> = unsorted_key.copied().map(ColumnOrder::new_ascending).collect();
+        if !rest.is_empty() && !unsorted_key.is_empty() {
+            let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        let order = [rest, &self.derive_order(&mut input).columns].concat();
+        convert_to_positions(&mut order.clone(), &mut columns);
+        let top_k = TopK { columns, group_key, order, limit: Some(ScalarExpr::new_literal(1i64)), offset: None };
+        Ok(input
+            .apply(Operator::TopK(Box::new(top_k)))
+            .declare_order(RowOrder::new_produced([prefix, &unsorted_key].concat(), true)))
     }
 
     pub(super) fn expand_targets<'e>(&mut self, items: &'e [SelectItem]) -> SqlResult<Vec<Target<'e>>> {
@@ -155,13 +212,13 @@ impl Binder<'_> {
 
     fn bind_group_keys<'e>(
         &mut self,
-        group_by: &'e [Expr],
+        group_by: &'e GroupBy,
         targets: &[Target<'e>],
         input: &Node,
     ) -> SqlResult<Vec<Computed<'e>>> {
-        let input_columns = if group_by.is_empty() { Vec::new() } else { input.list_columns() };
+        let input_columns = input.list_columns();
         let mut keys: Vec<Computed<'e>> = Vec::new();
-        for expression in group_by {
+        for expression in &group_by.expressions {
             // Unlike in ORDER BY, an input column takes precedence over an output column.
             let target = match expression {
                 Expr::Column { name, .. }
@@ -174,10 +231,16 @@ impl Binder<'_> {
             let source = target.map_or(Source::Syntax(expression), |index| targets[index].source.clone());
             let value = self.bind_in_clause(Clause::new("GROUP BY"), |binder| binder.bind_source(&source))?;
             let value = self.resolve_unknown(value)?;
-            let duplicate = keys.iter().find(|key| key.value.expression == value.expression).map(|key| key.id);
-            let input_column = value.expression.as_column().filter(|id| input_columns.contains(id));
+            let is_repeated = |index: &usize| targets[..*index].iter().any(|earlier| earlier.source == source);
+            let repeated_target = target.filter(|index| group_by.sets.len() > 1 && is_repeated(index));
+            let is_duplicate = |key: &&Computed<'_>| {
+                key.value.expression == value.expression && key.repeated_target == repeated_target
+            };
+            let duplicate = keys.iter().find(is_duplicate).map(|key| key.id);
+            let input_column =
+                value.expression.as_column().filter(|id| input_columns.contains(id) && repeated_target.is_none());
             let id = duplicate.or(input_column).unwrap_or_else(|| self.allocate_column(true));
-            keys.push(Computed { source, value, id });
+            keys.push(Computed { source, value, id, repeated_target });
         }
         self.get_frame().input_steps = self.take_steps();
         Ok(keys)
@@ -196,7 +259,7 @@ impl Binder<'_> {
         if value.scalar_type == ScalarType::Unknown {
             self.untyped_values.insert(id, value.expression.clone());
         }
-        Ok(Computed { source, value, id })
+        Ok(Computed { source, value, id, repeated_target: None })
     }
 
     fn bind_projection<'e>(
@@ -240,14 +303,24 @@ impl Binder<'_> {
         }
         let distinct_on = select.distinct_on.iter().map(|expression| find_sort_column(expression, "DISTINCT ON"));
         let distinct_on = distinct_on.collect::<SqlResult<_>>()?;
-        Ok(Projection { computed, columns, order, distinct_on, steps: self.take_steps(), having, having_steps })
+        let window_steps = std::mem::take(&mut self.get_frame().window_steps);
+        Ok(Projection {
+            computed,
+            columns,
+            order,
+            distinct_on,
+            steps: self.take_steps(),
+            window_steps,
+            having,
+            having_steps,
+        })
     }
 
     /// Rewrites `projection` to read the output of the grouping, and returns the distinct keys that it needs.
     fn rewrite_grouped_columns(
         &mut self,
         input: &Node,
-        keys: Vec<Computed<'_>>,
+        mut keys: Vec<Computed<'_>>,
         has_sets: bool,
         projection: &mut Projection<'_>,
     ) -> SqlResult<Vec<(ColumnId, ScalarExpr)>> {
@@ -258,7 +331,13 @@ impl Binder<'_> {
             keys: Vec::new(),
             has_sets,
         };
+        let key_ids: Vec<_> = keys.iter().map(|key| key.id).collect();
+        // Any other expression with the value of several keys reads the one of the first target.
+        keys.sort_by_key(|key| key.repeated_target);
         for key in keys {
+            if let Some(index) = key.repeated_target {
+                projection.computed[index].value.expression = ScalarExpr::Column(key.id);
+            }
             if !grouping.keys.iter().any(|(id, _)| *id == key.id) {
                 grouping.keys.push((key.id, key.value.expression));
             }
@@ -268,23 +347,11 @@ impl Binder<'_> {
         projection
             .steps
             .iter_mut()
+            .chain(&mut projection.window_steps)
             .chain(&mut projection.having_steps)
             .try_for_each(|step| grouping.rewrite_step(step))?;
+        // `GROUPING` instead describes the one that `GROUP BY` names first.
+        grouping.keys.sort_by_key(|(id, _)| key_ids.iter().position(|key_id| key_id == id).unwrap_or(usize::MAX));
         Ok(grouping.keys)
     }
-}
-
-fn apply_distinct_on(
-    input: Node,
-    columns: Vec<ColumnId>,
-    group_key: Vec<ColumnId>,
-    order: &[ColumnOrder],
-) -> SqlResult<Node> {
-    let (prefix, rest) = order.split_at(order.iter().take_while(|item| group_key.contains(&item.column)).count());
-    if !rest.is_empty() && !group_key.iter().all(|id| prefix.iter().any(|item| item.column == *id)) {
-        let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
-        return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
-    }
-    let limit = Some(ScalarExpr::new_literal(1i64));
-    Ok(input.apply(Operator::TopK(Box::new(TopK { columns, group_key, order: rest.to_vec(), limit, offset: None }))))
 }

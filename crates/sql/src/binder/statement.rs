@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use tidemark_expr::{CastContext, ColumnOrder, Finishing, RelationExpr, ScalarExpr};
+use tidemark_expr::{CastContext, Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::expression::derive_column_name;
+use super::order::convert_to_positions;
 use super::query::BoundQuery;
 use super::scope::{
     Clause, Frame, Scope, ScopeColumn, attach_steps, build_undefined_column_error, find_column, list_ids,
@@ -142,14 +143,21 @@ impl Binder<'_> {
         if columns.iter().any(|column| column.scalar_type.is_object_name()) {
             bound = self.convert_object_names(bound)?;
         }
-        let needed = bound.list_needed_columns();
-        let find_position = |item: &ColumnOrder| needed.iter().position(|id| *id == item.column).unwrap_or_default();
-        let order = bound.order.iter().map(|item| ColumnOrder { column: find_position(item), ..*item }).collect();
-        let finishing =
-            Finishing { order, limit: bound.limit, offset: bound.offset, ..Finishing::new_identity(columns.len()) };
-        let relation = self.finish_plan(bound.node, &needed)?;
+        let (relation, finishing) = self.finish_result(bound)?;
         let as_of = self.bind_timestamp(as_of, "AS OF")?;
         Ok((Plan::Select(SelectPlan { relation, finishing, as_of, effects }), Some(columns)))
+    }
+
+    /// Returns the plan of the outermost `query`, and the sort and the limit that are applied to its rows.
+    fn finish_result(&mut self, query: BoundQuery) -> SqlResult<(RelationExpr, Finishing)> {
+        let BoundQuery { mut node, columns, order, limit, offset } = query;
+        let mut order = self.complete_order(&mut node, &order, limit.is_some()).columns;
+        let mut ids = list_ids(&columns);
+        convert_to_positions(&mut order, &mut ids);
+        Ok((
+            self.finish_plan(node, &ids)?,
+            Finishing { order, limit, offset, ..Finishing::new_identity(columns.len()) },
+        ))
     }
 
     /// Replaces the object identifier in each `regclass` or similar result column with the name of the object.
@@ -185,7 +193,7 @@ impl Binder<'_> {
     }
 
     fn bind_subscribe(&mut self, subscribe: &Subscribe) -> SqlResult<Described> {
-        let (node, mut relation_columns) = self.bind_typed_query(&subscribe.query)?.into_relation();
+        let (node, mut relation_columns) = self.bind_relation(&subscribe.query)?;
         if let Some(key) = &subscribe.upsert_key {
             relation_columns = move_key_first(relation_columns, key)?;
         }

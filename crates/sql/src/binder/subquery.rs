@@ -3,12 +3,9 @@
 //! A subquery becomes a join whose right input may read the left one. `EXISTS`, `IN` and their negations are semi
 //! and anti joins when they are conjuncts of `WHERE`. Elsewhere a subquery is a left join with at most one row.
 
-use tidemark_expr::{
-    AggregateExpr, AggregateFunction, AggregateKind, Comparison, Function, JoinKind, ScalarExpr, SortDirection,
-};
+use tidemark_expr::{AggregateExpr, AggregateFunction, AggregateKind, Comparison, Function, JoinKind, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult};
 
-use super::query::BoundQuery;
 use super::scope::{Clause, ScopeColumn, Step, attach_steps, list_ids};
 use super::{Binder, Typed, build_syntax_error};
 use crate::ast::{Expr, Query};
@@ -83,6 +80,7 @@ impl Binder<'_> {
             }
             Ok(())
         })?;
+        self.protect_correlated_filter(&input, &mut plain)?;
         let mut node = input.filter(plain);
         for (steps, own_joins) in joins {
             node = attach_steps(node, steps);
@@ -107,17 +105,21 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_subquery(&mut self, query: &Query) -> SqlResult<BoundQuery> {
+    fn bind_unordered_subquery(&mut self, query: &Query) -> SqlResult<(Node, Vec<ScopeColumn>)> {
+        self.bind_subquery(query).map(|(node, columns)| (node.discard_order(), columns))
+    }
+
+    fn bind_subquery(&mut self, query: &Query) -> SqlResult<(Node, Vec<ScopeColumn>)> {
         let clause = self.get_frame().clause;
         if !clause.allows_subqueries {
             return Err(SqlError::unsupported(format_args!("a subquery in {}", clause.name)));
         }
         self.count_relation()?;
-        self.bind_typed_query(query)
+        self.bind_relation(query)
     }
 
     fn bind_existence(&mut self, query: &Query) -> SqlResult<Existence> {
-        let node = match self.bind_subquery(query)?.into_relation().0 {
+        let node = match self.bind_unordered_subquery(query)?.0 {
             // The select list does not affect the result, and must not raise errors.
             Node::Unary { input, operator: Operator::Map(_) } => *input,
             other => other,
@@ -135,7 +137,7 @@ impl Binder<'_> {
         needs_unknown: bool,
     ) -> SqlResult<AnyTest> {
         let left = self.bind_fields(left)?;
-        let (mut node, columns) = self.bind_subquery(query)?.into_relation();
+        let (mut node, columns) = self.bind_unordered_subquery(query)?;
         if left.len() != columns.len() {
             let quantity = if left.len() < columns.len() { "many" } else { "few" };
             return Err(build_syntax_error(format!("subquery has too {quantity} columns")));
@@ -204,7 +206,7 @@ impl Binder<'_> {
 
     /// Returns the fields of the only row of `query`, which are NULL if it has no row.
     pub(super) fn bind_row_subquery(&mut self, query: &Query) -> SqlResult<Vec<Typed>> {
-        let (mut node, columns) = self.bind_subquery(query)?.into_relation();
+        let (mut node, columns) = self.bind_unordered_subquery(query)?;
         let mut values: Vec<_> = columns.iter().map(ScopeColumn::to_value).collect();
         columns.iter().for_each(|column| self.columns[column.id].is_nullable = true);
         if let Some((grouped, results)) = self.split_aggregate_subquery(&mut node, &values) {
@@ -226,13 +228,15 @@ impl Binder<'_> {
 
     /// If `node` is a correlated aggregation without `GROUP BY`, returns one that has no row for an empty input, and
     /// `values` in terms of its aggregates. The left join that adds the subquery then supplies the missing rows,
-    /// which saves a second join.
+    /// which saves a second join. An uncorrelated one is split if its select list can reject a value, as
+    /// `1 / count(*)` can, so that the list is evaluated only when an outer row needs it.
     fn split_aggregate_subquery(&mut self, node: &mut Node, values: &[Typed]) -> Option<(Node, Vec<Typed>)> {
         let Node::Unary { input, operator: Operator::Map(outputs) } = node else { return None };
         let is_correlated = input.is_correlated();
         let Node::Unary { operator: Operator::Reduce { keys, aggregates }, .. } = &mut **input else { return None };
         let output_ids: ColumnSet = outputs.iter().map(|(id, _)| *id).collect();
-        if !is_correlated
+        let can_reject = outputs.iter().any(|(_, output)| output.can_reject_row());
+        if !(is_correlated || can_reject)
             || !keys.is_empty()
             || outputs.iter().any(|(_, output)| reads_any(output, &output_ids) || output.is_volatile())
         {
@@ -245,27 +249,27 @@ impl Binder<'_> {
             let (_, output) = outputs.iter().find(|(id, _)| value.expression.as_column() == Some(*id))?;
             let mut result = output.clone();
             result.replace_columns(|id| match ScalarExpr::Column(id) {
-                count if is_count(id) => ScalarExpr::Coalesce(vec![count, ScalarExpr::new_literal(0i64)]),
+                count if is_correlated && is_count(id) => {
+                    ScalarExpr::Coalesce(vec![count, ScalarExpr::new_literal(0i64)])
+                }
                 other => other,
             });
             results.push(Typed::new(result, value.scalar_type));
         }
-        keys.push((self.allocate_column(true), ScalarExpr::new_literal(true)));
+        if is_correlated {
+            keys.push((self.allocate_column(true), ScalarExpr::new_literal(true)));
+        }
         Some((std::mem::replace(input, Node::new_unit()), results))
     }
 
     pub(super) fn bind_array_subquery(&mut self, query: &Query) -> SqlResult<Typed> {
-        let bound = self.bind_subquery(query)?;
-        let order = bound.order.clone();
-        let (node, columns) = bound.into_relation();
+        let (mut node, columns) = self.bind_subquery(query)?;
         let column = get_only_column(columns)?;
-        let directions =
-            order.iter().map(|item| SortDirection { descending: item.descending, nulls_first: item.nulls_first });
-        let function = AggregateFunction { kind: AggregateKind::ArrayAgg, order: directions.collect() };
         let element = self.coerce_all(vec![column.to_value()], &[column.scalar_type.without_modifier()])?;
-        let arguments = element.into_iter().chain(order.iter().map(|item| ScalarExpr::Column(item.column)));
+        let mut aggregate = build_aggregate(AggregateKind::ArrayAgg.into(), element);
+        aggregate.extend_order(&self.derive_order(&mut node).columns);
         let id = self.allocate_column(true);
-        let aggregates = vec![(id, build_aggregate(function, arguments.collect()))];
+        let aggregates = vec![(id, aggregate)];
         self.get_frame().steps.push(Step::Subquery(node.apply(Operator::Reduce { keys: Vec::new(), aggregates })));
         let empty_array = ScalarExpr::new_call(Function::MakeArray, Vec::new());
         let array_type: ScalarType = column.scalar_type.to_array()?;

@@ -5,20 +5,25 @@ use tidemark_repr::{ClusterId, SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::ddl::Changes;
+use super::order::convert_to_positions;
 use super::query::find_key_indexes;
 use super::scope::{list_ids, rename_columns};
 use super::statement::to_result_columns;
 use super::table::check_columns;
+use crate::RowOrder;
 use crate::ast::{Alias, CreateView, ObjectName};
 use crate::catalog::{CatalogOp, ItemKind, MaterializedView, View};
 
 impl Binder<'_> {
     pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {
         let name = self.resolve_new_name(&definition.name)?;
-        let (node, mut columns) = self.bind_typed_query(&definition.query)?.into_relation();
+        let (mut node, mut columns) = self.bind_relation(&definition.query)?;
         rename_columns(&mut columns, &Alias { name: name.item.clone(), columns: definition.columns.clone() })?;
         let key_columns = find_key_indexes(&node, &columns).unwrap_or_default();
-        let plan = self.finish_plan(node, &list_ids(&columns))?;
+        let mut order = if definition.is_materialized { RowOrder::default() } else { self.derive_order(&mut node) };
+        let mut ids = list_ids(&columns);
+        convert_to_positions(&mut order.columns, &mut ids);
+        let plan = self.finish_plan(node, &ids)?;
         let (columns, query_sql) = (to_result_columns(&columns), definition.query_sql.clone());
         check_columns(&columns)?;
         let kind = if definition.is_materialized {
@@ -32,7 +37,7 @@ impl Binder<'_> {
                 retain_history_ms: definition.retain_history_ms,
             })
         } else {
-            ItemKind::View(View { columns, key_columns, plan, query_sql })
+            ItemKind::View(View { columns, key_columns, plan, order, query_sql })
         };
         let mut changes = Changes::default();
         let qualified_name = ObjectName { schema: Some(name.schema.clone()), name: name.item.clone() };

@@ -1,5 +1,7 @@
 //! Window functions, and table functions in a select list. Both are computed after grouping.
 
+use std::cmp::Reverse;
+
 use tidemark_expr::{
     ColumnOrder, FrameBound, Function, JoinKind, ScalarExpr, TableFunction, WindowExpr, WindowFrame, is_aggregate,
     resolve_table_function,
@@ -50,23 +52,30 @@ impl Binder<'_> {
             return Ok(value);
         }
         let inner_clause = Clause { allows_aggregates: true, ..Clause::new("a window function call") };
+        // A window reads all rows, so no `CASE` around the call guards the subqueries of its arguments.
+        let outer_steps = self.take_steps();
         let (mut window, (function, scalar_type)) = self.bind_in_clause(inner_clause, |binder| {
             Ok((binder.bind_window(&spec)?, binder.bind_window_call(call, spec.frame.unwrap_or(DEFAULT_FRAME))?))
         })?;
         let id = self.allocate_column(true);
-        match self.get_frame().steps.last_mut() {
-            Some(Step::Window(last)) if last.partition_key == window.partition_key && last.order == window.order => {
-                if let Some((existing, _)) = last.functions.iter().find(|(_, existing)| *existing == function) {
-                    return Ok(Typed::new(ScalarExpr::Column(*existing), scalar_type));
-                }
-                last.functions.push((id, function));
-                check_column_count(last.functions.len())?;
+        let frame = self.get_frame();
+        frame.window_steps.extend(std::mem::replace(&mut frame.steps, outer_steps));
+        let same_window = frame.window_steps.iter_mut().find_map(|step| match step {
+            Step::Window(other) if other.partition_key == window.partition_key && other.order == window.order => {
+                Some(other)
             }
-            _ => {
-                self.count_relation()?;
-                window.functions.push((id, function));
-                self.get_frame().steps.push(Step::Window(window));
+            _ => None,
+        });
+        if let Some(Window { functions, .. }) = same_window {
+            if let Some((existing, _)) = functions.iter().find(|(_, existing)| *existing == function) {
+                return Ok(Typed::new(ScalarExpr::Column(*existing), scalar_type));
             }
+            functions.push((id, function));
+            check_column_count(functions.len())?;
+        } else {
+            window.functions.push((id, function));
+            frame.window_steps.push(Step::Window(window));
+            self.count_relation()?;
         }
         Ok(Typed::new(ScalarExpr::Column(id), scalar_type))
     }
@@ -77,7 +86,12 @@ impl Binder<'_> {
             let direction = ColumnOrder { column: 0, descending: item.descending, nulls_first: item.nulls_first };
             Ok((self.bind_expression(&item.expression)?.expression, direction))
         });
-        Ok(Window { partition_key, order: order.collect::<SqlResult<_>>()?, functions: Vec::new() })
+        Ok(Window {
+            partition_key,
+            order: order.collect::<SqlResult<_>>()?,
+            peer_order: Vec::new(),
+            functions: Vec::new(),
+        })
     }
 
     fn bind_window_call(&mut self, call: &FunctionCall, frame: WindowFrame) -> SqlResult<(WindowExpr, ScalarType)> {
@@ -157,37 +171,50 @@ impl Binder<'_> {
         Ok(value)
     }
 
-    /// Attaches the `steps` of a select list. Table functions come after all windows, and advance in lockstep.
-    pub(super) fn attach_select_steps(&mut self, mut node: Node, steps: Vec<Step>) -> Node {
-        let (mut calls, mut late_steps, mut late_columns) = (Vec::new(), Vec::new(), ColumnSet::new());
+    /// Attaches the windows in `steps` after the other steps, in PostgreSQL's sequence, which decides the order of
+    /// peers and of the result. `leading_keys` are the expressions of `ORDER BY` and `DISTINCT ON`.
+    pub(super) fn attach_windows(&mut self, mut node: Node, steps: Vec<Step>, leading_keys: Vec<ScalarExpr>) -> Node {
+        let (mut windows, mut keys) = (Vec::new(), leading_keys);
         for step in steps {
             match step {
-                Step::TableFunction(call) => {
-                    late_columns.extend(call.columns.iter().chain(&call.record));
-                    calls.push(call);
-                }
-                Step::Subquery(ref subquery) if !subquery.list_free_columns().is_disjoint(&late_columns) => {
-                    late_columns.extend(subquery.list_columns());
-                    late_steps.push(step);
-                }
-                Step::Value(id, ref expression) if reads_any(expression, &late_columns) => {
-                    late_columns.insert(id);
-                    late_steps.push(step);
+                Step::Window(window) => {
+                    keys.extend(window.order.iter().map(|(key, _)| key).chain(&window.partition_key).cloned());
+                    windows.push(window);
                 }
                 _ => node = step.attach(node),
             }
         }
-        if !calls.is_empty() {
-            node = node.join(JoinKind::Inner, self.zip_table_calls(calls), Vec::new());
+        // The window whose keys appear first in the query comes last, and one that needs a prefix of the sort of
+        // another follows it.
+        windows.sort_by_cached_key(|window| {
+            let find_index = |key: &ScalarExpr| keys.iter().position(|other| other == key);
+            let partition_key = window.partition_key.iter().map(|key| (find_index(key), false, false));
+            let order = window.order.iter().map(|(key, item)| (find_index(key), item.descending, item.nulls_first));
+            Reverse(partition_key.chain(order).collect::<Vec<_>>())
+        });
+        for mut window in windows {
+            window.peer_order = self.derive_order(&mut node).columns;
+            node = node.apply(Operator::Window(window));
         }
-        attach_steps(node, late_steps)
+        node
     }
 
-    /// Returns the rows of `calls` side by side, with NULLs after the end of a shorter result.
-    fn zip_table_calls(&mut self, mut calls: Vec<TableCall>) -> Node {
-        if calls.len() == 1 {
-            return calls.swap_remove(0).attach(Node::new_unit());
+    /// Attaches the table functions of a select list, which advance in lockstep, and the steps that read them.
+    pub(super) fn attach_expansion(&mut self, mut node: Node, expansion: Expansion) -> Node {
+        let Expansion { mut calls, steps, .. } = expansion;
+        if calls.len() > 1 {
+            let ordinal = self.allocate_column(true);
+            let order = self.derive_total_order(&mut node).append_ordinal(ordinal);
+            node = node.join(JoinKind::Inner, self.zip_table_calls(calls, ordinal), Vec::new()).declare_order(order);
+        } else if let Some(call) = calls.pop() {
+            node = call.attach(node);
         }
+        attach_steps(node, steps)
+    }
+
+    /// Returns the rows of `calls` side by side, with NULLs after the end of a shorter result. The column
+    /// `row_ordinal` numbers them.
+    fn zip_table_calls(&mut self, calls: Vec<TableCall>, row_ordinal: ColumnId) -> Node {
         let (mut zipped, mut ordinals) = (None::<Node>, Vec::new());
         for mut call in calls {
             let ordinal = self.allocate_column(true);
@@ -200,7 +227,41 @@ impl Binder<'_> {
                 None => next,
             });
         }
-        zipped.unwrap_or_else(Node::new_unit)
+        zipped.unwrap_or_else(Node::new_unit).map(vec![(row_ordinal, ScalarExpr::Coalesce(ordinals))])
+    }
+}
+
+/// The table functions of a select list, and the steps that read their results.
+#[derive(Default)]
+pub(super) struct Expansion {
+    calls: Vec<TableCall>,
+    steps: Vec<Step>,
+    /// The columns that `calls` and `steps` define.
+    pub columns: ColumnSet,
+}
+
+impl Expansion {
+    /// Moves the table functions and the steps that depend on them out of `steps`.
+    pub fn extract_from(steps: &mut Vec<Step>) -> Self {
+        let mut expansion = Self::default();
+        for step in std::mem::take(steps) {
+            match step {
+                Step::TableFunction(call) => {
+                    expansion.columns.extend(call.columns.iter().chain(&call.record));
+                    expansion.calls.push(call);
+                }
+                Step::Subquery(ref subquery) if !subquery.list_free_columns().is_disjoint(&expansion.columns) => {
+                    expansion.columns.extend(subquery.list_columns());
+                    expansion.steps.push(step);
+                }
+                Step::Value(id, ref value) | Step::Guard(id, ref value) if reads_any(value, &expansion.columns) => {
+                    expansion.columns.insert(id);
+                    expansion.steps.push(step);
+                }
+                _ => steps.push(step),
+            }
+        }
+        expansion
     }
 }
 

@@ -6,10 +6,11 @@ use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr, find_common_typ
 use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 
 use super::Binder;
+use super::order::convert_to_positions;
 use super::query::find_key_indexes;
 use super::scope::{ScopeColumn, list_ids, rename_columns};
 use crate::ast::{self, QueryBody, SetOperator, With};
-use crate::logical::{ColumnSet, Node, Operator, Recursive};
+use crate::logical::{ColumnSet, Node, Operator, Recursive, RowOrder};
 
 /// A visible `WITH` query.
 pub(super) struct CommonTable {
@@ -20,8 +21,8 @@ pub(super) struct CommonTable {
 
 #[derive(Clone)]
 enum Definition {
-    /// A shared plan. `key` holds indexes into `columns`.
-    Shared { id: LocalId, columns: Vec<Column>, key: Option<Vec<usize>> },
+    /// A shared plan. `key` and `order` hold indexes into its columns.
+    Shared { id: LocalId, columns: Vec<Column>, key: Option<Vec<usize>>, order: RowOrder },
     /// A correlated query, which is bound again at each reference in the first `frame_count` frames.
     Correlated { table: Rc<ast::CommonTable>, is_recursive: bool, frame_count: usize },
     /// Inside the recursive term, one row of the previous iteration.
@@ -41,7 +42,7 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
             }
             self.count_relation()?;
-            let (node, columns) =
+            let (mut node, columns) =
                 if with.is_recursive { self.bind_recursive_table(table)? } else { self.bind_common_table(table)? };
             let definition = if node.is_correlated() {
                 Definition::Correlated {
@@ -51,9 +52,11 @@ impl Binder<'_> {
                 }
             } else {
                 let key = find_key_indexes(&node, &columns);
-                let (id, plan) = (self.lowering.allocate_local_id(), self.lowering.lower(node, &list_ids(&columns))?);
+                let (mut order, mut ids) = (self.derive_order(&mut node), list_ids(&columns));
+                convert_to_positions(&mut order.columns, &mut ids);
+                let (id, plan) = (self.lowering.allocate_local_id(), self.lowering.lower(node, &ids)?);
                 self.shared_plans.push((id, plan));
-                Definition::Shared { id, columns: self.describe_columns(&columns), key }
+                Definition::Shared { id, columns: self.describe_columns(&columns), key, order }
             };
             self.common_tables.push(CommonTable { name, definition, reference_count: 0 });
         }
@@ -69,7 +72,7 @@ impl Binder<'_> {
     }
 
     fn bind_common_table(&mut self, table: &ast::CommonTable) -> SqlResult<(Node, Vec<ScopeColumn>)> {
-        let (node, mut columns) = self.bind_typed_query(&table.query)?.into_relation();
+        let (node, mut columns) = self.bind_relation(&table.query)?;
         rename_columns(&mut columns, &table.alias)?;
         Ok((if table.is_materialized { node.apply(Operator::Barrier) } else { node }, columns))
     }
@@ -135,9 +138,10 @@ impl Binder<'_> {
         let Some(index) = self.common_tables.iter().rposition(|table| table.name == name) else { return Ok(None) };
         self.common_tables[index].reference_count += 1;
         match self.common_tables[index].definition.clone() {
-            Definition::Shared { id, columns, key } => {
-                let plan = RelationExpr::LocalGet { id, arity: columns.len() };
-                Ok(Some(self.build_leaf(plan, &columns, key.as_deref())))
+            Definition::Shared { id, columns, key, order } => {
+                let arity = order.columns.iter().map(|item| item.column + 1).fold(columns.len(), usize::max);
+                let (leaf, columns) = self.build_leaf(RelationExpr::LocalGet { id, arity }, &columns, key.as_deref());
+                Ok(Some((self.declare_leaf_order(leaf, &order), columns)))
             }
             Definition::Correlated { table, is_recursive, frame_count } => {
                 let (inner_frames, later_tables) =
@@ -184,9 +188,10 @@ fn is_linear(term: &Node, working: &ColumnSet, is_distinct: bool) -> bool {
     let reads_working = |node: &Node| !node.list_free_columns().is_disjoint(working);
     match term {
         Node::Unary { input, operator: Operator::Map(_) } if !reads_working(input) => true,
-        Node::Unary { input, operator: Operator::Map(_) | Operator::Filter(_) | Operator::FlatMap { .. } } => {
-            is_linear(input, working, is_distinct)
-        }
+        Node::Unary {
+            input,
+            operator: Operator::Map(_) | Operator::Filter(_) | Operator::FlatMap { .. } | Operator::Order(_),
+        } => is_linear(input, working, is_distinct),
         Node::Unary { input, operator: Operator::Distinct(_) } => is_distinct && is_linear(input, working, is_distinct),
         Node::Join { kind: JoinKind::Inner, right, .. } if reads_working(right) => {
             is_linear(right, working, is_distinct)

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use tidemark_expr::{CastContext, ScalarExpr};
+use tidemark_expr::{CastContext, Finishing, ScalarExpr};
 use tidemark_repr::{Column, SqlError, SqlResult, SqlState, TimeZone};
 
+use super::order::convert_to_positions;
 use super::query::check_row_lengths;
 use super::scope::{Clause, Frame, Scope, attach_steps};
 use super::statement::{Described, to_stored_type};
@@ -117,7 +118,9 @@ impl<'a> Binder<'a> {
         self.bind_with(&write.with)?;
         let mut plan = match &write.action {
             WriteAction::Insert { columns, source, on_conflict } => {
-                let (node, ids) = self.bind_insert_source(destination, columns, source.as_deref())?;
+                let (node, mut ids, mut finishing) =
+                    self.bind_insert_source(destination, columns, source.as_deref())?;
+                convert_to_positions(&mut finishing.order, &mut ids);
                 let on_conflict = match on_conflict {
                     Some(clause) => self.bind_on_conflict(destination, alias, clause)?,
                     None => OnConflict::Fail,
@@ -125,6 +128,7 @@ impl<'a> Binder<'a> {
                 Plan::Insert(InsertPlan {
                     table,
                     source: self.finish_plan(node, &ids)?,
+                    finishing,
                     on_conflict,
                     returning: Vec::new(),
                 })
@@ -181,9 +185,11 @@ impl<'a> Binder<'a> {
         destination: Destination<'_>,
         names: &[String],
         source: Option<&Query>,
-    ) -> SqlResult<(Node, Vec<ColumnId>)> {
+    ) -> SqlResult<(Node, Vec<ColumnId>, Finishing)> {
         let indexes = destination.resolve_columns(names)?;
         let ids: Vec<_> = destination.table.columns.iter().map(|_| self.allocate_column(true)).collect();
+        // A `VALUES` list needs no sort columns, because the executor produces its rows in order.
+        let mut finishing = Finishing::new_identity(ids.len());
         let node = match source {
             None if !names.is_empty() => return Err(build_syntax_error("DEFAULT VALUES takes no column list")),
             None => self.build_values(vec![(destination.complete_row(&[], Vec::new()), Vec::new())], ids.clone()),
@@ -195,7 +201,9 @@ impl<'a> Binder<'a> {
                 self.bind_insert_values(destination, &indexes, rows, ids.clone())?
             }
             Some(query) => {
-                let (node, columns) = self.bind_query(query)?.into_relation();
+                let bound = self.bind_query(query)?;
+                let (mut node, columns) = self.finish_query(bound);
+                finishing.order = self.complete_order(&mut node, &[], false).columns;
                 check_value_count(columns.len(), indexes.len(), !names.is_empty())?;
                 let pairs = columns.iter().zip(&indexes);
                 let values = pairs
@@ -204,7 +212,7 @@ impl<'a> Binder<'a> {
                 node.map(ids.iter().copied().zip(row).collect())
             }
         };
-        Ok((node, ids))
+        Ok((node, ids, finishing))
     }
 
     fn bind_insert_values(

@@ -149,8 +149,11 @@ pub struct View {
     pub columns: Vec<Column>,
     /// Columns that are unique by construction. Empty if the view has no key.
     pub key_columns: Vec<usize>,
-    /// The unoptimized plan, with other views inlined.
+    /// The unoptimized plan, with other views inlined. The sort columns that are not among `columns` follow them.
     pub plan: RelationExpr,
+    /// The order of the rows, by the columns of `plan`.
+    #[serde(default)]
+    pub order: crate::RowOrder,
     /// The text of the query.
     pub query_sql: String,
 }

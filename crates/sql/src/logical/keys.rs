@@ -185,7 +185,9 @@ fn derive_join_facts(kind: JoinKind, left: &Node, right: &Node, on: &[ScalarExpr
 
 /// Adds the equalities between the output columns of `node` and their copies, which survive NULL padding.
 fn add_aliases(node: &Node, facts: &mut Facts) {
-    if let Node::Unary { input, operator: Operator::Map(list) } = node {
+    if let Node::Unary { input, operator: Operator::Order(_) } = node {
+        add_aliases(input, facts);
+    } else if let Node::Unary { input, operator: Operator::Map(list) } = node {
         let columns = input.list_columns();
         for (id, expression) in list {
             if let Some(source) = expression.as_column().filter(|source| columns.contains(source)) {

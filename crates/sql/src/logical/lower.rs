@@ -7,10 +7,15 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_expr::{AggregateKind, ColumnOrder, Comparison, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
-use tidemark_repr::{SqlError, SqlResult};
+use tidemark_expr::{
+    AggregateKind, ColumnOrder, Comparison, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr, resolve_function,
+};
+use tidemark_repr::{SqlError, SqlResult, TimeZone};
 
 use super::{AggregateExpr, ColumnId, ColumnSet, Node, Operator, Recursive, TopK, Window, reads_any};
+
+/// Far from the identifiers that the binder allocates upward from zero, and from those of representations.
+const FIRST_ROW_ID_COLUMN: ColumnId = ColumnId::MAX / 2;
 
 /// The state that all conversions of one statement share.
 #[derive(Default)]
@@ -204,7 +209,8 @@ impl Lowering {
     }
 
     fn lower_node(&mut self, node: Node, domain: Option<&Domain>) -> SqlResult<Lowered> {
-        if let Some(domain) = domain.filter(|_| !node.is_correlated()) {
+        let is_shared = |_: &&Domain| !node.is_correlated() && !node.has_scalar(ScalarExpr::is_volatile);
+        if let Some(domain) = domain.filter(is_shared) {
             return Ok(domain.build_get().join_cross(self.lower_node(node, None)?));
         }
         match node {
@@ -230,8 +236,14 @@ impl Lowering {
         );
         let step =
             self.lower_join(JoinKind::Inner, working, step.0, Vec::new())?.project(&prepend_domain(domain, &step.1))?;
-        let plan =
-            RelationExpr::Recursive { id, initial: Box::new(initial.plan), step: Box::new(step.plan), is_distinct };
+        let with_ordinality = columns.len() > working_columns.len();
+        let plan = RelationExpr::Recursive {
+            id,
+            initial: Box::new(initial.plan),
+            step: Box::new(step.plan),
+            is_distinct,
+            with_ordinality,
+        };
         Ok(Lowered::new(plan, &prepend_domain(domain, &columns)))
     }
 
@@ -279,7 +291,8 @@ impl Lowering {
         mut on: Vec<ScalarExpr>,
     ) -> SqlResult<Lowered> {
         let free = right.list_free_columns();
-        if free.is_empty() || has_only_correlated_filters(&right, &free) {
+        let is_volatile = right.has_scalar(ScalarExpr::is_volatile);
+        if free.is_empty() || (!is_volatile && has_only_correlated_filters(&right, &free)) {
             extract_correlated_filters(&mut right, &free, &mut on);
             return left.join(kind, self.lower_node(right, None)?, &[], on);
         }
@@ -292,6 +305,13 @@ impl Lowering {
             let representation_id = ColumnId::MAX - id;
             left.define_column(representation_id, representation.clone())?;
             columns.push(representation_id);
+        }
+        if is_volatile {
+            // A random identifier makes each left row a domain row of its own.
+            let generate_id = resolve_function("gen_random_uuid", &[], TimeZone::UTC)?.function;
+            let row_id = FIRST_ROW_ID_COLUMN + self.next_local_id as usize;
+            left.define_column(row_id, ScalarExpr::new_call(generate_id, Vec::new()))?;
+            columns.push(row_id);
         }
         let left_id = self.allocate_local_id();
         let shared_left = RelationExpr::LocalGet { id: left_id, arity: left.arity };
@@ -310,9 +330,10 @@ impl Lowering {
 fn is_row_function(node: &Node) -> bool {
     match node {
         Node::Leaf { plan, .. } => **plan == RelationExpr::new_unit(),
-        Node::Unary { input, operator: Operator::Map(_) | Operator::Filter(_) | Operator::FlatMap { .. } } => {
-            is_row_function(input)
-        }
+        Node::Unary {
+            input,
+            operator: Operator::Map(_) | Operator::Filter(_) | Operator::FlatMap { .. } | Operator::Order(_),
+        } => is_row_function(input),
         _ => false,
     }
 }
@@ -331,7 +352,9 @@ fn has_only_correlated_filters(node: &Node, free: &ColumnSet) -> bool {
         return true;
     }
     match node {
-        Node::Unary { input, operator: Operator::Filter(_) } => has_only_correlated_filters(input, free),
+        Node::Unary { input, operator: Operator::Filter(_) | Operator::Order(_) } => {
+            has_only_correlated_filters(input, free)
+        }
         // The expressions would also see rows that the filters remove, so they must not fail.
         Node::Unary { input, operator: Operator::Map(list) } => {
             list.iter().all(|(_, expression)| !reads_any(expression, free) && !expression.can_fail())
@@ -340,7 +363,10 @@ fn has_only_correlated_filters(node: &Node, free: &ColumnSet) -> bool {
         Node::Join { kind, left, right, on } => {
             let has_movable_condition =
                 *kind == JoinKind::Inner || (*kind != JoinKind::Full && !on.iter().any(|term| reads_any(term, free)));
-            has_movable_condition && is_independent(right) && has_only_correlated_filters(left, free)
+            // The condition and a nested subquery would also see those rows.
+            let can_fail = on.iter().any(ScalarExpr::can_reject_row)
+                || (right.is_correlated() && right.has_scalar(ScalarExpr::can_fail_for_row));
+            has_movable_condition && !can_fail && is_independent(right) && has_only_correlated_filters(left, free)
         }
         _ => false,
     }
@@ -355,7 +381,9 @@ fn extract_correlated_filters(node: &mut Node, free: &ColumnSet, extracted: &mut
             extracted.extend(predicates.extract_if(.., |predicate| reads_any(predicate, free)));
             extract_correlated_filters(input, free, extracted);
         }
-        Node::Unary { input, operator: Operator::Map(_) } => extract_correlated_filters(input, free, extracted),
+        Node::Unary { input, operator: Operator::Map(_) | Operator::Order(_) } => {
+            extract_correlated_filters(input, free, extracted)
+        }
         _ => {}
     }
 }
@@ -380,6 +408,7 @@ fn lower_operator(mut input: Lowered, operator: Operator, domain: Option<&Domain
         Operator::TopK(top_k) => lower_top_k(input, *top_k, domain),
         Operator::Window(window) => lower_window(input, window, domain),
         Operator::Barrier => Ok(input.wrap_plan(|input| RelationExpr::Barrier { input })),
+        Operator::Order(_) => Ok(input),
         Operator::Negate => Ok(input.wrap_plan(|input| RelationExpr::Negate { input })),
         Operator::Threshold => Ok(input.wrap_plan(|input| RelationExpr::Threshold { input })),
     }
@@ -430,8 +459,15 @@ fn lower_window(mut input: Lowered, mut window: Window, domain: Option<&Domain>)
     partition_key.extend(window.partition_key.into_iter().map(|key| input.compute_column(key)));
     let order = window.order.into_iter().map(|(key, item)| ColumnOrder { column: input.compute_column(key), ..item });
     let order = order.collect();
+    let mut peer_order = window.peer_order;
+    if !window.functions.iter().any(|(_, function)| function.follows_peer_order()) {
+        peer_order.clear();
+    }
+    for item in &mut peer_order {
+        item.column = input.get_position(item.column)?;
+    }
     let (columns, mut functions): (Vec<_>, Vec<_>) = window.functions.into_iter().unzip();
     input.resolve_columns(functions.iter_mut().flat_map(|function| function.list_scalars_mut()))?;
     input.append_columns(columns);
-    Ok(input.wrap_plan(|input| RelationExpr::Window { input, partition_key, order, functions }))
+    Ok(input.wrap_plan(|input| RelationExpr::Window { input, partition_key, order, peer_order, functions }))
 }

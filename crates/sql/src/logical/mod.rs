@@ -11,6 +11,7 @@ mod lower;
 use std::collections::BTreeSet;
 
 pub(crate) use lower::Lowering;
+use serde::{Deserialize, Serialize};
 use tidemark_expr::{AggregateExpr, ColumnOrder, JoinKind, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
 
 pub(crate) type ColumnId = usize;
@@ -49,6 +50,7 @@ pub(crate) struct Recursive {
     pub terms: [(Node, Vec<ColumnId>); 2],
     /// The columns of the row of the previous iteration, which are free in the second term.
     pub working_columns: Vec<ColumnId>,
+    /// One for each working column, then the ordinality column if there is one.
     pub columns: Vec<ColumnId>,
     pub is_distinct: bool,
 }
@@ -76,6 +78,28 @@ pub(crate) enum Operator {
     Threshold,
     /// See [`RelationExpr::Barrier`].
     Barrier,
+    /// Declares the order of the rows. It computes nothing; an operator that depends on the order sorts.
+    Order(RowOrder),
+}
+
+/// The order in which PostgreSQL would produce the rows of a relation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RowOrder {
+    /// The sort columns. Without any, the order is unspecified.
+    pub(crate) columns: Vec<ColumnOrder>,
+    /// Whether no two rows are equal in `columns`.
+    pub(crate) is_total: bool,
+    pub(crate) origin: OrderOrigin,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum OrderOrigin {
+    /// The order depends on PostgreSQL's choice of a join method. It breaks ties, but is not worth a sort.
+    #[default]
+    Incidental,
+    /// The order in which an operator produces rows, as `VALUES`, a table function or a window does.
+    Production,
+    OrderBy,
 }
 
 #[derive(Clone, Debug)]
@@ -93,6 +117,8 @@ pub(crate) struct Window {
     pub partition_key: Vec<ScalarExpr>,
     /// Each sort expression with its direction. The `column` of the direction is unused.
     pub order: Vec<(ScalarExpr, ColumnOrder)>,
+    /// The order of the input, which orders peers.
+    pub peer_order: Vec<ColumnOrder>,
     pub functions: Vec<(ColumnId, WindowExpr)>,
 }
 
@@ -106,11 +132,13 @@ macro_rules! list_scalars {
                 let arguments = aggregates.$iterate().flat_map(|(_, aggregate)| aggregate.$list());
                 keys.$iterate().map(|(_, key)| key).chain(arguments).collect()
             }
-            Self::Window(Window { partition_key, order, functions }) => {
+            Self::Window(Window { partition_key, order, functions, .. }) => {
                 let arguments = functions.$iterate().flat_map(|(_, function)| function.$list());
                 order.$iterate().map(|(key, _)| key).chain(partition_key).chain(arguments).collect()
             }
-            Self::Distinct(_) | Self::TopK(_) | Self::Negate | Self::Threshold | Self::Barrier => Vec::new(),
+            Self::Distinct(_) | Self::TopK(_) | Self::Order(_) | Self::Negate | Self::Threshold | Self::Barrier => {
+                Vec::new()
+            }
         }
     };
 }
@@ -134,7 +162,7 @@ impl Operator {
             }
             Self::TopK(top_k) => top_k.columns.clone(),
             Self::Window(window) => window.functions.iter().map(|(id, _)| *id).collect(),
-            Self::Filter(_) | Self::Negate | Self::Threshold | Self::Barrier => Vec::new(),
+            Self::Filter(_) | Self::Order(_) | Self::Negate | Self::Threshold | Self::Barrier => Vec::new(),
         }
     }
 
@@ -170,6 +198,18 @@ impl Node {
         if predicates.is_empty() { self } else { self.apply(Operator::Filter(predicates)) }
     }
 
+    pub fn declare_order(self, order: RowOrder) -> Self {
+        if order.columns.is_empty() { self } else { self.apply(Operator::Order(order)) }
+    }
+
+    /// Removes the declarations of an order at the root, for a consumer that has no use for one.
+    pub fn discard_order(self) -> Self {
+        match self {
+            Self::Unary { input, operator: Operator::Order(_) } => input.discard_order(),
+            other => other,
+        }
+    }
+
     pub fn join(self, kind: JoinKind, right: Self, on: Vec<ScalarExpr>) -> Self {
         Self::Join { kind, left: Box::new(self), right: Box::new(right), on }
     }
@@ -187,6 +227,24 @@ impl Node {
             Self::Recursive(recursive) => recursive.terms.iter().for_each(|(term, _)| term.visit(visitor)),
         }
         visitor(self);
+    }
+
+    /// Returns the direct inputs for modification.
+    pub fn list_inputs_mut(&mut self) -> Vec<&mut Self> {
+        match self {
+            Self::Leaf { .. } => Vec::new(),
+            Self::Unary { input, .. } => vec![input],
+            Self::Join { left, right, .. } => vec![left, right],
+            Self::Union { inputs, .. } => inputs.iter_mut().map(|(input, _)| input).collect(),
+            Self::Recursive(recursive) => recursive.terms.iter_mut().map(|(term, _)| term).collect(),
+        }
+    }
+
+    /// Returns whether a scalar expression of this node or of any input satisfies `predicate`.
+    pub fn has_scalar(&self, predicate: impl Fn(&ScalarExpr) -> bool) -> bool {
+        let mut is_found = false;
+        self.visit(&mut |node| is_found |= node.list_scalars().into_iter().any(&predicate));
+        is_found
     }
 
     /// Returns the scalar expressions of this node, without those of its inputs.

@@ -20,3 +20,58 @@ async fn compare_script(file_name: &str) {
 async fn predicates_raise_no_error_for_rows_that_a_barrier_removes() {
     compare_script("barriers.sql").await;
 }
+
+#[tokio::test]
+async fn windows_read_rows_in_order() {
+    compare_script("window_order.sql").await;
+}
+
+#[tokio::test]
+async fn order_of_an_input_carries_outward() {
+    compare_script("input_order.sql").await;
+}
+
+#[tokio::test]
+async fn sibling_aggregates_collect_rows_in_one_order() {
+    compare_script("sibling_aggregates.sql").await;
+}
+
+#[tokio::test]
+async fn table_functions_expand_after_distinct_on() {
+    compare_script("distinct_on_expansion.sql").await;
+}
+
+#[tokio::test]
+async fn insert_follows_the_order_of_its_query() {
+    compare_script("insert_order.sql").await;
+}
+
+#[tokio::test]
+async fn subqueries_raise_no_error_for_rows_that_skip_them() {
+    compare_script("guards.sql").await;
+}
+
+#[tokio::test]
+async fn alias_of_a_scalar_function_is_its_value() {
+    compare_script("function_aliases.sql").await;
+}
+
+#[tokio::test]
+async fn aggregate_belongs_to_the_query_whose_columns_it_reads() {
+    compare_script("outer_aggregates.sql").await;
+}
+
+#[tokio::test]
+async fn null_tests_of_a_row_read_its_fields() {
+    compare_script("row_null_tests.sql").await;
+}
+
+#[tokio::test]
+async fn grouping_sets_keep_equal_targets_separate() {
+    compare_script("repeated_group_keys.sql").await;
+}
+
+#[tokio::test]
+async fn volatile_functions_are_called_for_each_row() {
+    compare_script("volatile.sql").await;
+}

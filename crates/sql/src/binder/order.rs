@@ -1,0 +1,264 @@
+//! The order of rows.
+//!
+//! Plans compute multisets, but PostgreSQL's executor passes rows on in order, and queries rely on it. The binder
+//! therefore describes the order of a node by columns, and each consumer of an order sorts by them: the final
+//! result, `INSERT`, `LIMIT`, `DISTINCT ON`, windows and collecting aggregates. The columns that number the rows of
+//! `VALUES`, table functions and `UNION ALL` are added when a consumer asks, so other queries pay nothing.
+//!
+//! Tables and materialized views have no order, and neither have the results of grouping and of `DISTINCT`.
+
+use std::collections::BTreeMap;
+
+use tidemark_expr::{ColumnOrder, JoinKind, RelationExpr, ScalarExpr};
+
+use super::Binder;
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, OrderOrigin, RowOrder, Window};
+
+impl RowOrder {
+    /// Creates the order of rows that `ordinal` numbers.
+    fn new_numbered(ordinal: ColumnId) -> Self {
+        Self::new_produced(vec![ColumnOrder::new_ascending(ordinal)], true)
+    }
+
+    pub(super) fn new_produced(columns: Vec<ColumnOrder>, is_total: bool) -> Self {
+        Self { columns, is_total, origin: OrderOrigin::Production }
+    }
+
+    /// Returns the order of a nested loop, in which each row of this total order yields rows in the order `inner`.
+    fn nest_order(self, inner: Self) -> Self {
+        let origin = self.origin.max(OrderOrigin::Production);
+        Self { columns: [self.columns, inner.columns].concat(), is_total: inner.is_total, origin }
+    }
+
+    /// Returns the order of the rows that `ordinal` numbers for each row of this total order.
+    pub(super) fn append_ordinal(self, ordinal: ColumnId) -> Self {
+        self.nest_order(Self::new_numbered(ordinal))
+    }
+}
+
+/// Appends the columns of `order` that `columns` lacks, and replaces each identifier with its index in `columns`.
+pub(super) fn convert_to_positions(order: &mut [ColumnOrder], columns: &mut Vec<ColumnId>) {
+    for item in order {
+        let position = columns.iter().position(|id| *id == item.column).unwrap_or(columns.len());
+        if position == columns.len() {
+            columns.push(item.column);
+        }
+        item.column = position;
+    }
+}
+
+/// The columns that are copies of another column, as those of a select list often are.
+struct Aliases(BTreeMap<ColumnId, ColumnId>);
+
+impl Aliases {
+    fn new(node: &Node) -> Self {
+        let mut aliases = Self(BTreeMap::new());
+        node.visit(&mut |node| {
+            let Node::Unary { operator: Operator::Map(list), .. } = node else { return };
+            for (id, source) in list.iter().filter_map(|(id, value)| Some((*id, value.as_column()?))) {
+                aliases.0.insert(id, aliases.get_source(source));
+            }
+        });
+        aliases
+    }
+
+    fn get_source(&self, id: ColumnId) -> ColumnId {
+        self.0.get(&id).copied().unwrap_or(id)
+    }
+
+    fn remove_repeated_columns(&self, order: &mut Vec<ColumnOrder>) {
+        let mut sources = ColumnSet::new();
+        order.retain(|item| sources.insert(self.get_source(item.column)));
+    }
+}
+
+fn has_at_most_one_row(node: &Node) -> bool {
+    node.find_key(&[]).is_some()
+}
+
+/// Returns columns that separate the rows of `node` as far as possible.
+fn list_identifying_columns(node: &Node) -> Vec<ColumnId> {
+    let mut columns = node.list_columns();
+    let Some(key) = node.find_key(&columns) else { return columns };
+    // The hidden key of a table is random. The columns before it come first, so equal tables give equal results.
+    let mut selected = ColumnSet::from_iter(key);
+    node.visit(&mut |node| {
+        if let Node::Leaf { columns, .. } = node
+            && let Some(last_key_index) = columns.iter().rposition(|id| selected.contains(id))
+        {
+            selected.extend(&columns[..last_key_index]);
+        }
+    });
+    columns.retain(|id| selected.contains(id));
+    columns
+}
+
+impl Binder<'_> {
+    /// Returns the sort columns of a query: `order_by`, and among ties the order of its `input`.
+    pub(super) fn complete_order(&mut self, input: &mut Node, order_by: &[ColumnOrder], has_limit: bool) -> RowOrder {
+        let mut order = self.derive_order(input);
+        if order.origin == OrderOrigin::Incidental {
+            order = RowOrder::default();
+        }
+        let Some(first) = order_by.first() else { return order };
+        let aliases = Aliases::new(input);
+        let is_sorted_again = order.columns.first().is_some_and(|inner| {
+            aliases.get_source(inner.column) != aliases.get_source(first.column) || inner.descending != first.descending
+        });
+        // PostgreSQL's top-N sort does not keep ties in order, and further sort columns would rule out an index.
+        if has_limit && is_sorted_again && order.origin == OrderOrigin::OrderBy {
+            order = RowOrder::default();
+        }
+        order.columns.splice(..0, order_by.iter().copied());
+        aliases.remove_repeated_columns(&mut order.columns);
+        RowOrder { origin: OrderOrigin::OrderBy, ..order }
+    }
+
+    /// Returns the order of the rows of `node` for one value of its free columns, and adds the columns that it needs.
+    pub(super) fn derive_order(&mut self, node: &mut Node) -> RowOrder {
+        let mut order = self.derive_node_order(node);
+        if order.columns.len() > 1 {
+            Aliases::new(node).remove_repeated_columns(&mut order.columns);
+        }
+        order
+    }
+
+    /// Like [`Self::derive_order`], but also separates the rows that PostgreSQL leaves in an arbitrary order.
+    pub(super) fn derive_total_order(&mut self, node: &mut Node) -> RowOrder {
+        let mut order = self.derive_node_order(node);
+        if !order.is_total {
+            order.columns.extend(list_identifying_columns(node).into_iter().map(ColumnOrder::new_ascending));
+        }
+        order
+    }
+
+    fn derive_node_order(&mut self, node: &mut Node) -> RowOrder {
+        match node {
+            Node::Leaf { plan, columns, .. } => match &mut **plan {
+                RelationExpr::Values { rows, arity } if rows.len() > 1 => {
+                    rows.iter_mut().zip(0i64..).for_each(|(row, index)| row.push(ScalarExpr::new_literal(index)));
+                    *arity += 1;
+                    RowOrder::new_numbered(self.append_column(columns))
+                }
+                _ => RowOrder::default(),
+            },
+            Node::Unary { input, operator } => self.derive_operator_order(input, operator),
+            Node::Join { kind, left, right, .. } => self.derive_join_order(*kind, left, right),
+            Node::Union { inputs, columns } => self.derive_union_order(inputs, columns),
+            Node::Recursive(recursive) => {
+                RowOrder::new_numbered(self.require_ordinal(&mut recursive.columns, recursive.working_columns.len()))
+            }
+        }
+    }
+
+    fn append_column(&mut self, columns: &mut Vec<ColumnId>) -> ColumnId {
+        let id = self.allocate_column(true);
+        columns.push(id);
+        id
+    }
+
+    /// Returns the ordinality column that follows the first `value_count` of `columns`, and adds it if it is missing.
+    fn require_ordinal(&mut self, columns: &mut Vec<ColumnId>, value_count: usize) -> ColumnId {
+        columns.get(value_count).copied().unwrap_or_else(|| self.append_column(columns))
+    }
+
+    fn derive_operator_order(&mut self, input: &mut Node, operator: &mut Operator) -> RowOrder {
+        match operator {
+            Operator::Map(_) | Operator::Filter(_) | Operator::Barrier => self.derive_node_order(input),
+            Operator::Order(order) => order.clone(),
+            Operator::FlatMap { function, columns, .. } => {
+                let ordinal = self.require_ordinal(columns, function.get_arity());
+                self.derive_total_order(input).append_ordinal(ordinal)
+            }
+            Operator::Window(window) if window.partition_key.is_empty() && window.order.is_empty() => {
+                self.derive_node_order(input)
+            }
+            Operator::Window(window) => self.derive_window_order(input, window),
+            // The order of a `TopK` is declared above it.
+            Operator::TopK(_)
+            | Operator::Reduce { .. }
+            | Operator::Distinct(_)
+            | Operator::Negate
+            | Operator::Threshold => RowOrder::default(),
+        }
+    }
+
+    /// PostgreSQL sorts the input of a window by its partition key and its order, and leaves the rows so.
+    fn derive_window_order(&mut self, input: &mut Node, window: &mut Window) -> RowOrder {
+        let partition_key = window.partition_key.iter_mut().map(|key| (key, ColumnOrder::new_ascending(0)));
+        let keys = partition_key.chain(window.order.iter_mut().map(|(key, direction)| (key, *direction)));
+        let (mut columns, mut computed) = (Vec::new(), Vec::new());
+        for (key, direction) in keys {
+            let column = self.allocate_column(true);
+            computed.push((column, key.clone()));
+            // Key inference needs a plain column to keep its identifier.
+            if key.as_column().is_none() {
+                *key = ScalarExpr::Column(column);
+            }
+            columns.push(ColumnOrder { column, ..direction });
+        }
+        *input = std::mem::replace(input, Node::new_unit()).map(computed);
+        RowOrder::new_produced([&columns[..], &window.peer_order].concat(), false)
+    }
+
+    fn derive_join_order(&mut self, kind: JoinKind, left: &mut Node, right: &mut Node) -> RowOrder {
+        match kind {
+            JoinKind::Full => return RowOrder::default(),
+            JoinKind::Semi | JoinKind::Anti => return self.derive_node_order(left),
+            JoinKind::Inner | JoinKind::Left => {}
+        }
+        let inner = self.derive_node_order(right);
+        let has_inner_order = !inner.columns.is_empty() && !has_at_most_one_row(right);
+        if has_inner_order && (right.is_correlated() || has_at_most_one_row(left)) {
+            return self.derive_total_order(left).nest_order(inner);
+        }
+        let outer = self.derive_node_order(left);
+        if !outer.columns.is_empty() && has_at_most_one_row(right) {
+            return outer;
+        }
+        let origin = match (kind, outer.origin) {
+            (JoinKind::Inner, OrderOrigin::Production) => OrderOrigin::Incidental,
+            (_, origin) => origin,
+        };
+        let inner_columns = if has_inner_order { inner.columns } else { Vec::new() };
+        RowOrder { columns: [outer.columns, inner_columns].concat(), is_total: false, origin }
+    }
+
+    /// Orders by the index of the input, and then by the order of each input. Rows of different inputs are never
+    /// compared beyond the index, so the inputs share the sort columns that have the same direction.
+    fn derive_union_order(&mut self, inputs: &mut [(Node, Vec<ColumnId>)], columns: &mut Vec<ColumnId>) -> RowOrder {
+        let mut order = vec![ColumnOrder::new_ascending(self.append_column(columns))];
+        let mut input_keys = Vec::new();
+        for ((input, _), index) in inputs.iter_mut().zip(0i64..) {
+            let mut keys = vec![ScalarExpr::new_literal(index)];
+            for item in self.complete_order(input, &[], false).columns {
+                while order.get(keys.len()).is_some_and(|shared| ColumnOrder { column: item.column, ..*shared } != item)
+                {
+                    keys.push(ScalarExpr::new_null());
+                }
+                if keys.len() == order.len() {
+                    order.push(ColumnOrder { column: self.append_column(columns), ..item });
+                }
+                keys.push(ScalarExpr::Column(item.column));
+            }
+            input_keys.push(keys);
+        }
+        for ((input, contributed), mut keys) in inputs.iter_mut().zip(input_keys) {
+            keys.resize(order.len(), ScalarExpr::new_null());
+            let added = keys.into_iter().map(|key| (self.append_column(contributed), key)).collect();
+            *input = std::mem::replace(input, Node::new_unit()).map(added);
+        }
+        RowOrder::new_produced(order, false)
+    }
+
+    /// Declares the `order` of `leaf`, whose columns are positions in its plan, and names the sort columns that
+    /// follow its visible ones.
+    pub(super) fn declare_leaf_order(&mut self, mut leaf: Node, order: &RowOrder) -> Node {
+        let mut order = order.clone();
+        let Node::Leaf { columns, .. } = &mut leaf else { unreachable!("a view or WITH query is read by a leaf") };
+        for item in &mut order.columns {
+            item.column = self.require_ordinal(columns, item.column);
+        }
+        leaf.declare_order(order)
+    }
+}

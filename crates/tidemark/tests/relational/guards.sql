@@ -1,0 +1,35 @@
+CREATE TABLE loads (id int PRIMARY KEY, n int, doc jsonb);
+CREATE TABLE items (id int PRIMARY KEY, load int, w int, label text);
+CREATE TABLE absent (w int);
+INSERT INTO loads VALUES (1, 0, '7'), (2, 2, '[2, 1]');
+INSERT INTO items VALUES (1, 1, 0, NULL), (2, 2, 10, '4'), (3, 9, 0, 'n/a');
+-- views: on
+SELECT id, CASE WHEN n = 0 THEN 0 ELSE (SELECT sum(w) / n FROM items WHERE load = l.id) END FROM loads l;
+SELECT id, CASE WHEN n = 0 THEN 0 ELSE (SELECT sum(w) / n FROM items) END FROM loads l;
+SELECT id, CASE WHEN n <> 0 THEN (SELECT sum(w / n) FROM items WHERE load = l.id) END FROM loads l;
+SELECT id, CASE n WHEN 0 THEN 0 ELSE (SELECT 10 / w FROM items WHERE id = l.id) END FROM loads l;
+SELECT id, CASE WHEN n = 0 THEN 0 WHEN EXISTS (SELECT FROM items WHERE w / n > 1) THEN 1 ELSE (SELECT 4 / n) END FROM loads;
+SELECT id, CASE WHEN n <> 0 THEN CASE WHEN 4 / n > 1 THEN (SELECT 8 / n) END END FROM loads;
+SELECT id, coalesce(nullif(id, 2), (SELECT 4 / n), (SELECT 1 / (n - 2))) FROM loads;
+SELECT id FROM loads WHERE n = 0 OR (SELECT max(w / n) FROM items) > 1;
+SELECT id, n <> 0 AND 5 IN (SELECT w / n FROM items) FROM loads;
+SELECT id, CASE WHEN n <> 0 THEN 20 / n IN (SELECT w FROM items) END FROM loads;
+SELECT id, CASE WHEN jsonb_typeof(doc) = 'array' THEN ARRAY(SELECT jsonb_array_elements_text(doc)) END FROM loads;
+SELECT id, CASE WHEN n > 0 THEN (SELECT jsonb_object_agg(label, w) FROM items WHERE load = l.id) END FROM loads l;
+SELECT id, CASE WHEN n > 99 THEN (SELECT sum(label::int) FROM items) END FROM loads;
+SELECT CASE WHEN (SELECT count(*) FROM absent) = 0 THEN 0 ELSE (SELECT 1 / count(*) FROM absent) END;
+SELECT w, (SELECT 1 / count(*) FROM absent) FROM absent;
+SELECT n, CASE WHEN sum(n) = 0 THEN 0 ELSE (SELECT 4 / n) END, sum(CASE WHEN n > 0 THEN (SELECT 4 / n) END) FROM loads GROUP BY n;
+SELECT id, CASE WHEN n > 0 THEN sum((SELECT 4 / id)) OVER () END FROM loads;
+SELECT l.id, i.id FROM loads l LEFT JOIN items i ON i.load = l.id AND (n = 0 OR (SELECT 4 / n) > 1);
+SELECT id, (SELECT count(*) FROM items WHERE load = l.id AND label::int > 1) FROM loads l;
+SELECT id, (SELECT w FROM items WHERE id = l.id AND label::int = 2 * n) FROM loads l;
+SELECT id, (SELECT (SELECT label::int) FROM items WHERE id = l.id) FROM loads l;
+SELECT l.id, s.x FROM (SELECT load, label::int x FROM items) s JOIN loads l ON l.id = s.load;
+SELECT l.id, s.x FROM loads l LEFT JOIN (SELECT load, label::int + 1 x FROM items) s ON l.id = s.load;
+SELECT x FROM (SELECT load, label::int x FROM items) s WHERE load IN (SELECT id FROM loads);
+INSERT INTO loads VALUES (4, 0, '{}'), (5, 1, '[]');
+UPDATE loads SET n = 0 WHERE id = 2;
+-- views: off
+SELECT CASE WHEN n = 1 THEN 0 ELSE (SELECT sum(w) / n FROM items) END FROM loads;
+SELECT CASE WHEN n = 1 THEN (SELECT sum(label::int) FROM items) END FROM loads;
