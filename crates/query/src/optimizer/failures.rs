@@ -60,3 +60,11 @@ fn find_stored_type(plan: &RelationExpr, column: usize, catalog: &Catalog) -> Op
     let origin = trace_column(plan, column)?;
     find_stored_type(origin.input, origin.column, catalog)
 }
+
+/// Returns whether every value of `column`, NULL included, is a copy from one column of a collection.
+pub(crate) fn copies_stored_column(plan: &RelationExpr, column: usize) -> bool {
+    match trace_column(plan, column) {
+        Some(origin) => !origin.is_padded && copies_stored_column(origin.input, origin.column),
+        None => matches!(plan, RelationExpr::Get { .. }),
+    }
+}

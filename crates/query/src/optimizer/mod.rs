@@ -23,7 +23,7 @@ use tidemark_expr::RelationExpr;
 use tidemark_sql::Catalog;
 
 pub use failures::can_operator_fail;
-pub(crate) use failures::can_plan_fail;
+pub(crate) use failures::{can_plan_fail, copies_stored_column};
 pub(crate) use joins::swap_key;
 pub(crate) use projections::prune_columns;
 pub(crate) use properties::{Analyzer, COLLECTION_ROW_COUNT};

@@ -177,7 +177,7 @@ pub(super) struct ColumnOrigin<'a> {
     pub(super) input: &'a RelationExpr,
     pub(super) column: usize,
     /// Whether an outer join can replace the value with NULL.
-    is_padded: bool,
+    pub(super) is_padded: bool,
 }
 
 pub(super) fn trace_column(plan: &RelationExpr, column: usize) -> Option<ColumnOrigin<'_>> {

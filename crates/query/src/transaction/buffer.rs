@@ -113,6 +113,16 @@ impl WriteBuffer {
         MutexGuard::map(index, |index| index.tables.entry(table).or_default())
     }
 
+    /// Returns each written key of `table` with its row, if there are at most `max_key_count`. A deleted key has none.
+    pub(crate) fn list_own_versions(
+        &self,
+        table: CollectionId,
+        max_key_count: usize,
+    ) -> Option<Vec<(Key, Option<Row>)>> {
+        let index = self.lock_index(table);
+        (index.len() <= max_key_count).then(|| index.iter().map(|(key, row)| (key.clone(), row.clone())).collect())
+    }
+
     /// Returns a superset of the own rows that `peeks` select, or `None` if `item` was not written.
     pub(crate) fn list_own_rows(&self, item: &Item, peeks: &[Peek]) -> Option<Vec<Row>> {
         let index = self.has_table(item.id).then(|| self.lock_index(item.id))?;

@@ -102,6 +102,38 @@ async fn a_failing_view_fails_until_the_transaction_corrects_it() {
 }
 
 #[tokio::test]
+async fn a_write_that_fails_one_key_fails_the_lookups_of_other_keys() {
+    let (_cluster, client) = start_with_statements(&[
+        SCANS,
+        "CREATE TABLE docks (id int PRIMARY KEY)",
+        "INSERT INTO docks VALUES (1), (2)",
+        "INSERT INTO scans VALUES (1, 1, 5), (2, 2, 5), (3, 2, 0)",
+        "CREATE MATERIALIZED VIEW loads AS SELECT dock, sum(weight) AS total FROM scans GROUP BY dock",
+        "CREATE MATERIALIZED VIEW rates AS SELECT dock, 100 / total AS rate FROM loads",
+        "CREATE MATERIALIZED VIEW stacked_rates AS SELECT * FROM rates",
+        "CREATE MATERIALIZED VIEW rollup_rates AS SELECT dock, 100 / sum(weight) FROM scans GROUP BY ROLLUP (dock)",
+        "CREATE MATERIALIZED VIEW padded_rates AS
+            SELECT dock, 100 / coalesce(total, 0) FROM docks LEFT JOIN loads ON dock = id",
+    ])
+    .await;
+    for (write, views) in [
+        ("INSERT INTO scans VALUES (4, 3, 0)", &["rates", "stacked_rates"][..]),
+        ("INSERT INTO scans VALUES (4, NULL, 0)", &["rates", "stacked_rates"]),
+        ("DELETE FROM scans WHERE id = 2", &["rates", "stacked_rates"]),
+        ("UPDATE scans SET dock = 1 WHERE id = 2", &["rates", "stacked_rates"]),
+        ("INSERT INTO scans VALUES (4, 3, -10)", &["rollup_rates"]),
+        ("DELETE FROM scans WHERE dock = 2", &["padded_rates"]),
+    ] {
+        for view in views {
+            let lookup = format!("SELECT * FROM {view} WHERE dock = 1");
+            assert_eq!(query_rows(&client, &lookup).await, ["1|20"]);
+            assert_eq!(query_error(&client, &format!("BEGIN; {write}; {lookup}")).await.0, "22012");
+            query_rows(&client, "ROLLBACK").await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn lookups_and_unaffected_views_do_not_evaluate_a_whole_definition() {
     let flags = ["--coordinators=1", "--frontends=1", "--clusters=1", "--set=frontend.max-result-bytes=100000"];
     let cluster = TestCluster::start(&flags);

@@ -4,13 +4,15 @@
 //! the view's definition, restricted to what the peek selects. That evaluation runs in the same transaction and
 //! through the same source, so it sees the writes in tables and in further views.
 //!
-//! A view fails as a whole. If the stored view fails, the whole definition is evaluated, so the read fails too
-//! unless the writes have corrected every failing row.
+//! A view fails as a whole, so a read of some rows also evaluates those that the writes can make fail. If the stored
+//! view fails, the whole definition is evaluated, because the writes may have corrected every failing row.
+
+mod affected_rows;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, join, try_join, try_join_all};
+use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::Mutex;
 use tidemark_dataplane::Peek;
 use tidemark_expr::{Comparison, ScalarExpr};
@@ -19,6 +21,7 @@ use tidemark_repr::{CollectionId, Datum, Row, RowBatch, SqlError, SqlResult};
 use tidemark_sql::Catalog;
 use tokio::sync::OnceCell;
 
+use self::affected_rows::AffectedRows;
 use crate::executor::LoweringMode;
 use crate::scalar::Constraint;
 use crate::source::require_result;
@@ -63,7 +66,12 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
 
     fn reads_written_view(&self, catalog: &Catalog, peek: &Peek) -> bool {
         let collection = peek.partition.collection;
-        find_definition(catalog, collection).is_some() && self.has_written_any(catalog.list_base_tables(collection))
+        find_definition(catalog, collection).is_some() && self.is_written(catalog, collection)
+    }
+
+    /// Returns whether `collection` is a written table or depends on one.
+    fn is_written(&self, catalog: &Catalog, collection: CollectionId) -> bool {
+        self.has_written_any(catalog.list_base_tables(collection))
     }
 
     /// Evaluates the peeks of written views while the others are in flight.
@@ -96,18 +104,28 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
     async fn answer_peek(&self, context: &StatementContext<'_>, keyed: KeyedPeek) -> SqlResult<RowBatch> {
         let predicates = list_implied_predicates(&keyed);
         let mut peek = keyed.peek;
-        let view = peek.partition.collection;
-        let rows = if predicates.is_empty() {
-            self.evaluate_subset(context, view, predicates).await?
-        } else {
-            let probe = probe_views(std::iter::once(view), context, self.stored);
-            match join(probe, self.evaluate_subset(context, view, predicates)).await {
-                (Ok(()), rows) => rows?,
-                (Err(_), _) => self.evaluate_subset(context, view, Vec::new()).await?,
-            }
-        };
+        let rows = self.read_view(context, peek.partition.collection, predicates).await?;
         peek.selection.sort_keys();
         apply_peek_plan(&peek, rows.iter().filter(|(row, _)| peek.selection.matches_row(row)).collect())
+    }
+
+    /// Returns at least the rows of `view` that pass `predicates`, or the error of any of its rows.
+    async fn read_view(
+        &self,
+        context: &StatementContext<'_>,
+        view: CollectionId,
+        predicates: Vec<ScalarExpr>,
+    ) -> SqlResult<RowBatch> {
+        if predicates.is_empty() || probe_views(std::iter::once(view), context, self.stored).await.is_err() {
+            return self.evaluate_subset(context, view, Vec::new()).await;
+        }
+        let columns = predicates.iter().flat_map(ScalarExpr::list_columns).collect();
+        match self.fetch_affected_rows(context, view, columns).await? {
+            AffectedRows::None => {}
+            AffectedRows::Matching(predicate) => drop(self.evaluate_subset(context, view, vec![predicate]).await?),
+            AffectedRows::All => return self.evaluate_subset(context, view, Vec::new()).await,
+        }
+        self.evaluate_subset(context, view, predicates).await
     }
 
     /// Returns the rows of `view` that pass `predicates`.
