@@ -175,6 +175,12 @@ impl Group {
             .await?)
     }
 
+    /// Returns whether the current snapshot was found to be corrupt. Peers that need it wait until the user registers
+    /// another one.
+    pub fn is_snapshot_corrupt(&self) -> bool {
+        self.replica.snapshots.get_corruption().is_some()
+    }
+
     /// Opens the current snapshot.
     pub async fn open_snapshot(&self) -> Result<Option<Snapshot>> {
         let replica = self.replica.clone();

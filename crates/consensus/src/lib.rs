@@ -10,6 +10,7 @@
 //! restarts from an empty, rolled-back or corrupt disk. The `rejoin` module has the argument.
 
 mod config;
+mod directory;
 pub mod disk;
 mod error;
 mod group;
@@ -21,6 +22,7 @@ mod rejoin;
 mod replica;
 mod snapshot;
 mod snapshot_manifest;
+mod snapshot_transfer;
 mod snapshot_writer;
 mod status;
 mod supervisor;
@@ -28,6 +30,7 @@ mod transport;
 mod wal;
 
 pub use config::{GroupConfig, GroupId, GroupOptions};
+pub use directory::create_private_directory;
 pub use error::{Error, Result};
 pub use group::{Entry, Group, PendingAppend, Snapshot};
 pub use host::{AddressResolver, HostConfig, RaftHost};

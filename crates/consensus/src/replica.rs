@@ -1,6 +1,6 @@
 //! The shared state of a replica, and its answers to peers.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use tidemark_repr::{LogPosition, NodeId};
 use tokio::sync::{SetOnce, watch};
 
+use crate::directory::{create_private_directory, restrict_permissions};
 use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot};
 use crate::rejoin::Report;
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
 use crate::transport::{Envelope, Request, Response, Transport};
-use crate::wal::{FileIdentity, MembershipEntry, Wal, WalConfig, sync_directory};
+use crate::wal::{FileIdentity, MembershipEntry, Wal, WalConfig};
 use crate::{Error, GroupConfig, GroupId, GroupOptions, GroupStatus, Result, SnapshotWriter};
 
 pub struct Replica {
@@ -55,12 +56,13 @@ impl Replica {
         transport: Arc<Transport>,
     ) -> io::Result<Self> {
         let GroupConfig { id, directory, members, may_initialize, options } = config;
-        fs::create_dir_all(&directory)?;
-        for ancestor in fs::canonicalize(&directory)?.ancestors().skip(1).take(2) {
-            sync_directory(ancestor)?;
-        }
+        create_private_directory(&directory)?;
         let lock_file = File::create(directory.join("lock"))?;
         lock_file.try_lock().map_err(|error| io::Error::other(format!("cannot lock the directory: {error}")))?;
+        if let Err(error) = restrict_permissions(&directory) {
+            // Only the owner of a file can change its mode, and some file systems have none.
+            tracing::warn!(directory = %directory.display(), %error, "cannot hide the files from other users");
+        }
         let wal_config = WalConfig {
             directory,
             identity: FileIdentity::new(deployment_id, id),
@@ -182,10 +184,10 @@ impl Replica {
             }
             Request::StartTransfer => {
                 let current = self.snapshots.get_current();
-                Response::Descriptor(current.map(|snapshot| self.snapshots.start_transfer(snapshot)))
+                Response::Descriptor(current.map(|snapshot| self.snapshots.transfers.start_transfer(snapshot)))
             }
             Request::ReadChunk { id, offset } => {
-                Response::Chunk(run_blocking(move || self.snapshots.read_chunk(id, offset)).await?)
+                Response::Chunk(run_blocking(move || self.snapshots.transfers.read_chunk(id, offset)).await?)
             }
             Request::YieldLeadership { target } => {
                 self.transfer_leadership(target).await?;

@@ -3,15 +3,12 @@
 //! Invariant: the manifest names a fsynced data file and its checksum, and is replaced atomically.
 //! The position of the current snapshot never decreases.
 
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -19,6 +16,7 @@ use tidemark_repr::LogPosition;
 use tokio::sync::watch;
 
 use crate::snapshot_manifest::Manifest;
+use crate::snapshot_transfer::Transfers;
 use crate::wal::{
     FileIdentity, MembershipEntry, RESTORE_HINT, TEMPORARY_EXTENSION, WalConfig, build_copy_path,
     create_temporary_file, decode_header_frame, encode_header_frame, sync_directory,
@@ -27,9 +25,7 @@ use crate::{Snapshot, SnapshotWriter};
 
 const MANIFEST_NAME: &str = "snapshot.manifest";
 const DATA_EXTENSION: &str = "snapshot";
-const CHUNK_BYTES: u64 = 1 << 20;
-/// A replaced snapshot stays readable by a peer for this long after the peer's last request.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+pub const CHUNK_BYTES: u64 = 1 << 20;
 
 /// Describes a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,7 +57,30 @@ impl StagedSnapshot {
 /// A snapshot that is or was the current one.
 pub struct StoredSnapshot {
     pub descriptor: SnapshotDescriptor,
-    file: File,
+    pub file: File,
+    path: PathBuf,
+    corruption: OnceLock<String>,
+}
+
+impl StoredSnapshot {
+    fn new(directory: &Path, descriptor: SnapshotDescriptor, file: File) -> Self {
+        Self { path: get_data_path(directory, &descriptor), descriptor, file, corruption: OnceLock::new() }
+    }
+
+    /// Returns why a transfer could not read the file.
+    pub fn get_corruption(&self) -> Option<String> {
+        self.corruption.get().cloned()
+    }
+
+    /// Reports the first `error` of reading the file, and keeps the file beyond its replacement. Blocks.
+    pub fn record_corruption(&self, error: &io::Error) {
+        self.corruption.get_or_init(|| {
+            let cause = format!("the snapshot {} is corrupt: {error}", self.path.display());
+            let copy_result = fs::hard_link(&self.path, build_copy_path(&self.path, "corrupt"));
+            tracing::error!(?copy_result, "{cause}; replacing it from the state in memory");
+            cause
+        });
+    }
 }
 
 pub struct SnapshotStore {
@@ -70,8 +89,7 @@ pub struct SnapshotStore {
     current: watch::Sender<Option<Arc<StoredSnapshot>>>,
     /// Held while files are created, replaced or opened.
     is_closed: Mutex<bool>,
-    /// The snapshots that peers are reading, by id, with the time of the last request.
-    transfers: Mutex<HashMap<u64, (Arc<StoredSnapshot>, Instant)>>,
+    pub transfers: Transfers,
 }
 
 impl SnapshotStore {
@@ -106,7 +124,7 @@ impl SnapshotStore {
             identity: config.identity.clone(),
             current: watch::Sender::new(current.map(Arc::new)),
             is_closed: Mutex::default(),
-            transfers: Mutex::default(),
+            transfers: Transfers::default(),
         })
     }
 
@@ -120,6 +138,11 @@ impl SnapshotStore {
 
     pub fn get_position(&self) -> Option<LogPosition> {
         self.current.borrow().as_ref().map(|current| current.descriptor.position)
+    }
+
+    /// Returns why the current snapshot cannot be sent to a peer.
+    pub fn get_corruption(&self) -> Option<String> {
+        self.current.borrow().as_ref()?.get_corruption()
     }
 
     /// Waits for the operation in progress and refuses later ones, so that the directory can pass
@@ -153,7 +176,7 @@ impl SnapshotStore {
         sync_directory(&self.directory)?;
         manifest.persist(self.directory.join(MANIFEST_NAME))?;
         sync_directory(&self.directory)?;
-        match self.current.send_replace(Some(Arc::new(StoredSnapshot { descriptor, file }))) {
+        match self.current.send_replace(Some(Arc::new(StoredSnapshot::new(&self.directory, descriptor, file)))) {
             Some(previous) => fs::remove_file(get_data_path(&self.directory, &previous.descriptor)),
             None => Ok(()),
         }
@@ -165,30 +188,6 @@ impl SnapshotStore {
         let Some(current) = self.get_current() else { return Ok(None) };
         let file = File::open(get_data_path(&self.directory, &current.descriptor))?;
         Ok(Some(Snapshot { position: current.descriptor.position, file }))
-    }
-
-    /// Keeps `snapshot` available to [`SnapshotStore::read_chunk`].
-    pub fn start_transfer(&self, snapshot: Arc<StoredSnapshot>) -> SnapshotDescriptor {
-        let descriptor = snapshot.descriptor.clone();
-        self.transfers.lock().insert(descriptor.id, (snapshot, Instant::now()));
-        descriptor
-    }
-
-    pub fn expire_transfers(&self) {
-        self.transfers.lock().retain(|_, (_, last_used)| last_used.elapsed() < TRANSFER_TIMEOUT);
-    }
-
-    /// Reads the chunk at `offset` of the snapshot `id`. Blocks.
-    pub fn read_chunk(&self, id: u64, offset: u64) -> io::Result<Bytes> {
-        let snapshot = self.transfers.lock().get_mut(&id).map(|(snapshot, last_used)| {
-            *last_used = Instant::now();
-            snapshot.clone()
-        });
-        let snapshot = snapshot.ok_or_else(|| io::Error::other(format!("the transfer of snapshot {id} expired")))?;
-        let length = snapshot.descriptor.length.saturating_sub(offset).min(CHUNK_BYTES);
-        let mut chunk = vec![0; length as usize];
-        snapshot.file.read_exact_at(&mut chunk, offset)?;
-        Ok(chunk.into())
     }
 }
 
@@ -220,7 +219,7 @@ fn load_snapshot(directory: &Path, identity: &FileIdentity) -> io::Result<Option
     if compute_checksum(&file)? != (descriptor.length, descriptor.checksum) {
         return Err(report_corruption("the snapshot's checksum does not match its manifest"));
     }
-    Ok(Some(StoredSnapshot { descriptor, file }))
+    Ok(Some(StoredSnapshot::new(directory, descriptor, file)))
 }
 
 /// Renames the snapshot files, so that an operator can still inspect them.

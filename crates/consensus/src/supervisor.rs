@@ -188,7 +188,7 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
             status.voters = metrics.membership_config.voter_ids().collect();
             status.is_caught_up |= is_caught_up;
             status.snapshot = replica.snapshots.get_position();
-            status.storage_error = storage_error;
+            status.storage_error = storage_error.or_else(|| replica.snapshots.get_corruption());
         });
         tokio::select! {
             result = server_metrics.changed() => if result.is_err() {
@@ -265,7 +265,7 @@ async fn compact_log(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
     let mut compacted_snapshot = None;
     loop {
         sleep(MAINTENANCE_INTERVAL).await;
-        replica.snapshots.expire_transfers();
+        replica.snapshots.transfers.expire_transfers();
         let snapshot = replica.snapshots.get_position();
         if let Some(position) = snapshot.filter(|_| snapshot != compacted_snapshot) {
             let raft_snapshot = raft.metrics().borrow_watched().snapshot.map(to_position);

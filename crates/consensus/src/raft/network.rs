@@ -90,7 +90,7 @@ impl RaftNetworkV2<Types> for Peer {
         let SnapshotData::Outgoing(snapshot) = snapshot.snapshot else {
             return Err(Unreachable::from_string("the snapshot is not installed").into());
         };
-        let descriptor = self.replica.snapshots.start_transfer(snapshot);
+        let descriptor = self.replica.snapshots.transfers.start_transfer(snapshot);
         tokio::select! {
             closed = cancel => Err(closed.into()),
             response = self.send_request(Request::InstallSnapshot { vote, descriptor }) => match response? {

@@ -99,6 +99,7 @@ impl Checkpointer {
         let threshold_bytes = self.context.worker.config.checkpoint_bytes.max(self.last_file_bytes);
         let exceeds = |value: u64, threshold: u64| value as f64 >= threshold as f64 * self.threshold_factor;
         self.is_overdue
+            || self.context.group.is_snapshot_corrupt()
             || exceeds(self.applied_bytes, threshold_bytes)
             || exceeds(self.advance_count, MAX_ADVANCE_COUNT)
     }
