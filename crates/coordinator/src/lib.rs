@@ -104,6 +104,10 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
             term.handle_request(request).await.unwrap_or(ControlResponse::NotLeader)
         }
     }));
+    let group = coordinator.machine.get_group().clone();
+    tokio::spawn(serve_requests(network, Service::Admin, move |()| {
+        std::future::ready(group.get_status().storage_error)
+    }));
     let register = tokio::spawn(register::serve_register(network.clone(), coordinator.clone()));
     tokio::select! {
         result = register => result?,

@@ -14,7 +14,7 @@ use crate::server::Frontend;
 /// How long terminated sessions get to tell their clients.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A running frontend. Its methods use the latest catalog that this node knows, so they need no oracle.
+/// A running frontend. Its lookups use the latest catalog that this node knows, so they need no oracle.
 #[derive(Clone)]
 pub struct FrontendHandle {
     pub(crate) frontend: Arc<Frontend>,
@@ -40,6 +40,11 @@ impl FrontendHandle {
     pub async fn read_system_relation(&self, name: &str, user: &RoleIdentity) -> SqlResult<Vec<Row>> {
         let metadata = self.frontend.node.control.get_metadata();
         build_runtime_rows(&self.frontend, name, &metadata.catalog, user, &[]).await
+    }
+
+    /// Waits for what the start of every session needs: the oracle's read timestamp and the catalog of that time.
+    pub async fn wait_for_read_snapshot(&self) {
+        self.frontend.reads.acquire_read_snapshot().await;
     }
 
     /// Closes the listener and ends every session with 57P01: at once if it subscribes, otherwise when

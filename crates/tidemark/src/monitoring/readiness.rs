@@ -30,19 +30,29 @@ impl Monitor {
         let node = metadata.get_node(control.get_node_id()).ok_or("removed from the deployment")?;
         require(node.status == NodeStatus::Up, "the coordinator leader receives no reports from this node")?;
         match self.role {
-            Role::Coordinator => {
-                // The service is registered only once the register has been recovered.
-                let probe = self.network.connect::<(), ()>(self.network.get_address(), Service::Oracle);
-                let is_serving = tokio::time::timeout(PEER_TIMEOUT, probe).await.is_ok_and(|result| result.is_ok());
-                require(is_serving, "catching up with the other coordinators")
-            }
+            Role::Coordinator => self.check_coordinator().await,
             Role::Frontend => {
                 require(!node.is_draining, "draining")?;
-                require(self.frontend.get().is_some(), "not serving SQL yet")
+                let frontend = self.frontend.get().ok_or("not serving SQL yet")?;
+                // Without the leader's feed, the read timestamp can advance here while `metadata` is stale.
+                let result = tokio::time::timeout(PEER_TIMEOUT, frontend.wait_for_read_snapshot()).await;
+                require(result.is_ok(), "cannot get a read timestamp and its catalog from the coordinators")
             }
             Role::Ingest => self.check_log_replicas(metadata.count_replicas(node.id)).await.and(check_worker(control)),
             Role::Compute => check_worker(control),
         }
+    }
+
+    async fn check_coordinator(&self) -> Result<(), String> {
+        let address = self.network.get_address();
+        let fetch_storage_error = async {
+            // The oracle's service is registered only once the register has been recovered.
+            self.network.connect::<(), ()>(address, Service::Oracle).await.ok()?;
+            RpcClient::<(), Option<String>>::new(&self.network, address, Service::Admin).call(()).await.ok()
+        };
+        let response = tokio::time::timeout(PEER_TIMEOUT, fetch_storage_error).await.ok().flatten();
+        let storage_error = response.ok_or("catching up with the other coordinators")?;
+        require(storage_error.is_none(), "the coordinator cannot write to the disk")
     }
 
     /// Another replica of a log may be stopped only once this one takes part in its quorum.
