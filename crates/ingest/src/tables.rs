@@ -5,11 +5,12 @@
 //! All partitions have the same upper, and a partition that is absent was either dropped or has been
 //! empty at all times. Writes carry their key columns, so applying them needs no catalog.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashMapExt};
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
-use tidemark_rpc::write::{DELETE, PartitionWrites, UPSERT};
+use tidemark_rpc::write::{DELETE, PartitionWrites, UPSERT, merge_upsert};
 use tidemark_store::{Change, Partition, Selection};
 
 use crate::protocol::{TableReader, extract_keys};
@@ -32,25 +33,42 @@ pub struct Table {
 }
 
 impl Table {
-    /// Returns `writes` as one batch in which each upsert keeps the trailing columns that it lacks from
-    /// the row that it replaces. Such an upsert was planned before an `ADD COLUMN`, and must not reset
-    /// what others have since written to the new column.
-    fn merge_short_rows(&self, writes: &[PartitionWrites]) -> PartitionWrites {
+    /// Returns `writes` as one batch of whole rows. An upsert keeps its `kept_columns` from the row that it replaces, and
+    /// the trailing columns that it lacks because it was planned before an `ADD COLUMN`.
+    fn merge_partial_rows(&self, writes: &[PartitionWrites]) -> PartitionWrites {
+        let keys: Vec<Key> = writes.iter().flat_map(extract_keys).collect();
+        let mut current_rows = self.read_current_rows(&keys);
         let mut changes = RowBatchBuilder::new();
-        let mut written_rows = HashMap::<Key, Row>::new();
-        for ((row, diff), key) in writes.iter().flat_map(|writes| writes.changes.iter().zip(extract_keys(writes))) {
+        let entries = writes.iter().flat_map(|writes| writes.changes.iter().map(|entry| (entry, &writes.kept_columns)));
+        for (((row, diff), kept_columns), key) in entries.zip(keys) {
+            let current_row = current_rows.entry(key).or_default();
             if diff == DELETE {
+                *current_row = Row::EMPTY;
                 changes.push(row, DELETE);
-                written_rows.insert(key, Row::EMPTY);
-                continue;
+            } else {
+                *current_row = merge_upsert(row, current_row, kept_columns);
+                changes.push(current_row, UPSERT);
             }
-            let old_row = written_rows.get(&key).cloned().or_else(|| self.read_current_row(&key)).unwrap_or_default();
-            let (_, trailing_columns) = old_row.split_at(row.count_columns());
-            let merged_row = RowRef::from_bytes(&[row.as_bytes(), trailing_columns.as_bytes()].concat()).to_row();
-            changes.push(&merged_row, UPSERT);
-            written_rows.insert(key, merged_row);
         }
-        PartitionWrites { changes: changes.finish(), ..writes[0].clone() }
+        PartitionWrites { changes: changes.finish(), kept_columns: Vec::new(), ..writes[0].clone() }
+    }
+
+    fn select_keys(&self, keys: &[Key]) -> Selection {
+        let mut keys = keys.to_vec();
+        keys.sort_unstable();
+        keys.dedup();
+        Selection::Keys { columns: self.key_columns.as_slice().into(), keys: keys.into() }
+    }
+
+    fn read_current_rows(&self, keys: &[Key]) -> HashMap<Key, Row> {
+        let mut rows = HashMap::with_capacity(keys.len());
+        let selection = self.select_keys(keys);
+        let collect_row = |row: &RowRef, _| drop(rows.insert(Key::from_columns(row, &self.key_columns), row.to_row()));
+        // The upper is 0 only before a new table's first cut.
+        if let Some(timestamp) = self.store.get_upper().checked_sub(1) {
+            self.store.read(timestamp, &selection, collect_row).expect("compaction keeps `upper - 1` readable");
+        }
+        rows
     }
 
     fn read_current_row(&self, key: &Key) -> Option<Row> {
@@ -128,7 +146,9 @@ impl Tables {
             min_column_count = min_column_count.min(column_count);
             table.max_column_count = table.max_column_count.max(column_count);
         }
-        let merged_writes = (min_column_count < table.max_column_count).then(|| [table.merge_short_rows(writes)]);
+        let is_partial =
+            min_column_count < table.max_column_count || writes.iter().any(|writes| !writes.kept_columns.is_empty());
+        let merged_writes = is_partial.then(|| [table.merge_partial_rows(writes)]);
         let writes = merged_writes.as_ref().map_or(writes, |merged| merged);
         let entries = || writes.iter().flat_map(|writes| &writes.changes);
         let mut packer = KeyPacker::new();
@@ -165,10 +185,7 @@ impl TableReader for Tables {
         let Some(table) = self.tables.get(&partition).filter(|_| !keys.is_empty()) else {
             return keys.is_empty();
         };
-        let mut keys = keys.to_vec();
-        keys.sort_unstable();
-        keys.dedup();
-        let selection = Selection::Keys { columns: table.key_columns.as_slice().into(), keys: keys.into() };
+        let selection = table.select_keys(keys);
         let old_rows = table.read_rows(timestamp, &selection);
         old_rows.is_some() && old_rows == table.read_rows(self.upper - 1, &selection)
     }
@@ -201,7 +218,7 @@ mod tests {
         tables.apply_writes(
             PARTITION,
             timestamp,
-            &[PartitionWrites { partition: PARTITION, key_columns: vec![0], changes }],
+            &[PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() }],
         );
         tables.advance_upper(timestamp + 2);
     }

@@ -76,3 +76,12 @@ fn an_unknown_field_or_version_is_refused() {
     let message = decode_batch(b"\0\x03\x90").to_string();
     assert!(message.contains("format version 3"), "{message}");
 }
+
+#[test]
+fn kept_columns_are_an_optional_field() {
+    let mut records = decode_entry(&build_format_1_entry()).unwrap();
+    records[2].writes[0].kept_columns = vec![1];
+    let entry = encode_batch(&records, 5, usize::MAX).unwrap().concat();
+    assert!(entry.escape_ascii().to_string().contains(r"row\xa1o\x91\x01"));
+    assert_eq!(decode_entry(&entry).unwrap()[2].writes[0].kept_columns, [1]);
+}

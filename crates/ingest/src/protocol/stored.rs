@@ -59,6 +59,8 @@ struct StoredWrites {
     /// The parts of a [`RowBatch`].
     #[serde(rename = "c")]
     changes: (usize, Bytes),
+    #[serde(rename = "o", default, skip_serializing_if = "Vec::is_empty")]
+    kept_columns: Vec<usize>,
 }
 
 /// A [`LogState`].
@@ -98,10 +100,11 @@ impl From<StoredPartition> for PartitionId {
 impl From<&Record> for StoredRecord {
     fn from(Record { id, kind, writes }: &Record) -> Self {
         let store_reads = |StoredReads { partition, keys }| StoredReadSet { partition: partition.into(), keys };
-        let store_writes = |PartitionWrites { partition, key_columns, changes }| StoredWrites {
+        let store_writes = |PartitionWrites { partition, key_columns, changes, kept_columns }| StoredWrites {
             partition: partition.into(),
             key_columns,
             changes: changes.into_parts(),
+            kept_columns,
         };
         let kind = match kind {
             RecordKind::Commit => StoredKind::Commit,
@@ -115,10 +118,11 @@ impl From<&Record> for StoredRecord {
 impl From<StoredRecord> for Record {
     fn from(StoredRecord { id, kind, writes }: StoredRecord) -> Self {
         let load_reads = |StoredReadSet { partition, keys }| StoredReads { partition: partition.into(), keys };
-        let load_writes = |StoredWrites { partition, key_columns, changes }| PartitionWrites {
+        let load_writes = |StoredWrites { partition, key_columns, changes, kept_columns }| PartitionWrites {
             partition: partition.into(),
             key_columns,
             changes: RowBatch::from_parts(changes),
+            kept_columns,
         };
         let kind = match kind {
             StoredKind::Commit => RecordKind::Commit,
@@ -171,7 +175,12 @@ impl Stored for StoredRecord {
             ),
             Format1Kind::Abort => StoredKind::Abort,
         };
-        let convert_writes = |(partition, key_columns, changes)| StoredWrites { partition, key_columns, changes };
+        let convert_writes = |(partition, key_columns, changes)| StoredWrites {
+            partition,
+            key_columns,
+            changes,
+            kept_columns: Vec::new(),
+        };
         Self { id, kind, writes: writes.into_iter().map(convert_writes).collect() }
     }
 }

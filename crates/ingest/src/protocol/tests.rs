@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_repr::{CollectionId, Datum, Key, LogPosition, PartitionId, Row, SqlState};
 use tidemark_rpc::TransactionId;
 use tidemark_rpc::write::{
     CommitRequest, PartitionReads, PartitionWrites, Submission, SubmissionKind, UPSERT, WriteResponse,
 };
 
+use super::validation::has_filter_conflict;
 use super::{AdmissionLimits, LogState, Record, Sequencer};
 use crate::tables::Tables;
 
@@ -42,7 +44,8 @@ impl Leader {
         let read_set =
             |key| PartitionReads { keys: vec![Key::pack([Datum::Int(key)])], ..PartitionReads::new(PARTITION) };
         let changes = [(Row::pack([Datum::Int(written_key)]), UPSERT)].into_iter().collect();
-        let writes = vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes }];
+        let writes =
+            vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() }];
         let request = CommitRequest {
             read_timestamp: 11,
             deadline: None,
@@ -127,4 +130,15 @@ fn overload_delays_writers_first_and_then_refuses_them() {
     assert_eq!(error.state, SqlState::INSUFFICIENT_RESOURCES);
     leader.apply_cut(20);
     assert_eq!(leader.append_batch(), [3, 4]);
+}
+
+#[test]
+fn an_upsert_conflicts_with_a_filter_on_a_column_that_it_keeps() {
+    let changes = [(Row::pack([1, 0, 0].map(Datum::Int)), UPSERT)].into_iter().collect();
+    let writes = PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: vec![2] };
+    let has_conflict = |column| {
+        let predicate = ScalarExpr::new_equality(ScalarExpr::Column(column), ScalarExpr::new_literal(Datum::Int(5)));
+        has_filter_conflict(&[Mfp::new(3).filter([predicate]).project([])], &writes, &Leader::new().tables)
+    };
+    assert_eq!([1, 2].map(has_conflict), [false, true]);
 }

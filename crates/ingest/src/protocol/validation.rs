@@ -53,9 +53,12 @@ pub fn has_filter_conflict(filters: &[Mfp], writes: &PartitionWrites, tables: &i
     let mut matcher = RowMatcher::new(filters);
     // A row from before an `ADD COLUMN` gets its last columns only when it is applied.
     let column_count = filters.iter().map(|filter| filter.input_arity).max().unwrap_or(0);
+    // So does an upsert get its kept columns.
+    let reads_kept_column = !writes.kept_columns.is_empty()
+        && filters.iter().flat_map(Mfp::list_input_columns).any(|column| writes.kept_columns.contains(&column));
     let mut changes = writes.changes.iter().zip(extract_keys(writes));
     changes.any(|((row, diff), key)| {
-        (diff != DELETE && (row.count_columns() < column_count || matcher.is_match(row)))
+        (diff != DELETE && (reads_kept_column || row.count_columns() < column_count || matcher.is_match(row)))
             || tables.get_current_row(writes.partition, &key).is_some_and(|old_row| matcher.is_match(&old_row))
     })
 }

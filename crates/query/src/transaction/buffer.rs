@@ -3,15 +3,13 @@
 //! The buffer is a log in the format that a commit sends. An index by key is built only when the
 //! transaction reads a table that it wrote, so a feed's blind writes never pay for one.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_dataplane::Peek;
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{
-    CollectionId, Key, KeyPacker, PartitionId, Row, RowBatch, RowBatchBuilder, SqlError, SqlResult, SqlState,
-};
-use tidemark_rpc::write::{DELETE, PartitionWrites};
+use tidemark_repr::{CollectionId, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, SqlError, SqlResult, SqlState};
+use tidemark_rpc::write::{DELETE, PartitionWrites, merge_upsert};
 use tidemark_sql::Item;
 use tidemark_store::Selection;
 
@@ -25,9 +23,9 @@ type TableIndex = HashMap<Key, Option<Row>>;
 
 #[derive(Default)]
 struct KeyIndex {
-    /// The number of log entries that `tables` reflects.
+    /// The number of log entries that `rows` reflects.
     length: usize,
-    tables: HashMap<CollectionId, TableIndex>,
+    rows: TableIndex,
 }
 
 #[derive(Default)]
@@ -37,7 +35,7 @@ pub(crate) struct WriteBuffer {
     byte_size: usize,
     memory: MemoryReservation,
     written_tables: Vec<CollectionId>,
-    index: Mutex<KeyIndex>,
+    index: Mutex<HashMap<CollectionId, KeyIndex>>,
 }
 
 impl WriteBuffer {
@@ -85,32 +83,54 @@ impl WriteBuffer {
     }
 
     /// Returns the writes of each partition, in statement order.
-    pub(super) fn into_partition_writes(self) -> Vec<PartitionWrites> {
-        let mut partitions = BTreeMap::<PartitionId, (Vec<usize>, Vec<RowBatch>)>::new();
-        for PartitionWrites { partition, key_columns, changes } in self.log {
-            partitions.entry(partition).or_insert((key_columns, Vec::new())).1.push(changes);
-        }
-        let merge = |(partition, (key_columns, batches)): (PartitionId, (Vec<usize>, Vec<RowBatch>))| PartitionWrites {
-            partition,
-            key_columns,
-            changes: concatenate_batches(batches.into_iter()),
+    pub(super) fn into_partition_writes(mut self) -> Vec<PartitionWrites> {
+        self.log.sort_by_key(|writes| writes.partition);
+        let runs = self
+            .log
+            .chunk_by(|left, right| (left.partition, &left.kept_columns) == (right.partition, &right.kept_columns));
+        let merge = |run: &[PartitionWrites]| PartitionWrites {
+            changes: concatenate_batches(run.iter().map(|writes| writes.changes.clone())),
+            ..run[0].clone()
         };
-        partitions.into_iter().map(merge).collect()
+        runs.map(merge).collect()
+    }
+
+    /// Returns the changes to `table` that keep columns whose values the index does not have yet.
+    pub(super) fn list_unresolved_changes(&self, table: CollectionId) -> Vec<RowBatch> {
+        if !self.has_table(table) {
+            return Vec::new();
+        }
+        let indexed_length = self.index.lock().get(&table).map_or(0, |index| index.length);
+        let entries = self.log[indexed_length..].iter();
+        let unresolved =
+            entries.filter(|writes| writes.partition.collection == table && !writes.kept_columns.is_empty());
+        unresolved.map(|writes| writes.changes.clone()).collect()
+    }
+
+    /// Indexes the unresolved changes to `item`. `stored` has the committed rows of their upserted keys.
+    pub(super) fn resolve_changes(&self, item: &Item, stored: &[RowBatch]) {
+        let rows =
+            stored.iter().flatten().map(|(row, _)| (Key::from_columns(row, item.get_key_columns()), row.to_row()));
+        drop(self.extend_index(item.id, Some(&rows.collect())));
     }
 
     fn lock_index(&self, table: CollectionId) -> MappedMutexGuard<'_, TableIndex> {
-        let mut index = self.index.lock();
-        for writes in &self.log[index.length..] {
-            let rows = index.tables.entry(writes.partition.collection).or_default();
-            for (row, diff) in &writes.changes {
-                match diff {
-                    DELETE => rows.insert(Key::pack(row), None),
-                    _ => rows.insert(Key::from_columns(row, &writes.key_columns), Some(row.to_row())),
-                };
+        self.extend_index(table, None)
+    }
+
+    fn extend_index(
+        &self,
+        table: CollectionId,
+        stored_rows: Option<&HashMap<Key, Row>>,
+    ) -> MappedMutexGuard<'_, TableIndex> {
+        MutexGuard::map(self.index.lock(), |indexes| {
+            let KeyIndex { length, rows } = indexes.entry(table).or_default();
+            for writes in self.log[*length..].iter().filter(|writes| writes.partition.collection == table) {
+                index_writes(rows, writes, stored_rows);
             }
-        }
-        index.length = self.log.len();
-        MutexGuard::map(index, |index| index.tables.entry(table).or_default())
+            *length = self.log.len();
+            rows
+        })
     }
 
     /// Returns each written key of `table` with its row, if there are at most `max_key_count`. A deleted key has none.
@@ -147,5 +167,22 @@ impl WriteBuffer {
         );
         rows.extend(own_rows.iter().map(|row| (&**row, 1)));
         rows.finish()
+    }
+}
+
+fn index_writes(index: &mut TableIndex, writes: &PartitionWrites, stored_rows: Option<&HashMap<Key, Row>>) {
+    for (row, diff) in &writes.changes {
+        if diff == DELETE {
+            index.insert(Key::pack(row), None);
+            continue;
+        }
+        let key = Key::from_columns(row, &writes.key_columns);
+        let old_row = match index.get(&key) {
+            _ if writes.kept_columns.is_empty() => None,
+            Some(own_row) => own_row.as_ref(),
+            None => stored_rows.expect("`resolve_kept_columns` precedes each use of own rows").get(&key),
+        };
+        let new_row = old_row.map_or_else(|| row.to_row(), |old_row| merge_upsert(row, old_row, &writes.kept_columns));
+        index.insert(key, Some(new_row));
     }
 }

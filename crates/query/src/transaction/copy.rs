@@ -4,21 +4,19 @@ use std::borrow::Cow;
 
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
-use tidemark_rpc::write::DELETE;
 use tidemark_sql::catalog::Table;
 use tidemark_sql::plan::{CopyFromPlan, OnConflict};
 
 use super::Transaction;
 use super::mutation::ROWS_PER_YIELD;
-use super::table_writer::{TableWriter, generate_hidden_key, get_table};
+use super::table_writer::{generate_hidden_key, get_table};
 use crate::{ReadSource, StatementContext};
 
 impl Transaction {
     /// Buffers the rows of a `COPY` and returns their number. On an error it has no effect.
     ///
     /// Each of `rows` has one datum for each of the plan's columns. Without `CHANGES` the rows are inserted.
-    /// With it, the diff of each is `UPSERT` or `DELETE`, and they are applied in order without any read, so
-    /// the timestamp of `context` is unused.
+    /// With it, the diff of each is `UPSERT` or `DELETE`, and they are applied in order.
     pub async fn copy_rows(
         &mut self,
         plan: &CopyFromPlan,
@@ -28,26 +26,21 @@ impl Transaction {
     ) -> SqlResult<u64> {
         self.check_writable("COPY FROM")?;
         self.resolve_clock_reads(context, source).await?;
-        let mut completer = RowCompleter::new(get_table(&plan.table)?, &plan.columns, context);
         if !plan.is_changes {
+            let mut completer = RowCompleter::new(get_table(&plan.table)?, &plan.columns, context);
             let completed = completer.complete_rows(rows).await?;
             let completed: Vec<&RowRef> = completed.iter().map(|(row, _)| row).collect();
             let result = self.insert_rows(&plan.table, &completed, &OnConflict::Fail, &[], context, source).await?;
             return Ok(result.row_count);
         }
-        let mut writer = TableWriter::new(&plan.table, context)?;
-        let write = |row: &RowRef, datums: &[Datum<'_>], kind| match kind {
-            DELETE => writer.delete_row(datums),
-            _ => writer.upsert_row(row, datums),
-        };
-        completer.process_rows(rows, write).await?;
-        self.writes.append_writes(writer.into_partition_writes())?;
+        let writes = self.build_change_writes(plan, rows, context, source).await?;
+        self.writes.append_writes(writes)?;
         Ok(rows.len() as u64)
     }
 }
 
 /// Turns the listed columns of an input row into a row with all stored columns.
-struct RowCompleter<'a> {
+pub(super) struct RowCompleter<'a> {
     table: &'a Table,
     columns: &'a [usize],
     /// Whether the input has all stored columns in order, so that its bytes can be reused.
@@ -59,7 +52,7 @@ struct RowCompleter<'a> {
 }
 
 impl<'a> RowCompleter<'a> {
-    fn new(table: &'a Table, columns: &'a [usize], context: &StatementContext<'_>) -> Self {
+    pub(super) fn new(table: &'a Table, columns: &'a [usize], context: &StatementContext<'_>) -> Self {
         let unlisted = table.defaults.iter().enumerate().filter(|(column, _)| !columns.contains(column));
         let defaults = unlisted
             .filter_map(|(column, default)| Some((column, context.bind_expression(&default.as_ref()?.expression))));
@@ -73,7 +66,7 @@ impl<'a> RowCompleter<'a> {
         }
     }
 
-    async fn complete_rows(&mut self, rows: &RowBatch) -> SqlResult<RowBatch> {
+    pub(super) async fn complete_rows(&mut self, rows: &RowBatch) -> SqlResult<RowBatch> {
         if self.is_complete {
             return Ok(rows.clone());
         }
@@ -87,7 +80,7 @@ impl<'a> RowCompleter<'a> {
     }
 
     /// Calls `process` with each completed row, its datums and its diff, and lets other tasks run in between.
-    async fn process_rows(
+    pub(super) async fn process_rows(
         &mut self,
         rows: &RowBatch,
         mut process: impl FnMut(&RowRef, &[Datum<'_>], Diff) -> SqlResult<()>,

@@ -6,6 +6,7 @@
 //! only if the whole statement succeeds.
 
 mod buffer;
+mod changes;
 mod clock_reads;
 mod copy;
 mod mutation;

@@ -113,9 +113,9 @@ struct KeyStates {
 
 /// The result of looking up the keys of some rows.
 #[derive(Default)]
-struct KeyLookup {
+pub(super) struct KeyLookup {
     /// The rows that exist, own writes included.
-    rows: HashMap<Key, Row>,
+    pub(super) rows: HashMap<Key, Row>,
     /// Whether one key was looked up for several rows.
     has_repeated_key: bool,
 }
@@ -246,8 +246,20 @@ impl Transaction {
         Ok(writer.result)
     }
 
+    /// Adds the keys of `rows` to the read set. Returns their peeks and the number of distinct keys.
+    pub(super) fn record_key_peeks(
+        &self,
+        item: &Item,
+        rows: &[impl Deref<Target = RowRef>],
+        context: &StatementContext<'_>,
+    ) -> SqlResult<(Vec<Peek>, usize)> {
+        let (peeks, key_count) = build_key_peeks(item, rows, context.memory_limit_bytes)?;
+        self.reads.lock().add_peeks(item, &peeks, context.timestamp, || None);
+        Ok((peeks, key_count))
+    }
+
     /// Reads the rows that have the same key as one of `rows`.
-    async fn look_up_keys(
+    pub(super) async fn look_up_keys(
         &self,
         item: &Item,
         rows: &[impl Deref<Target = RowRef> + Sync],
@@ -257,8 +269,8 @@ impl Transaction {
         if rows.is_empty() {
             return Ok(KeyLookup::default());
         }
-        let (peeks, key_count) = build_key_peeks(item, rows, context.memory_limit_bytes)?;
-        self.reads.lock().add_peeks(item, &peeks, context.timestamp, || None);
+        self.resolve_kept_columns(item, context, source).await?;
+        let (peeks, key_count) = self.record_key_peeks(item, rows, context)?;
         let own_rows = self.writes.list_own_rows(item, &peeks);
         let mut found = concatenate_batches(source.peek_all(context, peeks, &|| None).await?.into_iter());
         if let Some(own_rows) = own_rows {

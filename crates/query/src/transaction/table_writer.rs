@@ -107,6 +107,7 @@ impl<'a> TableWriter<'a> {
             partition: PartitionId { collection: self.item.id, index },
             key_columns: self.table.key_columns.clone(),
             changes: changes.finish(),
+            kept_columns: Vec::new(),
         };
         written.map(build).collect()
     }

@@ -16,4 +16,4 @@ mod throttle;
 pub use admin::{LogAdminRequest, LogReplicaStatus};
 pub use client::WriteClient;
 pub use protocol::{MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteOperation, WriteRequest, WriteResponse};
-pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT};
+pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT, merge_upsert};

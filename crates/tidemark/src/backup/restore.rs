@@ -86,7 +86,12 @@ async fn load_partition(
 ) -> anyhow::Result<()> {
     let records = stream::iter(std::iter::from_fn(|| file.read_record::<RowBatch>().transpose()));
     let commits = records.try_for_each_concurrent(CONCURRENT_COMMIT_COUNT, async |changes| {
-        let rows = PartitionWrites { partition, key_columns: table.get_key_columns().into(), changes };
+        let rows = PartitionWrites {
+            partition,
+            key_columns: table.get_key_columns().into(),
+            changes,
+            kept_columns: Vec::new(),
+        };
         let request = CommitRequest { writes: vec![rows], ..CommitRequest::default() };
         for attempt in 1.. {
             match writes.commit(request.clone()).await {

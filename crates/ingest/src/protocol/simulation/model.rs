@@ -103,7 +103,12 @@ impl Program {
         for &(log, key, value) in &self.writes {
             let change = value.map_or((Row::pack([Datum::Int(key)]), DELETE), |value| (pack_row(key, value), UPSERT));
             let changes = [change].into_iter().collect();
-            let writes = PartitionWrites { partition: get_partition(log), key_columns: vec![0], changes };
+            let writes = PartitionWrites {
+                partition: get_partition(log),
+                key_columns: vec![0],
+                changes,
+                kept_columns: Vec::new(),
+            };
             requests.entry(log).or_insert_with(create_request).writes.push(writes);
         }
         requests

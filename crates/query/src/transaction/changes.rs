@@ -1,0 +1,119 @@
+//! `COPY ... WITH (CHANGES)`.
+//!
+//! An upsert that omits columns keeps their values in an existing row, and gives a new row their defaults. It carries the
+//! defaults, and the log merges it with the row that it replaces, so it stays a blind write.
+//!
+//! The log checks no constraint, and needs no check if the row with the defaults passes and no `CHECK` reads both a
+//! listed and an omitted column: each constraint then sees only values of that row, or only values of the old row.
+//! Otherwise the statement reads the old rows and writes whole ones.
+
+use tidemark_expr::ScalarExpr;
+use tidemark_repr::{Datum, Key, RowBatch, RowRef, SqlResult, SqlState};
+use tidemark_rpc::write::{DELETE, PartitionWrites, merge_upsert};
+use tidemark_sql::Item;
+use tidemark_sql::catalog::Check;
+use tidemark_sql::plan::CopyFromPlan;
+
+use super::Transaction;
+use super::copy::RowCompleter;
+use super::table_writer::{TableWriter, get_table};
+use crate::{ReadSource, StatementContext};
+
+impl Transaction {
+    /// Returns the writes for `rows`, each of which has the columns of `plan` and the diff `UPSERT` or `DELETE`.
+    pub(super) async fn build_change_writes(
+        &self,
+        plan: &CopyFromPlan,
+        rows: &RowBatch,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<Vec<PartitionWrites>> {
+        let table = get_table(&plan.table)?;
+        let kept_columns: Vec<usize> =
+            (0..table.columns.len()).filter(|column| !plan.columns.contains(column)).collect();
+        if !table.checks.iter().any(|check| needs_old_row(check, &kept_columns)) {
+            let result = build_blind_writes(plan, rows, &kept_columns, context).await;
+            let violations = [SqlState::NOT_NULL_VIOLATION, SqlState::CHECK_VIOLATION];
+            // A default that violates a constraint is an error only for a new row.
+            if kept_columns.is_empty() || !result.as_ref().is_err_and(|error| violations.contains(&error.state)) {
+                return result;
+            }
+        }
+        Box::pin(self.build_merged_writes(plan, rows, &kept_columns, context, source)).await
+    }
+
+    async fn build_merged_writes(
+        &self,
+        plan: &CopyFromPlan,
+        rows: &RowBatch,
+        kept_columns: &[usize],
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<Vec<PartitionWrites>> {
+        let mut writer = TableWriter::new(&plan.table, context)?;
+        let mut completer = RowCompleter::new(writer.table, &plan.columns, context);
+        let completed = completer.complete_rows(rows).await?;
+        let mut current_rows = self.look_up_keys(&plan.table, &list_upserts([&completed]), context, source).await?.rows;
+        let write = |row: &RowRef, datums: &[Datum<'_>], kind| {
+            let key = Key::from_columns(row, &writer.table.key_columns);
+            let old_row = current_rows.remove(&key).unwrap_or_default();
+            if kind == DELETE {
+                return writer.delete_row(datums);
+            }
+            let new_row = merge_upsert(row, &old_row, kept_columns);
+            writer.upsert_row(&new_row, &new_row.unpack())?;
+            current_rows.insert(key, new_row);
+            Ok(())
+        };
+        completer.process_rows(rows, write).await?;
+        Ok(writer.into_partition_writes())
+    }
+
+    /// Reads the rows whose columns the transaction's blind upserts of `item` keep. It must precede each use of the
+    /// transaction's own rows of `item`.
+    pub(crate) async fn resolve_kept_columns(
+        &self,
+        item: &Item,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<()> {
+        let batches = self.writes.list_unresolved_changes(item.id);
+        if !batches.is_empty() {
+            let (peeks, _) = self.record_key_peeks(item, &list_upserts(&batches), context)?;
+            let stored_rows =
+                if peeks.is_empty() { Vec::new() } else { Box::pin(source.peek_all(context, peeks, &|| None)).await? };
+            self.writes.resolve_changes(item, &stored_rows);
+        }
+        Ok(())
+    }
+}
+
+async fn build_blind_writes(
+    plan: &CopyFromPlan,
+    rows: &RowBatch,
+    kept_columns: &[usize],
+    context: &StatementContext<'_>,
+) -> SqlResult<Vec<PartitionWrites>> {
+    let mut writer = TableWriter::new(&plan.table, context)?;
+    let mut completer = RowCompleter::new(writer.table, &plan.columns, context);
+    let write = |row: &RowRef, datums: &[Datum<'_>], kind| match kind {
+        DELETE => writer.delete_row(datums),
+        _ => writer.upsert_row(row, datums),
+    };
+    completer.process_rows(rows, write).await?;
+    let writes = writer.into_partition_writes().into_iter();
+    Ok(writes.map(|writes| PartitionWrites { kept_columns: kept_columns.to_vec(), ..writes }).collect())
+}
+
+/// Returns whether `check` can fail for a merged row although the old row passed it when it was written.
+fn needs_old_row(check: &Check, kept_columns: &[usize]) -> bool {
+    let predicate = &check.predicate.expression;
+    let (kept, listed): (Vec<_>, Vec<_>) =
+        predicate.list_columns().into_iter().partition(|column| kept_columns.contains(column));
+    let can_change = predicate.is_volatile() || predicate.contains(|node| matches!(node, ScalarExpr::Context(_)));
+    !kept.is_empty() && (can_change || !listed.is_empty())
+}
+
+fn list_upserts<'a>(batches: impl IntoIterator<Item = &'a RowBatch>) -> Vec<&'a RowRef> {
+    batches.into_iter().flatten().filter(|(_, kind)| *kind != DELETE).map(|(row, _)| row).collect()
+}

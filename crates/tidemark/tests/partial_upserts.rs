@@ -1,0 +1,91 @@
+//! `COPY ... WITH (CHANGES)` with a column list.
+
+mod common;
+
+use std::pin::pin;
+
+use common::{TestCluster, query_rows};
+use futures::SinkExt;
+use tokio_postgres::Client;
+
+/// Applies `changes`, which are CSV rows separated by spaces, to `target`. The error is an SQLSTATE.
+async fn copy_changes(client: &Client, target: &str, changes: &str) -> Result<(), String> {
+    let mut sink = pin!(client.copy_in(&format!("COPY {target} FROM STDIN WITH (CHANGES, FORMAT csv)")).await.unwrap());
+    sink.send(bytes::Bytes::from(changes.replace(' ', "\n"))).await.unwrap();
+    sink.finish().await.map(drop).map_err(|error| error.code().unwrap().code().into())
+}
+
+async fn start_with_table(columns: &str) -> (TestCluster, Client) {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, &format!("CREATE TABLE t (id int PRIMARY KEY, {columns}) PARTITION BY HASH (id) PARTITIONS 2"))
+        .await;
+    query_rows(&client, "INSERT INTO t VALUES (1, 1, 10), (2, 2, 20), (3, 3, 30)").await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn omitted_columns_keep_their_values_and_new_rows_get_defaults() {
+    let (mut cluster, client) = start_with_table("a int, b int DEFAULT 99").await;
+    query_rows(&client, "ALTER TABLE t ADD COLUMN c int DEFAULT 7").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW sums AS SELECT sum(a) a, sum(b) b, sum(c) c FROM t").await;
+    copy_changes(&client, "t (c, id)", "U,8,3").await.unwrap();
+    copy_changes(&client, "t (id, a)", "U,1,5 D,2 U,2,6 U,3,0 U,3, U,4,4").await.unwrap();
+    let expected_rows = ["1|5|10|7", "2|6|99|7", "3|NULL|30|8", "4|4|99|7"];
+    assert_eq!(query_rows(&client, "TABLE t ORDER BY id").await, expected_rows);
+    assert_eq!(query_rows(&client, "TABLE sums").await, ["15|238|29"]);
+    cluster.crash_and_restart();
+    assert_eq!(query_rows(&cluster.connect(0).await, "TABLE t ORDER BY id").await, expected_rows);
+}
+
+#[tokio::test]
+async fn constraints_hold_for_the_resulting_row() {
+    let (cluster, client) = start_with_table("a int, b int NOT NULL, CHECK (a < b)").await;
+    copy_changes(&client, "t (id, a)", "U,1,9").await.unwrap();
+    assert_eq!(copy_changes(&client, "t (id, a)", "U,2,5 U,1,10").await.unwrap_err(), "23514");
+    assert_eq!(copy_changes(&client, "t (id, b)", "U,1,9").await.unwrap_err(), "23514");
+    copy_changes(&client, "t (id)", "U,2").await.unwrap();
+    assert_eq!(copy_changes(&client, "t (id)", "U,4").await.unwrap_err(), "23502");
+    assert_eq!(copy_changes(&client, "t (id)", "D,2 U,2").await.unwrap_err(), "23502");
+
+    // Each of these two changes is valid alone.
+    query_rows(&client, "BEGIN").await;
+    copy_changes(&client, "t (id, a)", "U,3,25").await.unwrap();
+    copy_changes(&cluster.connect(0).await, "t (id, b)", "U,3,15").await.unwrap();
+    assert_eq!(common::query_error(&client, "COMMIT").await.0, "40001");
+    assert_eq!(query_rows(&client, "TABLE t ORDER BY id").await, ["1|9|10", "2|2|20", "3|3|15"]);
+}
+
+#[tokio::test]
+async fn feeds_of_different_columns_do_not_conflict() {
+    let (cluster, client) = start_with_table("a int CHECK (a > 0), b int NOT NULL DEFAULT 1 CHECK (b > 0)").await;
+    query_rows(&client, "BEGIN").await;
+    copy_changes(&client, "t (id, a)", "U,1,5 U,4,5").await.unwrap();
+    copy_changes(&cluster.connect(0).await, "t (id, b)", "U,1,50 U,4,50").await.unwrap();
+    query_rows(&client, "COMMIT").await;
+    assert_eq!(query_rows(&client, "SELECT * FROM t WHERE id IN (1, 4) ORDER BY id").await, ["1|5|50", "4|5|50"]);
+}
+
+#[tokio::test]
+async fn a_transaction_reads_its_own_partial_upserts() {
+    let (_cluster, client) = start_with_table("a int, b int").await;
+    query_rows(&client, "CREATE INDEX ON t (a)").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW sums AS SELECT a, sum(b) FROM t GROUP BY a").await;
+    let cases = [
+        ("SELECT b FROM t WHERE id = 1", "10"),
+        ("SELECT sum(b) FROM t WHERE a = 5", "31"),
+        ("SELECT sum FROM sums WHERE a = 5", "31"),
+        ("SELECT sum(sum) FROM sums", "61"),
+        ("UPDATE t SET b = b + a WHERE id = 2 RETURNING b", "26"),
+        ("INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET a = t.a + t.b RETURNING a", "15"),
+        ("SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; SELECT sum(a + b) FROM t", "74"),
+        ("COMMIT; SELECT sum(a + b) FROM t", "74"),
+    ];
+    for (sql, expected) in cases {
+        query_rows(&client, "BEGIN").await;
+        copy_changes(&client, "t (id, a)", "U,1,5 U,2,5 U,4,5").await.unwrap();
+        copy_changes(&client, "t (id, b)", "U,2,21").await.unwrap();
+        assert_eq!(query_rows(&client, sql).await, [expected], "{sql}");
+        query_rows(&client, "ROLLBACK").await;
+    }
+}
