@@ -146,8 +146,9 @@ impl State {
 
 /// Decodes MessagePack with named fields, which tolerates added fields and reordered variants.
 pub(crate) fn decode_named<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
-    let mut deserializer = rmp_serde::Deserializer::from_read_ref(bytes);
-    // The binder limits the nesting of plans, and a plan level takes several levels here.
-    deserializer.set_max_depth(u16::MAX.into());
-    Ok(T::deserialize(&mut deserializer)?)
+    let (value, errors) = tidemark_sql::catalog::decode_with_definitions(bytes)?;
+    for error in errors {
+        tracing::error!("{}; statements that use it fail", error.message);
+    }
+    Ok(value)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, decode_utf8};
-use tidemark_sql::catalog::{DATABASE_NAME, RoleIdentity};
+use tidemark_sql::catalog::DATABASE_NAME;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -130,7 +130,7 @@ impl Handshake<'_> {
             return Err(build_refusal(format!("role \"{user}\" is not permitted to log in")));
         }
         self.output.write_authentication(AuthenticationStep::Ok, "");
-        let user = &RoleIdentity { oid: role.oid, name: user.to_owned() };
+        let user = &snapshot.catalog.identify_role(user).expect("the role exists in this catalog");
         let values = apply_parameters(Values::new(user, role.is_superuser), parameters)?;
         let reserved_count = if role.is_superuser { RESERVED_CONNECTION_COUNT } else { 0 };
         let max_connections = self.frontend.config.max_connections;

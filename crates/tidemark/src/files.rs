@@ -34,13 +34,8 @@ pub fn create_private_file(path: &Path) -> anyhow::Result<File> {
 
 /// Creates `directory` and locks it against other processes until the returned file is closed.
 pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    use std::os::unix::fs::DirBuilderExt;
     let name = directory.display();
-    std::fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory)
-        .with_context(|| format!("cannot create {name}"))?;
+    tidemark_consensus::create_private_directory(directory).with_context(|| format!("cannot create {name}"))?;
     let file = File::open(directory).with_context(|| format!("cannot open {name}"))?;
     file.try_lock().with_context(|| format!("another process is using {name}"))?;
     Ok(file)

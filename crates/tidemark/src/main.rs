@@ -1,5 +1,9 @@
 //! The `tidemark` command.
 
+// These replace the standard macros, which panic when the reader of a pipe has exited.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod backup;
 mod bench;
 mod certificates;

@@ -246,7 +246,7 @@ async fn print_progress(run: Arc<Run>) {
             (record.read_count, record.change_count, record.errors.get_total());
         drop(record);
         let end = if is_terminal && second < total_seconds { '\r' } else { '\n' };
-        eprint!(
+        anstream::eprint!(
             "{second:>4}/{total_seconds} s: {read_count} reads, {change_count} row changes, {error_count} errors{end}"
         );
     }

@@ -1,7 +1,7 @@
 //! The table of built-in functions and operators.
 //!
 //! An overload is one entry: its signature and its implementation. Plans serialize the signature,
-//! so stored views survive changes to the order of the tables. A signature is never changed.
+//! so stored views survive changes to the order of the tables. [`stored`] says how one may change.
 
 pub(crate) mod arithmetic;
 pub(crate) mod array;
@@ -14,6 +14,7 @@ mod jsonb;
 mod math;
 pub(crate) mod pattern;
 pub(crate) mod regex;
+mod stored;
 mod string;
 mod system;
 pub(crate) mod transcendental;
@@ -170,9 +171,7 @@ impl Serialize for Builtin {
 impl<'de> Deserialize<'de> for Builtin {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (declaration, argument_types, zone) = <(String, Box<[ScalarType]>, TimeZone)>::deserialize(deserializer)?;
-        list_overloads(strip_parameters(&declaration))
-            .find(|(_, definition)| definition.declaration == declaration)
-            .map(|(_, definition)| Self { definition, argument_types, zone })
+        stored::load_builtin(&declaration, &argument_types, zone)
             .ok_or_else(|| de::Error::custom(format!("unknown function {declaration}")))
     }
 }

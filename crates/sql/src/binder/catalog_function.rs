@@ -242,7 +242,7 @@ impl Binder<'_> {
         Ok(match self.resolve_relation_name(name)? {
             Relation::Item(item) => {
                 self.dependencies.insert(item.id);
-                get_item_oid(item.id)
+                get_item_oid(item)
             }
             Relation::System(relation) => relation.oid,
         })

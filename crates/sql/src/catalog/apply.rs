@@ -142,6 +142,13 @@ pub enum CatalogOp {
     },
     /// Fails with 42501 if this role has been dropped. It guards the operations of a session, which name its role.
     RequireRole(RoleIdentity),
+    /// Applies one step of the restore of a backup.
+    Restore {
+        /// Identifies the backup.
+        backup_timestamp: Timestamp,
+        /// The step.
+        step: RestoreStep,
+    },
 }
 
 /// The object of a privilege.
@@ -180,7 +187,15 @@ impl Catalog {
 
     /// Validates and applies `operation` at `timestamp`. On an error the catalog is unchanged.
     pub fn apply(&mut self, operation: &CatalogOp, timestamp: Timestamp) -> SqlResult<()> {
+        // The registration of a compute worker can create a cluster at any time.
+        if !matches!(operation, CatalogOp::Restore { .. } | CatalogOp::CreateCluster { .. } | CatalogOp::RequireRole(_))
+        {
+            self.check_no_restore()?;
+        }
         match operation {
+            CatalogOp::Restore { backup_timestamp, step } => {
+                self.apply_restore_step(*backup_timestamp, step, timestamp)?
+            }
             CatalogOp::RequireRole(user) => return self.check_role_exists(user),
             CatalogOp::RequireVersion(version) if *version == self.version => return Ok(()),
             CatalogOp::RequireVersion(_) => {
@@ -193,6 +208,7 @@ impl Catalog {
                 if self.find_item(&name.schema, &name.item).is_some() => {}
             CatalogOp::CreateItem { name, owner, create_sql, dependencies, kind, .. } => self.create_item(Item {
                 id: CollectionId(self.next_item_id),
+                id_offset: self.restores.item_id_offset,
                 name: name.clone(),
                 created_at: timestamp,
                 owner: owner.clone(),
@@ -272,7 +288,7 @@ impl Catalog {
         Ok(Arc::make_mut(self.schemas.get_mut(name).expect("the schema exists")))
     }
 
-    fn modify_role(&mut self, name: &str) -> SqlResult<&mut Role> {
+    pub(super) fn modify_role(&mut self, name: &str) -> SqlResult<&mut Role> {
         self.require_role(name)?;
         Ok(Arc::make_mut(self.roles.get_mut(name).expect("the role exists")))
     }
@@ -282,7 +298,7 @@ impl Catalog {
         self.next_oid - 1
     }
 
-    fn create_item(&mut self, item: Item) -> SqlResult<()> {
+    pub(super) fn create_item(&mut self, item: Item) -> SqlResult<()> {
         if self.require_schema(&item.name.schema)?.items.contains_key(&item.name.item) {
             let message = format!("relation \"{}\" already exists", item.name.item);
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message));
@@ -297,8 +313,8 @@ impl Catalog {
             _ => {}
         }
         self.modify_schema(&item.name.schema)?.items.insert(item.name.item.clone(), item.id);
+        self.next_item_id = self.next_item_id.max(item.id.0 + 1);
         self.items.insert(item.id, Arc::new(item));
-        self.next_item_id += 1;
         Ok(())
     }
 
@@ -372,7 +388,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn create_cluster(&mut self, name: &str, replication_factor: u32) -> SqlResult<()> {
+    pub(super) fn create_cluster(&mut self, name: &str, replication_factor: u32) -> SqlResult<()> {
         if self.find_cluster(name).is_some() {
             return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, format!("cluster \"{name}\" already exists")));
         }

@@ -27,6 +27,9 @@ impl fmt::Display for QualifiedName {
 pub struct Item {
     /// The identifier, which is never reused.
     pub id: CollectionId,
+    /// What restores have added to `id`. The object identifier derives from the difference, which never changes.
+    #[serde(default)]
+    pub id_offset: u32,
     /// The name.
     pub name: QualifiedName,
     /// The timestamp of the operation that created the item.

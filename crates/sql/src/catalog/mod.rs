@@ -5,9 +5,11 @@
 //! within a schema, and identifiers are never reused.
 
 mod apply;
+mod decode;
 mod format;
 mod item;
 mod privileges;
+mod restore;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,8 +19,10 @@ use tidemark_repr::{ClusterId, CollectionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub(crate) use apply::{SYSTEM_SCHEMAS, check_column_count};
+pub use decode::decode_with_definitions;
 pub use item::*;
 pub use privileges::{RequiredPrivileges, RoleIdentity};
+pub use restore::RestoreStep;
 
 /// The schema of a new catalog.
 pub const DEFAULT_SCHEMA: &str = "public";
@@ -56,6 +60,9 @@ pub struct Catalog {
     items: BTreeMap<CollectionId, Arc<Item>>,
     /// The indexes of each collection that has any, oldest first.
     indexes: BTreeMap<CollectionId, Arc<Vec<CollectionId>>>,
+    /// What restores have done to this catalog.
+    #[serde(default)]
+    restores: restore::RestoreState,
 }
 
 impl Default for Catalog {
@@ -89,6 +96,7 @@ impl Default for Catalog {
             roles: BTreeMap::from(roles),
             items: BTreeMap::new(),
             indexes: BTreeMap::new(),
+            restores: restore::RestoreState::default(),
         }
     }
 }

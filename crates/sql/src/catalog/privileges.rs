@@ -18,8 +18,11 @@ pub type RequiredPrivileges = BTreeSet<(CollectionId, Privilege)>;
 /// One role, as distinct from earlier and later roles of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RoleIdentity {
-    /// The object identifier, which is never reused.
+    /// The object identifier. Only a restore reuses one.
     pub oid: u32,
+    /// The number of restores before the role was created.
+    #[serde(default)]
+    restore_count: u32,
     /// The name.
     pub name: String,
 }
@@ -27,19 +30,26 @@ pub struct RoleIdentity {
 impl RoleIdentity {
     /// Returns the identity of [`DEFAULT_ROLE`], which cannot be dropped.
     pub fn new_superuser() -> Self {
-        Self { oid: DEFAULT_ROLE_OID, name: DEFAULT_ROLE.to_owned() }
+        Self { oid: DEFAULT_ROLE_OID, restore_count: 0, name: DEFAULT_ROLE.to_owned() }
     }
 }
 
 impl Catalog {
     /// Returns the identity of the role that is now called `name`.
     pub fn identify_role(&self, name: &str) -> Option<RoleIdentity> {
-        Some(RoleIdentity { oid: self.get_role(name)?.oid, name: name.to_owned() })
+        let oid = self.get_role(name)?.oid;
+        Some(RoleIdentity { oid, restore_count: self.count_restores_before(oid), name: name.to_owned() })
+    }
+
+    /// A restore needs a catalog without roles of its own, so only the predefined roles are older than the last one.
+    fn count_restores_before(&self, role_oid: u32) -> u32 {
+        if role_oid < FIRST_USER_OID { 0 } else { self.restores.count }
     }
 
     /// Returns whether `user` has not been dropped.
     pub fn contains_role(&self, user: &RoleIdentity) -> bool {
         self.get_role(&user.name).is_some_and(|role| role.oid == user.oid)
+            && user.restore_count == self.count_restores_before(user.oid)
     }
 
     /// Fails with 42501 if `user` has been dropped. Otherwise its name stands for it in this catalog.
@@ -137,6 +147,7 @@ impl Catalog {
     /// Fails with 42501 unless the role `user` has `privilege` on `item` and may use its schema. Selecting from a
     /// view also requires the privileges of its owner.
     pub fn check_item_privilege(&self, user: &str, item: &Item, privilege: Privilege) -> SqlResult<()> {
+        self.check_no_restore()?;
         self.check_schema_privilege(user, &item.name.schema, Privilege::Usage)?;
         if !self.has_privilege(user, privilege, &item.owner, &item.grants) {
             return Err(build_item_denial(item));

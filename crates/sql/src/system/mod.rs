@@ -14,7 +14,7 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use tidemark_expr::RelationExpr;
-use tidemark_repr::{CollectionId, Column, Datum, Row, ScalarType};
+use tidemark_repr::{Column, Datum, Row, ScalarType};
 
 pub(crate) use static_catalog::find_procedure_oid;
 
@@ -188,8 +188,8 @@ impl<'a, T: IntoDatum<'a>> IntoDatum<'a> for Option<T> {
     }
 }
 
-pub(crate) fn get_item_oid(id: CollectionId) -> u32 {
-    FIRST_ITEM_OID.wrapping_add(id.0.wrapping_mul(OIDS_PER_ITEM))
+pub(crate) fn get_item_oid(item: &crate::Item) -> u32 {
+    FIRST_ITEM_OID.wrapping_add((item.id.0 - item.id_offset).wrapping_mul(OIDS_PER_ITEM))
 }
 
 pub(crate) fn find_schema_oid(catalog: &Catalog, name: &str) -> Option<u32> {

@@ -37,7 +37,7 @@ fn build_objects(catalog: &Catalog, rows: &mut Rows<'_>) {
     for item in catalog.list_items() {
         let cluster = item.as_materialized_view().and_then(|view| catalog.get_cluster(view.cluster));
         push_row!(rows, {
-            oid: get_item_oid(item.id),
+            oid: get_item_oid(item),
             id: item.id.0,
             schema: &item.name.schema,
             name: &item.name.item,
@@ -63,7 +63,7 @@ pub(super) fn format_view_definition(item: &Item) -> Option<String> {
 }
 
 fn build_definitions(catalog: &Catalog, rows: &mut Rows<'_>) {
-    let views = catalog.list_items().filter_map(|item| Some((get_item_oid(item.id), format_view_definition(item)?)));
+    let views = catalog.list_items().filter_map(|item| Some((get_item_oid(item), format_view_definition(item)?)));
     let indexes = list_indexes(catalog).map(|index| (index.oid, index.format_definition()));
     let constraints = list_constraints(catalog).into_iter().map(|constraint| (constraint.oid, constraint.definition));
     for (oid, definition) in views.chain(indexes).chain(constraints) {

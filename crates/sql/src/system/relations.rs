@@ -199,7 +199,7 @@ impl IndexEntry<'_> {
 
 pub(super) fn list_indexes(catalog: &Catalog) -> impl Iterator<Item = IndexEntry<'_>> {
     catalog.list_items().filter_map(|item| {
-        let oid = get_item_oid(item.id);
+        let oid = get_item_oid(item);
         match &item.kind {
             ItemKind::Index(index) => Some(IndexEntry {
                 oid,
@@ -250,7 +250,7 @@ fn describe_item<'a>(catalog: &Catalog, item: &'a Item) -> Option<Class<'a>> {
         default: table.and_then(|table| table.defaults[index].as_ref()).map(|default| default.sql.as_str()),
     };
     Some(Class {
-        oid: get_item_oid(item.id),
+        oid: get_item_oid(item),
         schema: &item.name.schema,
         name: &item.name.item,
         owner: &item.owner,
@@ -341,7 +341,7 @@ fn build_indexes(catalog: &Catalog, rows: &mut Rows<'_>) {
         let (numbers, zeros) =
             (pack_attribute_numbers(index.on, index.columns), Row::pack(index.columns.iter().map(|_| Datum::Int(0))));
         push_row!(rows, {
-            indexrelid: index.oid, indrelid: get_item_oid(index.on.id), indnatts: index.columns.len(),
+            indexrelid: index.oid, indrelid: get_item_oid(index.on), indnatts: index.columns.len(),
             indnkeyatts: index.columns.len(), indisunique: index.is_primary, indisprimary: index.is_primary,
             indimmediate: true, indisvalid: true, indisready: true, indislive: true, indkey: &numbers,
             indcollation: &zeros, indclass: &zeros, indoption: &zeros,
@@ -355,7 +355,7 @@ fn build_constraints(catalog: &Catalog, rows: &mut Rows<'_>) {
             (pack_attribute_numbers(constraint.on, &constraint.columns), constraint.index_oid.is_some());
         push_row!(rows, {
             oid: constraint.oid, conname: constraint.name, connamespace: find_schema_oid(catalog, &constraint.on.name.schema),
-            contype: if is_key { "p" } else { "c" }, convalidated: true, conrelid: get_item_oid(constraint.on.id),
+            contype: if is_key { "p" } else { "c" }, convalidated: true, conrelid: get_item_oid(constraint.on),
             conindid: constraint.index_oid.unwrap_or(0), confupdtype: " ", confdeltype: " ", confmatchtype: " ",
             conislocal: true, connoinherit: is_key, conkey: &numbers, conbin: constraint.definition.strip_prefix("CHECK "),
         });

@@ -52,6 +52,7 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     let reads = ReadCoordinator::start(&node.network, &node.control);
     let snapshot = tokio::time::timeout(options.timeout, reads.acquire_read_snapshot()).await;
     let snapshot = snapshot.context("no majority of the coordinators answered")?;
+    snapshot.catalog.check_no_restore()?;
 
     let mut manifest = Manifest::new(snapshot.timestamp);
     let mut catalog_file = RecordWriter::create(directory.join(CATALOG_FILE))?;

@@ -17,7 +17,8 @@ use tidemark_sql::{Catalog, Item};
 
 use crate::files;
 
-const FORMAT_VERSION: u64 = 1;
+/// Version 2 has the layout of version 1, and can hold datums and plans that a reader of version 1 does not know.
+const FORMAT_VERSION: u64 = 2;
 const MANIFEST_FILE: &str = "manifest.json";
 /// Holds one record, the catalog.
 pub const CATALOG_FILE: &str = "catalog.bin";
@@ -87,8 +88,8 @@ impl Manifest {
             .with_context(|| format!("{} is not a complete backup", directory.display()))?;
         let version = &manifest["format_version"];
         ensure!(
-            version == FORMAT_VERSION,
-            "the backup has format version {version}; this build reads {FORMAT_VERSION}"
+            version.as_u64().is_some_and(|version| (1..=FORMAT_VERSION).contains(&version)),
+            "the backup has format version {version}; this build reads 1 to {FORMAT_VERSION}"
         );
         serde_json::from_value(manifest).with_context(|| format!("invalid {MANIFEST_FILE}"))
     }
@@ -161,10 +162,11 @@ impl RecordReader {
             self.reader.read_exact(&mut length)?;
             let mut body = vec![0; u32::from_le_bytes(length) as usize];
             self.reader.read_exact(&mut body)?;
-            let mut deserializer = rmp_serde::Deserializer::from_read_ref(&body);
-            // The binder limits the nesting of plans, and a plan level takes several levels here.
-            deserializer.set_max_depth(u16::MAX.into());
-            Ok(Some(T::deserialize(&mut deserializer)?))
+            let (value, errors) = tidemark_sql::catalog::decode_with_definitions(&body)?;
+            for error in errors {
+                eprintln!("warning: {}; statements that use it will fail", error.message);
+            }
+            Ok(Some(value))
         };
         read().with_context(|| format!("cannot read {}", self.path.display()))
     }

@@ -7,7 +7,6 @@
 mod create;
 mod format;
 mod restore;
-mod restore_plan;
 
 pub use create::{BackupOptions, create_backup};
 pub use restore::{RestoreOptions, restore_backup};

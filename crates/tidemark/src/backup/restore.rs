@@ -4,16 +4,17 @@
 //! restored object can be read is greater than the backup's, whatever the clocks say.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
 use tidemark_rpc::write::{CommitError, CommitRequest, PartitionWrites, WriteClient};
-use tidemark_rpc::{ControlClient, Role};
-use tidemark_sql::{Catalog, Item};
+use tidemark_rpc::{ControlClient, Frame, NodeContext, Role};
+use tidemark_sql::catalog::RestoreStep;
+use tidemark_sql::{Catalog, CatalogOp, Item, ItemKind};
 
 use super::format::{self, CATALOG_FILE, Manifest, RecordReader};
-use super::restore_plan::RestorePlan;
 use crate::deployment::TargetOptions;
 
 /// The number of partitions that are loaded at once, and of transactions in flight for each.
@@ -21,6 +22,8 @@ const CONCURRENT_PARTITION_COUNT: usize = 8;
 const CONCURRENT_COMMIT_COUNT: usize = 4;
 /// Upserts are idempotent, so a commit with an unknown outcome is repeated.
 const MAX_COMMIT_ATTEMPTS: usize = 3;
+/// A catalog change ends once its items have this size, which keeps it far below the limit of one change.
+const ITEM_BATCH_BYTES: usize = 1 << 20;
 
 /// The options of `tidemark restore`.
 #[derive(clap::Args)]
@@ -37,7 +40,7 @@ pub struct RestoreOptions {
     target: TargetOptions,
 }
 
-/// Verifies the backup and loads it into a running, empty deployment.
+/// Verifies the backup and loads it into an empty deployment, or resumes an incomplete restore of it.
 pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     let directory = &options.directory;
     let (manifest, catalog) = verify_backup(directory)?;
@@ -46,26 +49,76 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
         println!("The backup is intact: {row_count} rows at timestamp {timestamp}");
         return Ok(());
     }
-    let (network, control) = options.target.connect().await?;
-    let plan = RestorePlan::build(&catalog, &control.get_metadata().catalog)?;
+    // All restores have one name, so this process supersedes an earlier one that might still write.
+    let node = options.target.register_tool("restore").await?;
+    let control = &node.control;
+    let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
+    // A deployment that will refuse the restore must keep its timeline.
+    Catalog::clone(&control.get_metadata().catalog).apply(&start, timestamp)?;
     control.advance_timeline(timestamp.max(options.min_timestamp)).await.context("cannot advance the timeline")?;
-    control.execute_ddl(plan.before_rows).await.context("cannot create the tables")?;
-
-    let writes = WriteClient::new(network, control.clone());
-    let loads = format::list_table_partitions(&catalog).map(async |(table, partition)| {
-        let file = RecordReader::open(directory.join(format::format_partition_file(partition)))?;
-        let restored = PartitionId { collection: plan.ids[&table.id], ..partition };
-        load_partition(&writes, table, restored, file).await.with_context(|| format!("cannot load {}", table.name))
-    });
-    let completion = async {
-        stream::iter(loads).buffer_unordered(CONCURRENT_PARTITION_COUNT).try_collect::<()>().await?;
-        // This cut follows those of all rows, so its publication covers them.
-        control.execute_ddl(plan.after_rows).await.context("cannot create the views and grants")
-    };
-    let restored_at = completion.await.context("the restore is incomplete; repeat it in an empty deployment")?;
+    let restorer = Restorer { node: &node, directory, source: &catalog, backup_timestamp: timestamp };
+    let restored_at = restorer.run_steps(start).await.context("the restore is incomplete; run this command again")?;
     println!("Restored {row_count} rows of timestamp {timestamp} at timestamp {restored_at}; views are hydrating");
-    report_clusters_without_workers(&control, &catalog);
+    report_clusters_without_workers(control, &catalog);
     Ok(())
+}
+
+struct Restorer<'a> {
+    node: &'a NodeContext,
+    directory: &'a Path,
+    source: &'a Catalog,
+    backup_timestamp: Timestamp,
+}
+
+impl Restorer<'_> {
+    /// Returns the timestamp from which the deployment is complete.
+    async fn run_steps(&self, start: CatalogOp) -> anyhow::Result<Timestamp> {
+        let control = &self.node.control;
+        control.execute_ddl(vec![start]).await.context("cannot create the schemas and roles")?;
+        let (tables, others) = self.source.list_items().map(Arc::as_ref).partition(|item| item.as_table().is_some());
+        self.add_items(tables).await.context("cannot create the tables")?;
+        self.load_tables().await?;
+        self.add_items(others).await.context("cannot create the views and indexes")?;
+        // This cut follows those of all rows, so its publication covers them.
+        Ok(control.execute_ddl(vec![self.build_operation(RestoreStep::Finish)]).await?)
+    }
+
+    fn build_operation(&self, step: RestoreStep) -> CatalogOp {
+        CatalogOp::Restore { backup_timestamp: self.backup_timestamp, step }
+    }
+
+    async fn add_items(&self, items: Vec<&Item>) -> anyhow::Result<()> {
+        let control = &self.node.control;
+        let target = control.get_metadata().catalog.clone();
+        let (mut operations, mut byte_count) = (Vec::new(), 0);
+        for (index, &item) in items.iter().enumerate() {
+            let mut item = item.clone();
+            if let ItemKind::MaterializedView(view) = &mut item.kind {
+                let cluster =
+                    self.source.get_cluster(view.cluster).and_then(|cluster| target.find_cluster(&cluster.name));
+                view.cluster = cluster.with_context(|| format!("the cluster of {} does not exist", item.name))?.id;
+            }
+            byte_count += Frame::encode(&item)?.get_byte_count();
+            operations.push(self.build_operation(RestoreStep::AddItem(item.into())));
+            if byte_count >= ITEM_BATCH_BYTES || index + 1 == items.len() {
+                control.execute_ddl(std::mem::take(&mut operations)).await?;
+                byte_count = 0;
+            }
+        }
+        Ok(())
+    }
+
+    async fn load_tables(&self) -> anyhow::Result<()> {
+        let writes = WriteClient::new(self.node.network.clone(), self.node.control.clone());
+        let target = self.node.control.get_metadata().catalog.clone();
+        let loads = format::list_table_partitions(self.source).map(async |(table, partition)| {
+            let file = RecordReader::open(self.directory.join(format::format_partition_file(partition)))?;
+            let restored = target.find_item(&table.name.schema, &table.name.item).context("a table was not created")?;
+            let partition = PartitionId { collection: restored.id, ..partition };
+            load_partition(&writes, table, partition, file).await.with_context(|| format!("cannot load {}", table.name))
+        });
+        stream::iter(loads).buffer_unordered(CONCURRENT_PARTITION_COUNT).try_collect().await
+    }
 }
 
 fn verify_backup(directory: &Path) -> anyhow::Result<(Manifest, Catalog)> {

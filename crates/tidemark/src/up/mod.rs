@@ -7,12 +7,14 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tidemark_rpc::control::ControlConfig;
 use tidemark_rpc::{ControlClient, Metadata, Network, NetworkConfig, NodeCredentials, Role};
+use tokio::sync::SetOnce;
 
 use self::supervisor::Supervisor;
 pub use self::topology::Topology;
@@ -105,8 +107,10 @@ impl LocalCluster {
 
         let mut supervisor =
             Supervisor::start(&directory, nodes.clone(), options.restart_delay, !stored.is_initialized);
+        let has_default_cluster = supervisor.get_default_cluster_event();
+        let serving = wait_until_serving(stored.deployment.clone(), credentials, nodes.clone(), has_default_cluster);
         let result = tokio::select! {
-            result = wait_until_serving(stored.deployment.clone(), credentials, nodes.clone()) => result,
+            result = serving => result,
             error = supervisor.wait_for_failure() => Err(error),
             () = signals.wait_for_signal() => Err(Interrupted.into()),
             never = report_slow_start(&directory) => match never {},
@@ -171,6 +175,7 @@ async fn wait_until_serving(
     deployment: Deployment,
     credentials: Option<NodeCredentials>,
     nodes: Vec<NodeProcess>,
+    has_default_cluster: Arc<SetOnce<()>>,
 ) -> anyhow::Result<()> {
     /// The client's background tasks end with this runtime, instead of following the feed for ever.
     struct ProbeRuntime(Option<tokio::runtime::Runtime>);
@@ -181,7 +186,7 @@ async fn wait_until_serving(
     }
     let runtime =
         crate::runtime::build_runtime("start-probe", Some(NonZeroUsize::MIN), tidemark_rpc::ThreadPriority::Normal)?;
-    let probe = runtime.spawn(wait_for_nodes(deployment, credentials, nodes));
+    let probe = runtime.spawn(wait_for_nodes(deployment, credentials, nodes, has_default_cluster));
     let _runtime = ProbeRuntime(Some(runtime));
     probe.await?
 }
@@ -190,11 +195,14 @@ async fn wait_for_nodes(
     Deployment { deployment_id, coordinator_addresses }: Deployment,
     credentials: Option<NodeCredentials>,
     nodes: Vec<NodeProcess>,
+    has_default_cluster: Arc<SetOnce<()>>,
 ) -> anyhow::Result<()> {
     let config = NetworkConfig { credentials, ..NetworkConfig::for_loopback("supervisor", &deployment_id) };
     let network = Network::bind(config).await?;
     let control = ControlClient::start(&network, ControlConfig { coordinator_addresses, registration: None }).await?;
-    let is_complete = |metadata: &std::sync::Arc<Metadata>| {
+    control.watch_metadata().wait_for(|metadata| metadata.catalog.list_clusters().next().is_some()).await?;
+    has_default_cluster.set(())?;
+    let is_complete = |metadata: &Arc<Metadata>| {
         let has_log = metadata.logs.get(&Metadata::DEFAULT_LOG).is_some();
         has_log && nodes.iter().all(|node| metadata.find_node(&node.name).is_some())
     };

@@ -1,6 +1,7 @@
 //! Starts the processes of a local cluster and restarts those that exit.
 
 use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
@@ -9,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tidemark_rpc::Role;
 use tokio::process::{Child, Command};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
 
 use super::topology::NodeProcess;
@@ -24,6 +25,8 @@ struct Shared {
     /// Set once SQL is served. From then on coordinators start without `--initialize`.
     is_serving: watch::Sender<bool>,
     may_initialize: bool,
+    /// Set once the first compute worker has registered.
+    has_default_cluster: Arc<SetOnce<()>>,
     is_stopping: watch::Sender<bool>,
 }
 
@@ -43,9 +46,16 @@ impl Supervisor {
             nodes: Mutex::new(nodes),
             is_serving: watch::Sender::new(false),
             may_initialize,
+            has_default_cluster: Arc::default(),
             is_stopping: watch::Sender::new(false),
         });
         Self { tasks: (0..node_count).map(|index| shared.clone().supervise_node(index)).collect(), shared }
+    }
+
+    /// Returns the event to set once a cluster exists. In a new deployment only the first compute worker starts before
+    /// it, because a worker's registration creates its cluster and the oldest cluster is the default one.
+    pub fn get_default_cluster_event(&self) -> Arc<SetOnce<()>> {
+        self.shared.has_default_cluster.clone()
     }
 
     /// Writes `cluster.json`, and from now on rewrites it after each restart.
@@ -86,11 +96,11 @@ impl Shared {
     }
 
     fn spawn_process(&self, node: &NodeProcess, log_path: &Path) -> anyhow::Result<Child> {
-        std::fs::create_dir_all(self.directory.join("logs"))?;
+        tidemark_consensus::create_private_directory(&self.directory.join("logs"))?;
         if log_path.metadata().is_ok_and(|metadata| metadata.len() > MAX_LOG_BYTES) {
             std::fs::rename(log_path, log_path.with_extension("log.old"))?;
         }
-        let log = File::options().create(true).append(true).open(log_path)?;
+        let log = File::options().create(true).append(true).mode(0o600).open(log_path)?;
         let initialize = node.role == Role::Coordinator && self.may_initialize && !*self.is_serving.borrow();
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("node").args(&node.arguments).args(initialize.then_some("--initialize"));
@@ -108,6 +118,13 @@ impl Shared {
         let node = self.lock_nodes()[index].clone();
         let log_path = self.directory.join("logs").join(format!("{}.log", node.name));
         let mut is_stopping = self.is_stopping.subscribe();
+        let is_first_of_role = self.lock_nodes()[..index].iter().all(|earlier| earlier.role != node.role);
+        if self.may_initialize && node.role == Role::Compute && !is_first_of_role {
+            tokio::select! {
+                _ = self.has_default_cluster.wait() => {}
+                _ = is_stopping.wait_for(|is_stopping| *is_stopping) => return Ok(()),
+            }
+        }
         for attempt in 0.. {
             let mut child =
                 self.spawn_process(&node, &log_path).with_context(|| format!("cannot start {}", node.name))?;

@@ -193,3 +193,11 @@ pub async fn wait_until_rows(client: &Client, sql: &str, expected: &[&str]) {
     })
     .await;
 }
+
+/// Returns an address on which a node can listen, and the socket that keeps it from other tests.
+pub fn reserve_address() -> (String, tokio::net::TcpSocket) {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    (socket.local_addr().unwrap().to_string(), socket)
+}

@@ -5,18 +5,18 @@
 //! only when a view's answer is corrected on purpose.
 
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use tokio_postgres::{Client, NoTls};
 
-use crate::common::{TestCluster, query_error, query_rows};
+use crate::common::{TestCluster, get_binary_path, query_error, query_rows, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
-const TOPOLOGY: [&str; 5] =
+pub const TOPOLOGY: [&str; 5] =
     ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
 
 /// Extracts the archive's directory `name`, which is `data` or `backup`.
-fn extract_directory(name: &str) -> tempfile::TempDir {
+pub fn extract_directory(name: &str) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new("tar");
     command.arg("-xzf").arg(Path::new(FIXTURE_DIRECTORY).join("files.tar.gz")).args(["--strip-components=1", name]);
@@ -24,7 +24,7 @@ fn extract_directory(name: &str) -> tempfile::TempDir {
     directory
 }
 
-async fn connect_as(cluster: &TestCluster, user: &str, password: &str) -> Result<Client, tokio_postgres::Error> {
+pub async fn connect_as(cluster: &TestCluster, user: &str, password: &str) -> Result<Client, tokio_postgres::Error> {
     let url = cluster.get_url(0).replacen("postgres@", &format!("{user}:{password}@"), 1);
     let (client, connection) = tokio_postgres::connect(&url, NoTls).await?;
     tokio::spawn(connection);
@@ -38,8 +38,7 @@ async fn check_views(client: &Client) {
         let mut rows = query_rows(client, &format!("TABLE {name}")).await;
         rows.sort();
         let actual_rows = rows.join("\t").replace('\n', "\\n");
-        // A restore assigns new object identifiers, and this view has one as a constant.
-        if actual_rows != expected_rows && name != "public.system_attributes" {
+        if actual_rows != expected_rows {
             mismatches.push(format!("{name} returned {actual_rows:?}, expected {expected_rows:?}"));
         }
     }
@@ -91,7 +90,7 @@ async fn check_roles(cluster: &TestCluster) {
     assert!(connect_as(cluster, "feed", "incorrect").await.is_err());
 }
 
-async fn check_deployment(cluster: &TestCluster) {
+pub async fn check_deployment(cluster: &TestCluster) {
     let client = cluster.connect(0).await;
     check_views(&client).await;
     check_tables(&client).await;
@@ -114,4 +113,20 @@ async fn a_backup_restores_whole() {
     let output = cluster.run_tool(&["restore", backup_directory.path().to_str().unwrap()]);
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     check_deployment(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_data_directory_opens_whole_after_crashes_during_the_upgrade() {
+    let directory = extract_directory("data");
+    for replica in ["coordinator-0/coordinator", "ingest-0/logs/0", "ingest-0/logs/2"] {
+        let mut command = tokio::process::Command::new(get_binary_path());
+        command.args(["up", "--port=0", "--data-dir"]).arg(directory.path()).stdout(Stdio::null()).kill_on_drop(true);
+        let mut supervisor = command.spawn().unwrap();
+        let new_segment = directory.path().join(replica).join("000000000002.wal");
+        wait_until(async || new_segment.metadata().map_err(|error| format!("{replica}: {error}"))).await;
+        // The nodes then exit without any cleanup.
+        supervisor.kill().await.unwrap();
+    }
+    std::fs::remove_file(directory.path().join("cluster.json")).ok();
+    check_deployment(&TestCluster::start_in(directory, &TOPOLOGY)).await;
 }

@@ -2,4 +2,18 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod definitions;
 mod format_1;
+mod permissions;
+mod recovery;
+mod restore;
+
+use std::path::{Path, PathBuf};
+
+/// Lists the files in `directory` that have `extension`, sorted.
+fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = directory.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
+    let mut paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect();
+    paths.sort();
+    paths
+}

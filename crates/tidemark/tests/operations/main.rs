@@ -1,12 +1,14 @@
 //! The procedures of `docs/operations.md`, against real processes.
 
 mod backup;
+mod command_line;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
 mod membership;
 mod monitoring;
 mod page;
+mod readiness;
 mod security;
 mod signals;
 
