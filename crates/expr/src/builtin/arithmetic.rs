@@ -81,6 +81,7 @@ pub(super) const TABLES: &[&[Definition]] = &[
         define("+(float8) -> float8", return_first_argument),
         define("-(float4) -> float4", |call| Ok((-call.get_float(0)?).into())),
         define("-(float8) -> float8", |call| Ok((-call.get_float(0)?).into())),
+        define("@(float4) -> float4", |call| Ok(call.get_float(0)?.abs().into())),
         define("@(float8) -> float8", |call| Ok(call.get_float(0)?.abs().into())),
         define("abs(float4) -> float4", |call| Ok(call.get_float(0)?.abs().into())),
         define("abs(float8) -> float8", |call| Ok(call.get_float(0)?.abs().into())),

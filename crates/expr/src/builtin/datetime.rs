@@ -1,12 +1,13 @@
 //! Date and time arithmetic, truncation, construction and zone conversion.
 
 use tidemark_repr::datetime::{
-    CivilDate, DAY_US, HOUR_US, MINUTE_US, SECOND_US, Unit, add_interval, check_date, check_timestamp,
-    convert_date_to_timestamp, get_weekday, is_infinite_date, is_infinite_timestamp, join_timestamp,
+    CivilDate, DAY_US, HOUR_US, MINUTE_US, POSTGRES_EPOCH_US, SECOND_US, Unit, add_interval, check_date,
+    check_timestamp, convert_date_to_timestamp, get_weekday, is_infinite_date, is_infinite_timestamp, join_timestamp,
     report_out_of_range, split_timestamp,
 };
 use tidemark_repr::{Datum, Interval, SqlError, SqlResult, SqlState, TimeZone, report_division_by_zero};
 
+use super::extract::{Field, parse_field, report_unknown_unit, report_unsupported_unit};
 use super::{Call, Definition, define, report_invalid_parameter};
 
 pub(super) const TABLE: &[Definition] = &[
@@ -17,7 +18,8 @@ pub(super) const TABLE: &[Definition] = &[
         dates if dates.into_iter().any(is_infinite_date) => Err(report_infinite_operand()),
         [left, right] => Ok((left - right).into()),
     }),
-    define("+(date, time) -> timestamp", add_time_to_date),
+    define("+(date, time) -> timestamp", |call| add_time_to_date(call, 0)),
+    define("+(time, date) -> timestamp", |call| add_time_to_date(call, 1)),
     define("+(date, interval) -> timestamp", |call| shift_datum(call, 0, call.get_interval(1)?)),
     define("+(time, interval) -> time", |call| shift_datum(call, 0, call.get_interval(1)?)),
     define("+(timestamp, interval) -> timestamp", |call| shift_datum(call, 0, call.get_interval(1)?)),
@@ -64,16 +66,13 @@ pub(super) const TABLE: &[Definition] = &[
         split_days(total / (30 * DAY), total % (30 * DAY))
     }),
     define("isfinite(date) -> bool", |call| Ok((!is_infinite_date(call.get_date(0)?)).into())),
+    define("isfinite(interval) -> bool", |_| Ok(true.into())),
     define("isfinite(timestamp) -> bool", |call| Ok((!is_infinite_timestamp(call.get_microseconds(0)?)).into())),
     define("isfinite(timestamptz) -> bool", |call| Ok((!is_infinite_timestamp(call.get_microseconds(0)?)).into())),
-    define("date_trunc(text, timestamp) -> timestamp", |call| {
-        truncate_timestamp(call, TimeZone::UTC).map(Datum::Timestamp)
-    }),
-    define("date_trunc(text, timestamptz) -> timestamptz", |call| {
-        truncate_timestamp(call, call.zone).map(Datum::TimestampTz)
-    }),
+    define("date_trunc(text, timestamp) -> timestamp", |call| truncate_timestamp(call).map(Datum::Timestamp)),
+    define("date_trunc(text, timestamptz) -> timestamptz", |call| truncate_timestamp(call).map(Datum::TimestampTz)),
     define("date_trunc(text, timestamptz, text) -> timestamptz", |call| {
-        truncate_timestamp(call, get_zone(call, 2)?).map(Datum::TimestampTz)
+        truncate_timestamp(call).map(Datum::TimestampTz)
     }),
     define("date_trunc(text, interval) -> interval", truncate_interval),
     define("date_bin(interval, timestamp, timestamp) -> timestamp", |call| bin_timestamp(call).map(Datum::Timestamp)),
@@ -84,25 +83,30 @@ pub(super) const TABLE: &[Definition] = &[
     define("timezone(interval, timestamptz) -> timestamp", convert_zone),
     define("timezone(text, timestamp) -> timestamptz", convert_zone),
     define("timezone(interval, timestamp) -> timestamptz", convert_zone),
+    define("date(date) -> date", |call| Ok(call.get_datum(0))),
     define("date(timestamp) -> date", convert_to_date),
     define("date(timestamptz) -> date", convert_to_date),
     define("make_date(int4, int4, int4) -> date", |call| Ok(Datum::Date(check_date(make_days(call)?)?))),
     define("make_time(int4, int4, float8) -> time", |call| make_time(call, 0).map(Datum::Time)),
     define("make_timestamp(int4, int4, int4, int4, int4, float8) -> timestamp", |call| {
-        make_timestamp(call, TimeZone::UTC).map(Datum::Timestamp)
+        make_timestamp(call).map(Datum::Timestamp)
     }),
     define("make_timestamptz(int4, int4, int4, int4, int4, float8) -> timestamptz", |call| {
-        make_timestamp(call, call.zone).map(Datum::TimestampTz)
+        convert_to_instant(make_timestamp(call)?, call.zone)
     }),
     define("make_timestamptz(int4, int4, int4, int4, int4, float8, text) -> timestamptz", |call| {
-        make_timestamp(call, get_zone(call, 6)?).map(Datum::TimestampTz)
+        convert_to_instant(make_timestamp(call)?, TimeZone::parse_offset_or_specification(call.get_text(6)?)?)
     }),
     define("make_interval(int4, int4, int4, int4, int4, int4, float8) -> interval", make_interval),
     define("to_timestamp(float8) -> timestamptz", |call| {
         Ok(Datum::TimestampTz(match call.get_float(0)? {
             seconds if seconds.is_infinite() => seconds as i64,
             seconds if seconds.is_nan() => return Err(report_out_of_range("timestamp")),
-            seconds => check_timestamp((seconds * 1e6).round_ties_even() as i128)?,
+            seconds => {
+                // PostgreSQL moves to its own epoch in floating point, which decides the last digit.
+                let shifted_us = (seconds - (POSTGRES_EPOCH_US / SECOND_US) as f64) * 1e6;
+                check_timestamp((shifted_us.round_ties_even() as i128).saturating_add(POSTGRES_EPOCH_US.into()))?
+            }
         }))
     }),
 ];
@@ -117,8 +121,12 @@ fn add_days<'a>(date: i32, day_count: i64) -> SqlResult<Datum<'a>> {
     Ok(Datum::Date(if is_infinite_date(date) { date } else { check_date(i64::from(date) + day_count)? }))
 }
 
-fn add_time_to_date<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    shift_datum(call, 0, Interval { microseconds: call.get_microseconds(1)?, ..Interval::default() })
+fn add_time_to_date<'a>(call: &Call<'a, '_>, date_index: usize) -> SqlResult<Datum<'a>> {
+    shift_datum(
+        call,
+        date_index,
+        Interval { microseconds: call.get_microseconds(1 - date_index)?, ..Interval::default() },
+    )
 }
 
 /// Adds `interval` to the date, time or timestamp at `index`.
@@ -169,15 +177,21 @@ fn compute_age<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     Ok(if left < right { age.checked_neg()? } else { age }.into())
 }
 
-pub(super) fn parse_unit(name: &str) -> SqlResult<Unit> {
-    Unit::from_name(name).ok_or_else(|| report_invalid_parameter(format!("unit \"{name}\" not recognized")))
+fn parse_unit(name: &str) -> SqlResult<Unit> {
+    Unit::from_name(name).ok_or_else(|| match parse_field(name) {
+        Ok(Field::Zone | Field::ZoneHour | Field::ZoneMinute) => report_unsupported_unit(name),
+        _ => report_unknown_unit(name),
+    })
 }
 
-fn truncate_timestamp(call: &Call<'_, '_>, zone: TimeZone) -> SqlResult<i64> {
-    let (unit, timestamp) = (parse_unit(call.get_text(0)?)?, call.get_microseconds(1)?);
+/// Truncates in the zone of the third argument, if there is one.
+fn truncate_timestamp(call: &Call<'_, '_>) -> SqlResult<i64> {
+    let timestamp = call.get_microseconds(1)?;
     if is_infinite_timestamp(timestamp) {
         return Ok(timestamp);
     }
+    let zone = if call.arguments.len() > 2 { get_zone(call, 2)?.expand_abbreviation() } else { call.get_zone_of(1) };
+    let unit = parse_unit(call.get_text(0)?)?;
     let (days, time_us) = split_timestamp(zone.to_local(timestamp));
     let first_day = match unit {
         Unit::Microseconds(length) => return Ok(timestamp - time_us % length),
@@ -194,15 +208,10 @@ fn truncate_timestamp(call: &Call<'_, '_>, zone: TimeZone) -> SqlResult<i64> {
 }
 
 fn truncate_interval<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    let interval = call.get_interval(1)?;
-    Ok(Datum::Interval(match parse_unit(call.get_text(0)?)? {
-        Unit::Microseconds(length) => Interval { microseconds: interval.microseconds / length * length, ..interval },
-        Unit::Days(1) => Interval { microseconds: 0, ..interval },
-        Unit::Days(_) => return Err(SqlError::unsupported("truncating an interval to weeks")),
-        Unit::Months(length) => {
-            Interval { months: interval.months / length as i32 * length as i32, ..Interval::default() }
-        }
-    }))
+    match parse_unit(call.get_text(0)?)? {
+        Unit::Days(7) => Err(SqlError::unsupported("truncating an interval to weeks")),
+        unit => Ok(call.get_interval(1)?.truncate_to_unit(unit).into()),
+    }
 }
 
 fn bin_timestamp(call: &Call<'_, '_>) -> SqlResult<i64> {
@@ -210,12 +219,15 @@ fn bin_timestamp(call: &Call<'_, '_>) -> SqlResult<i64> {
     if is_infinite_timestamp(timestamp) {
         return Ok(timestamp);
     }
+    if is_infinite_timestamp(origin) {
+        return Err(report_out_of_range("origin"));
+    }
     if stride.months != 0 {
         return Err(SqlError::unsupported("binning timestamps into intervals of months or years"));
     }
     let stride_us = stride.to_total_microseconds();
-    if stride_us <= 0 || is_infinite_timestamp(origin) {
-        let message = "date_bin requires a stride greater than zero and a finite origin";
+    if stride_us <= 0 || stride_us > i64::MAX.into() {
+        let message = "date_bin requires a stride greater than zero and less than 292,000 years";
         return Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message));
     }
     check_timestamp(i128::from(timestamp) - (i128::from(timestamp) - i128::from(origin)).rem_euclid(stride_us))
@@ -223,22 +235,28 @@ fn bin_timestamp(call: &Call<'_, '_>) -> SqlResult<i64> {
 
 fn get_zone(call: &Call<'_, '_>, index: usize) -> SqlResult<TimeZone> {
     match call.get_datum(index) {
-        Datum::Interval(offset) => TimeZone::from_offset(offset.microseconds / SECOND_US)
-            .filter(|_| (offset.months, offset.days) == (0, 0))
-            .ok_or_else(|| {
-                report_invalid_parameter("an interval time zone must have no days or months and less than 16 hours")
-            }),
+        Datum::Interval(offset) => match (offset.months, offset.days, i32::try_from(offset.microseconds / SECOND_US)) {
+            (0, 0, Ok(offset_s)) => Ok(TimeZone::from_offset(offset_s)),
+            (0, 0, Err(_)) => Err(report_out_of_range("interval")),
+            _ => Err(report_invalid_parameter("an interval time zone must have no days or months")),
+        },
         _ => TimeZone::parse_specification(call.get_text(index)?),
     }
 }
 
+/// Returns the `timestamptz` of the time `local` in `zone`.
+pub(crate) fn convert_to_instant<'a>(local: i64, zone: TimeZone) -> SqlResult<Datum<'a>> {
+    let instant = if is_infinite_timestamp(local) { local } else { check_timestamp(zone.to_utc(local).into())? };
+    Ok(Datum::TimestampTz(instant))
+}
+
 fn convert_zone<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    let (zone, timestamp) = (get_zone(call, 0)?, call.get_microseconds(1)?);
-    let check =
-        |result: i64| if is_infinite_timestamp(timestamp) { Ok(result) } else { check_timestamp(result.into()) };
-    match call.get_datum(1) {
-        Datum::Timestamp(_) => check(zone.to_utc(timestamp)).map(Datum::TimestampTz),
-        _ => check(zone.to_local(timestamp)).map(Datum::Timestamp),
+    let timestamp = call.get_microseconds(1)?;
+    match (call.get_datum(1), is_infinite_timestamp(timestamp)) {
+        (Datum::Timestamp(_), true) => Ok(Datum::TimestampTz(timestamp)),
+        (Datum::Timestamp(_), false) => convert_to_instant(timestamp, get_zone(call, 0)?),
+        (_, true) => Ok(Datum::Timestamp(timestamp)),
+        (_, false) => check_timestamp(get_zone(call, 0)?.to_local(timestamp).into()).map(Datum::Timestamp),
     }
 }
 
@@ -262,15 +280,17 @@ fn make_time(call: &Call<'_, '_>, first_index: usize) -> SqlResult<i64> {
         .ok_or_else(|| report_out_of_range("time field value"))
 }
 
-fn make_timestamp(call: &Call<'_, '_>, zone: TimeZone) -> SqlResult<i64> {
-    Ok(zone.to_utc(join_timestamp(make_days(call)?, make_time(call, 3)?)?))
+fn make_timestamp(call: &Call<'_, '_>) -> SqlResult<i64> {
+    join_timestamp(make_days(call)?, make_time(call, 3)?)
 }
 
 fn make_interval<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let combine =
         |index, factor: i128| Ok(i128::from(call.get_int(index)?) * factor + i128::from(call.get_int(index + 1)?));
-    let seconds = Interval { microseconds: SECOND_US, ..Interval::default() };
-    let (factor, minutes): (f64, SqlResult<i128>) = (call.get_float(6)?, combine(4, 60));
-    let whole = Interval::from_fields(combine(0, 12)?, combine(2, 7)?, minutes? * i128::from(MINUTE_US))?;
-    Ok(whole.checked_add(seconds.scale_fields(|field| field * factor)?)?.into())
+    let (seconds, minutes): (f64, SqlResult<i128>) = (call.get_float(6)?, combine(4, 60));
+    if !seconds.is_finite() {
+        return Err(report_out_of_range("interval"));
+    }
+    let microseconds = (minutes? * i128::from(MINUTE_US)).saturating_add((seconds * 1e6).round_ties_even() as i128);
+    Ok(Interval::from_fields(combine(0, 12)?, combine(2, 7)?, microseconds)?.into())
 }

@@ -6,8 +6,7 @@ use tidemark_repr::datetime::{
 };
 use tidemark_repr::{Datum, Interval, Numeric, SqlError, SqlResult};
 
-use super::datetime::parse_unit;
-use super::{Call, Definition, define};
+use super::{Call, Definition, define, report_invalid_parameter};
 
 pub(super) const TABLE: &[Definition] = &[
     define("extract(text, date) -> numeric", extract_numeric),
@@ -26,7 +25,7 @@ pub(super) const TABLE: &[Definition] = &[
 ];
 
 #[derive(Clone, Copy, PartialEq)]
-enum Field {
+pub(super) enum Field {
     Unit(Unit),
     Epoch,
     DayOfWeek,
@@ -39,29 +38,43 @@ enum Field {
     ZoneMinute,
 }
 
-const NAMED_FIELDS: [(&str, Field); 9] = [
+const NAMED_FIELDS: &[(&str, Field)] = &[
     ("epoch", Field::Epoch),
     ("dow", Field::DayOfWeek),
     ("isodow", Field::IsoDayOfWeek),
     ("doy", Field::DayOfYear),
     ("isoyear", Field::IsoYear),
     ("julian", Field::Julian),
+    ("j", Field::Julian),
+    ("jd", Field::Julian),
+    ("mm", Field::Unit(Unit::Microseconds(MINUTE_US))),
     ("timezone", Field::Zone),
-    ("timezone_hour", Field::ZoneHour),
-    ("timezone_minute", Field::ZoneMinute),
+    ("timezone_h", Field::ZoneHour),
+    ("timezone_m", Field::ZoneMinute),
 ];
 
-fn parse_field(name: &str) -> SqlResult<Field> {
-    match NAMED_FIELDS.iter().find(|entry| entry.0.eq_ignore_ascii_case(name)) {
+pub(super) fn parse_field(name: &str) -> SqlResult<Field> {
+    let significant = name.get(..Unit::SIGNIFICANT_NAME_LENGTH).unwrap_or(name);
+    match NAMED_FIELDS.iter().find(|entry| entry.0.eq_ignore_ascii_case(significant)) {
         Some((_, field)) => Ok(*field),
-        None => parse_unit(name).map(Field::Unit),
+        None => Unit::from_name(name).map(Field::Unit).ok_or_else(|| report_unknown_unit(name)),
     }
+}
+
+pub(super) fn report_unknown_unit(name: &str) -> SqlError {
+    report_invalid_parameter(format!("unit \"{name}\" not recognized"))
+}
+
+pub(super) fn report_unsupported_unit(name: &str) -> SqlError {
+    SqlError::unsupported(format!("the unit \"{name}\" for this type"))
 }
 
 /// Returns the result for an infinite argument: an infinity if `field` grows with time, or NULL.
 fn extract_from_infinity(call: &Call<'_, '_>, field: Field) -> Option<Option<f64>> {
+    let is_time_field =
+        matches!(field, Field::Unit(Unit::Microseconds(_)) | Field::Zone | Field::ZoneHour | Field::ZoneMinute);
     let sign = match call.get_datum(1) {
-        Datum::Date(date) if is_infinite_date(date) => f64::from(date),
+        Datum::Date(date) if is_infinite_date(date) && !is_time_field => f64::from(date),
         Datum::Timestamp(timestamp) | Datum::TimestampTz(timestamp) if is_infinite_timestamp(timestamp) => {
             timestamp as f64
         }
@@ -75,8 +88,34 @@ fn extract_float<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let field = parse_field(call.get_text(0)?)?;
     match extract_from_infinity(call, field) {
         Some(result) => Ok(result.into()),
-        None => Ok(extract_finite(call, field)?.to_float().into()),
+        None => extract_finite_float(call, field).map(Datum::Float),
     }
+}
+
+/// Computes fractions with PostgreSQL's sequence of float operations, which decides their last digit.
+fn extract_finite_float(call: &Call<'_, '_>, field: Field) -> SqlResult<f64> {
+    let compute_seconds = |time_us: i64, unit_us: i64| {
+        let whole = time_us % MINUTE_US / SECOND_US * (SECOND_US / unit_us);
+        whole as f64 + (time_us % SECOND_US) as f64 / unit_us as f64
+    };
+    let split_local = |timestamp| split_timestamp(call.get_zone_of(1).to_local(timestamp));
+    Ok(match (call.get_datum(1), field) {
+        (datum, Field::Unit(Unit::Microseconds(unit_us @ ..=SECOND_US))) => match datum {
+            Datum::Interval(interval) => compute_seconds(interval.microseconds, unit_us),
+            _ => compute_seconds(split_local(call.get_microseconds(1)?).1, unit_us),
+        },
+        (Datum::Interval(Interval { months, days, microseconds }), Field::Epoch) => {
+            let day_counts = [365.25 * f64::from(months / 12), 30.0 * f64::from(months % 12), f64::from(days)];
+            day_counts.into_iter().fold(microseconds as f64 / 1e6, |seconds, day_count| seconds + day_count * 86_400.0)
+        }
+        (_, Field::Epoch) => call.get_microseconds(1)? as f64 / 1e6,
+        (Datum::Timestamp(timestamp) | Datum::TimestampTz(timestamp), Field::Julian) => {
+            let (days, time_us) = split_local(timestamp);
+            let seconds = (time_us / SECOND_US) as f64 + (time_us % SECOND_US) as f64 / 1e6;
+            (days - MIN_DATE) as f64 + seconds / 86_400.0
+        }
+        _ => extract_finite(call, field)?.to_float(),
+    })
 }
 
 fn extract_numeric<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
@@ -110,7 +149,7 @@ fn extract_finite(call: &Call<'_, '_>, field: Field) -> SqlResult<Numeric> {
             extract_from_time(time_us, field).or_else(|| extract_from_days(days, field).map(Numeric::from))
         }
     };
-    result.ok_or_else(|| SqlError::unsupported(format!("the unit \"{}\" for this type", call.get_text_or(0, ""))))
+    result.ok_or_else(|| report_unsupported_unit(call.get_text_or(0, "")))
 }
 
 fn extract_from_time(time_us: i64, field: Field) -> Option<Numeric> {

@@ -1,10 +1,9 @@
-//! Intervals, their arithmetic and their text input.
+//! Intervals, their units and their arithmetic.
 
 use std::cmp::Ordering;
 
-use super::parse::{Failure, parse_clock, take_while};
 use super::{DAY_US, HOUR_US, MINUTE_US, SECOND_US, report_out_of_range};
-use crate::{SqlError, SqlResult, SqlState};
+use crate::SqlResult;
 
 /// An `interval`. Comparisons use [`to_total_microseconds`](Self::to_total_microseconds).
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,15 +28,19 @@ pub enum Unit {
 }
 
 impl Unit {
+    /// PostgreSQL ignores the rest of a longer unit name.
+    pub const SIGNIFICANT_NAME_LENGTH: usize = 10;
+
     /// Returns the unit with the `name`, in any case and any of PostgreSQL's spellings.
     pub fn from_name(name: &str) -> Option<Self> {
-        let mut buffer = [0; 12];
-        let lowercase = buffer.get_mut(..name.len())?;
-        lowercase.copy_from_slice(name.as_bytes());
+        let mut buffer = [0; Self::SIGNIFICANT_NAME_LENGTH];
+        let length = name.len().min(buffer.len());
+        let lowercase = &mut buffer[..length];
+        lowercase.copy_from_slice(&name.as_bytes()[..length]);
         lowercase.make_ascii_lowercase();
         Some(match std::str::from_utf8(lowercase).ok()? {
-            "us" | "usec" | "usecs" | "microsecond" | "microseconds" => Self::Microseconds(1),
-            "ms" | "msec" | "msecs" | "millisecond" | "milliseconds" => Self::Microseconds(1000),
+            "us" | "usec" | "usecs" | "usecond" | "useconds" | "microsecon" => Self::Microseconds(1),
+            "ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecon" => Self::Microseconds(1000),
             "s" | "sec" | "secs" | "second" | "seconds" => Self::Microseconds(SECOND_US),
             "m" | "min" | "mins" | "minute" | "minutes" => Self::Microseconds(MINUTE_US),
             "h" | "hr" | "hrs" | "hour" | "hours" => Self::Microseconds(HOUR_US),
@@ -46,9 +49,9 @@ impl Unit {
             "mon" | "mons" | "month" | "months" => Self::Months(1),
             "qtr" | "quarter" => Self::Months(3),
             "y" | "yr" | "yrs" | "year" | "years" => Self::Months(12),
-            "dec" | "decade" | "decades" => Self::Months(120),
+            "dec" | "decs" | "decade" | "decades" => Self::Months(120),
             "c" | "cent" | "century" | "centuries" => Self::Months(1200),
-            "mil" | "millennium" | "millennia" => Self::Months(12_000),
+            "mil" | "mils" | "millennium" | "millennia" => Self::Months(12_000),
             _ => return None,
         })
     }
@@ -86,6 +89,16 @@ impl Interval {
         Self::from_fields(-months, -days, -microseconds)
     }
 
+    /// Drops the fields below `unit`, and truncates the field of `unit` to a multiple of it.
+    #[must_use]
+    pub fn truncate_to_unit(self, unit: Unit) -> Self {
+        match unit {
+            Unit::Microseconds(length) => Self { microseconds: self.microseconds / length * length, ..self },
+            Unit::Days(length) => Self { days: self.days / length as i32 * length as i32, microseconds: 0, ..self },
+            Unit::Months(length) => Self { months: self.months / length as i32 * length as i32, ..Self::default() },
+        }
+    }
+
     /// Applies `operation`, a multiplication or a division, to every field. Fractions of months
     /// and days carry into the smaller fields.
     pub fn scale_fields(self, operation: impl Fn(f64) -> f64) -> SqlResult<Self> {
@@ -99,131 +112,6 @@ impl Interval {
             return Err(report_out_of_range("interval"));
         }
         Self::from_fields(months as i128, days as i128, microseconds.round_ties_even() as i128)
-    }
-
-    /// Parses PostgreSQL's syntax, such as `60s` or `1 day 02:00`, or ISO 8601's, such as `P1DT2H`.
-    pub fn parse(text: &str) -> SqlResult<Self> {
-        Self::parse_with_unit(text, Unit::Microseconds(SECOND_US))
-    }
-
-    /// Parses `text`, in which a final number without a unit has `default_unit`.
-    pub fn parse_with_unit(text: &str, default_unit: Unit) -> SqlResult<Self> {
-        let mut sum = FieldSums::default();
-        let outcome = match text.strip_prefix('P') {
-            Some(designators) => sum.scan_iso(designators),
-            None => sum.scan_fields(text, default_unit),
-        };
-        match outcome.map(|()| Self::from_fields(sum.months, sum.days, sum.microseconds)) {
-            Ok(Ok(interval)) => Ok(interval),
-            Ok(Err(_)) | Err(Failure::FieldRange) => Err(SqlError::new(
-                SqlState::INTERVAL_FIELD_OVERFLOW,
-                format!("interval field value out of range: \"{text}\""),
-            )),
-            Err(failure) => Err(failure.into_error("interval", text)),
-        }
-    }
-}
-
-#[derive(Default)]
-struct FieldSums {
-    months: i128,
-    days: i128,
-    microseconds: i128,
-    /// No unit can occur twice.
-    units: Vec<Unit>,
-}
-
-fn take_number<'a>(input: &mut &'a str) -> &'a str {
-    take_while(input, |byte| matches!(byte, b'+' | b'-' | b'.' | b':' | b'0'..=b'9'))
-}
-
-impl FieldSums {
-    fn scan_fields(&mut self, text: &str, default_unit: Unit) -> Result<(), Failure> {
-        let mut input = text.trim_ascii().trim_start_matches('@').trim_ascii();
-        if input.is_empty() {
-            return Err(Failure::Syntax);
-        }
-        while !input.is_empty() {
-            if input.eq_ignore_ascii_case("ago") {
-                (self.months, self.days, self.microseconds) = (-self.months, -self.days, -self.microseconds);
-                break;
-            }
-            let sign = take_while(&mut input, |byte| matches!(byte, b'+' | b'-'));
-            input = input.trim_ascii_start();
-            let number = &[sign, take_number(&mut input)].concat();
-            input = input.trim_ascii_start();
-            let magnitude = number.strip_prefix(['+', '-']).unwrap_or(number);
-            let sign = if number.starts_with('-') { -1 } else { 1 };
-            if number.contains(':') {
-                self.microseconds += sign * i128::from(parse_clock(magnitude)?);
-            } else if let Some((years, months)) = magnitude.split_once('-') {
-                let parse = |digits: &str| digits.parse::<u32>().map(i128::from).map_err(|_| Failure::Syntax);
-                self.months += sign * (parse(years)? * 12 + parse(months)?);
-            } else {
-                let unit = match take_while(&mut input, |byte| byte.is_ascii_alphabetic()) {
-                    "" if input.is_empty() => Some(default_unit),
-                    "" => take_number(&mut { input }).contains(':').then_some(Unit::Days(1)),
-                    name => Unit::from_name(name),
-                };
-                self.add(number, unit.ok_or(Failure::Syntax)?)?;
-            }
-            take_while(&mut input, |byte| byte == b',' || byte.is_ascii_whitespace());
-        }
-        Ok(())
-    }
-
-    fn scan_iso(&mut self, text: &str) -> Result<(), Failure> {
-        if text.is_empty() {
-            return Err(Failure::Syntax);
-        }
-        let (date, time) = text.split_once('T').unwrap_or((text, ""));
-        for (mut input, is_time) in [(date, false), (time, true)] {
-            while !input.is_empty() {
-                let number = take_number(&mut input);
-                let unit = match (take_while(&mut input, |byte| byte.is_ascii_uppercase()), is_time) {
-                    ("M", false) => Some(Unit::Months(1)),
-                    (name @ ("Y" | "W" | "D"), false) | (name @ ("H" | "M" | "S"), true) => Unit::from_name(name),
-                    _ => None,
-                };
-                self.add(number, unit.ok_or(Failure::Syntax)?)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Adds `number` units. A fraction carries into the smaller fields.
-    fn add(&mut self, number: &str, unit: Unit) -> Result<(), Failure> {
-        if self.units.contains(&unit) {
-            return Err(Failure::Syntax);
-        }
-        self.units.push(unit);
-        let literal = crate::numeric::DecimalLiteral::split(number).ok_or(Failure::Syntax)?;
-        let sign = if literal.is_negative { -1 } else { 1 };
-        let whole: u64 = format!("0{}", literal.integer).parse().map_err(|_| Failure::FieldRange)?;
-        let fraction: f64 = format!("0.{}", literal.fraction).parse().map_err(|_| Failure::Syntax)?;
-        let (whole, fraction) = (i128::from(whole) * i128::from(sign), fraction * f64::from(sign));
-        match unit {
-            Unit::Microseconds(length) => {
-                self.microseconds += whole * i128::from(length) + (fraction * length as f64).round_ties_even() as i128;
-            }
-            Unit::Days(length) => {
-                self.days += whole * i128::from(length);
-                self.add_fractional_days(fraction * length as f64);
-            }
-            Unit::Months(1) => {
-                self.months += whole;
-                self.add_fractional_days(fraction * 30.0);
-            }
-            Unit::Months(length) => {
-                self.months += whole * i128::from(length) + (fraction * length as f64).round_ties_even() as i128;
-            }
-        }
-        Ok(())
-    }
-
-    fn add_fractional_days(&mut self, days: f64) {
-        self.days += days as i128;
-        self.microseconds += (days.fract() * DAY_US as f64).round_ties_even() as i128;
     }
 }
 

@@ -3,15 +3,22 @@
 //! Dates count days and timestamps count microseconds from 1970-01-01. Years are astronomical:
 //! year 0 is 1 BC.
 
+mod abbreviations;
 mod format;
 mod interval;
+mod interval_input;
+mod interval_qualifier;
 mod parse;
+mod tokens;
 mod zone;
+mod zone_database;
 
 pub(crate) use format::{write_date, write_interval, write_time, write_timestamp};
 pub use interval::{Interval, Unit};
+pub use interval_qualifier::{IntervalField, IntervalQualifier};
 pub(crate) use parse::{parse_date, parse_time, parse_timestamp};
 pub use zone::TimeZone;
+pub use zone_database::get_zone_database_version;
 
 use crate::{SqlError, SqlResult, SqlState};
 
@@ -23,6 +30,9 @@ pub const MINUTE_US: i64 = 60 * SECOND_US;
 pub const HOUR_US: i64 = 60 * MINUTE_US;
 /// Microseconds per day.
 pub const DAY_US: i64 = 24 * HOUR_US;
+
+/// 2000-01-01, from which PostgreSQL counts timestamps.
+pub const POSTGRES_EPOCH_US: i64 = 10_957 * DAY_US;
 
 /// The English month names.
 pub const MONTH_NAMES: [&str; 12] = [
@@ -192,4 +202,10 @@ pub fn add_interval(mut timestamp: i64, interval: Interval, zone: TimeZone) -> S
         timestamp = zone.to_utc(join_timestamp(interval.days.into(), zone.to_local(timestamp))?);
     }
     check_timestamp(i128::from(timestamp) + i128::from(interval.microseconds))
+}
+
+/// Rounds half away from zero to `precision` fractional digits of a second, from 0 to 6.
+pub fn round_microseconds(microseconds: i128, precision: u8) -> i128 {
+    let unit_us = 10i128.pow(6u32.saturating_sub(precision.into()));
+    (microseconds + microseconds.signum() * (unit_us / 2)) / unit_us * unit_us
 }

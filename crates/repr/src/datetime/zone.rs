@@ -1,13 +1,12 @@
-//! Time zones. The IANA database is compiled in, so every node of one version agrees on it.
+//! Time zones, and the notations that name them.
 
-use std::collections::HashMap;
 use std::fmt;
-use std::sync::LazyLock;
 
-use chrono::{DateTime, Offset, TimeZone as _};
-use chrono_tz::{OffsetName, TZ_VARIANTS, Tz, TzOffset};
 use serde::{Deserialize, Serialize};
 
+use super::abbreviations::{ABBREVIATIONS, Meaning, find_abbreviation};
+use super::tokens::{Failure, take_integer, take_while};
+use super::zone_database::NamedZone;
 use super::{DAY_US, SECOND_US, is_infinite_timestamp};
 use crate::{SqlError, SqlResult, SqlState};
 
@@ -19,107 +18,167 @@ pub struct TimeZone(Rule);
 enum Rule {
     /// Seconds east of UTC.
     Fixed(i32),
-    Named(Tz),
+    Named(NamedZone),
+    /// Seconds east of UTC, and the letters of a POSIX zone such as `GMT-03:00`, padded with zeros.
+    Labeled(i32, [u8; MAX_LABEL_LENGTH]),
+    /// An abbreviation whose offset has changed, such as `MSK`: its zone and its index in `ABBREVIATIONS`.
+    /// It is never the zone of a session, so no plan stores it.
+    Abbreviated(NamedZone, u16),
 }
 
-/// Abbreviations and their offsets in minutes, as in PostgreSQL's default set.
-#[rustfmt::skip]
-const ABBREVIATIONS: &[(&str, i32)] = &[
-    ("z", 0), ("zulu", 0), ("ut", 0), ("utc", 0), ("gmt", 0), ("wet", 0), ("bst", 60), ("cet", 60),
-    ("cest", 120), ("eet", 120), ("eest", 180), ("msk", 180), ("sgt", 480), ("hkt", 480),
-    ("awst", 480), ("jst", 540), ("kst", 540), ("acst", 570), ("aest", 600), ("aedt", 660),
-    ("nzst", 720), ("nzdt", 780), ("hst", -600), ("akst", -540), ("akdt", -480), ("pst", -480),
-    ("pdt", -420), ("mst", -420), ("mdt", -360), ("cst", -360), ("cdt", -300), ("est", -300),
-    ("edt", -240), ("ast", -240), ("adt", -180), ("brt", -180),
-];
+/// The longest abbreviation that POSIX requires systems to support.
+const MAX_LABEL_LENGTH: usize = 6;
+/// The greatest number of hours in the offset of a timestamp's text.
+const MAX_ISO_OFFSET_HOURS: i64 = 15;
+/// A POSIX offset is less than a week.
+const MAX_POSIX_OFFSET_HOURS: i32 = 167;
 
-const MAX_OFFSET_S: i32 = 16 * 3600 - 1;
-/// The start of 2096. The compiled transitions end in 2099.
-const LAST_LISTED_S: i64 = 3_976_214_400;
-
-static ZONES_BY_NAME: LazyLock<HashMap<String, Tz>> =
-    LazyLock::new(|| TZ_VARIANTS.iter().map(|zone| (zone.name().to_ascii_lowercase(), *zone)).collect());
-
-/// Parses `+H`, `+HH:MM[:SS]` or `+HHMM` into signed seconds.
-fn parse_offset(text: &str) -> Option<i32> {
-    let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
+/// Parses `[+-]H[:M[:S]]`, which counts west, into seconds east of UTC.
+fn parse_posix_offset(text: &str) -> Option<i32> {
     let mut fields = [0; 3];
-    for (index, field) in digits.split(':').enumerate() {
-        *fields.get_mut(index)? = i32::from(field.parse::<u16>().ok()?);
-    }
-    if digits.len() > 2 && !digits.contains(':') {
-        fields = [fields[0] / 100, fields[0] % 100, 0];
+    for (index, field) in text.strip_prefix(['+', '-']).unwrap_or(text).split(':').enumerate() {
+        *fields.get_mut(index)? = i32::from(field.parse::<u16>().ok().filter(|_| !field.starts_with('+'))?);
     }
     let seconds = fields[0] * 3600 + fields[1] * 60 + fields[2];
-    let is_valid = fields[1] < 60 && fields[2] < 60 && seconds <= MAX_OFFSET_S;
-    is_valid.then_some(if text.starts_with('-') { -seconds } else { seconds })
+    let is_valid = fields[0] <= MAX_POSIX_OFFSET_HOURS && fields[1] < 60 && fields[2] <= 60;
+    is_valid.then_some(if text.starts_with('-') { seconds } else { -seconds })
 }
 
 impl TimeZone {
     /// UTC.
     pub const UTC: Self = Self(Rule::Fixed(0));
 
-    /// Creates the zone that is `offset_s` seconds east of UTC, if that is less than 16 hours.
-    pub fn from_offset(offset_s: i64) -> Option<Self> {
-        (offset_s.unsigned_abs() <= MAX_OFFSET_S as u64).then_some(Self(Rule::Fixed(offset_s as i32)))
+    /// Creates the zone that is `offset_s` seconds east of UTC.
+    pub fn from_offset(offset_s: i32) -> Self {
+        Self(Rule::Fixed(offset_s))
+    }
+
+    /// Creates the zone of an ISO 8601 offset, which counts east, from its hours, minutes and seconds.
+    pub fn from_offset_fields(is_negative: bool, [hours, minutes, seconds]: [i64; 3]) -> SqlResult<Self> {
+        if !(0..=MAX_ISO_OFFSET_HOURS).contains(&hours) || !(0..60).contains(&minutes) || !(0..60).contains(&seconds) {
+            let message = format!("time zone displacement out of range: {hours:02}:{minutes:02}:{seconds:02}");
+            return Err(SqlError::new(SqlState::INVALID_TIME_ZONE_DISPLACEMENT_VALUE, message));
+        }
+        let offset_s = (hours * 3600 + minutes * 60 + seconds) as i32;
+        Ok(Self::from_offset(if is_negative { -offset_s } else { offset_s }))
     }
 
     /// Parses the value of the `TimeZone` setting: an IANA name, hours east of UTC, or a POSIX
     /// offset such as `GMT-03:00`, which counts west.
     pub fn parse(name: &str) -> SqlResult<Self> {
-        let hours = name.parse::<f64>().ok().filter(|hours| hours.is_finite());
-        match hours {
-            Some(hours) => Self::from_offset((hours * 3600.0) as i64),
-            None => Self::find_name(&name.to_ascii_lowercase()),
-        }
-        .ok_or_else(|| report_unknown_zone(name))
+        let zone = match name.parse::<f64>().ok().filter(|hours| hours.is_finite()) {
+            Some(hours) => Self::from_offset((hours * 3600.0) as i32),
+            None => Self::parse_name(name)?,
+        };
+        // The session prints this offset in timestamps, which must be valid input.
+        let is_printable = i64::from(zone.get_offset_s(0)).abs() / 3600 <= MAX_ISO_OFFSET_HOURS;
+        if is_printable { Ok(zone) } else { Err(report_unknown_zone(name)) }
     }
 
     /// Parses the operand of `AT TIME ZONE`: an abbreviation, an IANA name or a POSIX offset.
     pub fn parse_specification(name: &str) -> SqlResult<Self> {
-        let lowercase = name.to_ascii_lowercase();
-        (ABBREVIATIONS.iter().find(|entry| entry.0 == lowercase))
-            .map(|(_, minutes)| Self(Rule::Fixed(minutes * 60)))
-            .or_else(|| Self::find_name(&lowercase))
-            .ok_or_else(|| report_unknown_zone(name))
+        Self::from_abbreviation(name).map_or_else(|| Self::parse_name(name), Ok)
     }
 
-    /// Parses the ISO 8601 offset of a timestamp, which counts east.
-    pub(super) fn parse_iso_offset(text: &str) -> Option<Self> {
-        parse_offset(text).map(|seconds| Self(Rule::Fixed(seconds)))
+    /// Parses the zone of `make_timestamptz`, in which a bare offset needs a sign and counts east.
+    pub fn parse_offset_or_specification(name: &str) -> SqlResult<Self> {
+        match Self::parse_iso_offset(name) {
+            Ok(zone) => Ok(zone),
+            Err(Failure::Syntax) if !name.starts_with(|first: char| first.is_ascii_digit()) => {
+                Self::parse_specification(name)
+            }
+            Err(_) => Err(report_unknown_zone(name).with_hint("An offset has a sign and is less than 16 hours.")),
+        }
     }
 
-    fn find_name(lowercase: &str) -> Option<Self> {
-        if matches!(lowercase, "utc" | "etc/utc") {
-            return Some(Self::UTC);
+    /// Parses `+H`, `+HH:MM[:SS]` or `+HHMM`, which count east.
+    pub(super) fn parse_iso_offset(text: &str) -> Result<Self, Failure> {
+        let digits = text.strip_prefix(['+', '-']).ok_or(Failure::Syntax)?.trim_ascii_start();
+        let mut input = digits;
+        let mut fields = [take_integer(&mut input)?.unwrap_or(0), 0, 0];
+        if input.is_empty() && digits.len() > 2 {
+            fields = [fields[0] / 100, fields[0] % 100, 0];
         }
-        if let Some(zone) = ZONES_BY_NAME.get(lowercase) {
-            return Some(Self(Rule::Named(*zone)));
+        for field in &mut fields[1..] {
+            let Some(rest) = input.strip_prefix(':') else { break };
+            input = rest;
+            *field = take_integer(&mut input)?.unwrap_or(0);
         }
-        let offset = match lowercase.strip_prefix('<') {
-            Some(quoted) => quoted.split_once('>')?.1,
-            None => lowercase.trim_start_matches(|character: char| character.is_ascii_alphabetic()),
-        };
-        parse_offset(offset).map(|seconds| Self(Rule::Fixed(-seconds)))
+        let zone = Self::from_offset_fields(text.starts_with('-'), fields).map_err(Failure::Other)?;
+        if input.is_empty() { Ok(zone) } else { Err(Failure::Syntax) }
+    }
+
+    pub(super) fn from_abbreviation(name: &str) -> Option<Self> {
+        let index = find_abbreviation(name)?;
+        Some(match ABBREVIATIONS[index].1 {
+            Meaning::Minutes(minutes) => Self::from_offset(minutes * 60),
+            Meaning::Varying(zone_name) => Self(Rule::Abbreviated(NamedZone::find_by_name(zone_name)?, index as u16)),
+        })
+    }
+
+    /// Parses an IANA name or a POSIX offset.
+    pub(super) fn parse_name(name: &str) -> SqlResult<Self> {
+        if name.eq_ignore_ascii_case("utc") || name.eq_ignore_ascii_case("etc/utc") {
+            return Ok(Self::UTC);
+        }
+        if let Some(zone) = NamedZone::find_by_name(name) {
+            return Ok(Self(Rule::Named(zone)));
+        }
+        let mut input = name.strip_prefix('<').and_then(|quoted| quoted.split_once('>')).map_or(name, |parts| parts.1);
+        let letters = take_while(&mut input, |byte| byte.is_ascii_alphabetic()).to_ascii_uppercase();
+        let offset = take_while(&mut input, |byte| matches!(byte, b'+' | b'-' | b':' | b'0'..=b'9'));
+        let offset_s = parse_posix_offset(offset).ok_or_else(|| report_unknown_zone(name))?;
+        if !input.is_empty() || letters.len() > MAX_LABEL_LENGTH {
+            let error = SqlError::unsupported(format!("the POSIX time zone rule \"{name}\""));
+            return Err(error.with_hint("Use an IANA name such as Europe/Berlin."));
+        }
+        if letters.is_empty() {
+            return Ok(Self::from_offset(offset_s));
+        }
+        let mut label = [0; MAX_LABEL_LENGTH];
+        label[..letters.len()].copy_from_slice(letters.as_bytes());
+        Ok(Self(Rule::Labeled(offset_s, label)))
+    }
+
+    /// Replaces an abbreviation whose offset has changed with the zone that uses it.
+    #[must_use]
+    pub fn expand_abbreviation(self) -> Self {
+        match self.0 {
+            Rule::Abbreviated(zone, _) => Self(Rule::Named(zone)),
+            _ => self,
+        }
+    }
+
+    /// Returns whether this is an IANA zone whose offset depends on the date.
+    pub(super) fn has_transitions(self) -> bool {
+        matches!(self.0, Rule::Named(zone) if zone.has_transitions())
     }
 
     /// Returns the offset east of UTC, in seconds, at the instant `timestamp`.
     #[inline]
     pub fn get_offset_s(self, timestamp: i64) -> i32 {
         match self.0 {
-            Rule::Fixed(seconds) => seconds,
-            Rule::Named(zone) => find_offset(zone, timestamp).fix().local_minus_utc(),
+            Rule::Fixed(seconds) | Rule::Labeled(seconds, _) => seconds,
+            Rule::Named(zone) | Rule::Abbreviated(zone, _) => {
+                self.find_abbreviation_offset_s(timestamp).unwrap_or_else(|| zone.get_offset_s(timestamp))
+            }
         }
+    }
+
+    fn find_abbreviation_offset_s(self, timestamp: i64) -> Option<i32> {
+        let Rule::Abbreviated(zone, index) = self.0 else { return None };
+        zone.find_abbreviation_offset_s(ABBREVIATIONS[usize::from(index)].0, timestamp)
     }
 
     /// Returns the abbreviation that is in use at the instant `timestamp`, or else the offset.
     pub fn get_abbreviation(self, timestamp: i64) -> String {
         match self.0 {
-            Rule::Fixed(0) => Some("UTC".to_owned()),
-            Rule::Fixed(_) => None,
-            Rule::Named(zone) => find_offset(zone, timestamp).abbreviation().map(str::to_owned),
+            Rule::Fixed(0) => "UTC".to_owned(),
+            Rule::Fixed(seconds) => Self::format_offset(seconds),
+            Rule::Labeled(_, label) => label.into_iter().take_while(|byte| *byte != 0).map(char::from).collect(),
+            Rule::Named(zone) => zone.get_abbreviation(timestamp),
+            Rule::Abbreviated(_, index) => ABBREVIATIONS[usize::from(index)].0.to_ascii_uppercase(),
         }
-        .unwrap_or_else(|| Self::format_offset(self.get_offset_s(timestamp)))
     }
 
     /// Formats `offset_s` as `+HH[:MM[:SS]]`.
@@ -145,24 +204,16 @@ impl TimeZone {
             return local;
         }
         let subtract = |offset_s: i32| local.saturating_sub(i64::from(offset_s) * SECOND_US);
+        if let Rule::Abbreviated(zone, _) = self.0 {
+            let instant = Self(Rule::Named(zone)).to_utc(local);
+            return self.find_abbreviation_offset_s(instant).map_or(instant, subtract);
+        }
         let later_offset_s = self.get_offset_s(local.saturating_add(DAY_US));
         if self.get_offset_s(subtract(later_offset_s)) == later_offset_s {
             return subtract(later_offset_s);
         }
         subtract(self.get_offset_s(local.saturating_sub(DAY_US)))
     }
-}
-
-fn find_offset(zone: Tz, timestamp: i64) -> TzOffset {
-    let mut seconds = timestamp.div_euclid(SECOND_US);
-    if seconds > LAST_LISTED_S {
-        // Use a listed year whose March starts on the same weekday.
-        let date = super::CivilDate::from_days(seconds / 86_400);
-        let march = |year| super::CivilDate { year, month: 3, day: 1 }.to_days();
-        let shift_days = (2080..2096).map(|year| march(date.year) - march(year)).find(|days| days % 7 == 0);
-        seconds -= shift_days.unwrap_or(0) * 86_400;
-    }
-    zone.offset_from_utc_datetime(&DateTime::from_timestamp(seconds, 0).unwrap_or_default().naive_utc())
 }
 
 fn report_unknown_zone(name: &str) -> SqlError {
@@ -183,7 +234,11 @@ impl fmt::Display for TimeZone {
             Rule::Fixed(seconds) => {
                 write!(formatter, "<{}>{}", Self::format_offset(seconds), Self::format_offset(-seconds))
             }
-            Rule::Named(zone) => formatter.write_str(zone.name()),
+            Rule::Labeled(seconds, _) => {
+                write!(formatter, "{}{}", self.get_abbreviation(0), Self::format_offset(-seconds))
+            }
+            Rule::Named(zone) => formatter.write_str(zone.get_name()),
+            Rule::Abbreviated(..) => formatter.write_str(&self.get_abbreviation(0)),
         }
     }
 }
