@@ -48,8 +48,10 @@ fn main() -> SqlResult<()> {
     let selective = ScalarExpr::new_comparison(Comparison::Lt, ScalarExpr::Column(2), ScalarExpr::new_literal(5));
     let by_status = ScalarExpr::new_equality(ScalarExpr::Column(3), ScalarExpr::new_literal("delivered"));
     let multiply = resolve_operator("*", &[ScalarType::NUMERIC; 2], TimeZone::UTC)?.function;
-    let product =
-        ScalarExpr::new_call(multiply, vec![ScalarExpr::Column(4), ScalarExpr::new_literal(Numeric::parse("1.2")?)]);
+    let product = ScalarExpr::new_call(
+        multiply,
+        vec![ScalarExpr::Column(4), ScalarExpr::new_literal(Numeric::from_parts(12, 1))],
+    );
     for (label, mfp) in [
         ("integer filter (5 %), 3 columns", Mfp::new(9).filter([selective]).project([0, 1, 4])),
         ("text filter (33 %), 3 columns", Mfp::new(9).filter([by_status]).project([0, 1, 4])),

@@ -10,6 +10,7 @@ use tidemark_repr::{
 };
 
 use crate::builtin::arithmetic::narrow_float;
+use crate::builtin::datetime::convert_to_instant;
 use crate::builtin::report_invalid_parameter;
 use crate::{Function, ScalarExpr};
 
@@ -150,6 +151,10 @@ impl Cast {
         let Self { from, to, zone, .. } = *self;
         let converted = match (datum, from.get_element_type(), to.get_element_type()) {
             (Datum::Null, ..) => return Ok(datum),
+            // Only a literal takes the unit of a bare number from the qualifier.
+            _ if from.is_string() && matches!(to, ScalarType::QualifiedInterval(_)) => {
+                Self { to: ScalarType::Interval, ..*self }.apply(datum, arena)?
+            }
             _ if matches!(from, ScalarType::Char(_)) && (to == ScalarType::Char(None) || !to.is_string()) => {
                 return parse_text(pad_text(datum, from, arena), to, zone, arena);
             }
@@ -163,11 +168,11 @@ impl Cast {
             (Datum::Jsonb(document), ..) => return self.convert_json(document, arena),
             (Datum::Json(text), ..) => return self.convert_json(arena.store_text(&jsonb::normalize(text)?), arena),
             _ if to.get_category() == 'N' && from.get_category() != 'D' || to == ScalarType::Bool => {
-                self.convert_number(datum)?
+                self.convert_number(datum, arena)?
             }
             _ => self.convert_time(datum)?,
         };
-        apply_modifier(converted, to, self.truncates)
+        apply_modifier(converted, to, self.truncates, arena)
     }
 
     fn convert_json<'a>(&self, document: &'a str, arena: &'a Arena) -> SqlResult<Datum<'a>> {
@@ -175,7 +180,7 @@ impl Cast {
             _ if matches!(self.to, ScalarType::Json | ScalarType::Jsonb) => return Ok(Datum::Jsonb(document)),
             jsonb::Kind::Boolean if self.to == ScalarType::Bool => return Ok((document == "true").into()),
             jsonb::Kind::Number if self.to != ScalarType::Bool => {
-                (ScalarType::NUMERIC, Numeric::parse(document)?.into())
+                (ScalarType::NUMERIC, Numeric::parse(document, arena)?.into())
             }
             kind => {
                 return Err(report_invalid_parameter(format!(
@@ -188,7 +193,7 @@ impl Cast {
         Self { from, ..*self }.apply(datum, arena)
     }
 
-    fn convert_number<'a>(&self, datum: Datum<'a>) -> SqlResult<Datum<'a>> {
+    fn convert_number<'a>(&self, datum: Datum<'a>, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         use ScalarType as Type;
         Ok(match (datum, self.to) {
             (Datum::Bool(value), Type::Int4) => Datum::Int(value.into()),
@@ -202,16 +207,17 @@ impl Cast {
             (Datum::Float(value), Type::Float4) => Datum::Float(narrow_float(value)?),
             (Datum::Float(value), Type::Numeric(_)) => {
                 let digit_count = if self.from == Type::Float4 { f32::DIGITS } else { f64::DIGITS };
-                Numeric::from_float(value, digit_count as usize)?.into()
+                Numeric::from_float(value, digit_count as usize, arena)?.into()
             }
             (Datum::Float(value), to) if to.is_integer() => {
                 let rounded = i64::try_from(value.round_ties_even() as i128).ok();
                 check_integer(rounded.filter(|_| !value.is_nan()), to)?
             }
-            (Datum::Numeric(value), Type::Float4) => Datum::Float(
-                narrow_float(value.to_float()).map(|_| value.to_string().parse().unwrap_or(f32::NAN))?.into(),
-            ),
-            (Datum::Numeric(value), Type::Float8) => Datum::Float(value.to_float()),
+            // No narrow value overflows or underflows a `double precision`.
+            (Datum::Numeric(value), Type::Float8) if value.to_parts().is_some() => Datum::Float(value.to_float()),
+            (Datum::Numeric(value), Type::Float4 | Type::Float8) => {
+                parse_text(arena.store_text(&value.to_string()), self.to, self.zone, arena)?
+            }
             (Datum::Numeric(value), to) if to.is_integer() && value.is_nan() => {
                 return Err(SqlError::unsupported(format!("converting NaN to {to}")));
             }
@@ -224,7 +230,7 @@ impl Cast {
         use ScalarType as Type;
         let local = match (datum, self.to) {
             (Datum::TimestampTz(instant), Type::MzTimestamp) => return Ok(instant.div_euclid(1000).into()),
-            (Datum::Time(microseconds), Type::Interval) => {
+            (Datum::Time(microseconds), Type::Interval | Type::QualifiedInterval(_)) => {
                 return Ok(Interval { microseconds, months: 0, days: 0 }.into());
             }
             (Datum::Interval(interval), Type::Time) => {
@@ -242,7 +248,7 @@ impl Cast {
         Ok(match self.to {
             Type::Date => Datum::Date(convert_timestamp_to_date(local)),
             Type::Time => (!is_infinite_timestamp(local)).then(|| Datum::Time(local.rem_euclid(DAY_US))).into(),
-            Type::TimestampTz => Datum::TimestampTz(self.zone.to_utc(local)),
+            Type::TimestampTz => convert_to_instant(local, self.zone)?,
             Type::MzTimestamp => Datum::Int(self.zone.to_utc(local).div_euclid(1000)),
             _ => Datum::Timestamp(local),
         })

@@ -217,7 +217,7 @@ fn generate_series<'a>(call: &Call<'a, '_>, emit: &mut dyn FnMut(&[Datum<'a>]) -
         emit(&[current])?;
         let next = match (current, step) {
             (Datum::Int(value), Datum::Int(step)) => value.checked_add(step).into(),
-            (Datum::Numeric(value), Datum::Numeric(step)) => value.checked_add(step)?.into(),
+            (Datum::Numeric(value), Datum::Numeric(step)) => value.checked_add(step, call.arena)?.into(),
             _ => shift_datum(&Call { arguments: &[current], ..*call }, 0, call.get_interval(2)?)?,
         };
         if next.is_null() {

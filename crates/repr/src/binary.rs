@@ -1,16 +1,15 @@
 //! PostgreSQL's binary format: big-endian, with dates and timestamps counted from 2000-01-01.
 
-use num_bigint::BigInt;
+use smallvec::SmallVec;
 
 use crate::datetime::{
-    DAY_US, check_date, check_timestamp, is_infinite_date, is_infinite_timestamp, report_out_of_range,
+    DAY_US, POSTGRES_EPOCH_US, check_date, check_timestamp, is_infinite_date, is_infinite_timestamp,
+    report_out_of_range,
 };
-use crate::numeric::{MAX_LITERAL_DIGITS, compute_power_of_ten};
 use crate::text::{apply_modifier, decode_utf8, parse_text, write_text};
 use crate::{Arena, Datum, Interval, Numeric, RowPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
 
-const EPOCH_DAYS: i32 = 10_957;
-const EPOCH_US: i64 = EPOCH_DAYS as i64 * DAY_US;
+const EPOCH_DAYS: i32 = (POSTGRES_EPOCH_US / DAY_US) as i32;
 const JSONB_VERSION: u8 = 1;
 const NUMERIC_NEGATIVE: u16 = 0x4000;
 const NUMERIC_NAN: u16 = 0xc000;
@@ -50,11 +49,15 @@ impl<'a> Reader<'a> {
     fn read_timestamp(&mut self) -> SqlResult<i64> {
         match self.read_i64()? {
             value if is_infinite_timestamp(value) => Ok(value),
-            value => check_timestamp(i128::from(value) + i128::from(EPOCH_US)),
+            value => check_timestamp(i128::from(value) + i128::from(POSTGRES_EPOCH_US)),
         }
     }
 
-    fn read_numeric(&mut self) -> SqlResult<Numeric> {
+    fn read_interval(&mut self) -> SqlResult<Interval> {
+        Ok(Interval { microseconds: self.read_i64()?, days: self.read_i32()?, months: self.read_i32()? })
+    }
+
+    fn read_numeric(&mut self, arena: &'a Arena) -> SqlResult<Numeric<'a>> {
         let (group_count, weight) = (self.read_u16()?, self.read_u16()? as i16);
         let sign = match self.read_u16()? {
             0 => 1,
@@ -67,8 +70,7 @@ impl<'a> Reader<'a> {
         let groups = self.bytes.split_off(..2 * usize::from(group_count)).ok_or_else(|| self.report_malformed())?;
         let groups = groups.as_chunks().0.iter().map(|group| u32::from(u16::from_be_bytes(*group)));
         let shift = (i32::from(weight) + 1 - i32::from(group_count)) * 4 + scale as i32;
-        let size = (usize::from(group_count) * 4).max(shift.unsigned_abs() as usize).max(scale as usize);
-        if size > MAX_LITERAL_DIGITS || groups.clone().any(|group| group >= NUMERIC_BASE) {
+        if scale > Numeric::MAX_SCALE || groups.clone().any(|group| group >= NUMERIC_BASE) {
             return Err(self.report_malformed());
         }
         if group_count <= 4 && shift.abs() <= 18 && scale <= 38 {
@@ -77,9 +79,10 @@ impl<'a> Reader<'a> {
             let coefficient = if shift < 0 { (digits / power).into() } else { i128::from(digits) * i128::from(power) };
             return Numeric::from_parts(coefficient, scale as u8).ok_or_else(|| self.report_malformed());
         }
-        let digits = groups.fold(BigInt::ZERO, |sum, group| sum * NUMERIC_BASE + group) * sign;
-        let power = compute_power_of_ten(shift.unsigned_abs());
-        Numeric::from_big(&if shift < 0 { digits / power } else { digits * power }, scale)
+        let mut digits: String = groups.map(|group| format!("{group:04}")).collect();
+        digits.truncate(digits.len().saturating_add_signed(shift as isize));
+        digits += &"0".repeat(shift.max(0) as usize);
+        Numeric::from_digits(sign < 0, &digits, scale.into(), arena)
     }
 
     fn read_array(&mut self, element_type: ScalarType, arena: &'a Arena) -> SqlResult<Datum<'a>> {
@@ -121,7 +124,7 @@ impl<'a> Reader<'a> {
             _ if scalar_type.is_oid() => u32::from_be_bytes(self.read()?).into(),
             Type::Float4 => Datum::Float(f32::from_be_bytes(self.read()?).into()),
             Type::Float8 => Datum::Float(f64::from_be_bytes(self.read()?)),
-            Type::Numeric(_) => apply_modifier(self.read_numeric()?.into(), scalar_type, false)?,
+            Type::Numeric(_) => apply_modifier(self.read_numeric(arena)?.into(), scalar_type, false, arena)?,
             Type::Date => Datum::Date(match self.read_i32()? {
                 value if is_infinite_date(value) => value,
                 value => check_date(i64::from(value) + i64::from(EPOCH_DAYS))?,
@@ -132,11 +135,8 @@ impl<'a> Reader<'a> {
             },
             Type::Timestamp => Datum::Timestamp(self.read_timestamp()?),
             Type::TimestampTz => Datum::TimestampTz(self.read_timestamp()?),
-            Type::Interval => Datum::Interval(Interval {
-                microseconds: self.read_i64()?,
-                days: self.read_i32()?,
-                months: self.read_i32()?,
-            }),
+            Type::Interval => self.read_interval()?.into(),
+            Type::QualifiedInterval(qualifier) => qualifier.restrict_interval(self.read_interval()?)?.into(),
             Type::Uuid => Datum::Uuid(self.read()?),
             Type::Bytea => Datum::Bytes(std::mem::take(&mut self.bytes)),
             Type::Jsonb if self.read()? != [JSONB_VERSION] => return Err(self.report_malformed()),
@@ -179,7 +179,7 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
         }
         Datum::Time(value) => output.extend(value.to_be_bytes()),
         Datum::Timestamp(value) | Datum::TimestampTz(value) => {
-            let shift = if is_infinite_timestamp(value) { 0 } else { EPOCH_US };
+            let shift = if is_infinite_timestamp(value) { 0 } else { POSTGRES_EPOCH_US };
             output.extend(value.saturating_sub(shift).to_be_bytes());
         }
         Datum::Interval(value) => {
@@ -196,21 +196,21 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
     }
 }
 
-fn write_numeric(value: Numeric, output: &mut Vec<u8>) {
-    let (coefficient, scale) = (value.to_parts().0, value.get_scale());
-    let mut buffer = itoa::Buffer::new();
-    let digits = buffer.format(coefficient.unsigned_abs()).as_bytes();
-    // 38 digits span at most 11 groups. Index 0 is the least significant.
-    let mut groups = [0u16; 11];
+fn write_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
+    let scale = value.get_scale();
     let padding = (scale.next_multiple_of(4) - scale) as usize;
-    for (index, digit) in digits.iter().rev().enumerate() {
-        let position = index + padding;
-        groups[position / 4] += u16::from(digit - b'0') * [1, 10, 100, 1000][position % 4];
-    }
+    // The 38 digits of a narrow value span at most 11 groups. Index 0 is the least significant.
+    let mut groups = SmallVec::<[u16; 11]>::new();
+    value.inspect_digits(|digits| {
+        groups.resize((digits.len() + padding).div_ceil(4), 0);
+        for (position, digit) in (padding..).zip(digits.bytes().rev()) {
+            groups[position / 4] += u16::from(digit - b'0') * [1, 10, 100, 1000][position % 4];
+        }
+    });
     let end = groups.iter().rposition(|group| *group != 0).map_or(0, |index| index + 1);
     let start = groups.iter().position(|group| *group != 0).unwrap_or(0);
-    let weight = if end == 0 { 0 } else { end as i16 - 1 - scale.div_ceil(4) as i16 };
-    let sign = match coefficient {
+    let weight = if end == 0 { 0 } else { end as i32 - 1 - scale.div_ceil(4) as i32 };
+    let sign = match value.get_sign() {
         _ if value.is_nan() => NUMERIC_NAN,
         ..0 => NUMERIC_NEGATIVE,
         _ => 0,

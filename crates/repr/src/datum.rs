@@ -23,7 +23,7 @@ pub enum Datum<'a> {
     /// `double precision`, or a `real` widened without loss.
     Float(f64),
     /// `numeric`.
-    Numeric(Numeric),
+    Numeric(Numeric<'a>),
     /// Every character type. `character(n)` is stored without its padding.
     Text(&'a str),
     /// A `bpchar` with trailing spaces, whose type has no length from which to restore them. It equals the `Text`
@@ -198,7 +198,7 @@ convert_into_datum! {
     u32 => Int,
     i64 => Int,
     f64 => Float,
-    Numeric => Numeric,
+    Numeric<'a> => Numeric,
     Interval => Interval,
     &'a str => Text,
 }
@@ -263,7 +263,7 @@ impl Arena {
             Datum::Bool(value) => Datum::Bool(value),
             Datum::Int(value) => Datum::Int(value),
             Datum::Float(value) => Datum::Float(value),
-            Datum::Numeric(value) => Datum::Numeric(value),
+            Datum::Numeric(value) => Datum::Numeric(value.copy_into(self)),
             Datum::Text(value) => Datum::Text(self.store_text(value)),
             Datum::Date(value) => Datum::Date(value),
             Datum::Time(value) => Datum::Time(value),

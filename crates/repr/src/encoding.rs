@@ -13,7 +13,8 @@
 //! | 9 | uuid | 16 bytes |
 //! | 10 to 15 | text, jsonb, bytea, array, json, padded text | varint length, contents |
 //! | 16 to 23 | integer | 1 to 8 bytes |
-//! | 32 to 47 | numeric | scale (1), coefficient (1 to 16) |
+//! | 32 to 47 | narrow numeric | scale (1), coefficient (1 to 16) |
+//! | 48 | wide numeric | varint length, decimal text |
 //! | 64 to 127 | text | 0 to 63 bytes |
 //! | 128 to 255 | integer 0 to 127 | none |
 
@@ -39,6 +40,7 @@ const INT: u8 = 16;
 const INT_LAST: u8 = 23;
 const NUMERIC: u8 = 32;
 const NUMERIC_LAST: u8 = 47;
+const WIDE_NUMERIC: u8 = 48;
 const SHORT_TEXT: u8 = 64;
 const SHORT_TEXT_LAST: u8 = 127;
 const SMALL_INT: u8 = 128;
@@ -109,6 +111,11 @@ fn write_variable(tag: u8, payload: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(payload);
 }
 
+#[cold]
+fn write_wide_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
+    write_variable(WIDE_NUMERIC, value.to_string().as_bytes(), output);
+}
+
 /// Appends the encoding of `datum`.
 #[inline]
 pub(crate) fn write_datum(datum: Datum<'_>, output: &mut Vec<u8>) {
@@ -126,7 +133,7 @@ pub(crate) fn write_datum(datum: Datum<'_>, output: &mut Vec<u8>) {
             write_fixed(FLOAT, value.to_le_bytes(), output);
         }
         Datum::Numeric(value) => {
-            let (coefficient, scale) = value.to_parts();
+            let Some((coefficient, scale)) = value.to_parts() else { return write_wide_numeric(value, output) };
             let length = (136 - (coefficient ^ (coefficient >> 127)).leading_zeros()) as usize / 8;
             output.extend_from_slice(&[NUMERIC + length as u8 - 1, scale]);
             write_prefix(coefficient.to_le_bytes(), length, output);
@@ -183,7 +190,7 @@ fn read_signed(payload: &[u8]) -> Option<i64> {
 }
 
 #[inline]
-fn read_numeric(payload: &[u8]) -> Option<Numeric> {
+fn read_numeric(payload: &[u8]) -> Option<Numeric<'static>> {
     let (&scale, bytes) = payload.split_first()?;
     let coefficient = match bytes.split_first_chunk::<8>() {
         Some((low, high)) if !high.is_empty() => {
@@ -213,6 +220,7 @@ pub(crate) fn read_datum<'a>(input: &mut &'a [u8]) -> Option<Datum<'a>> {
         INT..=INT_LAST => Datum::Int(read_signed(payload)?),
         SHORT_TEXT..=SHORT_TEXT_LAST | TEXT => Datum::Text(read_text(payload)?),
         NUMERIC..=NUMERIC_LAST => Datum::Numeric(read_numeric(payload)?),
+        WIDE_NUMERIC => Datum::Numeric(Numeric::from_wide_text(read_text(payload)?)?),
         NULL => Datum::Null,
         FALSE | TRUE => Datum::Bool(tag == TRUE),
         FLOAT => Datum::Float(f64::from_bits(read_word()? as u64)),

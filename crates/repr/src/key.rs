@@ -271,10 +271,8 @@ fn write_tagged_key(datum: Datum<'_>, output: &mut Vec<u8>) {
         }
         Datum::Numeric(value) if value.is_nan() => output.push(4),
         Datum::Numeric(value) => {
-            let (coefficient, scale) = value.to_parts();
-            let mut buffer = itoa::Buffer::new();
-            let digits = buffer.format(coefficient.unsigned_abs());
-            write_decimal(coefficient < 0, digits, scale.into(), output);
+            value
+                .inspect_digits(|digits| write_decimal(value.get_sign() < 0, digits, value.get_scale().into(), output));
         }
         Datum::Text(value) => write_string(value.as_bytes(), output),
         Datum::PaddedText(value) => write_string(value.trim_end_matches(' ').as_bytes(), output),

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::datetime::IntervalQualifier;
 use crate::{SqlError, SqlResult, SqlState};
 
 /// The type of a column or an expression. The catalog stores variants by name.
@@ -73,6 +74,8 @@ pub enum ScalarType {
     MzTimestamp,
     /// A one-dimensional array. [`ScalarType::to_array`] creates it.
     Array(ElementType),
+    /// `interval` with a modifier, as in `interval day`. Stored catalogs have `Interval` as a variant without one.
+    QualifiedInterval(IntervalQualifier),
 }
 
 /// The element type of an array, identified by its OID. It has no modifier.
@@ -237,6 +240,7 @@ impl ScalarType {
                 (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
             }
             Self::Varchar(Some(length)) | Self::Char(Some(length)) => (length as i32).saturating_add(MODIFIER_OFFSET),
+            Self::QualifiedInterval(qualifier) => qualifier.to_modifier(),
             _ => -1,
         }
     }
@@ -248,6 +252,9 @@ impl ScalarType {
             Self::Numeric(_) => Self::Numeric(bits.map(|bits| ((bits >> 16) as u16, bits as u8))),
             Self::Varchar(_) => Self::Varchar(bits),
             Self::Char(_) => Self::Char(bits),
+            Self::Interval | Self::QualifiedInterval(_) => {
+                IntervalQualifier::from_modifier(modifier).map_or(Self::Interval, Self::QualifiedInterval)
+            }
             other => other,
         }
     }
@@ -318,6 +325,7 @@ impl fmt::Display for ScalarType {
             Self::Varchar(Some(length)) | Self::Char(Some(length)) => {
                 write!(formatter, "({length})")
             }
+            Self::QualifiedInterval(qualifier) => qualifier.fmt(formatter),
             Self::Array(_) => formatter.write_str("[]"),
             _ => Ok(()),
         }

@@ -14,11 +14,14 @@ fn generate_integer() -> impl Strategy<Value = i64> {
     prop_oneof![(any::<i64>(), 0..64).prop_map(|(bits, shift)| bits >> shift), Just(i64::MIN), Just(i64::MAX)]
 }
 
-fn generate_numeric() -> impl Strategy<Value = Numeric> {
-    let wide = (any::<i128>(), 1..128, 0..60u8).prop_map(|(bits, shift, scale)| (bits >> shift, scale));
-    let narrow = (-3..3i128, 0..3u32, 0..3u8).prop_map(|(digit, zeros, scale)| (digit * 10i128.pow(zeros), scale));
-    prop_oneof![5 => wide, 5 => narrow, 1 => Just(Numeric::NAN.to_parts())]
-        .prop_map(|(coefficient, scale)| Numeric::from_parts(coefficient, scale).unwrap())
+fn generate_numeric() -> impl Strategy<Value = Numeric<'static>> {
+    let long = (any::<i128>(), 1..128, 0..60u8).prop_map(|(bits, shift, scale)| (bits >> shift, scale));
+    let short = (-3..3i128, 0..3u32, 0..3u8).prop_map(|(digit, zeros, scale)| (digit * 10i128.pow(zeros), scale));
+    let narrow =
+        prop_oneof![long, short].prop_map(|(coefficient, scale)| Numeric::from_parts(coefficient, scale).unwrap());
+    let wide = "-?([0-9]{37,60}(e-[0-9]{1,3})?|[0-3]\\.0{37,39}|[0-3]e(3[7-9]|-20[01]|-255))"
+        .prop_map(|text| Numeric::parse(&text, Box::leak(Box::default())).unwrap());
+    prop_oneof![10 => narrow, 5 => wide, 1 => Just(Numeric::NAN)]
 }
 
 fn generate_json() -> impl Strategy<Value = String> {
@@ -161,12 +164,13 @@ proptest! {
         let ((left_numerator, left_unit), (right_numerator, right_unit)) = (left.to_ratio(), right.to_ratio());
         let (left_scaled, right_scaled) = (&left_numerator * &right_unit, &right_numerator * &left_unit);
         let unit = left_unit * right_unit;
-        let round = |numerator: BigInt, denominator, scale| Numeric::from_ratio(&numerator, denominator, scale).map(Numeric::to_parts);
+        let (arena, format_value) = (Arena::new(), |value: Numeric<'_>| value.to_string());
+        let round = |numerator: BigInt, denominator, scale| Numeric::from_ratio(&numerator, denominator, scale, &arena).map(format_value);
         let (sum_scale, product_scale) = (left.get_scale().max(right.get_scale()), left.get_scale() + right.get_scale());
         prop_assert_eq!(left.cmp(&right), left_scaled.cmp(&right_scaled));
-        prop_assert_eq!(left.checked_add(right).map(Numeric::to_parts), round(&left_scaled + &right_scaled, &unit, sum_scale));
-        prop_assert_eq!(left.checked_mul(right).map(Numeric::to_parts), round(left_numerator * right_numerator, &unit, product_scale));
-        prop_assert_eq!(left.checked_div(right).map(Numeric::to_parts), round(left_scaled, &right_scaled, left.select_division_scale(right)));
+        prop_assert_eq!(left.checked_add(right, &arena).map(format_value), round(&left_scaled + &right_scaled, &unit, sum_scale));
+        prop_assert_eq!(left.checked_mul(right, &arena).map(format_value), round(left_numerator * right_numerator, &unit, product_scale));
+        prop_assert_eq!(left.checked_div(right, &arena).map(format_value), round(left_scaled, &right_scaled, left.select_division_scale(right)));
     }
 
     #[test]
@@ -208,7 +212,7 @@ proptest! {
 /// Stored data depends on these values.
 #[test]
 fn stored_formats_are_stable() {
-    let number = Numeric::parse("-1.50").unwrap();
+    let number = Numeric::from_parts(-150, 2).unwrap();
     let row = Row::pack([Datum::Null, true.into(), 5.into(), 300.into(), number.into(), "hi".into(), Datum::Date(1)]);
     assert_eq!(row.as_bytes(), [0, 2, 133, 17, 44, 1, 33, 2, 106, 255, 66, 104, 105, 4, 1, 0, 0, 0]);
     assert_eq!(Key::pack([300.into(), "hi".into()]).as_bytes(), [0x22, 1, 44, 0x32, 104, 105, 0]);

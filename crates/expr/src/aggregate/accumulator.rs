@@ -157,10 +157,10 @@ impl Accumulator {
     pub fn finish<'a>(&'a self, function: &AggregateFunction, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         Ok(match (&self.0, function.kind) {
             (State::Count(count), _) => Datum::Int(*count),
-            (State::Sum(sum), AggregateKind::Avg(result_type)) => sum.compute_average(result_type)?,
-            (State::Sum(sum), AggregateKind::Sum(result_type)) => sum.compute_total(result_type)?,
+            (State::Sum(sum), AggregateKind::Avg(result_type)) => sum.compute_average(result_type, arena)?,
+            (State::Sum(sum), AggregateKind::Sum(result_type)) => sum.compute_total(result_type, arena)?,
             (State::Moments(moments), AggregateKind::Dispersion { is_float, is_sample, is_root }) => {
-                moments.compute_dispersion(is_float, is_sample, is_root)?
+                moments.compute_dispersion(is_float, is_sample, is_root, arena)?
             }
             (State::Booleans([0, 0]), _) => Datum::Null,
             (State::Booleans([false_count, _]), AggregateKind::BoolAnd) => Datum::Bool(*false_count == 0),

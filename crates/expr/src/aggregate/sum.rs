@@ -7,40 +7,45 @@
 use num_bigint::BigInt;
 use num_traits::{Signed, ToPrimitive};
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Datum, Diff, Interval, Numeric, ScalarType, SqlResult, check_integer, compute_power_of_ten};
+use tidemark_repr::{
+    Arena, Datum, Diff, Interval, Numeric, ScalarType, SqlResult, check_integer, compute_power_of_ten,
+};
 
 use crate::builtin::arithmetic::{narrow_float, report_float_overflow};
 use crate::builtin::transcendental::compute_square_root;
 
-/// The bins of values that are not finite. `NAN_BIN` is also the scale of a numeric NaN.
-const NAN_BIN: u8 = 255;
-const POSITIVE_INFINITY_BIN: u8 = 254;
-const NEGATIVE_INFINITY_BIN: u8 = 253;
+/// The bins of special values, above every scale.
+const NAN_BIN: u16 = u16::MAX;
+const POSITIVE_INFINITY_BIN: u16 = NAN_BIN - 1;
+const NEGATIVE_INFINITY_BIN: u16 = NAN_BIN - 2;
+const NEGATIVE_ZERO_BIN: u16 = NAN_BIN - 3;
 const BITS_PER_BIN: usize = 32;
 /// The least positive float is `2^-1074`.
 const FLOAT_SHIFT: usize = 1074;
 
-/// Returns the bin of a number and its integer in that bin's unit.
+/// Returns the bin of a number and its integer in that bin's unit, unless it is a wide `numeric`.
 #[inline]
-fn split_number(value: &Datum<'_>) -> Option<(u8, i128)> {
+fn split_number(value: &Datum<'_>) -> Option<(u16, i128)> {
     match *value {
         Datum::Int(value) => Some((0, value.into())),
-        Datum::Numeric(value) => Some((value.to_parts().1, value.to_parts().0)),
+        Datum::Numeric(value) if value.is_nan() => Some((NAN_BIN, 0)),
+        Datum::Numeric(value) => value.to_parts().map(|(coefficient, scale)| (scale.into(), coefficient)),
         Datum::Float(value) => Some(split_float(value)),
         _ => None,
     }
 }
 
-fn split_float(value: f64) -> (u8, i128) {
+fn split_float(value: f64) -> (u16, i128) {
     match value {
         f64::INFINITY => (POSITIVE_INFINITY_BIN, 0),
         f64::NEG_INFINITY => (NEGATIVE_INFINITY_BIN, 0),
         _ if value.is_nan() => (NAN_BIN, 0),
+        0.0 if value.is_sign_negative() => (NEGATIVE_ZERO_BIN, 0),
         _ => {
             let biased_exponent = (value.to_bits() >> 52 & 0x7ff) as usize;
             let mantissa = value.to_bits() & ((1 << 52) - 1) | u64::from(biased_exponent > 0) << 52;
             let shift = biased_exponent.saturating_sub(1);
-            ((shift / BITS_PER_BIN) as u8, (i128::from(mantissa) << (shift % BITS_PER_BIN)) * value.signum() as i128)
+            ((shift / BITS_PER_BIN) as u16, (i128::from(mantissa) << (shift % BITS_PER_BIN)) * value.signum() as i128)
         }
     }
 }
@@ -61,7 +66,7 @@ fn round_to_float(numerator: &BigInt, denominator: &BigInt, exponent: i64) -> Sq
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Bin {
-    index: u8,
+    index: u16,
     count: Diff,
     total: i128,
     /// The part of the sum that did not fit `total`. Zero owns no memory.
@@ -79,7 +84,7 @@ impl Bin {
 pub(super) struct Bins(Vec<Bin>);
 
 impl Bins {
-    fn get_bin(&mut self, index: u8) -> &mut Bin {
+    fn get_bin(&mut self, index: u16) -> &mut Bin {
         let position = self.0.iter().position(|bin| bin.index == index).unwrap_or_else(|| {
             self.0.reserve_exact(1);
             self.0.push(Bin { index, ..Bin::default() });
@@ -89,13 +94,19 @@ impl Bins {
     }
 
     /// Adds `value * factor` to a bin, and `count` to its number of inputs.
-    fn add(&mut self, index: u8, value: i128, factor: i128, count: Diff) {
+    fn add(&mut self, index: u16, value: i128, factor: i128, count: Diff) {
         let bin = self.get_bin(index);
         bin.count = bin.count.wrapping_add(count);
         match value.checked_mul(factor).and_then(|product| product.checked_add(bin.total)) {
             Some(total) => bin.total = total,
             None => bin.overflow += BigInt::from(value) * factor,
         }
+    }
+
+    fn add_big(&mut self, index: u16, total: &BigInt, count: Diff) {
+        let bin = self.get_bin(index);
+        bin.count = bin.count.wrapping_add(count);
+        bin.overflow += total;
     }
 
     fn merge(&mut self, other: &Self) {
@@ -139,9 +150,14 @@ impl Bins {
         (self.list_occupied().map(widen).sum(), exponent * power as i64)
     }
 
-    fn compute_total(&self, result_type: ScalarType) -> SqlResult<Datum<'static>> {
+    fn compute_total<'a>(&self, result_type: ScalarType, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         Ok(match (result_type, self.sum_non_finite()) {
             (ScalarType::Float4 | ScalarType::Float8, Some(value)) => Datum::Float(value),
+            (ScalarType::Float4 | ScalarType::Float8, None)
+                if self.list_occupied().all(|bin| bin.index == NEGATIVE_ZERO_BIN) =>
+            {
+                Datum::Float(-0.0)
+            }
             (ScalarType::Float4 | ScalarType::Float8, None) => {
                 let (integer, exponent) = self.combine_floats(1);
                 let total = round_to_float(&integer, &1.into(), exponent)?;
@@ -158,13 +174,13 @@ impl Bins {
             (_, Some(_)) => Numeric::NAN.into(),
             (_, None) => {
                 let (coefficient, scale) = self.combine_decimals(1);
-                Numeric::from_big(&coefficient, scale)?.into()
+                Numeric::from_big(&coefficient, scale, arena)?.into()
             }
         })
     }
 
     fn get_heap_size(&self) -> usize {
-        self.0.capacity() * size_of::<Bin>()
+        self.0.capacity() * size_of::<Bin>() + self.0.iter().map(|bin| bin.overflow.bits() as usize / 8).sum::<usize>()
     }
 }
 
@@ -174,7 +190,7 @@ pub(super) enum Sum {
     /// All inputs are in one bin, as for integers and `numeric(p, s)`. The halves of the total are
     /// separate so that the state is aligned to 8 bytes.
     Single {
-        index: u8,
+        index: u16,
         count: Diff,
         high: i64,
         low: u64,
@@ -198,6 +214,8 @@ impl Sum {
     pub fn update(&mut self, value: &Datum<'_>, diff: Diff) {
         if let Some((bin_index, integer)) = split_number(value) {
             self.add(bin_index, integer, diff, diff);
+        } else if let Datum::Numeric(wide) = value {
+            self.modify_bins(|bins| bins.add_big(wide.get_scale() as u16, &(wide.to_coefficient() * diff), diff));
         } else if let Datum::Interval(interval) = value {
             for (index, field) in (0..).zip(interval.to_fields()) {
                 self.add(index, field, diff, if index == 0 { diff } else { 0 });
@@ -206,7 +224,7 @@ impl Sum {
     }
 
     #[inline]
-    fn add(&mut self, bin_index: u8, value: i128, factor: Diff, added_count: Diff) {
+    fn add(&mut self, bin_index: u16, value: i128, factor: Diff, added_count: Diff) {
         if let Self::Single { index, count, high, low } = self
             && (*index == bin_index || (*count, *high, *low) == (0, 0, 0))
             && let Some(product) = match i64::try_from(value) {
@@ -252,26 +270,28 @@ impl Sum {
         }
     }
 
-    pub fn compute_total(&self, result_type: ScalarType) -> SqlResult<Datum<'static>> {
+    pub fn compute_total<'a>(&self, result_type: ScalarType, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         if self.count_inputs() == 0 {
             return Ok(Datum::Null);
         }
         let (index, total) = match self {
             Self::Single { index, high, low, .. } => (*index, join_halves(*high, *low)),
-            Self::Multiple(bins) => return bins.compute_total(result_type),
+            Self::Multiple(bins) => return bins.compute_total(result_type, arena),
         };
-        match (result_type, Numeric::from_parts(total, index)) {
+        let narrow_total = u8::try_from(index).ok().and_then(|scale| Numeric::from_parts(total, scale));
+        match (result_type, narrow_total.filter(|total| !total.is_nan())) {
             (ScalarType::Int8, _) => check_integer(total.try_into().ok(), result_type),
             (ScalarType::Numeric(_), Some(total)) => Ok(total.into()),
-            _ => self.clone().into_bins().compute_total(result_type),
+            _ => self.clone().into_bins().compute_total(result_type, arena),
         }
     }
 
-    pub fn compute_average(&self, result_type: ScalarType) -> SqlResult<Datum<'static>> {
+    pub fn compute_average<'a>(&self, result_type: ScalarType, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         let count = self.count_inputs();
-        Ok(match self.compute_total(result_type)? {
-            Datum::Numeric(total) => total.checked_div(count.into())?.into(),
-            Datum::Float(total) => Datum::Float(total / count as f64),
+        Ok(match self.compute_total(result_type, arena)? {
+            Datum::Numeric(total) => total.checked_div(count.into(), arena)?.into(),
+            // PostgreSQL starts this sum from positive zero.
+            Datum::Float(total) => Datum::Float((0.0 + total) / count as f64),
             Datum::Interval(total) => total.scale_fields(|field| field / count as f64)?.into(),
             other => other,
         })
@@ -294,12 +314,14 @@ pub(super) struct Moments {
 
 impl Moments {
     pub fn update(&mut self, value: &Datum<'_>, diff: Diff) {
-        if let Some((index, integer)) = split_number(value) {
-            self.values.add(index, integer, diff.into(), diff);
-            let bin = self.squares.get_bin(index);
-            bin.count = bin.count.wrapping_add(diff);
-            bin.overflow += BigInt::from(integer) * integer * diff;
-        }
+        let (index, integer) = match (split_number(value), value) {
+            (Some((index, integer)), _) => (index, BigInt::from(integer)),
+            (None, Datum::Numeric(wide)) => (wide.get_scale() as u16, wide.to_coefficient()),
+            (None, _) => return,
+        };
+        let total = &integer * diff;
+        self.values.add_big(index, &total, diff);
+        self.squares.add_big(index, &(total * integer), diff);
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -307,7 +329,13 @@ impl Moments {
         self.squares.merge(&other.squares);
     }
 
-    pub fn compute_dispersion(&self, is_float: bool, is_sample: bool, is_root: bool) -> SqlResult<Datum<'static>> {
+    pub fn compute_dispersion<'a>(
+        &self,
+        is_float: bool,
+        is_sample: bool,
+        is_root: bool,
+        arena: &'a Arena,
+    ) -> SqlResult<Datum<'a>> {
         let count = self.values.count_inputs();
         if count <= i64::from(is_sample) {
             return Ok(Datum::Null);
@@ -327,12 +355,10 @@ impl Moments {
         if !numerator.is_positive() {
             return Ok(Numeric::ZERO.into());
         }
-        let divisor = Numeric::from_big(&denominator, 0)?;
-        let division_scale =
-            Numeric::from_big(&numerator, scale).map_or(0, |value| value.select_division_scale(divisor));
-        let result_scale = scale.max(division_scale);
-        let variance = Numeric::from_ratio(&numerator, &(denominator * compute_power_of_ten(scale)), result_scale)?;
-        Ok(if is_root { compute_square_root(variance, result_scale)? } else { variance }.into())
+        let dividend =
+            Numeric::from_ratio(&numerator, &compute_power_of_ten(scale), scale.min(Numeric::MAX_SCALE), arena)?;
+        let variance = dividend.checked_div(Numeric::from_big(&denominator, 0, arena)?, arena)?;
+        Ok(if is_root { compute_square_root(variance, variance.get_scale(), arena)? } else { variance }.into())
     }
 
     pub fn get_heap_size(&self) -> usize {

@@ -26,8 +26,8 @@ impl WordType {
             Datum::Time(value) => (Self::Time, value),
             Datum::Timestamp(value) => (Self::Timestamp, value),
             Datum::TimestampTz(value) => (Self::TimestampTz, value),
-            Datum::Numeric(value) if !value.is_nan() => {
-                let (coefficient, scale) = value.to_parts();
+            Datum::Numeric(value) => {
+                let (coefficient, scale) = value.to_finite_parts()?;
                 (Self::Numeric(scale), coefficient.try_into().ok()?)
             }
             _ => return None,

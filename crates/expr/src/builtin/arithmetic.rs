@@ -1,6 +1,8 @@
 //! Arithmetic and bitwise operators. Overflow is an error in the result type, as in PostgreSQL.
 
-use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState, check_integer, report_division_by_zero};
+use tidemark_repr::{
+    Arena, Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState, check_integer, report_division_by_zero,
+};
 
 use super::{Call, Definition, define};
 
@@ -86,32 +88,34 @@ pub(super) const TABLES: &[&[Definition]] = &[
         define("abs(float4) -> float4", |call| Ok(call.get_float(0)?.abs().into())),
         define("abs(float8) -> float8", |call| Ok(call.get_float(0)?.abs().into())),
         define("+(numeric) -> numeric", return_first_argument),
-        define("-(numeric) -> numeric", |call| Ok(call.get_numeric(0)?.negate().into())),
-        define("@(numeric) -> numeric", |call| Ok(call.get_numeric(0)?.abs().into())),
-        define("abs(numeric) -> numeric", |call| Ok(call.get_numeric(0)?.abs().into())),
-        define("+(numeric, numeric) -> numeric", |call| {
-            Ok(call.get_numeric(0)?.checked_add(call.get_numeric(1)?)?.into())
-        }),
-        define("-(numeric, numeric) -> numeric", |call| {
-            Ok(call.get_numeric(0)?.checked_sub(call.get_numeric(1)?)?.into())
-        }),
-        define("*(numeric, numeric) -> numeric", |call| {
-            Ok(call.get_numeric(0)?.checked_mul(call.get_numeric(1)?)?.into())
-        }),
-        define("/(numeric, numeric) -> numeric", |call| {
-            Ok(call.get_numeric(0)?.checked_div(call.get_numeric(1)?)?.into())
-        }),
-        define("%(numeric, numeric) -> numeric", |call| {
-            Ok(call.get_numeric(0)?.checked_rem(call.get_numeric(1)?)?.into())
-        }),
-        define("mod(numeric, numeric) -> numeric", |call| {
-            Ok(call.get_numeric(0)?.checked_rem(call.get_numeric(1)?)?.into())
-        }),
-        define("div(numeric, numeric) -> numeric", |call| {
-            Ok(call.get_numeric(0)?.checked_integer_div(call.get_numeric(1)?)?.into())
-        }),
+        define("-(numeric) -> numeric", |call| map_numeric(call, Numeric::negate)),
+        define("@(numeric) -> numeric", |call| map_numeric(call, Numeric::abs)),
+        define("abs(numeric) -> numeric", |call| map_numeric(call, Numeric::abs)),
+        define("+(numeric, numeric) -> numeric", |call| combine_numerics(call, Numeric::checked_add)),
+        define("-(numeric, numeric) -> numeric", |call| combine_numerics(call, Numeric::checked_sub)),
+        define("*(numeric, numeric) -> numeric", |call| combine_numerics(call, Numeric::checked_mul)),
+        define("/(numeric, numeric) -> numeric", |call| combine_numerics(call, Numeric::checked_div)),
+        define("%(numeric, numeric) -> numeric", |call| combine_numerics(call, Numeric::checked_rem)),
+        define("mod(numeric, numeric) -> numeric", |call| combine_numerics(call, Numeric::checked_rem)),
+        define("div(numeric, numeric) -> numeric", |call| combine_numerics(call, Numeric::checked_integer_div)),
     ],
 ];
+
+#[inline]
+pub(super) fn map_numeric<'a>(
+    call: &Call<'a, '_>,
+    operation: impl FnOnce(Numeric<'a>, &'a Arena) -> SqlResult<Numeric<'a>>,
+) -> SqlResult<Datum<'a>> {
+    operation(call.get_numeric(0)?, call.arena).map(Datum::Numeric)
+}
+
+#[inline]
+pub(super) fn combine_numerics<'a>(
+    call: &Call<'a, '_>,
+    operation: impl FnOnce(Numeric<'a>, Numeric<'a>, &'a Arena) -> SqlResult<Numeric<'a>>,
+) -> SqlResult<Datum<'a>> {
+    operation(call.get_numeric(0)?, call.get_numeric(1)?, call.arena).map(Datum::Numeric)
+}
 
 fn return_first_argument<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     Ok(call.get_datum(0))

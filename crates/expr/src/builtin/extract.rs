@@ -121,12 +121,12 @@ fn extract_finite_float(call: &Call<'_, '_>, field: Field) -> SqlResult<f64> {
 fn extract_numeric<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let field = parse_field(call.get_text(0)?)?;
     match extract_from_infinity(call, field) {
-        Some(result) => Ok(result.map(|infinity| Numeric::from_float(infinity, 1)).transpose()?.into()),
+        Some(result) => Ok(result.map(|infinity| Numeric::from_float(infinity, 1, call.arena)).transpose()?.into()),
         None => Ok(extract_finite(call, field)?.into()),
     }
 }
 
-fn extract_finite(call: &Call<'_, '_>, field: Field) -> SqlResult<Numeric> {
+fn extract_finite<'a>(call: &Call<'a, '_>, field: Field) -> SqlResult<Numeric<'a>> {
     let result = match (call.get_datum(1), field) {
         (Datum::Interval(interval), _) => extract_from_interval(interval, field),
         (Datum::Date(date), Field::Epoch) => Some((i64::from(date) * 86_400).into()),
@@ -144,7 +144,8 @@ fn extract_finite(call: &Call<'_, '_>, field: Field) -> SqlResult<Numeric> {
         _ => {
             let (days, time_us) = split_timestamp(call.get_zone_of(1).to_local(call.get_microseconds(1)?));
             if field == Field::Julian {
-                return Numeric::from(time_us).checked_div(DAY_US.into())?.checked_add((days - MIN_DATE).into());
+                let fraction = Numeric::from(time_us).checked_div(DAY_US.into(), call.arena)?;
+                return fraction.checked_add((days - MIN_DATE).into(), call.arena);
             }
             extract_from_time(time_us, field).or_else(|| extract_from_days(days, field).map(Numeric::from))
         }
@@ -152,7 +153,7 @@ fn extract_finite(call: &Call<'_, '_>, field: Field) -> SqlResult<Numeric> {
     result.ok_or_else(|| report_unsupported_unit(call.get_text_or(0, "")))
 }
 
-fn extract_from_time(time_us: i64, field: Field) -> Option<Numeric> {
+fn extract_from_time(time_us: i64, field: Field) -> Option<Numeric<'static>> {
     match field {
         Field::Unit(Unit::Microseconds(HOUR_US)) => Some((time_us / HOUR_US).into()),
         Field::Unit(Unit::Microseconds(MINUTE_US)) => Some((time_us / MINUTE_US % 60).into()),
@@ -192,7 +193,7 @@ fn extract_from_days(days: i64, field: Field) -> Option<i64> {
     })
 }
 
-fn extract_from_interval(interval: Interval, field: Field) -> Option<Numeric> {
+fn extract_from_interval(interval: Interval, field: Field) -> Option<Numeric<'static>> {
     let months = i64::from(interval.months);
     Some(Numeric::from(match field {
         Field::Unit(Unit::Days(1)) => interval.days.into(),

@@ -4,7 +4,7 @@ use std::f64::consts::PI;
 
 use tidemark_repr::{Datum, Numeric, Rounding, ScalarType, SqlError, SqlResult, SqlState, check_integer};
 
-use super::arithmetic::check_float;
+use super::arithmetic::{check_float, combine_numerics, map_numeric};
 use super::transcendental::{
     check_logarithm_argument, check_power_arguments, check_root_argument, compute_exponential, compute_logarithm,
     compute_natural_logarithm, compute_power, compute_square_root,
@@ -34,12 +34,13 @@ pub(super) const TABLE: &[Definition] = &[
     define("scale(numeric) -> int4", |call| {
         Ok(Some(call.get_numeric(0)?).filter(|value| !value.is_nan()).map(Numeric::get_scale).into())
     }),
-    define("trim_scale(numeric) -> numeric", |call| Ok(call.get_numeric(0)?.trim_scale().into())),
+    define("trim_scale(numeric) -> numeric", |call| map_numeric(call, Numeric::trim_scale)),
     define("sqrt(float8) -> float8", |call| Ok(check_root_argument(call.get_float(0)?)?.sqrt().into())),
     define("|/(float8) -> float8", |call| Ok(check_root_argument(call.get_float(0)?)?.sqrt().into())),
     define("sqrt(numeric) -> numeric", |call| {
         let value = call.get_numeric(0)?;
-        Ok(compute_square_root(value, value.select_inexact_scale(value.get_leading_group().0 * 2 + 1))?.into())
+        let scale = Numeric::select_inexact_scale(&[value], value.get_leading_group().0 * 2 + 1);
+        Ok(compute_square_root(value, scale, call.arena)?.into())
     }),
     define("cbrt(float8) -> float8", |call| map_float(call, f64::cbrt)),
     define("||/(float8) -> float8", |call| map_float(call, f64::cbrt)),
@@ -47,16 +48,14 @@ pub(super) const TABLE: &[Definition] = &[
         let value = call.get_float(0)?;
         Ok(check_float(value.exp(), value.is_infinite(), value.is_infinite())?.into())
     }),
-    define("exp(numeric) -> numeric", |call| Ok(compute_exponential(call.get_numeric(0)?)?.into())),
+    define("exp(numeric) -> numeric", |call| map_numeric(call, compute_exponential)),
     define("ln(float8) -> float8", |call| Ok(check_logarithm_argument(call.get_float(0)?)?.ln().into())),
-    define("ln(numeric) -> numeric", |call| Ok(compute_natural_logarithm(call.get_numeric(0)?)?.into())),
+    define("ln(numeric) -> numeric", |call| map_numeric(call, compute_natural_logarithm)),
     define("log(float8) -> float8", |call| Ok(check_logarithm_argument(call.get_float(0)?)?.log10().into())),
     define("log10(float8) -> float8", |call| Ok(check_logarithm_argument(call.get_float(0)?)?.log10().into())),
-    define("log(numeric) -> numeric", |call| Ok(compute_logarithm(10.into(), call.get_numeric(0)?)?.into())),
-    define("log10(numeric) -> numeric", |call| Ok(compute_logarithm(10.into(), call.get_numeric(0)?)?.into())),
-    define("log(numeric, numeric) -> numeric", |call| {
-        Ok(compute_logarithm(call.get_numeric(0)?, call.get_numeric(1)?)?.into())
-    }),
+    define("log(numeric) -> numeric", compute_decimal_logarithm),
+    define("log10(numeric) -> numeric", compute_decimal_logarithm),
+    define("log(numeric, numeric) -> numeric", |call| combine_numerics(call, compute_logarithm)),
     define("^(float8, float8) -> float8", raise_float),
     define("pow(float8, float8) -> float8", raise_float),
     define("power(float8, float8) -> float8", raise_float),
@@ -64,8 +63,8 @@ pub(super) const TABLE: &[Definition] = &[
     define("pow(numeric, numeric) -> numeric", raise_numeric),
     define("power(numeric, numeric) -> numeric", raise_numeric),
     define("pi() -> float8", |_| Ok(PI.into())),
-    define("degrees(float8) -> float8", |call| map_float(call, |value| value / (PI / 180.0))),
-    define("radians(float8) -> float8", |call| map_float(call, f64::to_radians)),
+    define("degrees(float8) -> float8", |call| convert_angle(call, |value| value / (PI / 180.0))),
+    define("radians(float8) -> float8", |call| convert_angle(call, f64::to_radians)),
     define("sin(float8) -> float8", |call| map_float(call, f64::sin)),
     define("cos(float8) -> float8", |call| map_float(call, f64::cos)),
     define("tan(float8) -> float8", |call| map_float(call, f64::tan)),
@@ -83,22 +82,26 @@ pub(super) const TABLE: &[Definition] = &[
     define("lcm(int8, int8) -> int8", |call| check_integer(compute_lcm(call)?, ScalarType::Int8)),
     define("width_bucket(float8, float8, float8, int4) -> int4", |call| {
         let [value, low, high] = [call.get_float(0)?, call.get_float(1)?, call.get_float(2)?];
-        select_bucket(call, value.is_nan() || !(high - low).is_finite(), |count| {
-            Ok((count as f64 * (value - low) / (high - low)) as i64)
+        select_bucket(call, value.is_nan() || !high.is_finite() || !low.is_finite(), |count| {
+            let bucket = count as f64 * (value - low) / (high - low) + 1.0;
+            Ok(bucket.is_finite().then_some(bucket as i64))
         })
     }),
     define("width_bucket(numeric, numeric, numeric, int4) -> int4", |call| {
         let [value, low, high] = [call.get_numeric(0)?, call.get_numeric(1)?, call.get_numeric(2)?];
         select_bucket(call, value.is_nan() || low.is_nan() || high.is_nan(), |count| {
-            let scaled = value.checked_sub(low)?.checked_mul(count.into())?;
-            Ok(scaled.checked_integer_div(high.checked_sub(low)?)?.to_integer().unwrap_or(0))
+            let arena = call.arena;
+            let scaled = value.checked_sub(low, arena)?.checked_mul(count.into(), arena)?;
+            // As in PostgreSQL, the quotient is rounded to its scale before it is truncated.
+            let quotient = scaled.checked_div(high.checked_sub(low, arena)?, arena)?;
+            Ok(quotient.round_with(0, Rounding::Floor, arena)?.to_integer().map(|index| index + 1))
         })
     }),
     define_volatile("random() -> float8", |_| Ok(rand::random::<f64>().into())),
 ];
 
 fn round_numeric<'a>(call: &Call<'a, '_>, rounding: Rounding) -> SqlResult<Datum<'a>> {
-    Ok(call.get_numeric(0)?.round_with(call.get_int_or(1, 0), rounding)?.into())
+    Ok(call.get_numeric(0)?.round_with(call.get_int_or(1, 0), rounding, call.arena)?.into())
 }
 
 /// Applies `operation`, and refuses an argument outside its domain.
@@ -120,7 +123,17 @@ fn raise_float<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 }
 
 fn raise_numeric<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    Ok(compute_power(call.get_numeric(0)?, call.get_numeric(1)?)?.into())
+    combine_numerics(call, compute_power)
+}
+
+fn compute_decimal_logarithm<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
+    map_numeric(call, |value, arena| compute_logarithm(10.into(), value, arena))
+}
+
+/// Applies a `conversion` that multiplies by a constant, and refuses overflow and underflow.
+fn convert_angle<'a>(call: &Call<'a, '_>, conversion: fn(f64) -> f64) -> SqlResult<Datum<'a>> {
+    let angle = call.get_float(0)?;
+    check_float(conversion(angle), angle.is_infinite(), angle == 0.0).map(Datum::Float)
 }
 
 fn compute_gcd(call: &Call<'_, '_>) -> SqlResult<u64> {
@@ -136,11 +149,11 @@ fn compute_lcm(call: &Call<'_, '_>) -> SqlResult<Option<i64>> {
     Ok((product.abs() / i128::from(compute_gcd(call)?.max(1))).try_into().ok())
 }
 
-/// Implements `width_bucket`. `find_index` returns the zero-based bucket of a value within the bounds.
+/// Implements `width_bucket`. `find_bucket` returns the bucket of a value within the bounds, unless it overflows.
 fn select_bucket<'a>(
     call: &Call<'a, '_>,
     is_invalid: bool,
-    find_index: impl Fn(i64) -> SqlResult<i64>,
+    find_bucket: impl Fn(i64) -> SqlResult<Option<i64>>,
 ) -> SqlResult<Datum<'a>> {
     let (value, low, high, count) = (call.get_datum(0), call.get_datum(1), call.get_datum(2), call.get_int(3)?);
     if is_invalid || count <= 0 || low == high {
@@ -149,9 +162,9 @@ fn select_bucket<'a>(
     }
     let direction = low.cmp(&high);
     let bucket = match () {
-        () if value.cmp(&low) == direction => 0,
-        () if value.cmp(&high) != direction => count + 1,
-        () => find_index(count)?.saturating_add(1),
+        () if value.cmp(&low) == direction => Some(0),
+        () if value.cmp(&high) != direction => Some(count + 1),
+        () => find_bucket(count)?,
     };
-    check_integer(Some(bucket), ScalarType::Int4)
+    check_integer(bucket, ScalarType::Int4)
 }

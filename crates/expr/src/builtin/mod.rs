@@ -200,7 +200,7 @@ impl<'a> Call<'a, '_> {
     define_accessors! {
         get_int -> i64: Int;
         get_float -> f64: Float;
-        get_numeric -> Numeric: Numeric;
+        get_numeric -> Numeric<'a>: Numeric;
         get_padded_text -> &'a str: Text | PaddedText;
         get_date -> i32: Date;
         get_microseconds -> i64: Time | Timestamp | TimestampTz;

@@ -22,7 +22,19 @@ const ZONE_NAMES: [&str; 6] =
 
 const TYPES: &str = "unknown bool int2 int4 int8 float4 float8 numeric oid text varchar char(5) name date time \
     timestamp timestamptz interval uuid bytea json jsonb text[] int4[] numeric[]";
-const MODIFIED_TYPES: &[&str] = &["numeric(5,2)", "numeric(60,30)", "numeric(2,4)", "varchar(3)"];
+const MODIFIED_TYPES: &[&str] = &[
+    "numeric(5,2)",
+    "numeric(60,30)",
+    "numeric(2,4)",
+    "varchar(3)",
+    "interval year",
+    "interval year to month",
+    "interval day",
+    "interval day to hour",
+    "interval minute",
+    "interval minute to second(2)",
+    "interval(0)",
+];
 
 /// Functions whose result is not determined by their arguments.
 const VOLATILE_FUNCTIONS: &str = "random gen_random_uuid clock_timestamp";

@@ -52,7 +52,7 @@ pub const GRAMMAR: Rules = &[
     ("int8", "«int4»;«sign»«digits»«digits»«digits»;«sign»922337203685477580«d»;900719925474099«d»"),
     ("float4", "«sign»«d».«d»;«sign»«digits».«digits»;«sign»«d».«digits»«exponent»;«sign»«digits»"),
     ("float8", "«float4»;«float4»;«sign»«d».5;«sign»0.«long digits»;«sign»«long digits»;«sign»«d».«long digits»e«sign»2«d»«d»"),
-    ("numeric", "«float8»;«sign»«d»;«sign»«digits».«d»«d»;«sign»«long digits».«long digits»;1.0000«digits»;0.9999«digits»;0.000;«sign»9999999999999999999999999999999999999«d»"),
+    ("numeric", "«float8»;«sign»«d»;«sign»«digits».«d»«d»;«sign»«long digits».«long digits»;1.0000«digits»;0.9999«digits»;0.000;1e«sign»«d»;«sign»«d».5;«sign»9999999999999999999999999999999999999«d»"),
     ("seconds", "«d»;«d»«d».«digits»;59.999999«d»;60"),
     ("year", "20«d»«d»;19«d»«d»;201«d»;202«d»;«nonzero»«d»«d»«d»;000«nonzero»"),
     ("month", "0«nonzero»;0«nonzero»;01;02;03;10;11;12"),

@@ -151,7 +151,8 @@ impl Fields {
         let allows_date =
             tokens.len() > 1 && (tokens[1].kind == TokenKind::Clock || tokens[tokens.len() - 1].kind == Compound);
         for (index, token) in tokens.into_iter().enumerate() {
-            match (token.kind, find_keyword(token.text)) {
+            let keyword = if token.kind == Word { find_keyword(token.text) } else { None };
+            match (token.kind, keyword) {
                 (Compound, _) if index == 0 && allows_date => fields.scan_delimited_date(token.text)?,
                 (Compound, _) => fields.scan_zone_after_date(token.text)?,
                 (Number, _) if fields.label.is_none() => fields.scan_compact_time(token.text)?,

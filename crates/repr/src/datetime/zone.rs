@@ -48,6 +48,11 @@ impl TimeZone {
     /// UTC.
     pub const UTC: Self = Self(Rule::Fixed(0));
 
+    /// Returns every zone of the IANA database.
+    pub fn list_named() -> impl Iterator<Item = Self> {
+        NamedZone::list_all().map(|zone| Self(Rule::Named(zone)))
+    }
+
     /// Creates the zone that is `offset_s` seconds east of UTC.
     pub fn from_offset(offset_s: i32) -> Self {
         Self(Rule::Fixed(offset_s))

@@ -63,6 +63,10 @@ impl NamedZone {
         ENTRIES.binary_search_by(|entry| compare_names(entry.name, name)).ok().map(|index| Self(index as u16))
     }
 
+    pub fn list_all() -> impl Iterator<Item = Self> {
+        (0..ENTRIES.len() as u16).map(Self)
+    }
+
     fn get_entry(self) -> &'static Entry {
         &ENTRIES[usize::from(self.0)]
     }

@@ -36,17 +36,18 @@ pub fn parse_text<'a>(
     Ok(match scalar_type {
         Text | Unknown => Datum::Text(text),
         Void => Datum::Text(""),
-        Varchar(_) | Char(_) | Name | InternalChar => apply_modifier(Datum::Text(text), scalar_type, false)?,
+        Varchar(_) | Char(_) | Name | InternalChar => apply_modifier(Datum::Text(text), scalar_type, false, arena)?,
         Bool => Datum::Bool(parse_bool(text).ok_or_else(report_syntax)?),
         Int2 | Int4 | Int8 | MzTimestamp | Oid => parse_integer(text, scalar_type)?,
         RegClass | RegType | RegProc | RegNamespace => parse_object_name(text, scalar_type)?,
         Float4 | Float8 => Datum::Float(parse_float(text, scalar_type)?),
-        Numeric(_) => apply_modifier(Datum::Numeric(crate::Numeric::parse(text)?), scalar_type, false)?,
+        Numeric(_) => apply_modifier(Datum::Numeric(crate::Numeric::parse(text, arena)?), scalar_type, false, arena)?,
         Date => Datum::Date(parse_date(text)?),
         Time => Datum::Time(parse_time(text)?),
         Timestamp => Datum::Timestamp(parse_timestamp(text, None)?),
         TimestampTz => Datum::TimestampTz(parse_timestamp(text, Some(zone))?),
         Interval => Datum::Interval(crate::Interval::parse(text)?),
+        QualifiedInterval(qualifier) => Datum::Interval(crate::Interval::parse_qualified(text, qualifier)?),
         Uuid => Datum::Uuid(parse_uuid(text).ok_or_else(report_syntax)?),
         Json => jsonb::validate_syntax(text).map(|()| Datum::Json(text))?,
         Jsonb => Datum::Jsonb(arena.store_text(&jsonb::normalize(text)?)),
@@ -60,10 +61,15 @@ pub fn parse_text<'a>(
     })
 }
 
-/// Rounds a number or limits a string as `scalar_type` requires. A string that is too long is an
+/// Rounds a number or an interval or limits a string as `scalar_type` requires. A string that is too long is an
 /// error, unless `truncates` is set or the excess is spaces.
 #[inline]
-pub fn apply_modifier(datum: Datum<'_>, scalar_type: ScalarType, truncates: bool) -> SqlResult<Datum<'_>> {
+pub fn apply_modifier<'a>(
+    datum: Datum<'a>,
+    scalar_type: ScalarType,
+    truncates: bool,
+    arena: &'a Arena,
+) -> SqlResult<Datum<'a>> {
     let limit_text = |text, length: Option<u32>| {
         let text: &str = text;
         match length
@@ -80,7 +86,10 @@ pub fn apply_modifier(datum: Datum<'_>, scalar_type: ScalarType, truncates: bool
     };
     Ok(match (datum, scalar_type) {
         (Datum::Numeric(value), ScalarType::Numeric(Some((precision, scale)))) => {
-            Datum::Numeric(value.apply_modifier(precision, scale)?)
+            Datum::Numeric(value.apply_modifier(precision, scale, arena)?)
+        }
+        (Datum::Interval(value), ScalarType::QualifiedInterval(qualifier)) => {
+            qualifier.restrict_interval(value)?.into()
         }
         (Datum::Text(text), ScalarType::Varchar(length)) => Datum::Text(limit_text(text, length)?),
         (Datum::Text(text), ScalarType::Char(None)) if text.ends_with(' ') => Datum::PaddedText(text),
@@ -119,6 +128,8 @@ fn parse_integer(text: &str, scalar_type: ScalarType) -> SqlResult<Datum<'static
         Err(error) if matches!(error.kind(), IntErrorKind::Empty | IntErrorKind::InvalidDigit) => {
             Err(report_invalid_syntax(scalar_type, text))
         }
+        // A negative OID stands for the one with the same 32 bits.
+        Ok(value) if scalar_type.is_oid() && i32::try_from(value).is_ok() => Ok((value as u32).into()),
         value => check_integer(value.ok(), scalar_type).map_err(|_| report_out_of_range(text, scalar_type)),
     }
 }

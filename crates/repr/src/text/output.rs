@@ -2,9 +2,12 @@
 
 use std::io::Write;
 
+use num_bigint::BigInt;
+use num_traits::{FromPrimitive, Signed};
+
 use crate::datetime::{write_date, write_interval, write_time, write_timestamp};
 use crate::numeric::write_decimal_text;
-use crate::{Datum, Numeric, RowRef, ScalarType, TimeZone, jsonb, record};
+use crate::{Arena, Datum, Numeric, RowRef, ScalarType, TimeZone, jsonb, record};
 
 /// Appends the text format of `datum`. NULL appends nothing.
 #[inline]
@@ -98,8 +101,13 @@ fn format_shortest(magnitude: f64, is_single: bool) -> String {
     let parse = |text: &str| if is_single { text.parse::<f32>().map(f64::from) } else { text.parse() };
     let gap = if is_single { f64::from((magnitude as f32).next_up()) } else { magnitude.next_up() } - magnitude;
     let is_midpoint = |text: &str| {
-        let integer = Numeric::parse(text).ok().map(Numeric::to_parts).filter(|(_, scale)| *scale == 0);
-        gap >= 2.0 && integer.is_some_and(|(integer, _)| integer.abs_diff(magnitude as i128) == gap as u128 / 2)
+        // A midpoint has 54 significant bits, so at most 23 factors of 5. With 17 digits, it is below 10^40.
+        if gap < 2.0 || magnitude >= 1e40 {
+            return false;
+        }
+        let integer = Numeric::parse(text, &Arena::new()).ok().map(Numeric::to_coefficient);
+        let distance = integer.zip(BigInt::from_f64(magnitude)).map(|(integer, exact)| (integer - exact).abs());
+        distance == BigInt::from_f64(gap / 2.0)
     };
     (digit_count - 1..17)
         .flat_map(|precision| [format!("{magnitude:.precision$e}"), shortest.clone()])

@@ -1,7 +1,7 @@
 //! Scalar expressions.
 
 use tidemark_expr::{CastContext, Function, Resolution, ScalarExpr, find_common_type, resolve_operator};
-use tidemark_repr::{Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState, record};
+use tidemark_repr::{Arena, Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState, record};
 
 use super::guard::{Precondition, test_false, test_not_null, test_true};
 use super::scope::{Clause, Frame, Scope, Step};
@@ -291,15 +291,11 @@ impl Binder<'_> {
 }
 
 fn bind_number(text: &str) -> SqlResult<Typed> {
+    let arena = Arena::new();
     let (datum, scalar_type) = match text.parse::<i64>() {
         Ok(value) if i32::try_from(value).is_ok() => (Datum::Int(value), ScalarType::Int4),
         Ok(value) => (Datum::Int(value), ScalarType::Int8),
-        Err(_) => match (Numeric::parse(text), text.parse::<f64>()) {
-            (Ok(value), _) => (Datum::Numeric(value), ScalarType::NUMERIC),
-            // An exponent such as that of 1e300 is beyond `numeric`, and only meaningful for a float.
-            (Err(_), Ok(value)) if text.contains('e') && value.is_normal() => (Datum::Float(value), ScalarType::Float8),
-            (Err(error), _) => return Err(error),
-        },
+        Err(_) => (Numeric::parse(text, &arena)?.into(), ScalarType::NUMERIC),
     };
     Ok(Typed::new(ScalarExpr::new_literal(datum), scalar_type))
 }

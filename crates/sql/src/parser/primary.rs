@@ -88,17 +88,12 @@ impl Parser<'_> {
     }
 
     fn parse_typed_literal(&mut self) -> SqlResult<Expr> {
-        let target = self.parse_element_type()?.without_modifier();
-        let mut text = self.parse_string()?;
-        let has_unit = matches!(self.peek(), "year" | "month" | "day" | "hour" | "minute" | "second");
-        if target == ScalarType::Interval && has_unit {
-            let is_whole = text.trim().parse::<i64>().is_ok();
-            let is_seconds = self.peek() == "second" && text.trim().parse::<f64>().is_ok();
-            if !(is_whole || is_seconds) || self.peek_at(1) == "to" {
-                return Err(SqlError::unsupported("an interval qualifier that truncates the value"));
-            }
-            text = format!("{text} {}", self.advance());
-        }
+        let (declared_type, text) = (self.parse_element_type()?, self.parse_string()?);
+        let target = match declared_type {
+            ScalarType::Interval => self.parse_interval_qualifier()?,
+            ScalarType::QualifiedInterval(_) => declared_type,
+            _ => declared_type.without_modifier(),
+        };
         Ok(Expr::Cast { operand: Box::new(Expr::String(text)), target })
     }
 

@@ -1,5 +1,6 @@
 //! Type names and durations.
 
+use tidemark_repr::datetime::{IntervalField, IntervalQualifier};
 use tidemark_repr::{Interval, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::{Parser, TokenKind};
@@ -62,6 +63,7 @@ impl Parser<'_> {
     /// Returns whether a type name and a string come next, as in `DATE '2030-01-01'`.
     pub(super) fn is_at_typed_literal(&self) -> bool {
         self.get_token(1).kind == TokenKind::String
+            || self.is_at(&["interval", "("]) && self.get_token(4).kind == TokenKind::String
             || matches!(
                 (self.peek(), self.peek_at(1), self.peek_at(2)),
                 ("double", "precision", _)
@@ -86,6 +88,7 @@ impl Parser<'_> {
         };
         let scalar_type = match self.peek() {
             "(" => apply_modifiers(base, &name, &self.parse_parenthesized_list(Self::parse_integer)?)?,
+            _ if base == ScalarType::Interval && is_keyword => self.parse_interval_qualifier()?,
             _ => base,
         };
         if matches!(base, ScalarType::Time | ScalarType::Timestamp) {
@@ -98,6 +101,25 @@ impl Parser<'_> {
             self.accept_all(&["without", "time", "zone"]);
         }
         Ok(scalar_type)
+    }
+
+    /// Parses an optional qualifier such as `DAY TO SECOND(3)`, and returns the interval type that has it.
+    pub(super) fn parse_interval_qualifier(&mut self) -> SqlResult<ScalarType> {
+        let Some(first) = IntervalField::from_keyword(self.peek()) else { return Ok(ScalarType::Interval) };
+        let mut last = Some(first);
+        if self.peek_at(1) == "to" {
+            self.advance();
+            self.advance();
+            last = IntervalField::from_keyword(self.peek()).filter(|last| *last != first);
+        }
+        let range = last.and_then(|last| IntervalQualifier::from_range(first, last));
+        let mut qualifier = range.ok_or_else(|| self.build_syntax_error())?;
+        self.advance();
+        if self.peek() == "(" {
+            let error = self.build_syntax_error();
+            qualifier = qualifier.with_precision(self.parse_parenthesized(Self::parse_integer)?).ok_or(error)?;
+        }
+        Ok(ScalarType::QualifiedInterval(qualifier))
     }
 
     /// Parses a quoted duration such as `'1s'` and returns it in milliseconds. Years and months get their
@@ -125,8 +147,11 @@ fn apply_modifiers(base: ScalarType, name: &str, modifiers: &[u32]) -> SqlResult
         (Char(_), &[length @ 1..=MAX_STRING_LENGTH]) => Ok(Char(Some(length))),
         (Float8, &[1..=24]) if name == "float" => Ok(Float4),
         (Float8, &[25..=53]) if name == "float" => Ok(Float8),
-        (Time | Timestamp | TimestampTz | Interval, &[6]) => Ok(base),
-        (Time | Timestamp | TimestampTz | Interval, &[precision]) => {
+        (Interval, &[precision]) => {
+            Ok(IntervalQualifier::UNRESTRICTED.with_precision(precision).map_or(base, QualifiedInterval))
+        }
+        (Time | Timestamp | TimestampTz, &[6]) => Ok(base),
+        (Time | Timestamp | TimestampTz, &[precision]) => {
             Err(SqlError::unsupported(format_args!("precision {precision} for type {name}")))
         }
         _ => Err(build_modifier_error(format!("invalid type modifier {modifiers:?} for type {name}"))),

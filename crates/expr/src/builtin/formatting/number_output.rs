@@ -183,9 +183,9 @@ fn require_digits(magnitude: &str) -> SqlResult<&str> {
     Err(SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, format!("\"{magnitude}\" has no ordinal suffix")))
 }
 
-pub(super) fn format_exact_number<'a>(call: &Call<'a, '_>, value: Numeric) -> SqlResult<Datum<'a>> {
+pub(super) fn format_exact_number<'a>(call: &Call<'a, '_>, value: Numeric<'a>) -> SqlResult<Datum<'a>> {
     let template = Template::parse(call.get_text(1)?)?;
-    let rounded = value.round(template.fraction_digits as i64)?;
+    let rounded = value.round(template.fraction_digits as i64, call.arena)?;
     call.store_text(&template.format_number(&rounded.to_string())?)
 }
 

@@ -1,0 +1,23 @@
+SELECT '5'::interval day, CAST('5' AS interval hour), '5'::interval year, '90'::interval minute, '1.5'::interval month;
+SELECT '5'::interval day;
+SELECT interval '5' day, interval '1.5' day, interval '1-2' year to month, interval '1 2' day to hour;
+SELECT interval '1:30' hour to minute, interval '1:30' minute to second, interval '1 02:03:04.567' day to second(1);
+SELECT interval '1 year 2 months 3 days 04:05:06' month, interval '1.2345' second(2), interval(1) '1.25 seconds';
+SELECT '1.25 seconds'::interval(1), '5'::text::interval day, time '10:20:30'::interval minute;
+SELECT '5'::interval AS day, date '2024-01-01' + interval '3' month;
+SELECT '5'::interval month to day;
+SELECT '5'::interval day to day;
+SELECT interval '5' day(2);
+CREATE TABLE terms (id int PRIMARY KEY, days interval day, shift interval hour to minute, lap interval second(1), tenor interval year to month DEFAULT '18');
+SELECT attname, format_type(atttypid, atttypmod), atttypmod FROM pg_attribute WHERE attrelid = 'terms'::regclass AND attnum > 0 ORDER BY attnum;
+-- views: on
+SELECT * FROM terms;
+SELECT id, days + shift, -lap, days * 2, shift::interval hour, extract(day FROM days), days::text, to_char(shift, 'HH24:MI'), shift::time FROM terms;
+SELECT sum(days), avg(shift), max(lap), array_agg(days ORDER BY id), jsonb_agg(tenor ORDER BY id) FROM terms;
+SELECT id FROM terms WHERE days = '5 days' OR days > '1000000';
+SELECT days FROM terms UNION ALL SELECT shift FROM terms;
+SELECT coalesce(days, '5') AS a, CASE WHEN id = 1 THEN days ELSE '7' END AS b, lag(days, 1, '36 hours') OVER (ORDER BY id) FROM terms;
+INSERT INTO terms (id, days, shift, lap) VALUES (1, '5', '90', '1.26');
+INSERT INTO terms VALUES (2, '30', '8:30:59', '1:02', '1 year 3 days'), (3, NULL, interval '1 day 00:00:59', '-0.05', '1-6');
+INSERT INTO terms (id, days) SELECT 4, '6';
+UPDATE terms SET days = days + interval '47 hours', shift = '45' WHERE id < 3;

@@ -1,0 +1,24 @@
+SELECT 1e-250::float8;
+SELECT round(1e38 + 1) - 1e38;
+SELECT 1e300, 1e-300 > 0, 2::numeric ^ 200, exp(100::numeric), 100 ^ 0.5, round(1 / 3.0, 50), 1e300::float8::numeric;
+SELECT length((1e131071 + 1e-16383)::text), 5e-16383 * 0.1 = 1e-16383;
+SELECT 1e131071 * 10;
+SELECT 1e-16384;
+SELECT 1e-400::float8;
+SELECT ('1' || repeat('0', 45))::jsonb::numeric + 1, to_jsonb(1e45 + 0.5);
+CREATE TABLE balances (amount numeric PRIMARY KEY, account int, rate numeric(60, 30));
+CREATE INDEX ON balances (rate);
+-- views: on
+SELECT * FROM balances;
+SELECT account, sum(amount), avg(amount), min(amount), max(amount), stddev(amount), count(DISTINCT rate) FROM balances GROUP BY account;
+SELECT avg(account) * avg(account * 1000000) * avg(rate) AS product FROM balances;
+SELECT (account / 7.0) * (account / 3.0) * 1000000, amount % 7 AS remainder, amount::float8 FROM balances;
+SELECT amount FROM balances WHERE amount > 0 ORDER BY amount LIMIT 3;
+SELECT a.amount, b.account FROM balances a JOIN balances b ON a.amount = b.rate;
+INSERT INTO balances VALUES (1e38, 1, 1e29), (1e38 + 1, 1, 1e9), (1e38 - 1, 1, 1 / 3.0), (1e9, 2, 2), (1e-255, 2, 2), (2e-255, 2, NULL), (-1e50, 3, -1e20);
+INSERT INTO balances VALUES (round(1e9, 40), 4, 0);
+INSERT INTO balances VALUES (5, 4, 1e30);
+INSERT INTO balances VALUES ('NaN', 2, 'NaN');
+DELETE FROM balances WHERE amount = 'NaN' OR amount BETWEEN 0 AND 1;
+UPDATE balances SET amount = amount * amount WHERE amount = 1e38 + 1;
+DELETE FROM balances WHERE rate = 1e29;
