@@ -47,6 +47,7 @@ struct Greeting {
 struct Extension {
     min_version: u32,
     identity: Option<DeploymentIdentity>,
+    zone_database: String,
 }
 
 /// One end of a connection.
@@ -57,6 +58,8 @@ pub(super) struct Endpoint {
     pub deployment_id: String,
     /// `None` for a tool, and for a node that has not learned it yet.
     pub identity: Option<DeploymentIdentity>,
+    /// The release of the compiled time zone rules. With different rules, the replicas of a view would diverge.
+    pub zone_database: String,
 }
 
 /// The answer to a compatible peer.
@@ -72,25 +75,25 @@ pub(super) type Answer = Result<Admission, String>;
 impl Endpoint {
     /// Encodes the message with which this end dials `service`.
     pub fn encode_hello(self, service: Service) -> postcard::Result<Vec<u8>> {
-        let Self { versions, name, deployment_id, identity } = self;
+        let Self { versions, name, deployment_id, identity, zone_database } = self;
         let greeting = Greeting { max_version: versions.max, deployment_id, name, service_index: service as u32 };
-        postcard::to_stdvec(&(greeting, Extension { min_version: versions.min, identity }))
+        postcard::to_stdvec(&(greeting, Extension { min_version: versions.min, identity, zone_database }))
     }
 
     /// Returns the dialing end, and the index of the service that it asks for.
     pub fn decode_hello(bytes: &[u8]) -> postcard::Result<(Self, u32)> {
         let (Greeting { max_version, deployment_id, name, service_index }, rest) = postcard::take_from_bytes(bytes)?;
-        let Extension { min_version, identity } = match max_version {
-            1 => Extension { min_version: 1, identity: None },
+        let Extension { min_version, identity, zone_database } = match max_version {
+            1 => Extension { min_version: 1, identity: None, zone_database: String::new() },
             _ => postcard::from_bytes(rest)?,
         };
         let versions = VersionRange { min: min_version, max: max_version };
-        Ok((Self { versions, name, deployment_id, identity }, service_index))
+        Ok((Self { versions, name, deployment_id, identity, zone_database }, service_index))
     }
 
     /// Returns the version in which this end serves the service `service_index` to `peer`, or the reason for a refusal.
     pub fn admit_peer(&self, peer: &Self, service_index: u32) -> Result<u32, String> {
-        let Self { versions, name, deployment_id, identity } = self;
+        let Self { versions, name, deployment_id, identity, zone_database } = self;
         let Some(version) = versions.find_highest_common(peer.versions) else {
             return Err(format!(
                 "{name} speaks protocol {versions}, and {} speaks {}; run the same release on both",
@@ -104,6 +107,12 @@ impl Endpoint {
             return Err(format!(
                 "{name} belongs to deployment {deployment_id:?}, not {:?}; check --deployment-id and --coordinators",
                 peer.deployment_id
+            ));
+        }
+        if *zone_database != peer.zone_database {
+            return Err(format!(
+                "{name} has the time zone rules {zone_database}, and {} has {}; run the same release on both",
+                peer.name, peer.zone_database
             ));
         }
         match identity.zip(peer.identity) {
@@ -120,7 +129,13 @@ mod tests {
     use super::*;
 
     fn build_endpoint(name: &str, min: u32, max: u32) -> Endpoint {
-        Endpoint { versions: VersionRange { min, max }, name: name.into(), deployment_id: "d".into(), identity: None }
+        Endpoint {
+            versions: VersionRange { min, max },
+            name: name.into(),
+            deployment_id: "d".into(),
+            identity: None,
+            zone_database: String::new(),
+        }
     }
 
     #[test]
@@ -135,9 +150,21 @@ mod tests {
     #[test]
     fn hellos_of_earlier_and_later_versions_are_decoded() {
         assert_eq!(Endpoint::decode_hello(b"\x01\x01d\x01b\x05"), Ok((build_endpoint("b", 1, 1), 5)));
-        let with_unknown_service_and_field = b"\x09\x01d\x01b\x7f\x02\x00\xaa";
+        let with_unknown_service_and_field = b"\x09\x01d\x01b\x7f\x02\x00\x00\xaa";
         assert_eq!(Endpoint::decode_hello(with_unknown_service_and_field), Ok((build_endpoint("b", 2, 9), 127)));
-        assert_eq!(build_endpoint("b", 2, 3).encode_hello(Service::Peek).unwrap(), b"\x03\x01d\x01b\x05\x02\x00");
+        assert_eq!(build_endpoint("b", 2, 3).encode_hello(Service::Peek).unwrap(), b"\x03\x01d\x01b\x05\x02\x00\x00");
+    }
+
+    #[test]
+    fn a_peer_with_other_time_zone_rules_is_refused() {
+        let build = |name, release: &str| Endpoint { zone_database: release.into(), ..build_endpoint(name, 2, 2) };
+        let admit = |release| {
+            let (peer, service_index) =
+                Endpoint::decode_hello(&build("b", release).encode_hello(Service::Peek).unwrap()).unwrap();
+            build("a", "2026f").admit_peer(&peer, service_index)
+        };
+        assert_eq!(admit("2026f"), Ok(2));
+        assert!(admit("2027a").unwrap_err().starts_with("a has the time zone rules 2026f, and b has 2027a"));
     }
 
     #[test]

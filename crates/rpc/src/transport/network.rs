@@ -194,6 +194,7 @@ impl NetworkState {
             name: self.config.name.clone(),
             deployment_id: self.config.deployment_id.clone(),
             identity: self.identity.get().copied(),
+            zone_database: tidemark_repr::datetime::get_zone_database_version().to_owned(),
         }
     }
 
