@@ -19,7 +19,7 @@ enum Rule {
     /// Seconds east of UTC.
     Fixed(i32),
     Named(NamedZone),
-    /// Seconds east of UTC, and the letters of a POSIX zone such as `GMT-03:00`, padded with zeros.
+    /// Seconds east of UTC, and the abbreviation of a POSIX zone such as `GMT-03:00`, padded with zeros.
     Labeled(i32, [u8; MAX_LABEL_LENGTH]),
     /// An abbreviation whose offset has changed, such as `MSK`: its zone and its index in `ABBREVIATIONS`.
     /// It is never the zone of a session, so no plan stores it.
@@ -72,6 +72,7 @@ impl TimeZone {
     /// offset such as `GMT-03:00`, which counts west.
     pub fn parse(name: &str) -> SqlResult<Self> {
         let zone = match name.parse::<f64>().ok().filter(|hours| hours.is_finite()) {
+            Some(0.0) => Self::parse_name("<+00>0")?,
             Some(hours) => Self::from_offset((hours * 3600.0) as i32),
             None => Self::parse_name(name)?,
         };
@@ -129,19 +130,23 @@ impl TimeZone {
         if let Some(zone) = NamedZone::find_by_name(name) {
             return Ok(Self(Rule::Named(zone)));
         }
-        let mut input = name.strip_prefix('<').and_then(|quoted| quoted.split_once('>')).map_or(name, |parts| parts.1);
-        let letters = take_while(&mut input, |byte| byte.is_ascii_alphabetic()).to_ascii_uppercase();
+        let (text, mut input) = match name.strip_prefix('<').and_then(|quoted| quoted.split_once('>')) {
+            Some(parts) => parts,
+            None => name.split_at(name.bytes().take_while(u8::is_ascii_alphabetic).count()),
+        };
         let offset = take_while(&mut input, |byte| matches!(byte, b'+' | b'-' | b':' | b'0'..=b'9'));
         let offset_s = parse_posix_offset(offset).ok_or_else(|| report_unknown_zone(name))?;
-        if !input.is_empty() || letters.len() > MAX_LABEL_LENGTH {
+        if input.is_empty() && text.eq_ignore_ascii_case(&Self::from_offset(offset_s).get_abbreviation(0)) {
+            return Ok(Self::from_offset(offset_s));
+        }
+        let is_valid_label = text.len() <= MAX_LABEL_LENGTH && text.bytes().all(|byte| byte.is_ascii_graphic());
+        if !input.is_empty() || !is_valid_label {
             let error = SqlError::unsupported(format!("the POSIX time zone rule \"{name}\""));
             return Err(error.with_hint("Use an IANA name such as Europe/Berlin."));
         }
-        if letters.is_empty() {
-            return Ok(Self::from_offset(offset_s));
-        }
         let mut label = [0; MAX_LABEL_LENGTH];
-        label[..letters.len()].copy_from_slice(letters.as_bytes());
+        label[..text.len()].copy_from_slice(text.as_bytes());
+        label.make_ascii_uppercase();
         Ok(Self(Rule::Labeled(offset_s, label)))
     }
 
@@ -240,10 +245,29 @@ impl fmt::Display for TimeZone {
                 write!(formatter, "<{}>{}", Self::format_offset(seconds), Self::format_offset(-seconds))
             }
             Rule::Labeled(seconds, _) => {
-                write!(formatter, "{}{}", self.get_abbreviation(0), Self::format_offset(-seconds))
+                let (label, offset) = (self.get_abbreviation(0), Self::format_offset(-seconds));
+                if !label.bytes().all(|byte| byte.is_ascii_alphabetic()) {
+                    return write!(formatter, "<{label}>{offset}");
+                }
+                // A bare number of hours would count east.
+                let minutes = if label.is_empty() && seconds % 3600 == 0 { ":00" } else { "" };
+                write!(formatter, "{label}{offset}{minutes}")
             }
             Rule::Named(zone) => formatter.write_str(zone.get_name()),
             Rule::Abbreviated(..) => formatter.write_str(&self.get_abbreviation(0)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_text_of_a_zone_names_the_same_zone() {
+        for name in ["utc", "utc0", "0", "-3.5", "+02:00", "-05:30", "GMT-03:00", "<a1>4", "<+01>-01", "us/eastern"] {
+            let zone = TimeZone::parse(name).unwrap();
+            assert_eq!(TimeZone::parse(&zone.to_string()), Ok(zone), "{name}");
         }
     }
 }

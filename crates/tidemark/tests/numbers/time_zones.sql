@@ -13,3 +13,7 @@ INSERT INTO readings VALUES (7, 1975, 'SGT'), (8, 2010, 'VET'), (9, 2024, 'CET')
 -- views: off
 SET TimeZone = 'GMT-03:00';
 SELECT to_char(timestamptz '2024-06-01 12:00Z', 'HH24:MI TZ OF');
+SET TimeZone = '+02:00';
+SELECT to_char(timestamptz '2024-06-01 12:00Z', 'HH24:MI TZ OF'), current_setting('TimeZone');
+SET TimeZone = 0;
+SELECT to_char(timestamptz '2024-06-01 12:00Z', 'HH24:MI TZ OF');
