@@ -1,14 +1,22 @@
-//! Moves stored expressions to another session's time zone.
+//! The time zone of stored expressions.
 //!
 //! Functions and casts carry the zone in which they were resolved. A zone that the SQL names, as in
 //! `AT TIME ZONE`, is an argument and is unaffected.
 
 use tidemark_repr::TimeZone;
 
-use crate::builtin::json_conversion::JsonAggregate;
-use crate::{AggregateExpr, AggregateKind, Function, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
+use crate::{Function, RelationExpr, ScalarExpr};
 
 impl Function {
+    fn get_time_zone(&self) -> Option<TimeZone> {
+        match self {
+            Self::Any(operator) | Self::All(operator) => operator.get_time_zone(),
+            Self::Cast(cast) => Some(cast.zone),
+            Self::Builtin(builtin) => Some(builtin.zone),
+            _ => None,
+        }
+    }
+
     fn set_time_zone(&mut self, zone: TimeZone) {
         match self {
             Self::Any(operator) | Self::All(operator) => operator.set_time_zone(zone),
@@ -28,36 +36,23 @@ impl ScalarExpr {
             }
         });
     }
-}
 
-impl AggregateExpr {
-    fn set_time_zone(&mut self, zone: TimeZone) {
-        if let AggregateKind::Json(JsonAggregate { zone: own_zone, .. })
-        | AggregateKind::JsonbAgg(_, own_zone)
-        | AggregateKind::JsonbObjectAgg(_, own_zone) = &mut self.function.kind
-        {
-            *own_zone = zone;
-        }
+    /// Returns the zone in which the expression was resolved, if one of its calls records it.
+    pub fn find_time_zone(&self) -> Option<TimeZone> {
+        let mut zone = None;
+        self.visit(&mut |expression| {
+            if let Self::Call { function, .. } = expression {
+                zone = zone.or(function.get_time_zone());
+            }
+        });
+        zone
     }
 }
 
 impl RelationExpr {
-    /// Makes every function of the plan use `zone`. Folded constants keep their values.
-    pub fn set_time_zone(&mut self, zone: TimeZone) {
-        self.visit_mut(&mut |operator| {
-            operator.list_scalars_mut().into_iter().for_each(|scalar| scalar.set_time_zone(zone));
-            match operator {
-                Self::FlatMap { function: TableFunction::GenerateSeries(own_zone), .. } => *own_zone = zone,
-                Self::Reduce { aggregates, .. } => aggregates.iter_mut().for_each(|call| call.set_time_zone(zone)),
-                Self::Window { functions, .. } => {
-                    for function in functions {
-                        if let WindowExpr::Aggregate(call, _) = function {
-                            call.set_time_zone(zone);
-                        }
-                    }
-                }
-                _ => {}
-            }
-        });
+    /// Returns the zone in which the plan was resolved, if one of its scalar calls records it.
+    pub fn find_time_zone(&self) -> Option<TimeZone> {
+        let own_zone = self.list_scalars().into_iter().find_map(ScalarExpr::find_time_zone);
+        own_zone.or_else(|| self.list_inputs().into_iter().find_map(Self::find_time_zone))
     }
 }

@@ -125,6 +125,7 @@ impl Deployment {
             key_columns: vec![0],
             plan: RelationExpr::Get { collection: CollectionId(0), arity: 2, padding: Row::EMPTY },
             query_sql: String::new(),
+            environment: None,
             is_temporal: false,
             cluster,
             retain_history_ms: 0,

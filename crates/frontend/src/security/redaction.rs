@@ -18,7 +18,9 @@ pub fn redact_error(
         return error;
     }
     let hides_data = |id| {
-        !catalog.contains_role(user) || catalog.get_item(id).is_none() || !catalog.may_read_base_tables(&user.name, id)
+        !catalog.contains_role(user)
+            || catalog.get_item(id).is_none()
+            || !catalog.list_hidden_tables(&user.name, id).is_empty()
     };
     let Some((id, _)) = required.iter().find(|(id, privilege)| *privilege == Privilege::Select && hides_data(*id))
     else {

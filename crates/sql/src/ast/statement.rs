@@ -231,7 +231,15 @@ pub(crate) struct CreateView {
     pub if_not_exists: bool,
     pub or_replace: bool,
     pub cluster: Option<String>,
-    pub retain_history_ms: u64,
+    pub options: ViewOptions,
     pub query: Query,
     pub query_sql: String,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ViewOptions {
+    pub retain_history_ms: u64,
+    pub is_security_barrier: bool,
+    pub time_zone: Option<tidemark_repr::TimeZone>,
+    pub inputs: Vec<crate::catalog::ViewInput>,
 }

@@ -30,9 +30,21 @@ const fn define_function(
     Macro { names, parameter_types, required_count, body }
 }
 
-const REGCLASS_NAME: &str = "coalesce((SELECT CASE WHEN n.nspname = ANY (current_schemas(true)) THEN '' \
-     ELSE quote_ident(n.nspname) || '.' END || quote_ident(c.relname) FROM pg_catalog.pg_class c \
-     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1), $1::int8::text)";
+/// Whether the unqualified name of the `pg_class` row `c` resolves to it, rather than to an earlier one on the search path.
+macro_rules! class_is_visible {
+    () => {
+        "c.oid IS NOT DISTINCT FROM (SELECT o.oid FROM pg_catalog.pg_class o JOIN pg_catalog.pg_namespace s \
+         ON s.oid = o.relnamespace WHERE o.relname = c.relname AND s.nspname = ANY (current_schemas(true)) \
+         ORDER BY array_position(current_schemas(true), s.nspname) LIMIT 1)"
+    };
+}
+
+const REGCLASS_NAME: &str = concat!(
+    "coalesce((SELECT CASE WHEN ",
+    class_is_visible!(),
+    " THEN '' ELSE quote_ident(n.nspname) || '.' END || quote_ident(c.relname) FROM pg_catalog.pg_class c \
+     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1), $1::int8::text)"
+);
 const REGNAMESPACE_NAME: &str =
     "coalesce((SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1), $1::int8::text)";
 const REGPROC_NAME: &str = "coalesce((SELECT proname::text FROM pg_catalog.pg_proc WHERE oid = $1), \
@@ -67,8 +79,7 @@ const MACROS: &[Macro] = &[
         &["pg_table_is_visible"],
         &[Oid],
         1,
-        "(SELECT n.nspname = ANY (current_schemas(true)) FROM pg_catalog.pg_class c \
-         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1)",
+        concat!("(SELECT ", class_is_visible!(), " FROM pg_catalog.pg_class c WHERE c.oid = $1)"),
     ),
     define_function(&["pg_type_is_visible", "pg_function_is_visible", "pg_collation_is_visible"], &[Oid], 1, "true"),
     // No object of these kinds exists.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
+use super::write::Destination;
 use super::{Binder, build_syntax_error};
 use crate::ast::{ObjectName, OptionValue, StatementKind};
 use crate::catalog::Privilege;
@@ -20,7 +21,8 @@ impl Binder<'_> {
     ) -> SqlResult<Plan> {
         let is_changes = find_option(options, "changes").map_or(Ok(false), |value| value.to_bool("changes"))?;
         let privileges = [Privilege::Insert, Privilege::Update, Privilege::Delete];
-        let destination = self.resolve_destination(table, &privileges[..if is_changes { 3 } else { 1 }])?;
+        let item = self.resolve_destination(table, &privileges[..if is_changes { 3 } else { 1 }])?;
+        let destination = Destination::new(&item);
         let columns = destination.resolve_columns(names)?;
         if is_changes && !destination.table.key_columns.iter().all(|key| columns.contains(key)) {
             let message = format!("COPY WITH (CHANGES) requires every column of a primary key of table \"{table}\"");
@@ -28,7 +30,7 @@ impl Binder<'_> {
         }
         let names: Vec<_> = columns.iter().map(|index| destination.table.columns[*index].name.as_str()).collect();
         let options = resolve_options(options, &names, true)?;
-        Ok(Plan::CopyFrom(CopyFromPlan { table: destination.localize_item(), columns, options, is_changes }))
+        Ok(Plan::CopyFrom(CopyFromPlan { table: Arc::clone(&item), columns, options, is_changes }))
     }
 
     pub(super) fn bind_copy_to(&mut self, source: &StatementKind, options: &OptionList) -> SqlResult<Plan> {

@@ -195,7 +195,7 @@ impl Binder<'_> {
                         column.name
                     ))
                 }
-                AlterAction::AddColumn { column, .. } => self.bind_add_column(item.id, column)?.into(),
+                AlterAction::AddColumn { column, .. } => self.bind_add_column(item, column)?.into(),
             });
         }
         Ok(changes)

@@ -5,15 +5,16 @@
 //! or gives up the footprint. The planner reads only the collections of the bound plan and their indexes. Those are
 //! the items that were looked up, and what the plain views among them name.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_repr::SqlResult;
+use tidemark_repr::{CollectionId, SqlResult};
 
 use crate::BindContext;
 use crate::ast::ObjectName;
-use crate::catalog::{Catalog, Item, ItemKind, Privilege, RequiredPrivileges};
+use crate::catalog::{Catalog, Item, ItemKind, Privilege, RequiredPrivileges, ViewEnvironment, ViewInput};
 use crate::system::{SystemRelation, find_system_relation};
 
 const ITEM_PRIVILEGES: [Privilege; 4] = [Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete];
@@ -32,11 +33,57 @@ pub(super) struct CatalogReader<'a> {
     /// The names that were looked up, or `None` once anything else was read.
     names: RefCell<Option<BTreeSet<ObjectName>>>,
     privileges: RefCell<RequiredPrivileges>,
+    /// Inside a stored definition, the relations that take precedence over the search path.
+    inputs: &'a [ViewInput],
 }
 
 impl<'a> CatalogReader<'a> {
     pub(super) fn new(catalog: &'a Catalog, context: &'a BindContext) -> Self {
-        Self { catalog, context, names: RefCell::new(Some(BTreeSet::new())), privileges: RefCell::default() }
+        Self {
+            catalog,
+            context,
+            names: RefCell::new(Some(BTreeSet::new())),
+            privileges: RefCell::default(),
+            inputs: &[],
+        }
+    }
+
+    /// Returns a reader for a stored definition with `inputs`. Pass it to [`Self::merge_nested`] afterwards.
+    pub(super) fn create_nested(&self, context: &'a BindContext, inputs: &'a [ViewInput]) -> Self {
+        Self { inputs, ..Self::new(self.catalog, context) }
+    }
+
+    /// Gives up the footprint if `nested` has. Its names need no record, because they are dependencies of its item.
+    pub(super) fn merge_nested(&self, nested: &CatalogReader<'_>) {
+        if nested.names.borrow().is_none() {
+            self.names.take();
+        }
+    }
+
+    /// Returns whether a relation name was looked up.
+    pub(super) fn has_lookups(&self) -> bool {
+        self.names.borrow().as_ref().is_some_and(|names| !names.is_empty())
+    }
+
+    /// Returns the entry of the relation `name` among the inputs of the stored definition.
+    pub(super) fn find_input(&self, name: &ObjectName) -> Option<&'a ViewInput> {
+        let is_in_schema = |input: &ViewInput| name.schema.as_ref().is_none_or(|schema| *schema == input.name.schema);
+        self.inputs.iter().find(|input| input.name.item == name.name && is_in_schema(input))
+    }
+
+    /// Returns `view`, which [`Self::find_relation`] returned, and the plain views that it expands to, each after its inputs.
+    pub(super) fn list_plain_views(&self, view: &Item) -> impl Iterator<Item = &'a Arc<Item>> + use<'a> {
+        self.catalog.list_reachable_items(view.id, is_plain_view).into_iter().rev().filter(|item| is_plain_view(item))
+    }
+
+    /// Returns the query and the environment of a `view` that the footprint covers.
+    pub(super) fn find_view_source<'v>(&self, view: &'v Item) -> Option<(&'v str, Cow<'v, ViewEnvironment>)> {
+        self.catalog.find_view_source(view)
+    }
+
+    /// Returns whether a plain `view` that the footprint covers reads a table from which the user may not select.
+    pub(super) fn has_hidden_tables(&self, view: &Item) -> bool {
+        !self.catalog.list_hidden_tables(&self.context.user.name, view.id).is_empty()
     }
 
     /// Returns the whole catalog. The statement then has no footprint.
@@ -49,7 +96,10 @@ impl<'a> CatalogReader<'a> {
         if let Some(names) = &mut *self.names.borrow_mut() {
             names.insert(name.clone());
         }
-        find_relation(self.catalog, self.context, name)
+        match self.find_input(name) {
+            Some(input) => find_relation(self.catalog, self.context, &ObjectName::from(&input.name)),
+            None => find_relation(self.catalog, self.context, name),
+        }
     }
 
     /// Checks one of [`ITEM_PRIVILEGES`] on an `item` that [`Self::find_relation`] returned.
@@ -80,10 +130,12 @@ fn find_relation<'a>(catalog: &'a Catalog, context: &BindContext, name: &ObjectN
         Some(item) => Some(Relation::Item(item)),
         None => find_system_relation(schema, &name.name).map(Relation::System),
     };
-    match &name.schema {
-        Some(schema) => find_in(schema),
-        None => std::iter::once("pg_catalog").chain(context.list_schema_names()).find_map(find_in),
+    if let Some(schema) = &name.schema {
+        return find_in(schema);
     }
+    let implicit = Some("pg_catalog").filter(|schema| context.list_schema_names().all(|listed| listed != *schema));
+    let mut schemas = implicit.into_iter().chain(context.list_schema_names());
+    schemas.find_map(|schema| find_in(schema).filter(|_| catalog.may_search_schema(&context.user.name, schema)))
 }
 
 /// The relation names of a statement, with what each resolved to.
@@ -101,8 +153,14 @@ impl Footprint {
 #[derive(Debug, PartialEq)]
 enum Resolution {
     Undefined,
-    System { oid: u32 },
-    Item { has_privileges: [bool; ITEM_PRIVILEGES.len()], definitions: Vec<Definition> },
+    System {
+        oid: u32,
+    },
+    Item {
+        has_privileges: [bool; ITEM_PRIVILEGES.len()],
+        hidden_tables: Vec<CollectionId>,
+        definitions: Vec<Definition>,
+    },
 }
 
 impl Resolution {
@@ -113,6 +171,11 @@ impl Resolution {
             Some(Relation::Item(item)) => Self::Item {
                 has_privileges: ITEM_PRIVILEGES
                     .map(|privilege| catalog.check_item_privilege(&context.user.name, item, privilege).is_ok()),
+                hidden_tables: if is_plain_view(item) {
+                    catalog.list_hidden_tables(&context.user.name, item.id)
+                } else {
+                    Vec::new()
+                },
                 definitions: list_definitions(catalog, item),
             },
         }
@@ -131,7 +194,11 @@ impl PartialEq for Definition {
 
 /// Returns `root`, the items that inlining its plain views reaches, and the indexes of all these.
 fn list_definitions(catalog: &Catalog, root: &Item) -> Vec<Definition> {
-    let items = catalog.list_reachable_items(root.id, |item| matches!(item.kind, ItemKind::View(_)));
+    let items = catalog.list_reachable_items(root.id, is_plain_view);
     let indexes = items.iter().flat_map(|item| catalog.list_indexes(item.id)).map(|(index, _)| index);
     items.iter().copied().chain(indexes).cloned().map(Definition).collect()
+}
+
+fn is_plain_view(item: &Item) -> bool {
+    matches!(item.kind, ItemKind::View(_))
 }

@@ -10,7 +10,7 @@ use super::function::refuse_aggregate_clauses;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, ScopeRelation, Step, attach_steps, find_column, list_ids};
 use super::{Binder, ColumnFacts, count_plan_nodes};
 use crate::ast::{Alias, Expr, FunctionCall, Join, JoinCondition, JoinOperator, ObjectName, Query, TableRef};
-use crate::catalog::{Item, ItemKind, Privilege};
+use crate::catalog::{Item, ItemKind, Privilege, View};
 use crate::logical::{ColumnId, ColumnSet, Node};
 
 /// The bound condition of a join.
@@ -72,50 +72,50 @@ impl Binder<'_> {
     fn bind_named_table(&mut self, name: &ObjectName, alias: Option<&Alias>) -> SqlResult<(Node, Scope)> {
         self.count_relation()?;
         let common_table = if name.schema.is_none() { self.instantiate_common_table(&name.name)? } else { None };
-        let mut name = name.clone();
-        let (node, columns) = match common_table {
-            Some(instance) => instance,
-            None => match self.resolve_relation_name(&name)? {
-                Relation::Item(item) => {
+        if let Some((node, columns)) = common_table {
+            return Ok((node, Scope::new(ScopeRelation { name: name.clone(), columns, primary_key: None }, alias)?));
+        }
+        match self.resolve_relation_name(name)? {
+            Relation::Item(item) => {
+                let is_view_input = self.catalog.find_input(name).is_some_and(|input| input.is_read);
+                if !(self.stored.is_existing_view && is_view_input) {
                     self.catalog.check_item_privilege(item, Privilege::Select)?;
-                    return self.bind_item(item, alias);
                 }
-                Relation::System(relation) => {
-                    name.schema = Some(relation.schema.to_owned());
-                    self.build_leaf(relation.build_plan(), &relation.columns, relation.get_key())
-                }
-            },
-        };
-        Ok((node, Scope::new(ScopeRelation { name, columns, primary_key: None }, alias)?))
+                self.bind_item(item, alias)
+            }
+            Relation::System(relation) => {
+                let name = ObjectName { schema: Some(relation.schema.to_owned()), name: name.name.clone() };
+                self.stored.system_relations.insert(name.clone());
+                let (node, columns) = self.build_leaf(relation.build_plan(), &relation.columns, relation.get_key());
+                Ok((node, self.build_input_scope(ScopeRelation { name, columns, primary_key: None }, alias)?))
+            }
+        }
     }
 
     /// Returns a read of `item`. The node has all stored columns, and the scope has the visible ones.
     pub(super) fn bind_item(&mut self, item: &Item, alias: Option<&Alias>) -> SqlResult<(Node, Scope)> {
         self.dependencies.insert(item.id);
-        let (plan, key) = match &item.kind {
+        let key = item.get_key_columns();
+        let (node, mut columns) = match &item.kind {
             ItemKind::Index(_) => {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", item.name.item)));
             }
-            ItemKind::View(view) => {
-                self.count_copies(count_plan_nodes(&view.plan))?;
-                let mut plan = view.plan.clone();
+            ItemKind::View(_) => {
+                let View { mut plan, key_columns, order, .. } = self.rebind_view(item)?;
+                self.count_copies(count_plan_nodes(&plan))?;
                 self.lowering.renumber_local_ids(&mut plan);
-                plan.set_time_zone(self.context.time_zone);
-                (plan, &view.key_columns[..])
+                let key = Some(&key_columns[..]).filter(|key| !key.is_empty());
+                let (node, columns) = self.build_leaf(plan, item.get_columns(), key);
+                (self.declare_leaf_order(node, &order), columns)
             }
-            _ => (item.build_get(), item.get_key_columns()),
-        };
-        let (node, mut columns) = self.build_leaf(plan, item.get_columns(), Some(key).filter(|key| !key.is_empty()));
-        let node = match &item.kind {
-            ItemKind::View(view) => self.declare_leaf_order(node, &view.order),
-            _ => node,
+            _ => self.build_leaf(item.build_get(), item.get_columns(), Some(key).filter(|key| !key.is_empty())),
         };
         let primary_key = item.as_table().map(|_| key.iter().map(|index| columns[*index].id).collect());
         if let Some(hidden_key) = item.as_table().and_then(|table| table.hidden_key) {
             columns.remove(hidden_key);
         }
-        let name = ObjectName { schema: Some(item.name.schema.clone()), name: item.name.item.clone() };
-        Ok((node, Scope::new(ScopeRelation { name, columns, primary_key }, alias)?))
+        let name = ObjectName::from(&item.name);
+        Ok((node, self.build_input_scope(ScopeRelation { name, columns, primary_key }, alias)?))
     }
 
     fn bind_derived_table(

@@ -23,6 +23,7 @@ mod scope;
 mod select;
 mod size;
 mod statement;
+mod stored;
 mod subquery;
 mod table;
 mod view;
@@ -36,6 +37,7 @@ use footprint::CatalogReader;
 pub use footprint::Footprint;
 use scope::{Frame, ScopeColumn};
 use size::{check_expression_height, check_plan_size, count_nodes, count_plan_nodes};
+use stored::StoredState;
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -52,24 +54,8 @@ pub fn bind(
     statement: &Statement,
     parameter_hints: &[Option<ScalarType>],
 ) -> SqlResult<BoundStatement> {
-    let mut binder = Binder {
-        catalog: CatalogReader::new(catalog, context),
-        context,
-        statement_text: &statement.text,
-        parameter_types: parameter_hints.iter().map(|hint| hint.unwrap_or(ScalarType::Unknown)).collect(),
-        has_parameters: false,
-        columns: Vec::new(),
-        record_fields: BTreeMap::new(),
-        untyped_values: BTreeMap::new(),
-        frames: Vec::new(),
-        common_tables: Vec::new(),
-        macro_arguments: None,
-        shared_plans: Vec::new(),
-        lowering: Lowering::default(),
-        dependencies: BTreeSet::new(),
-        relation_count: 0,
-        copied_node_count: 0,
-    };
+    let mut binder = Binder::new(CatalogReader::new(catalog, context), context, &statement.text);
+    binder.parameter_types = parameter_hints.iter().map(|hint| hint.unwrap_or(ScalarType::Unknown)).collect();
     binder.bind_statement(&statement.kind)
 }
 
@@ -124,11 +110,34 @@ struct Binder<'a> {
     lowering: Lowering,
     /// The items that the statement names.
     dependencies: BTreeSet<CollectionId>,
+    stored: StoredState,
     relation_count: usize,
     copied_node_count: usize,
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
+    fn new(catalog: CatalogReader<'a>, context: &'a BindContext, statement_text: &'a str) -> Self {
+        Self {
+            catalog,
+            context,
+            statement_text,
+            parameter_types: Vec::new(),
+            has_parameters: false,
+            columns: Vec::new(),
+            record_fields: BTreeMap::new(),
+            untyped_values: BTreeMap::new(),
+            frames: Vec::new(),
+            common_tables: Vec::new(),
+            macro_arguments: None,
+            shared_plans: Vec::new(),
+            lowering: Lowering::default(),
+            dependencies: BTreeSet::new(),
+            stored: StoredState::default(),
+            relation_count: 0,
+            copied_node_count: 0,
+        }
+    }
+
     fn allocate_column(&mut self, is_nullable: bool) -> ColumnId {
         self.columns.push(ColumnFacts { is_nullable, is_null_extended: false });
         self.columns.len() - 1
@@ -165,9 +174,15 @@ impl Binder<'_> {
                 value.scalar_type = self.parameter_types[index];
             }
         }
+        let literal_zone = self.stored.literal_zone.filter(|_| value.scalar_type == ScalarType::Unknown);
         match self.cast_object_name(&value, target, context)? {
             Some(converted) => Ok(converted),
-            None => value.expression.cast(value.scalar_type, target, context, self.context.time_zone),
+            None => value.expression.cast(
+                value.scalar_type,
+                target,
+                context,
+                literal_zone.unwrap_or(self.context.time_zone),
+            ),
         }
     }
 

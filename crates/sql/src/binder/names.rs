@@ -7,7 +7,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 use super::Binder;
 use super::footprint::Relation;
 use crate::ast::ObjectName;
-use crate::catalog::{Cluster, Item, ItemType, Privilege, QualifiedName, SYSTEM_SCHEMAS};
+use crate::catalog::{Cluster, Item, ItemType, Privilege, QualifiedName};
 
 pub(super) fn build_permission_error(message: String) -> SqlError {
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
@@ -18,12 +18,15 @@ pub(super) fn build_undefined_relation_error(name: &ObjectName) -> SqlError {
 }
 
 impl<'a> Binder<'a> {
-    /// Returns the schemas of the search path that exist.
+    /// Returns the distinct schemas of the search path that exist and that the user may use.
     pub(super) fn list_search_path(&self) -> impl Iterator<Item = &'a str> + use<'a> {
-        let catalog = self.catalog.read_all();
-        self.context
-            .list_schema_names()
-            .filter(|name| catalog.get_schema(name).is_some() || SYSTEM_SCHEMAS.contains(name))
+        let (catalog, mut schemas) = (self.catalog.read_all(), Vec::new());
+        for name in self.context.list_schema_names() {
+            if catalog.may_search_schema(&self.context.user.name, name) && !schemas.contains(&name) {
+                schemas.push(name);
+            }
+        }
+        schemas.into_iter()
     }
 
     pub(super) fn resolve_relation_name(&self, name: &ObjectName) -> SqlResult<Relation<'a>> {

@@ -97,7 +97,12 @@ impl Binder<'_> {
     }
 
     /// Replaces each of `columns` with its conversion to its type in `types`.
-    fn convert_columns(&mut self, node: Node, columns: &mut [ScopeColumn], types: &[ScalarType]) -> SqlResult<Node> {
+    pub(super) fn convert_columns(
+        &mut self,
+        node: Node,
+        columns: &mut [ScopeColumn],
+        types: &[ScalarType],
+    ) -> SqlResult<Node> {
         let mut conversions = Vec::new();
         for (column, target) in columns.iter_mut().zip(types).filter(|(column, target)| column.scalar_type != **target)
         {

@@ -273,6 +273,7 @@ impl Binder<'_> {
             })?,
         };
         let (id, value) = (column.id, column.to_value());
+        self.stored.record_column_use(id);
         self.record_representation(id, value.scalar_type)?;
         Ok(value)
     }
@@ -299,7 +300,10 @@ impl Binder<'_> {
     /// Returns the columns of `*` or `relation.*`.
     pub(super) fn expand_wildcard(&mut self, relation: Option<&ObjectName>) -> SqlResult<Vec<ScopeColumn>> {
         match relation {
-            Some(name) => Ok(self.resolve_relation(name)?.columns.clone()),
+            Some(name) => {
+                let columns = self.resolve_relation(name)?.columns.iter();
+                Ok(columns.filter(|column| !self.stored.is_added_column(column.id)).cloned().collect())
+            }
             None if self.get_frame().scope.relations.is_empty() => {
                 Err(super::build_syntax_error("SELECT * with no tables specified is not valid"))
             }

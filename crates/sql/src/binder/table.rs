@@ -1,14 +1,15 @@
 //! `CREATE TABLE` and `ADD COLUMN`.
 
 use tidemark_expr::ScalarExpr;
-use tidemark_repr::{CollectionId, Column, Row, ScalarType, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::ddl::{Changes, generate_name};
+use super::footprint::CatalogReader;
 use super::scope::{Clause, Frame, Scope, ScopeRelation};
 use super::write::to_positional;
-use crate::ast::{ColumnDefinition, Constraint, CreateTable, SourceExpr};
-use crate::catalog::{CatalogOp, Check, ItemKind, MAX_PARTITION_COUNT, StoredExpr, Table, check_column_count};
+use crate::ast::{ColumnDefinition, Constraint, CreateTable, Expr, ObjectName, SourceExpr};
+use crate::catalog::{CatalogOp, Check, Item, ItemKind, MAX_PARTITION_COUNT, StoredExpr, Table, check_column_count};
 
 /// The name of the key column of a table without a primary key. SQL cannot refer to the column.
 const HIDDEN_KEY_NAME: &str = "tidemark_row_id";
@@ -125,50 +126,57 @@ impl Binder<'_> {
 
     fn bind_default(&mut self, definition: &ColumnDefinition) -> SqlResult<Option<StoredExpr>> {
         let Some(SourceExpr { expression, sql }) = &definition.default else { return Ok(None) };
-        let column = to_column(definition);
-        let expression =
-            self.bind_constant(expression, "DEFAULT", |binder, value| binder.assign_value(value, &column))?;
-        Ok(Some(StoredExpr { expression, sql: sql.clone() }))
+        let expression = self.bind_default_value(expression, &to_column(definition))?;
+        Ok(Some(StoredExpr { expression, sql: sql.clone(), time_zone: Some(self.context.time_zone) }))
+    }
+
+    pub(super) fn bind_default_value(&mut self, value: &Expr, column: &Column) -> SqlResult<ScalarExpr> {
+        self.bind_constant(value, "DEFAULT", |binder, value| binder.assign_value(value, column))
     }
 
     fn bind_checks(&mut self, definition: &CreateTable, columns: &[Column]) -> SqlResult<Vec<Check>> {
-        let first = self.columns.len();
-        let relation = ScopeRelation {
-            name: definition.name.clone(),
-            columns: self.allocate_scope_columns(columns),
-            primary_key: None,
-        };
-        let frame = Frame::new(Scope::new(relation, None)?, Clause::new_scalar("check constraints"));
-        let (checks, _) = self.bind_in_frame(frame, |binder| {
-            let mut checks: Vec<Check> = Vec::new();
-            for constraint in &definition.constraints {
-                let Constraint::Check { name, predicate } = constraint else { continue };
-                let expression = to_positional(binder.bind_condition(&predicate.expression, "CHECK")?, first);
-                let stem = match Vec::from_iter(expression.list_columns())[..] {
-                    [index] => format!("{}_{}", definition.name.name, columns[index].name),
-                    _ => definition.name.name.clone(),
-                };
-                let is_used = |name: &str| checks.iter().any(|check| check.name == name);
-                let name = name.clone().unwrap_or_else(|| generate_name(&stem, "check", is_used));
-                if is_used(&name) {
-                    return Err(SqlError::new(
-                        SqlState::DUPLICATE_OBJECT,
-                        format!("check constraint \"{name}\" already exists"),
-                    ));
-                }
-                binder.count_relation()?;
-                checks.push(Check { name, predicate: StoredExpr { expression, sql: predicate.sql.clone() } });
+        let mut checks: Vec<Check> = Vec::new();
+        for constraint in &definition.constraints {
+            let Constraint::Check { name, predicate } = constraint else { continue };
+            let expression =
+                self.bind_check_predicate(&predicate.expression, definition.name.clone(), columns, None)?;
+            let stem = match Vec::from_iter(expression.list_columns())[..] {
+                [index] => format!("{}_{}", definition.name.name, columns[index].name),
+                _ => definition.name.name.clone(),
+            };
+            let is_used = |name: &str| checks.iter().any(|check| check.name == name);
+            let name = name.clone().unwrap_or_else(|| generate_name(&stem, "check", is_used));
+            if is_used(&name) {
+                let message = format!("check constraint \"{name}\" already exists");
+                return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
             }
-            Ok(checks)
-        })?;
+            self.count_relation()?;
+            let time_zone = Some(self.context.time_zone);
+            checks.push(Check { name, predicate: StoredExpr { expression, sql: predicate.sql.clone(), time_zone } });
+        }
         Ok(checks)
     }
 
-    pub(super) fn bind_add_column(
+    /// Binds `predicate` over the stored row of the table `name`.
+    pub(super) fn bind_check_predicate(
         &mut self,
-        table: CollectionId,
-        definition: &ColumnDefinition,
-    ) -> SqlResult<CatalogOp> {
+        predicate: &Expr,
+        name: ObjectName,
+        columns: &[Column],
+        hidden_key: Option<usize>,
+    ) -> SqlResult<ScalarExpr> {
+        let first = self.columns.len();
+        let mut columns = self.allocate_scope_columns(columns);
+        if let Some(hidden_key) = hidden_key {
+            columns.remove(hidden_key);
+        }
+        let scope = Scope::new(ScopeRelation { name, columns, primary_key: None }, None)?;
+        let frame = Frame::new(scope, Clause::new_scalar("check constraints"));
+        let (condition, _) = self.bind_in_frame(frame, |binder| binder.bind_condition(predicate, "CHECK"))?;
+        Ok(to_positional(condition, first))
+    }
+
+    pub(super) fn bind_add_column(&mut self, table: &Item, definition: &ColumnDefinition) -> SqlResult<CatalogOp> {
         let (column, default) = (to_column(definition), self.bind_default(definition)?);
         check_columns(std::slice::from_ref(&column))?;
         let existing_value =
@@ -180,6 +188,30 @@ impl Binder<'_> {
         if !column.nullable && existing_value.get_datum(0).is_null() {
             return Err(SqlError::unsupported("ADD COLUMN with NOT NULL and without a DEFAULT"));
         }
-        Ok(CatalogOp::AddColumn { table, column, default, existing_value })
+        let operation = CatalogOp::AddColumn { table: table.id, column, default, existing_value };
+        self.check_materialized_views_unchanged(table, &operation)?;
+        Ok(operation)
+    }
+
+    /// Fails if `operation`, which adds a column to `table`, would change the result of a materialized view's query.
+    /// A dataflow never changes, so the view would no longer equal its query.
+    fn check_materialized_views_unchanged(&self, table: &Item, operation: &CatalogOp) -> SqlResult<()> {
+        let mut catalog = self.catalog.read_all().clone();
+        catalog.apply(operation, table.created_at)?;
+        let mut binder = Binder::new(CatalogReader::new(&catalog, self.context), self.context, "");
+        for item in catalog.list_items() {
+            let reads_table =
+                item.as_materialized_view().is_some_and(|view| view.plan.list_collections().contains(&table.id));
+            if !reads_table {
+                continue;
+            }
+            binder.rebind_view_query(item)?;
+            if binder.stored.widened_inputs.contains(&table.name) {
+                let construct = format!("ADD COLUMN on a table whose whole rows materialized view {} reads", item.name);
+                let hint = "Drop the view first, or list the columns in it, as with jsonb_build_object.";
+                return Err(SqlError::unsupported(construct).with_hint(hint));
+            }
+        }
+        Ok(())
     }
 }

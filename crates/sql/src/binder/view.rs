@@ -6,38 +6,47 @@ use tidemark_repr::{ClusterId, SqlError, SqlResult, SqlState};
 use super::Binder;
 use super::ddl::Changes;
 use super::order::convert_to_positions;
-use super::query::find_key_indexes;
+use super::query::{BoundQuery, find_key_indexes};
 use super::scope::{list_ids, rename_columns};
 use super::statement::to_result_columns;
 use super::table::check_columns;
-use crate::RowOrder;
 use crate::ast::{Alias, CreateView, ObjectName};
-use crate::catalog::{CatalogOp, ItemKind, MaterializedView, View};
+use crate::catalog::{CatalogOp, ItemKind, MaterializedView, View, ViewEnvironment};
+use crate::{BindContext, RowOrder};
 
 impl Binder<'_> {
     pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {
         let name = self.resolve_new_name(&definition.name)?;
-        let (mut node, mut columns) = self.bind_relation(&definition.query)?;
-        rename_columns(&mut columns, &Alias { name: name.item.clone(), columns: definition.columns.clone() })?;
-        let key_columns = find_key_indexes(&node, &columns).unwrap_or_default();
-        let mut order = if definition.is_materialized { RowOrder::default() } else { self.derive_order(&mut node) };
-        let mut ids = list_ids(&columns);
-        convert_to_positions(&mut order.columns, &mut ids);
-        let plan = self.finish_plan(node, &ids)?;
-        let (columns, query_sql) = (to_result_columns(&columns), definition.query_sql.clone());
-        check_columns(&columns)?;
+        let options = &definition.options;
+        let time_zone = options.time_zone.unwrap_or(self.context.time_zone);
+        let context = BindContext { time_zone, ..self.context.clone() };
+        let (view, dependencies) =
+            self.bind_nested(&context, &ViewEnvironment { time_zone, inputs: options.inputs.clone() }, |binder| {
+                let mut bound = binder.bind_typed_query(&definition.query)?;
+                rename_columns(
+                    &mut bound.columns,
+                    &Alias { name: name.item.clone(), columns: definition.columns.clone() },
+                )?;
+                let environment = Some(ViewEnvironment { time_zone, inputs: binder.list_view_inputs()? });
+                let view = View { environment, ..binder.finish_view(bound, definition.is_materialized)? };
+                Ok((view, std::mem::take(&mut binder.dependencies)))
+            })?;
+        self.dependencies = dependencies;
+        check_columns(&view.columns)?;
+        let query_sql = definition.query_sql.clone();
         let kind = if definition.is_materialized {
             ItemKind::MaterializedView(MaterializedView {
-                columns,
-                key_columns,
-                is_temporal: check_maintainable(&plan, "a materialized view")?,
-                plan,
+                columns: view.columns,
+                key_columns: view.key_columns,
+                is_temporal: check_maintainable(&view.plan, "a materialized view")?,
+                plan: view.plan,
                 query_sql,
+                environment: view.environment,
                 cluster: self.select_cluster(definition.cluster.as_deref())?,
-                retain_history_ms: definition.retain_history_ms,
+                retain_history_ms: options.retain_history_ms,
             })
         } else {
-            ItemKind::View(View { columns, key_columns, plan, order, query_sql })
+            ItemKind::View(View { query_sql, is_security_barrier: options.is_security_barrier, ..view })
         };
         let mut changes = Changes::default();
         let qualified_name = ObjectName { schema: Some(name.schema.clone()), name: name.item.clone() };
@@ -45,7 +54,7 @@ impl Binder<'_> {
             && let Some(existing) = self.find_typed_item(&qualified_name, kind.get_type())?
         {
             self.check_item_ownership(existing)?;
-            if existing.kind == kind {
+            if is_same_view(&existing.kind, &kind) {
                 // An unchanged view keeps its history, its subscribers and its dependents.
                 return Ok(changes);
             }
@@ -53,6 +62,25 @@ impl Binder<'_> {
         }
         changes.append(self.build_create_item(name, kind, definition.if_not_exists && !definition.or_replace));
         Ok(changes)
+    }
+
+    /// Returns the columns and the plan of a view whose query is `bound`.
+    pub(super) fn finish_view(&mut self, bound: BoundQuery, is_materialized: bool) -> SqlResult<View> {
+        let (mut node, columns) = self.finish_query(bound);
+        let key_columns = find_key_indexes(&node, &columns).unwrap_or_default();
+        let mut order = if is_materialized { RowOrder::default() } else { self.derive_order(&mut node) };
+        let mut ids = list_ids(&columns);
+        convert_to_positions(&mut order.columns, &mut ids);
+        let (plan, columns) = (self.finish_plan(node, &ids)?, to_result_columns(&columns));
+        Ok(View {
+            columns,
+            key_columns,
+            plan,
+            order,
+            query_sql: String::new(),
+            environment: None,
+            is_security_barrier: false,
+        })
     }
 
     fn select_cluster(&self, name: Option<&str>) -> SqlResult<ClusterId> {
@@ -63,6 +91,20 @@ impl Binder<'_> {
                     .with_hint("Create one with CREATE CLUSTER.")
             }),
         }
+    }
+}
+
+/// Returns whether `new` equals `existing`, whose environment can be implicit in its plan.
+fn is_same_view(existing: &ItemKind, new: &ItemKind) -> bool {
+    match (existing, new.clone()) {
+        (ItemKind::View(old @ View { environment: None, .. }), ItemKind::View(new)) => {
+            *old == View { environment: None, ..new }
+        }
+        (
+            ItemKind::MaterializedView(old @ MaterializedView { environment: None, .. }),
+            ItemKind::MaterializedView(new),
+        ) => *old == MaterializedView { environment: None, ..new },
+        _ => existing == new,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_expr::{CastContext, Finishing, ScalarExpr};
-use tidemark_repr::{Column, SqlError, SqlResult, SqlState, TimeZone};
+use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 
 use super::order::convert_to_positions;
 use super::query::check_row_lengths;
@@ -20,11 +20,14 @@ use crate::plan::{DeletePlan, InsertPlan, OnConflict, Plan, UpdatePlan};
 pub(super) struct Destination<'a> {
     pub item: &'a Arc<Item>,
     pub table: &'a Table,
-    /// The zone of the writing session, in which defaults are evaluated.
-    time_zone: TimeZone,
 }
 
-impl Destination<'_> {
+impl<'a> Destination<'a> {
+    /// Wraps the result of [`Binder::resolve_destination`].
+    pub fn new(item: &'a Arc<Item>) -> Self {
+        Self { item, table: item.as_table().expect("a destination is a table") }
+    }
+
     /// Returns the stored index of each of `names`, or of every visible column if `names` is empty.
     pub fn resolve_columns(&self, names: &[String]) -> SqlResult<Vec<usize>> {
         if names.is_empty() {
@@ -35,18 +38,7 @@ impl Destination<'_> {
 
     fn get_default(&self, index: usize) -> ScalarExpr {
         let default = self.table.defaults[index].as_ref();
-        let mut expression = default.map_or_else(ScalarExpr::new_null, |default| default.expression.clone());
-        expression.set_time_zone(self.time_zone);
-        expression
-    }
-
-    /// Returns a copy of the item whose defaults use the time zone of the writing session.
-    pub fn localize_item(&self) -> Arc<Item> {
-        let mut item = Item::clone(self.item);
-        if let ItemKind::Table(table) = &mut item.kind {
-            table.defaults.iter_mut().flatten().for_each(|default| default.expression.set_time_zone(self.time_zone));
-        }
-        Arc::new(item)
+        default.map_or_else(ScalarExpr::new_null, |default| default.expression.clone())
     }
 
     /// Returns the stored row that has `values` in the columns `indexes` and defaults in the others.
@@ -96,23 +88,24 @@ fn check_value_count(value_count: usize, column_count: usize, has_column_list: b
     }
 }
 
-impl<'a> Binder<'a> {
-    pub(super) fn resolve_destination(
-        &mut self,
-        name: &ObjectName,
-        privileges: &[Privilege],
-    ) -> SqlResult<Destination<'a>> {
+impl Binder<'_> {
+    /// Returns the table `name`, with its defaults and constraints bound for this session.
+    pub(super) fn resolve_destination(&mut self, name: &ObjectName, privileges: &[Privilege]) -> SqlResult<Arc<Item>> {
         let item = self.resolve_item(name)?;
         let table = item.as_table().ok_or_else(|| {
             SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("cannot change {} \"{name}\"", item.kind.get_type()))
         })?;
         privileges.iter().try_for_each(|privilege| self.catalog.check_item_privilege(item, *privilege))?;
         self.dependencies.insert(item.id);
-        Ok(Destination { item, table, time_zone: self.context.time_zone })
+        if table.checks.is_empty() && table.defaults.iter().all(Option::is_none) {
+            return Ok(Arc::clone(item));
+        }
+        Ok(Arc::new(Item { kind: ItemKind::Table(self.rebind_table(item, table)?), ..Item::clone(item) }))
     }
 
     pub(super) fn bind_write(&mut self, write: &Write) -> SqlResult<Described> {
-        let destination = self.resolve_destination(&write.table, &list_privileges(write))?;
+        let item = self.resolve_destination(&write.table, &list_privileges(write))?;
+        let destination = Destination::new(&item);
         let alias = write.alias.clone().map(|name| Alias { name, columns: Vec::new() });
         let (table, alias) = (Arc::clone(destination.item), alias.as_ref());
         self.bind_with(&write.with)?;

@@ -5,7 +5,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_expr::{RelationExpr, ScalarExpr};
-use tidemark_repr::{ClusterId, CollectionId, Column, Row, Timestamp};
+use tidemark_repr::{ClusterId, CollectionId, Column, Row, TimeZone, Timestamp};
+
+use super::ViewEnvironment;
+use crate::ast::ObjectName;
 
 /// The name of an item.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,6 +22,12 @@ pub struct QualifiedName {
 impl fmt::Display for QualifiedName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}.{}", self.schema, self.item)
+    }
+}
+
+impl From<&QualifiedName> for ObjectName {
+    fn from(name: &QualifiedName) -> Self {
+        Self { schema: Some(name.schema.clone()), name: name.item.clone() }
     }
 }
 
@@ -111,10 +120,13 @@ pub struct Table {
 /// A bound expression with its source text.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredExpr {
-    /// The expression.
+    /// The expression, as bound by the session that created it.
     pub expression: ScalarExpr,
-    /// The text, for `pg_catalog`.
+    /// The text, which each writing session binds again.
     pub sql: String,
+    /// The zone of the literals in `sql`, or `None` if that must be recovered from `expression`.
+    #[serde(default)]
+    pub time_zone: Option<TimeZone>,
 }
 
 /// A `CHECK` constraint. A row violates it if the predicate is false; NULL passes.
@@ -137,6 +149,9 @@ pub struct MaterializedView {
     pub plan: RelationExpr,
     /// The text of the query.
     pub query_sql: String,
+    /// What `query_sql` refers to, or `None` if that must be recovered from `plan`.
+    #[serde(default)]
+    pub environment: Option<ViewEnvironment>,
     /// Whether the plan uses `mz_now()`, so that the view can change without a write.
     pub is_temporal: bool,
     /// The cluster that maintains the view.
@@ -152,13 +167,19 @@ pub struct View {
     pub columns: Vec<Column>,
     /// Columns that are unique by construction. Empty if the view has no key.
     pub key_columns: Vec<usize>,
-    /// The unoptimized plan, with other views inlined. The sort columns that are not among `columns` follow them.
+    /// The unoptimized plan, with other views inlined, as bound by the session that created the view. The sort columns that are not among `columns` follow them.
     pub plan: RelationExpr,
     /// The order of the rows, by the columns of `plan`.
     #[serde(default)]
     pub order: crate::RowOrder,
-    /// The text of the query.
+    /// The text of the query, which each reading session binds again.
     pub query_sql: String,
+    /// What `query_sql` refers to, or `None` if that must be recovered from `plan`.
+    #[serde(default)]
+    pub environment: Option<ViewEnvironment>,
+    /// Whether the view is an optimizer barrier also for roles that may read its tables.
+    #[serde(default)]
+    pub is_security_barrier: bool,
 }
 
 /// A secondary index.
@@ -203,14 +224,6 @@ impl Item {
     pub fn as_index(&self) -> Option<&Index> {
         match &self.kind {
             ItemKind::Index(index) => Some(index),
-            _ => None,
-        }
-    }
-
-    /// Returns the stored plan if the item is a plain or a materialized view.
-    pub fn get_plan(&self) -> Option<&RelationExpr> {
-        match &self.kind {
-            ItemKind::View(View { plan, .. }) | ItemKind::MaterializedView(MaterializedView { plan, .. }) => Some(plan),
             _ => None,
         }
     }

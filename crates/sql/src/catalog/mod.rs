@@ -6,6 +6,7 @@
 
 mod apply;
 mod decode;
+mod environment;
 mod format;
 mod item;
 mod privileges;
@@ -20,6 +21,7 @@ use tidemark_repr::{ClusterId, CollectionId};
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub(crate) use apply::{SYSTEM_SCHEMAS, check_column_count};
 pub use decode::decode_with_definitions;
+pub use environment::{ViewEnvironment, ViewInput};
 pub use item::*;
 pub use privileges::{RequiredPrivileges, RoleIdentity};
 pub use restore::RestoreStep;

@@ -72,14 +72,14 @@ impl Catalog {
         Ok(())
     }
 
-    /// Returns whether the role `user` may select from every table from which the relation `id` derives. If not,
-    /// the relation hides data from the role.
-    pub fn may_read_base_tables(&self, user: &str, id: CollectionId) -> bool {
+    /// Returns the tables from which the relation `id` derives, and from which the role `user` may not select.
+    pub fn list_hidden_tables(&self, user: &str, id: CollectionId) -> Vec<CollectionId> {
         if self.is_superuser(user) {
-            return true;
+            return Vec::new();
         }
-        let mut tables = self.list_transitive_dependencies(id).into_iter().filter(|item| item.as_table().is_some());
-        tables.all(|table| self.check_item_privilege(user, table, Privilege::Select).is_ok())
+        let tables = self.list_transitive_dependencies(id).into_iter().filter(|item| item.as_table().is_some());
+        let hidden = tables.filter(|table| self.check_item_privilege(user, table, Privilege::Select).is_err());
+        hidden.map(|table| table.id).collect()
     }
 
     /// Fails with 42501 if the owner of `root`, or of a view below it, may not select from an input of that view.
@@ -88,7 +88,7 @@ impl Catalog {
         // Dependencies have smaller identifiers, so descending order visits each item once.
         while let Some(id) = pending.pop_last() {
             let view = self.require_item(id)?;
-            for input in self.list_inputs(view) {
+            for input in self.list_read_inputs(view) {
                 // As in PostgreSQL, `USAGE` on the schema was needed only to resolve the name.
                 if !self.has_privilege(&view.owner, Privilege::Select, &input.owner, &input.grants) {
                     let (view_type, name, owner) = (view.kind.get_type(), &view.name, &view.owner);
@@ -99,16 +99,6 @@ impl Catalog {
             }
         }
         Ok(())
-    }
-
-    /// Returns the dependencies whose rows `view` reads. It names the others only in `regclass` literals.
-    fn list_inputs<'a>(&'a self, view: &'a Item) -> impl Iterator<Item = &'a Arc<Item>> {
-        let collections = view.get_plan().map(|plan| plan.list_collections()).unwrap_or_default();
-        let dependencies = view.dependencies.iter().filter_map(|id| self.get_item(*id));
-        dependencies.filter(move |dependency| match &dependency.kind {
-            ItemKind::View(inlined) => inlined.plan.list_collections().is_subset(&collections),
-            _ => collections.contains(&dependency.id),
-        })
     }
 
     /// Returns whether the role `name` exists and is a superuser.
@@ -135,6 +125,14 @@ impl Catalog {
         self.is_superuser(user) || self.list_inherited_roles(user).contains(owner)
     }
 
+    /// Returns whether the schema `name` counts in the search path of the role `user`.
+    pub(crate) fn may_search_schema(&self, user: &str, name: &str) -> bool {
+        match self.get_schema(name) {
+            Some(schema) => self.has_privilege(user, Privilege::Usage, &schema.owner, &schema.grants),
+            None => SYSTEM_SCHEMAS.contains(&name),
+        }
+    }
+
     /// Fails with 42501 unless the role `user` has `privilege` on the schema `name`.
     pub fn check_schema_privilege(&self, user: &str, name: &str, privilege: Privilege) -> SqlResult<()> {
         let schema = self.require_schema(name)?;
@@ -152,7 +150,7 @@ impl Catalog {
         if !self.has_privilege(user, privilege, &item.owner, &item.grants) {
             return Err(build_item_denial(item));
         }
-        if privilege == Privilege::Select && item.get_plan().is_some() {
+        if privilege == Privilege::Select && !item.dependencies.is_empty() {
             self.check_view_owners(item)?;
         }
         Ok(())

@@ -93,14 +93,16 @@ impl Parser<'_> {
 
     /// Parses `(RETAIN HISTORY [=] FOR 'duration')`.
     fn parse_retain_history(&mut self) -> SqlResult<u64> {
-        self.expect("(")?;
+        self.parse_parenthesized(Self::parse_retain_history_option)
+    }
+
+    pub(super) fn parse_retain_history_option(&mut self) -> SqlResult<u64> {
         if !self.accept_all(&["retain", "history"]) {
             return Err(self.build_unsupported_error("the option"));
         }
         self.accept("=");
         self.expect("for")?;
-        let retain_history_ms = self.parse_duration_ms()?;
-        self.expect(")").map(|()| retain_history_ms)
+        self.parse_duration_ms()
     }
 
     fn parse_role_options(&mut self, options: &mut RoleOptions) -> SqlResult<()> {
@@ -123,32 +125,6 @@ impl Parser<'_> {
             }
         }
         Ok(())
-    }
-
-    fn parse_create_view(&mut self, is_materialized: bool, if_not_exists: bool, or_replace: bool) -> SqlResult<Ddl> {
-        let (name, columns) = (self.parse_object_name()?, self.parse_optional_columns()?);
-        let (mut cluster, mut retain_history_ms) = (None, 0);
-        if is_materialized {
-            cluster = self.parse_after(&["in", "cluster"], Self::parse_identifier)?;
-            retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?.unwrap_or(0);
-        }
-        self.refuse_keywords("CREATE VIEW ...", &["with"])?;
-        self.expect("as")?;
-        let (query, query_sql) = self.parse_with_text(Self::parse_query)?;
-        if !(is_materialized && self.accept_all(&["with", "data"])) && self.accept("with") {
-            return Err(self.build_unsupported_error("CREATE VIEW ... WITH"));
-        }
-        Ok(Ddl::CreateView(Box::new(CreateView {
-            name,
-            columns,
-            is_materialized,
-            if_not_exists,
-            or_replace,
-            cluster,
-            retain_history_ms,
-            query: *query,
-            query_sql: query_sql.to_owned(),
-        })))
     }
 
     fn parse_create_index(&mut self, if_not_exists: bool) -> SqlResult<Ddl> {

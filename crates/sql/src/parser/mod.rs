@@ -8,14 +8,17 @@ mod expression;
 mod grouping;
 pub(crate) mod keywords;
 mod lexer;
+mod mentions;
 mod primary;
 mod query;
 mod session;
 mod statement;
 mod types;
+mod view;
 mod write;
 
 use lexer::{Token, TokenKind, Tokens};
+pub(crate) use mentions::Mentions;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use crate::Statement;

@@ -47,7 +47,7 @@ fn build_objects(catalog: &Catalog, rows: &mut Rows<'_>) {
             partition_count: item.is_collection().then(|| item.get_partition_count()),
             retain_history_ms: item.is_collection().then(|| item.get_retain_history_ms()),
             created_at: item.created_at,
-            create_sql: &item.create_sql,
+            create_sql: &catalog.format_definition(item),
         });
     }
 }

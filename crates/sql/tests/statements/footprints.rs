@@ -50,7 +50,10 @@ fn ddl_that_can_change_a_plan_or_its_privileges_invalidates_it() {
         ("TABLE loads", "REVOKE readers FROM analyst"),
         ("TABLE loads", "DROP ROLE analyst"),
         ("TABLE loads", "REVOKE USAGE ON SCHEMA public FROM public"),
-        ("TABLE loads", "CREATE SCHEMA analyst; CREATE TABLE analyst.loads (id int)"),
+        (
+            "TABLE loads",
+            "CREATE SCHEMA analyst; GRANT USAGE ON SCHEMA analyst TO readers; CREATE TABLE analyst.loads (id int)",
+        ),
         ("SELECT (SELECT max(count) FROM loads)", "CREATE INDEX ON loads (count)"),
         ("COPY (TABLE loads) TO STDOUT", "REVOKE readers FROM analyst"),
         ("SUBSCRIBE loads", "REVOKE readers FROM analyst"),

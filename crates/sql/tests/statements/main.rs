@@ -2,6 +2,7 @@
 //! with PostgreSQL's in `crates/tidemark/tests/sql`.
 
 mod catalog;
+mod environments;
 mod extensions;
 mod footprints;
 mod limits;

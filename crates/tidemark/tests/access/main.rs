@@ -5,6 +5,7 @@ mod common;
 mod connections;
 mod roles;
 mod settings;
+mod stored_definitions;
 mod view_privileges;
 
 use common::{TestCluster, query_error};

@@ -1,7 +1,9 @@
 //! The identity of a role, and what it sees of other roles.
 
+use tidemark_conformance::ScratchPostgres;
+
 use crate::common::{TestCluster, query_integer, query_rows};
-use crate::{assert_denied, connect_as};
+use crate::{assert_denied, assert_same_results, connect_as, connect_to};
 
 #[tokio::test]
 async fn a_session_of_a_dropped_role_does_not_act_as_a_later_role_of_its_name() {
@@ -111,4 +113,19 @@ async fn access_lists_show_the_grants() {
     let expected =
         [r#"postgres=arwd/postgres, "night shift"=aw/postgres, =r/postgres"#, "{postgres=UC/postgres,=U/postgres}"];
     assert_eq!(query_rows(&superuser, sql).await, expected);
+}
+
+#[tokio::test]
+async fn the_search_path_skips_schemas_without_usage() {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let schema = "CREATE USER guest; CREATE SCHEMA private; CREATE TABLE private.rates (id int);
+        CREATE VIEW rates AS SELECT 1; CREATE VIEW public.pg_am AS SELECT 2; GRANT SELECT ON rates, public.pg_am TO guest";
+    assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &[schema]).await;
+    let statements = [
+        "SET search_path = private, public, pg_catalog, public; SELECT current_schema, current_schemas(true)",
+        "TABLE rates; TABLE pg_am",
+        "SELECT oid::regclass::text, pg_table_is_visible(oid) FROM pg_class WHERE relname IN ('rates', 'pg_am') ORDER BY 1",
+    ];
+    let reference = connect_to(&postgres.get_url().replace("user=postgres", "user=guest")).await;
+    assert_same_results(&connect_as(&cluster, "guest").await, &reference, &statements).await;
 }

@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::{TestCluster, query_rows};
-use crate::{assert_denied, connect_as};
+use crate::{assert_denied, connect_as, fetch_result};
 
 /// The role `customer` gets views of its own invoices. The memo of another customer's is not a number.
 const INVOICES: &str = "CREATE USER customer;
@@ -77,5 +77,37 @@ async fn the_error_of_a_view_quotes_values_only_to_roles_that_may_read_its_table
     for sql in statements {
         let error = fetch_cast_error(&customer, sql).await;
         assert!(error.contains("confidential"), "{sql}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn an_expression_of_a_reader_sees_no_row_that_a_view_hides() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    query_rows(&superuser, &format!("{INVOICES}; GRANT CREATE ON SCHEMA public TO customer")).await;
+    let customer = connect_as(&cluster, "customer").await;
+    let definitions = [
+        "AS SELECT id, memo FROM invoices WHERE account = 1",
+        "AS SELECT i.id, memo FROM invoices i JOIN accounts a ON a.id = account WHERE role_name = 'customer'",
+        "AS SELECT id, memo FROM invoices WHERE account IN (SELECT id FROM accounts WHERE role_name = 'customer')",
+        "AS SELECT id, memo FROM invoices WHERE account NOT IN (SELECT id FROM accounts WHERE role_name = 'other')",
+        "AS SELECT id, memo FROM invoices GROUP BY id, memo HAVING max(account) = 1",
+        "AS SELECT id, memo FROM invoices WHERE mz_now() > (account - 1) * 9000000000000",
+        "WITH (security_barrier = true) AS SELECT id, memo FROM invoices WHERE account = 1",
+    ];
+    let queries = [
+        "SELECT id FROM own WHERE memo::int > 0",
+        "SELECT id FROM own JOIN (VALUES (10), (20)) AS amounts (amount) ON amount = memo::int",
+        "SELECT 1 WHERE EXISTS (SELECT FROM own WHERE 1 / (length(memo) - 12) = 0)",
+        "SELECT id FROM own, generate_series(10, memo::int)",
+    ];
+    for definition in definitions {
+        query_rows(&superuser, &format!("CREATE VIEW own {definition}; GRANT SELECT ON own TO customer")).await;
+        for query in queries {
+            assert_eq!(fetch_result(&customer, query).await, Ok(vec!["1".to_owned()]), "{query} over {definition}");
+            let sql = format!("CREATE OR REPLACE MATERIALIZED VIEW stored AS {query}; TABLE stored");
+            assert_eq!(fetch_result(&customer, &sql).await, Ok(vec!["1".to_owned()]), "{sql} over {definition}");
+        }
+        query_rows(&superuser, "DROP VIEW own CASCADE").await;
     }
 }

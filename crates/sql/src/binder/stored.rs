@@ -1,0 +1,196 @@
+//! Binds the stored text of plain views, defaults and `CHECK` constraints for the session that uses them.
+//!
+//! As in PostgreSQL, names, `*` and literals mean what they meant at creation, which the [`ViewEnvironment`] records.
+//! Casts and functions use the session's time zone, and a whole-row reference has the table's current columns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_expr::ScalarExpr;
+use tidemark_repr::{CollectionId, SqlError, SqlResult, TimeZone};
+
+use super::Binder;
+use super::footprint::Relation;
+use super::scope::{Scope, ScopeRelation, build_undefined_column_error};
+use crate::BindContext;
+use crate::ast::{Alias, Expr, ObjectName};
+use crate::catalog::{Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, View, ViewEnvironment, ViewInput};
+use crate::logical::ColumnId;
+use crate::parser::{parse_expression, parse_query};
+
+/// The part of a binder's state that concerns stored definitions.
+#[derive(Default)]
+pub(super) struct StoredState {
+    /// The zone of literals, if it is not the session's.
+    pub literal_zone: Option<TimeZone>,
+    /// Whether the text is that of an existing view, whose owner's privileges were checked with the view.
+    pub is_existing_view: bool,
+    /// The system relations that the text reads.
+    pub system_relations: BTreeSet<ObjectName>,
+    /// The plain views that have been bound for this statement.
+    views: BTreeMap<CollectionId, View>,
+    /// The columns that were added to an input after the creation of the view, with that input.
+    added_columns: BTreeMap<ColumnId, QualifiedName>,
+    /// The inputs whose added columns a whole-row reference has read.
+    pub widened_inputs: BTreeSet<QualifiedName>,
+}
+
+impl StoredState {
+    /// Returns whether the column `id` is newer than the view, so that `*` omits it.
+    pub fn is_added_column(&self, id: ColumnId) -> bool {
+        self.added_columns.contains_key(&id)
+    }
+
+    /// Records that an expression reads the column `id`.
+    pub fn record_column_use(&mut self, id: ColumnId) {
+        self.widened_inputs.extend(self.added_columns.get(&id).cloned());
+    }
+}
+
+impl Binder<'_> {
+    /// Runs `action` in a binder of its own, which sees none of the statement's scopes.
+    pub(super) fn bind_nested<T>(
+        &mut self,
+        context: &BindContext,
+        environment: &ViewEnvironment,
+        action: impl FnOnce(&mut Binder<'_>) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let mut nested = Binder::new(self.catalog.create_nested(context, &environment.inputs), context, "");
+        nested.stored.literal_zone = Some(environment.time_zone);
+        nested.stored.views = std::mem::take(&mut self.stored.views);
+        let result = action(&mut nested);
+        self.catalog.merge_nested(&nested.catalog);
+        self.has_parameters |= nested.has_parameters;
+        self.stored.views = nested.stored.views;
+        self.stored.widened_inputs.extend(nested.stored.widened_inputs);
+        result
+    }
+
+    /// Returns the scope of an item or a system `relation`. Unqualified names cannot refer to its added columns.
+    pub(super) fn build_input_scope(&mut self, relation: ScopeRelation, alias: Option<&Alias>) -> SqlResult<Scope> {
+        let Some(input) = self.catalog.find_input(&relation.name) else { return Scope::new(relation, alias) };
+        let added = relation.columns.iter().filter(|column| !input.columns.contains(&column.name));
+        self.stored.added_columns.extend(added.map(|column| (column.id, input.name.clone())));
+        let mut scope = Scope::new(relation, alias)?;
+        scope.columns.retain(|column| !self.stored.is_added_column(column.id));
+        Ok(scope)
+    }
+
+    /// Returns the inputs of the view whose query this binder has bound.
+    pub(super) fn list_view_inputs(&self) -> SqlResult<Vec<ViewInput>> {
+        let catalog = self.catalog.read_all();
+        let items = self.dependencies.iter().filter_map(|id| catalog.get_item(*id));
+        let names = self.stored.system_relations.iter().cloned().chain(items.map(|item| ObjectName::from(&item.name)));
+        let (mut inputs, privileges) = (Vec::new(), self.catalog.list_privileges());
+        for name in names {
+            let relation = self.resolve_relation_name(&name)?;
+            let current_columns = list_column_names(relation);
+            let columns = self.catalog.find_input(&name).map_or(&current_columns, |input| &input.columns).clone();
+            if let Some(missing) = columns.iter().find(|column| !current_columns.contains(column)) {
+                return Err(build_undefined_column_error(missing));
+            }
+            let is_read = match relation {
+                Relation::Item(item) => privileges.contains(&(item.id, Privilege::Select)),
+                Relation::System(_) => true,
+            };
+            inputs.push(ViewInput { name: build_qualified_name(relation), columns, is_read });
+        }
+        inputs.sort_by_cached_key(|input| {
+            let unqualified = self.catalog.find_relation(&ObjectName { schema: None, name: input.name.item.clone() });
+            unqualified.is_some_and(|relation| build_qualified_name(relation) != input.name)
+        });
+        Ok(inputs)
+    }
+
+    /// Returns the definition of the plain view `item` for this session.
+    pub(super) fn rebind_view(&mut self, item: &Item) -> SqlResult<View> {
+        // Inputs come first, so a chain of views of any length nests only one binder.
+        for view in self.catalog.list_plain_views(item) {
+            if !self.stored.views.contains_key(&view.id) {
+                let definition = self.rebind_view_query(view)?;
+                self.stored.views.insert(view.id, definition);
+            }
+        }
+        Ok(self.stored.views[&item.id].clone())
+    }
+
+    /// Binds the query of the plain or materialized view `item`.
+    pub(super) fn rebind_view_query(&mut self, item: &Item) -> SqlResult<View> {
+        let (text, environment) = (self.catalog.find_view_source(item))
+            .ok_or_else(|| SqlError::internal(format!("{} is not a view", item.name)))?;
+        let result = self.bind_nested(self.context, &environment, |binder| {
+            binder.stored.is_existing_view = true;
+            let mut bound = binder.bind_typed_query(&*parse_query(text)?)?;
+            let types: Vec<_> = item.get_columns().iter().map(|column| column.scalar_type).collect();
+            if bound.columns.len() != types.len() {
+                return Err(SqlError::internal(format!(
+                    "a query has {} columns, not {}",
+                    bound.columns.len(),
+                    types.len()
+                )));
+            }
+            // The result type of a function can have been corrected since the view was created.
+            bound.node = binder.convert_columns(bound.node, &mut bound.columns, &types)?;
+            binder.finish_view(bound, item.is_collection())
+        });
+        let mut view =
+            result.map_err(|error| error.with_detail(format!("The error is in the query of {}.", item.name)))?;
+        // Otherwise a reader's expression could fail on a row that the view hides, and so reveal it.
+        if matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier)
+            || self.catalog.has_hidden_tables(item)
+        {
+            view.plan = view.plan.add_barrier();
+        }
+        Ok(view)
+    }
+
+    /// Returns a copy of `table`, the definition of `item`, with the defaults and constraints for this session.
+    pub(super) fn rebind_table(&mut self, item: &Item, table: &Table) -> SqlResult<Table> {
+        let mut rebound = table.clone();
+        for (default, column) in rebound.defaults.iter_mut().zip(&table.columns) {
+            if let Some(default) = default {
+                self.rebind_expression(default, |binder, syntax| binder.bind_default_value(syntax, column))?;
+            }
+        }
+        for check in &mut rebound.checks {
+            let name = ObjectName::from(&item.name);
+            self.rebind_expression(&mut check.predicate, |binder, syntax| {
+                binder.bind_check_predicate(syntax, name, &table.columns, table.hidden_key)
+            })?;
+        }
+        Ok(rebound)
+    }
+
+    fn rebind_expression(
+        &mut self,
+        stored: &mut StoredExpr,
+        bind_syntax: impl FnOnce(&mut Binder<'_>, &Expr) -> SqlResult<ScalarExpr>,
+    ) -> SqlResult<()> {
+        let environment = ViewEnvironment { time_zone: stored.find_time_zone(), inputs: Vec::new() };
+        self.bind_nested(self.context, &environment, |binder| {
+            let result = bind_syntax(binder, &parse_expression(&stored.sql)?);
+            if binder.catalog.has_lookups() {
+                // A table has no dependencies, so only the bound expression knows which relation a `regclass` literal was.
+                stored.expression.set_time_zone(binder.context.time_zone);
+            } else {
+                stored.expression = result?;
+            }
+            Ok(())
+        })
+    }
+}
+
+fn build_qualified_name(relation: Relation<'_>) -> QualifiedName {
+    match relation {
+        Relation::Item(item) => item.name.clone(),
+        Relation::System(relation) => {
+            QualifiedName { schema: relation.schema.to_owned(), item: relation.name.to_owned() }
+        }
+    }
+}
+
+fn list_column_names(relation: Relation<'_>) -> Vec<String> {
+    match relation {
+        Relation::Item(item) => item.list_visible_columns().map(|(_, column)| column.name.clone()).collect(),
+        Relation::System(relation) => relation.columns.iter().map(|column| column.name.clone()).collect(),
+    }
+}

@@ -1,0 +1,40 @@
+//! The names and strings that occur in a text, whatever their role in its grammar.
+
+use std::collections::BTreeSet;
+
+use super::{TokenKind, parse_completely, parse_object_name};
+use crate::ast::ObjectName;
+
+/// A superset of the relation names of a text, and its string literals.
+#[derive(Default)]
+pub(crate) struct Mentions {
+    /// Each identifier with the one that qualifies it, and each string that a cast to `regclass` would accept.
+    pub names: BTreeSet<ObjectName>,
+    pub strings: BTreeSet<String>,
+}
+
+impl Mentions {
+    /// Scans `text`, which the parser has accepted before.
+    pub fn scan(text: &str) -> Self {
+        let result = parse_completely(text, |parser| {
+            let (mut mentions, mut schema) = (Self::default(), None);
+            loop {
+                match parser.peek_kind() {
+                    TokenKind::End => return Ok(mentions),
+                    TokenKind::String => {
+                        let string = parser.parse_string()?;
+                        mentions.names.extend(parse_object_name(&string));
+                        mentions.strings.insert(string);
+                    }
+                    TokenKind::Word | TokenKind::QuotedIdentifier => {
+                        let name = parser.parse_label()?;
+                        mentions.names.insert(ObjectName { schema, name: name.clone() });
+                        schema = parser.accept(".").then_some(name);
+                    }
+                    _ => parser.index += 1,
+                }
+            }
+        });
+        result.unwrap_or_default()
+    }
+}

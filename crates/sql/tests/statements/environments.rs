@@ -1,0 +1,55 @@
+//! Definitions that were stored without an environment bind as those that have one.
+
+use tidemark_repr::TimeZone;
+use tidemark_sql::{CatalogOp, ItemKind, Plan};
+
+use crate::Session;
+
+/// Runs `definition` in `time_zone`, changes its inputs and the session, and returns the plan of `statement`.
+fn bind_later(definition: &str, time_zone: &str, has_environment: bool, statement: &str) -> String {
+    let mut session = Session::new();
+    let setup = "CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE b.t (at timestamptz); CREATE TABLE a.t (id int, at timestamptz)";
+    session.execute(setup).unwrap();
+    session.context.search_path = ["a", "b", "tidemark"].map(str::to_owned).into();
+    session.context.time_zone = TimeZone::parse(time_zone).unwrap();
+    let Plan::Ddl(mut ddl) = session.bind_statement(definition).plan else { panic!("{definition} is not DDL") };
+    let CatalogOp::CreateItem { kind, .. } = &mut ddl.operations[0] else { panic!("{definition} creates no item") };
+    match &mut **kind {
+        _ if has_environment => {}
+        ItemKind::View(view) => view.environment = None,
+        ItemKind::Table(table) => table.defaults.iter_mut().flatten().for_each(|default| default.time_zone = None),
+        _ => panic!("{definition} creates neither a view nor a table"),
+    }
+    session.catalog.apply_all(&ddl.operations, 1).unwrap();
+    session.execute("ALTER TABLE a.t ADD added int; ALTER TABLE b.t ADD id int").unwrap();
+    session.context.search_path = vec!["b".to_owned()];
+    session.context.time_zone = TimeZone::parse("Asia/Tokyo").unwrap();
+    match session.bind_statement(statement).plan {
+        Plan::Select(select) => format!("{:?}", select.relation),
+        Plan::Insert(insert) => format!("{:?}", insert.source),
+        _ => panic!("{statement} is neither a query nor an INSERT"),
+    }
+}
+
+#[test]
+fn the_environment_is_recovered_from_the_stored_plan() {
+    let queries = [
+        "SELECT *, id AS unambiguous FROM t, b.t AS other (other_at)",
+        "SELECT name FROM clusters",
+        "SELECT to_jsonb(t) FROM t WHERE at >= '2024-10-01'",
+        "SELECT id FROM t WHERE at >= '2024-10-01 00:00' AND at <> '2024-10-01 00:00Z' AND at < DATE '2024-10-02'",
+        "SELECT id FROM t WHERE at BETWEEN '2024-01-01' AND '2024-07-01'",
+        "SELECT id FROM t WHERE at = ANY ('{2024-01-01,2024-07-01}')",
+        "SELECT id FROM t WHERE mz_now() > TIMESTAMPTZ '2024-10-01'",
+    ];
+    let views = queries.map(|query| (format!("CREATE VIEW public.v AS {query}"), "TABLE public.v"));
+    let table = "CREATE TABLE public.w (a timestamptz DEFAULT '2030-01-01', b timestamptz DEFAULT DATE '2030-01-01')";
+    for (definition, statement) in views.into_iter().chain([(table.to_owned(), "INSERT INTO public.w DEFAULT VALUES")])
+    {
+        for time_zone in ["UTC", "America/New_York", "5.75"] {
+            let [recovered, expected] =
+                [false, true].map(|has_environment| bind_later(&definition, time_zone, has_environment, statement));
+            assert_eq!(recovered, expected, "{definition} in {time_zone}");
+        }
+    }
+}
