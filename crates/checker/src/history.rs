@@ -1,9 +1,10 @@
 //! What clients sent and received. All times are elapsed times on one monotonic clock.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::model::{Constants, Key, Query, Row, Table, Timestamp};
+use crate::model::{Constants, Key, OwnWrites, Query, QueryResult, Row, Table, Timestamp};
 
 /// When an operation ran, and in which session. A session outlives its connections.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,13 +22,15 @@ pub struct Span {
 pub enum ReadMode {
     /// `strict serializable`.
     Strict,
-    /// `serializable` or `bounded staleness`.
+    /// `serializable`.
     Stale,
+    /// `bounded staleness` with this bound.
+    Bounded(Duration),
     /// `AS OF`.
     Historical,
 }
 
-/// The reads of one transaction.
+/// The reads of one transaction, up to its next write.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     /// Covers the statement that chose the timestamp.
@@ -37,7 +40,16 @@ pub struct Snapshot {
     /// The value of `mz_now()`.
     pub timestamp: Timestamp,
     /// Each query with its rows, which are sorted unless it has an order.
-    pub results: Vec<(Query, Vec<Row>)>,
+    pub results: Vec<(Query, QueryResult)>,
+    /// What the transaction had written before these reads.
+    pub own_writes: OwnWrites,
+}
+
+impl Snapshot {
+    /// Records the reads of a transaction that has not written.
+    pub fn new(span: Span, mode: ReadMode, timestamp: Timestamp, results: Vec<(Query, QueryResult)>) -> Self {
+        Self { span, mode, timestamp, results, own_writes: OwnWrites::new() }
+    }
 }
 
 /// What the client learned about a commit.
@@ -58,8 +70,8 @@ pub struct Transaction {
     pub id: i64,
     /// Covers the commit.
     pub span: Span,
-    /// Its reads, which include every key that it writes. `None` for a blind write.
-    pub snapshot: Option<Snapshot>,
+    /// Its reads, which include every key that it writes and does not own. A blind write has none.
+    pub snapshots: Vec<Snapshot>,
     /// The new amount of each key, or `None` for a delete.
     pub writes: Vec<(Key, Option<i64>)>,
     /// What the client learned.
@@ -110,6 +122,18 @@ pub struct Subscription {
     pub resumed_at: Option<Timestamp>,
     /// The rows in the order of arrival.
     pub events: Vec<Event>,
+    /// Set if it ended with the error of its relation.
+    pub error: Option<SubscriptionError>,
+}
+
+/// The times to which the error of a subscription can refer. An error that was corrected before the statement
+/// started is no reason to fail, unless it is at the `AS OF` time.
+#[derive(Clone, Debug)]
+pub struct SubscriptionError {
+    /// The `AS OF` time, if the statement has one.
+    pub as_of: Option<Timestamp>,
+    /// From a read timestamp before the statement was sent to one after its error arrived.
+    pub live_timestamps: RangeInclusive<Timestamp>,
 }
 
 /// A promise that the database makes.
@@ -123,13 +147,19 @@ pub enum Promise {
     Recomputation,
     /// P3: the timestamps of a session never decrease.
     SessionOrder,
+    /// A `bounded staleness` read reflects every write that was acknowledged more than its bound earlier.
+    BoundedStaleness,
     /// P4: each change is delivered exactly once, in order, across resumes.
     ExactlyOnce,
     /// A transaction takes effect at one timestamp, and an aborted one not at all.
     Atomicity,
     /// Committed transactions have a serial order that agrees with their timestamps.
     Serializability,
-    /// Service returns after a fault, history is kept as documented, and errors are documented ones.
+    /// A superseded process exits, and a node refuses the data directory of another deployment.
+    Fencing,
+    /// No outage erases retained history, and recovery keeps a copy of a corrupt file.
+    Retention,
+    /// Service returns after a fault, holds are kept as documented, and errors are documented ones.
     Availability,
 }
 

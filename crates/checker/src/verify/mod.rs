@@ -5,14 +5,17 @@
 //! every read and every subscription is compared. No check relies on the server's own ordering claims
 //! alone: a wrong timestamp contradicts either real time or some read.
 
+mod features;
 mod order;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod transactions;
 
+pub use features::count_features;
+
 use crate::history::{History, Outcome, Promise, Snapshot, Violation};
-use crate::model::{Model, Row};
+use crate::model::{Model, QueryResult, Row};
 
 #[derive(Default)]
 struct Findings(Vec<Violation>);
@@ -56,22 +59,25 @@ pub fn verify_incomplete_history(history: &History) -> Vec<Violation> {
 }
 
 fn list_snapshots(history: &History) -> impl Iterator<Item = &Snapshot> {
-    history.snapshots.iter().chain(history.transactions.iter().filter_map(|transaction| transaction.snapshot.as_ref()))
+    history.snapshots.iter().chain(history.transactions.iter().flat_map(|transaction| &transaction.snapshots))
 }
 
 fn check_snapshot(snapshot: &Snapshot, model: &Model, findings: &mut Findings) {
-    let Snapshot { span, mode, timestamp, results } = snapshot;
-    for (query, rows) in results {
-        let expected = model.evaluate_query(query, *timestamp);
-        if *rows != expected {
-            let (sql, difference) = (query.format_sql(), describe_difference(rows, &expected));
-            let description = format!("{sql} at {timestamp} ({mode:?}, {span:?}): {difference}");
+    let Snapshot { span, mode, timestamp, results, own_writes } = snapshot;
+    let state = model.get_state(*timestamp).with_own_writes(own_writes);
+    for (query, result) in results {
+        let expected = state.evaluate_query(query);
+        if *result != expected {
+            let (sql, difference) = (query.format_sql(), describe_difference(result, &expected));
+            let description =
+                format!("{sql} at {timestamp} ({mode:?}, {span:?}, own writes {own_writes:?}): {difference}");
             findings.report_violation(Promise::Recomputation, description);
         }
     }
 }
 
-fn describe_difference(actual: &[Row], expected: &[Row]) -> String {
+fn describe_difference(actual: &QueryResult, expected: &QueryResult) -> String {
+    let (Ok(actual), Ok(expected)) = (actual, expected) else { return format!("{actual:?}, expected {expected:?}") };
     let subtract = |left: &[Row], right: &[Row]| -> Vec<Row> {
         left.iter().filter(|row| !right.contains(row)).take(3).copied().collect()
     };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::transactions::Commits;
 use super::{Findings, list_snapshots};
-use crate::history::{History, Outcome, Promise, ReadMode, Span};
+use crate::history::{History, Outcome, Promise, ReadMode, Snapshot, Span};
 
 /// A timestamp or counter value that a client held at `known_at`.
 #[derive(Clone, Copy, Debug)]
@@ -32,21 +32,27 @@ impl RunningMaximum {
         Self(observations)
     }
 
-    /// Returns an observation above `limit` that was made before `span` started.
-    fn find_higher(&self, span: Span, limit: i64) -> Option<String> {
-        let count = self.0.partition_point(|observation| observation.known_at < span.started_at);
+    /// Returns an observation above `limit` that was made before `time`.
+    fn find_higher(&self, time: Duration, limit: i64) -> Option<String> {
+        let count = self.0.partition_point(|observation| observation.known_at < time);
         let Observation { known_at, value, session, source } = self.0[..count].last()?;
         (*value > limit).then(|| format!("session {session} had received a {source} at {value} by {known_at:?}"))
     }
 }
 
-fn list_observations(history: &History, commits: &Commits) -> Vec<Observation> {
-    let mut observations: Vec<Observation> =
-        list_snapshots(history).map(|snapshot| Observation::new(snapshot.span, snapshot.timestamp, "read")).collect();
+fn list_acknowledgments(commits: &Commits) -> Vec<Observation> {
+    let mut observations = Vec::new();
     for (&timestamp, transactions) in commits {
         let acknowledged = transactions.iter().filter(|write| matches!(write.outcome, Outcome::Committed(_)));
         observations.extend(acknowledged.map(|write| Observation::new(write.span, timestamp, "commit")));
     }
+    observations
+}
+
+fn list_observations(history: &History, commits: &Commits) -> Vec<Observation> {
+    let mut observations: Vec<Observation> =
+        list_snapshots(history).map(|snapshot| Observation::new(snapshot.span, snapshot.timestamp, "read")).collect();
+    observations.extend(list_acknowledgments(commits));
     for subscription in &history.subscriptions {
         observations.extend(subscription.events.iter().map(|event| Observation {
             known_at: event.received_at,
@@ -60,6 +66,7 @@ fn list_observations(history: &History, commits: &Commits) -> Vec<Observation> {
 
 /// Strict reads and commits follow all earlier observations, and stale reads those of their session.
 pub fn check_timestamp_order(history: &History, commits: &Commits, findings: &mut Findings) {
+    check_staleness_bounds(history, commits, findings);
     let observations = list_observations(history, commits);
     let mut sessions: BTreeMap<usize, Vec<Observation>> = BTreeMap::new();
     for observation in &observations {
@@ -71,19 +78,31 @@ pub fn check_timestamp_order(history: &History, commits: &Commits, findings: &mu
         let (span, timestamp) = (snapshot.span, snapshot.timestamp);
         let (promise, maximum) = match snapshot.mode {
             ReadMode::Strict => (Promise::RealTimeOrder, &global),
-            ReadMode::Stale => (Promise::SessionOrder, &sessions[&span.session]),
+            ReadMode::Stale | ReadMode::Bounded(_) => (Promise::SessionOrder, &sessions[&span.session]),
             ReadMode::Historical => continue,
         };
-        if let Some(evidence) = maximum.find_higher(span, timestamp) {
+        if let Some(evidence) = maximum.find_higher(span.started_at, timestamp) {
             findings.report_violation(promise, format!("{span:?} read at {timestamp}, but {evidence}"));
         }
     }
     for (&timestamp, transactions) in commits {
         for span in transactions.iter().map(|transaction| transaction.span) {
-            if let Some(evidence) = global.find_higher(span, timestamp - 1) {
+            if let Some(evidence) = global.find_higher(span.started_at, timestamp - 1) {
                 let description = format!("{span:?} committed at {timestamp}, but {evidence}");
                 findings.report_violation(Promise::RealTimeOrder, description);
             }
+        }
+    }
+}
+
+fn check_staleness_bounds(history: &History, commits: &Commits, findings: &mut Findings) {
+    let acknowledged = RunningMaximum::new(list_acknowledgments(commits));
+    for &Snapshot { span, mode, timestamp, .. } in list_snapshots(history) {
+        if let ReadMode::Bounded(bound) = mode
+            && let Some(evidence) = acknowledged.find_higher(span.started_at.saturating_sub(bound), timestamp)
+        {
+            let description = format!("{span:?} read at {timestamp} with a bound of {bound:?}, but {evidence}");
+            findings.report_violation(Promise::BoundedStaleness, description);
         }
     }
 }
@@ -99,7 +118,7 @@ pub fn check_increments(history: &History, findings: &mut Findings) {
     let observations = acknowledged.iter().map(|(value, span)| Observation::new(*span, *value, "counter"));
     let maximum = RunningMaximum::new(observations.collect());
     for &(value, span) in &acknowledged {
-        if let Some(evidence) = maximum.find_higher(span, value) {
+        if let Some(evidence) = maximum.find_higher(span.started_at, value) {
             findings.report_violation(Promise::RealTimeOrder, format!("{span:?} returned {value}, but {evidence}"));
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::verify_history;
+use super::{count_features, verify_history};
 use crate::history::*;
 use crate::model::*;
 
@@ -17,7 +17,7 @@ fn build_span(session: usize, start_ms: u64) -> Span {
 }
 
 fn build_snapshot(span: Span, mode: ReadMode, timestamp: Timestamp, results: &[(Query, &[Row])]) -> Snapshot {
-    Snapshot { span, mode, timestamp, results: results.iter().map(|(query, rows)| (*query, rows.to_vec())).collect() }
+    Snapshot::new(span, mode, timestamp, results.iter().map(|(query, rows)| (*query, Ok(rows.to_vec()))).collect())
 }
 
 /// Commits a write of `keys` at `timestamp`, which is also its real time, after `reads` at 10.
@@ -26,7 +26,9 @@ fn commit_write(history: &mut History, timestamp: Timestamp, reads: &[(Query, &[
     history.transactions.push(Transaction {
         id,
         span: build_span(0, timestamp as u64),
-        snapshot: (!reads.is_empty()).then(|| build_snapshot(build_span(0, 12), ReadMode::Strict, 10, reads)),
+        snapshots: Vec::from_iter(
+            (!reads.is_empty()).then(|| build_snapshot(build_span(0, 12), ReadMode::Strict, 10, reads)),
+        ),
         writes: keys.iter().map(|key| (*key, Some(5))).collect(),
         outcome: Outcome::Committed(Some(timestamp)),
     });
@@ -62,6 +64,7 @@ fn add_subscription(history: &mut History, resumed_at: Option<Timestamp>, events
         uses_copy: false,
         resumed_at,
         events: events.collect(),
+        error: None,
     });
 }
 
@@ -206,5 +209,133 @@ fn increments_must_take_effect_once() {
             history.increments = increments.map(|(time, value)| Increment { span: build_span(0, time), value }).into();
             history.final_counter = final_counter;
         });
+    }
+}
+
+/// The row of bucket 0 in the fallible views before and after the failed interval.
+const QUOTIENT_ROWS: [Row; 2] = [[0, 1, 2, 20_000], [0, 1, 4, 20_000]];
+
+/// Writes bucket 0 of the divisors at 12 and 16. Bucket 1 has a zero in `14..18`.
+fn add_failed_interval(history: &mut History) {
+    for (timestamp, bucket, amount) in [(12, 0, Some(5)), (14, 1, Some(0)), (16, 0, Some(5)), (18, 1, None)] {
+        commit_write(history, timestamp, &[], &[Key { table: Table::Divisors, bucket, id: 0 }]);
+        history.transactions.last_mut().unwrap().writes[0].1 = amount;
+    }
+}
+
+#[test]
+fn a_read_must_fail_exactly_while_any_row_of_its_view_fails() {
+    let [old_rows, new_rows] = QUOTIENT_ROWS.map(|row| Ok(vec![row]));
+    let cases = [
+        (true, 13, &old_rows),
+        (true, 14, &Err(DivisionByZero)),
+        (true, 18, &new_rows),
+        (false, 13, &Err(DivisionByZero)),
+        (false, 14, &old_rows),
+        (false, 17, &new_rows),
+        (false, 18, &Err(DivisionByZero)),
+    ];
+    for relation in Relation::FALLIBLE {
+        for (is_correct, timestamp, result) in cases {
+            assert_violations(if is_correct { &[] } else { &[Promise::Recomputation] }, |history| {
+                add_failed_interval(history);
+                let results = vec![(Query::for_bucket(relation, 0), result.clone())];
+                history.snapshots.push(Snapshot::new(build_span(1, 30), ReadMode::Historical, timestamp, results));
+            });
+        }
+    }
+}
+
+/// A diff of -1 has the first of [`QUOTIENT_ROWS`], and a diff of 1 the second.
+fn add_fallible_subscription(history: &mut History, resumed_at: Option<Timestamp>, events: &[(Timestamp, i64)]) {
+    add_failed_interval(history);
+    add_subscription(history, resumed_at, events);
+    history.subscriptions[0].query.relation = Relation::Quotients;
+    for (row, diff) in history.subscriptions[0].events.iter_mut().filter_map(|event| event.change.as_mut()) {
+        *row = QUOTIENT_ROWS[usize::from(*diff > 0)];
+    }
+}
+
+#[test]
+fn a_subscription_must_deliver_the_net_change_of_a_failed_interval_at_its_end() {
+    type Case = (bool, Option<Timestamp>, &'static [(Timestamp, i64)]);
+    let cases: [Case; 8] = [
+        (true, Some(13), &[(12, 0), (14, 0), (18, -1), (18, 1), (19, 0)]),
+        (true, Some(15), &[(14, 0)]),
+        (false, Some(13), &[(12, 0), (19, 0)]),
+        (false, Some(13), &[(12, 0), (16, -1), (16, 1), (19, 0)]),
+        (false, Some(13), &[(12, 0), (15, 0)]),
+        (false, Some(13), &[(12, 0), (18, 0), (18, -1), (18, 1), (19, 0)]),
+        (false, Some(17), &[(16, 0), (19, 0)]),
+        (false, None, &[(16, 0), (16, 1), (17, 0)]),
+    ];
+    for (is_correct, resumed_at, events) in cases {
+        let expected: &[Promise] = if is_correct { &[] } else { &[Promise::ExactlyOnce] };
+        assert_violations(expected, |history| add_fallible_subscription(history, resumed_at, events));
+    }
+}
+
+#[test]
+fn a_subscription_may_fail_only_for_its_start_time_or_a_live_timestamp() {
+    let cases =
+        [(true, 12, 13..=20), (true, 12, 17..=17), (true, 15, 20..=25), (false, 12, 20..=25), (false, 12, 12..=13)];
+    for (is_correct, as_of, live_timestamps) in cases {
+        assert_violations(if is_correct { &[] } else { &[Promise::ExactlyOnce] }, |history| {
+            add_fallible_subscription(history, Some(as_of + 1), &[]);
+            history.subscriptions[0].error = Some(SubscriptionError { as_of: Some(as_of), live_timestamps });
+        });
+    }
+}
+
+#[test]
+fn a_bounded_read_must_reflect_the_writes_that_precede_its_bound() {
+    let mode = ReadMode::Bounded(Duration::from_millis(100));
+    assert_violations(&[], |history| add_read(history, build_span(1, 111), mode, 9, &[]));
+    assert_violations(&[], |history| add_read(history, build_span(1, 500), mode, 10, &[[0, 1, 1, 5]]));
+    assert_violations(&[Promise::BoundedStaleness], |history| add_read(history, build_span(1, 112), mode, 9, &[]));
+    assert_violations(&[Promise::SessionOrder], |history| add_read(history, build_span(0, 20), mode, 9, &[]));
+}
+
+#[test]
+fn tables_and_views_must_reflect_own_writes() {
+    let (table, new_key) = (Query::for_bucket(Relation::Table(Table::Partitioned), 0), Key { id: 1, ..FIRST });
+    let cases: [(Key, Option<i64>, Query, &[Row], &[Row]); 4] = [
+        (new_key, Some(7), table, &[FIRST_ROW, [0, 1, 2, 7]], &[FIRST_ROW]),
+        (new_key, Some(7), TOTALS, &[[0, 2, 3, 12]], &[[0, 1, 1, 5]]),
+        (FIRST, Some(7), TOTALS, &[[0, 1, 2, 7]], &[[0, 2, 3, 12]]),
+        (FIRST, None, TOTALS, &[], &[[0, 1, 1, 5]]),
+    ];
+    for (key, amount, query, correct_rows, wrong_rows) in cases {
+        for (rows, expected) in [(correct_rows, [].as_slice()), (wrong_rows, &[Promise::Recomputation])] {
+            assert_violations(expected, |history| {
+                let mut snapshot = build_snapshot(build_span(1, 20), ReadMode::Strict, 20, &[(query, rows)]);
+                snapshot.own_writes.insert(key, key.build_row(2, amount));
+                history.snapshots.push(snapshot);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_commit_must_not_follow_a_change_of_a_temporal_filter_that_it_read() {
+    for relation in Relation::TEMPORAL {
+        for (delay_ms, expected) in [(0, [].as_slice()), (1, &[Promise::Serializability])] {
+            assert_violations(expected, |history| {
+                history.constants.alarm_ids = 2..3;
+                let reads: &[(Query, &[Row])] = &[(Query::for_relation(relation), &[])];
+                commit_write(history, 2 * ALARM_INTERVAL_MS + delay_ms, reads, &[FIRST]);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_resume_counts_as_past_an_error_only_if_it_spans_a_failed_read() {
+    for (resumed_at, progress, expected_count) in [(13, 19, 1), (13, 14, 0), (19, 25, 0)] {
+        let mut history = History::default();
+        add_fallible_subscription(&mut history, Some(resumed_at), &[(resumed_at - 1, 0), (progress, 0)]);
+        let results = vec![(Query::for_relation(Relation::Quotients), Err(DivisionByZero))];
+        history.snapshots.push(Snapshot::new(build_span(1, 15), ReadMode::Strict, 15, results));
+        assert!(count_features(&history).contains(&("resumes past an error", expected_count)), "{resumed_at}");
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Findings, describe_difference};
-use crate::history::{History, Outcome, Promise, Receipt, Transaction};
+use crate::history::{History, Outcome, Promise, Receipt, Snapshot, Transaction};
 use crate::model::{Constants, Model, Timestamp};
 
 /// The committed transactions of each timestamp.
@@ -53,7 +53,9 @@ pub fn replay_commits(constants: Constants, commits: &Commits, findings: &mut Fi
     let mut model = Model::new(constants);
     for (&timestamp, transactions) in commits {
         for transaction in transactions {
-            check_reads_are_current(transaction, timestamp, &model, findings);
+            for snapshot in &transaction.snapshots {
+                check_reads_are_current(transaction.id, snapshot, timestamp, &model, findings);
+            }
         }
         let mut pending = transactions.clone();
         while !pending.is_empty() {
@@ -64,24 +66,24 @@ pub fn replay_commits(constants: Constants, commits: &Commits, findings: &mut Fi
             });
             let transaction = pending.remove(index);
             for &(key, amount) in &transaction.writes {
-                model.write_row(timestamp, key, amount.map(|amount| [key.bucket, key.id, transaction.id, amount]));
+                model.write_row(timestamp, key, key.build_row(transaction.id, amount));
             }
         }
     }
     model
 }
 
-fn check_reads_are_current(transaction: &Transaction, timestamp: Timestamp, model: &Model, findings: &mut Findings) {
-    let Some(snapshot) = &transaction.snapshot else { return };
-    let (id, read_timestamp) = (transaction.id, snapshot.timestamp);
+fn check_reads_are_current(id: i64, snapshot: &Snapshot, timestamp: Timestamp, model: &Model, findings: &mut Findings) {
+    let read_timestamp = snapshot.timestamp;
     if read_timestamp >= timestamp {
         let description = format!("transaction {id} read at {read_timestamp} and committed at {timestamp}");
         findings.report_violation(Promise::Serializability, description);
     }
-    for (query, rows) in &snapshot.results {
-        let current = model.evaluate_query(query, timestamp - 1);
-        if *rows != current {
-            let (sql, difference) = (query.format_sql(), describe_difference(rows, &current));
+    let state = model.get_state(timestamp - 1).with_own_writes(&snapshot.own_writes);
+    for (query, result) in &snapshot.results {
+        let current = state.evaluate_query(query);
+        if *result != current {
+            let (sql, difference) = (query.format_sql(), describe_difference(result, &current));
             let description = format!(
                 "transaction {id} ran {sql} at {read_timestamp}, which changed before its commit at {timestamp}: \
                  {difference}"
@@ -95,10 +97,10 @@ fn check_reads_are_current(transaction: &Transaction, timestamp: Timestamp, mode
 fn find_next_transaction(pending: &[&Transaction], timestamp: Timestamp, model: &Model) -> Option<usize> {
     pending.iter().position(|writer| {
         let others = pending.iter().filter(|reader| reader.id != writer.id);
-        let mut queries = others.flat_map(|reader| &reader.snapshot).flat_map(|snapshot| &snapshot.results);
+        let mut queries = others.flat_map(|reader| &reader.snapshots).flat_map(|snapshot| &snapshot.results);
         !queries.any(|(query, _)| {
             let mut writes = writer.writes.iter().filter(|(key, _)| query.depends_on(*key));
-            writes.any(|(key, amount)| amount.is_some() || model.get_row(*key, timestamp).is_some())
+            writes.any(|(key, amount)| amount.is_some() || model.get_state(timestamp).get_row(*key).is_some())
         })
     })
 }

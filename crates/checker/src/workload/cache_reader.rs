@@ -95,7 +95,7 @@ impl Session {
             if query.limit.is_none() {
                 rows.sort_unstable();
             }
-            Ok((*query, rows))
+            Ok((*query, Ok(rows)))
         };
         let responses = try_join4(
             connection.query_prepared::<0>(begin, &[]),
@@ -106,7 +106,7 @@ impl Session {
         let (span, result) = self.measure_span(responses).await;
         let (_, results, timestamps, _) = result?;
         let [[timestamp]] = timestamps[..] else { return Err(Failure::from_malformed(timestamps)) };
-        self.record_snapshot(Snapshot { span, mode: *mode, timestamp, results });
+        self.record_snapshot(Snapshot::new(span, *mode, timestamp, results));
         self.record_success();
         tokio::time::sleep(PIPELINE_INTERVAL).await;
         Ok(())

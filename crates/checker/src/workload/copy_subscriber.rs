@@ -13,8 +13,8 @@ use rand::seq::IteratorRandom;
 use super::connection::{Connection, Failure};
 use super::copy_format::{CopyFormat, Fields};
 use super::session::{Activity, Session, list_feed_buckets};
-use crate::history::{Event, Promise, Subscription};
-use crate::model::{BUCKET_COUNT, Query, Relation, Row, Timestamp};
+use crate::history::{Event, Promise, Subscription, SubscriptionError};
+use crate::model::{BUCKET_COUNT, DivisionByZero, Query, Relation, Row, Timestamp};
 
 const GROUP_SIZE: usize = 8;
 /// A member starts up to this long before the present.
@@ -85,7 +85,7 @@ impl Session {
         let relation = relations[self.operation_count % relations.len()];
         let now = connection.query_integer("SELECT mz_now()").await?;
         let members: Vec<_> = (0..GROUP_SIZE).map(|_| self.choose_member(relation, now)).collect();
-        let results = join_all(members.into_iter().map(|member| self.run_member(member, now + LIVE_DURATION_MS))).await;
+        let results = join_all(members.into_iter().map(|member| self.run_member(member, now))).await;
         let mut failures = results.into_iter().filter_map(Result::err);
         let Some(first_failure) = failures.next() else {
             self.record_success();
@@ -113,7 +113,8 @@ impl Session {
         }
     }
 
-    async fn run_member(&self, member: Member, up_to: Timestamp) -> Result<(), Failure> {
+    async fn run_member(&self, member: Member, now: Timestamp) -> Result<(), Failure> {
+        let up_to = now + LIVE_DURATION_MS;
         let connection = self.connect_frontend(self.frontend_index).await?;
         let (sql, mut output) = (member.format_sql(up_to), Vec::new());
         let result = connection.copy_output(&sql, &mut output).await;
@@ -134,10 +135,13 @@ impl Session {
             self.report_violation(Promise::ExactlyOnce, format!("{sql} starts and ends with progress {bounds:?}"));
         }
         let resumed_at = (!member.with_snapshot).then_some(member.as_of + 1);
+        let has_view_error = result.as_ref().is_err_and(|failure| failure.code == DivisionByZero::CODE);
+        let error =
+            has_view_error.then(|| SubscriptionError { as_of: Some(member.as_of), live_timestamps: now..=up_to - 1 });
         let subscription =
-            Subscription { session: self.index, query: member.query, uses_copy: true, resumed_at, events };
+            Subscription { session: self.index, query: member.query, uses_copy: true, resumed_at, events, error };
         self.recorder.history.lock().subscriptions.push(subscription);
-        result
+        if has_view_error { Ok(()) } else { result }
     }
 }
 

@@ -6,12 +6,13 @@ mod copy_format;
 mod copy_subscriber;
 mod plan_reuser;
 mod reader;
+mod report;
 mod schema;
 mod session;
 mod subscriber;
+mod transactor;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -21,10 +22,11 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 pub use connection::{Connection, Failure, Frontends, ReadScope};
+pub use report::Report;
 use session::{Session, list_activities, list_feed_buckets};
 
 use crate::gaps::{Gaps, Probe, find_longest_gap};
-use crate::history::{History, Outcome, Promise, ReadMode, Violation};
+use crate::history::{History, Promise, ReadMode, Violation};
 use crate::model::{ALARM_INTERVAL_MS, Constants, Timestamp};
 use crate::verify::{verify_history, verify_incomplete_history};
 
@@ -36,7 +38,6 @@ const MAX_MEAN_SUCCESS_INTERVAL: Duration = Duration::from_secs(20);
 const ALARM_COUNT: i64 = 8000;
 /// Workers share the scans of partitions with 30,000 rows or more.
 const FILLER_ROWS_PER_BUCKET: i64 = 2600;
-const PRINTED_VIOLATIONS_PER_PROMISE: usize = 3;
 
 /// The state that all sessions share.
 struct Recorder {
@@ -220,61 +221,6 @@ impl Workload {
         let mut history = self.recorder.history.lock();
         (history.final_counter, history.receipts) = final_state;
         history.snapshots.push(snapshot);
-        Ok(())
-    }
-}
-
-/// The result of a run.
-#[derive(Debug)]
-pub struct Report {
-    /// Empty if the run passed.
-    pub violations: Vec<Violation>,
-    /// How many operations of each kind were checked.
-    pub counts: BTreeMap<&'static str, usize>,
-    errors: BTreeMap<String, (usize, String)>,
-}
-
-impl Report {
-    fn new(history: &History, violations: Vec<Violation>) -> Self {
-        let [cursor_subscriptions, copy_subscriptions] =
-            [false, true].map(|uses_copy| history.subscriptions.iter().filter(move |item| item.uses_copy == uses_copy));
-        let mut counts = BTreeMap::from([
-            ("read-only transactions", history.snapshots.len()),
-            ("increments", history.increments.len()),
-            ("subscription rows", history.subscriptions.iter().map(|item| item.events.len()).sum()),
-            ("resumes", cursor_subscriptions.filter(|item| item.resumed_at.is_some()).count()),
-            ("COPY subscriptions", copy_subscriptions.filter(|item| !item.events.is_empty()).count()),
-        ]);
-        for name in ReadScope::ALL.map(ReadScope::get_count_name) {
-            let errors = history.errors.iter().filter(|(code, _)| code.starts_with(name));
-            counts.insert(name, errors.map(|(_, (count, _))| count).sum());
-        }
-        for transaction in &history.transactions {
-            let name = match transaction.outcome {
-                Outcome::Committed(_) => "commits",
-                Outcome::Aborted => "aborts",
-                Outcome::Unknown => "unknown outcomes",
-            };
-            *counts.entry(name).or_default() += 1;
-        }
-        Self { violations, counts, errors: history.errors.clone() }
-    }
-}
-
-impl std::fmt::Display for Report {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        writeln!(formatter, "{} violations in {:?}", self.violations.len(), self.counts)?;
-        for (code, (count, message)) in &self.errors {
-            writeln!(formatter, "  {count} times {code}, first: {message}")?;
-        }
-        let mut counts: BTreeMap<Promise, usize> = BTreeMap::new();
-        for Violation { promise, description } in &self.violations {
-            let count = counts.entry(*promise).or_default();
-            *count += 1;
-            if *count <= PRINTED_VIOLATIONS_PER_PROMISE {
-                writeln!(formatter, "  VIOLATION of {promise:?}: {description}")?;
-            }
-        }
         Ok(())
     }
 }

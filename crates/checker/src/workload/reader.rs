@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::connection::{Connection, Failure, ReadScope};
 use super::session::Session;
 use crate::history::{Promise, ReadMode, Snapshot};
-use crate::model::{BUCKET_COUNT, Query, Relation, Row, Table};
+use crate::model::{BUCKET_COUNT, DivisionByZero, Query, QueryResult, Relation, Row, Table};
 
 const PIPELINES_PER_PREPARATION: usize = 20;
 pub const UNDEFINED_TABLE: &str = "42P01";
@@ -21,19 +21,36 @@ async fn query_sorted_rows(connection: &Connection, sql: &str) -> Result<Vec<Row
 /// Sets the session's isolation `level`, and returns the mode of its reads.
 pub async fn set_isolation(connection: &Connection, level: &str) -> Result<ReadMode, Failure> {
     connection.execute_sql(&format!("SET transaction_isolation = '{level}'")).await?;
-    Ok(if level == "strict serializable" { ReadMode::Strict } else { ReadMode::Stale })
+    match level.strip_prefix("bounded staleness ") {
+        Some(bound) => humantime::parse_duration(bound).map(ReadMode::Bounded).map_err(Failure::from_malformed),
+        None if level == "strict serializable" => Ok(ReadMode::Strict),
+        None => Ok(ReadMode::Stale),
+    }
+}
+
+/// Runs `query` in the open transaction, which continues after the error of a view.
+async fn run_query(connection: &Connection, query: Query) -> Result<QueryResult, Failure> {
+    let is_fallible = Relation::FALLIBLE.contains(&query.relation);
+    let savepoint = if is_fallible { "SAVEPOINT before_read; " } else { "" };
+    match query_sorted_rows(connection, &format!("{savepoint}{}", query.format_sql())).await {
+        Ok(rows) => Ok(Ok(rows)),
+        Err(failure) if is_fallible && failure.code == DivisionByZero::CODE => {
+            connection.execute_sql("ROLLBACK TO before_read").await?;
+            Ok(Err(DivisionByZero))
+        }
+        Err(failure) => Err(failure.with_scope(ReadScope::OpenTransaction)),
+    }
 }
 
 /// Runs `query` in the open transaction and adds its result to `snapshot`.
 pub async fn extend_snapshot(connection: &Connection, snapshot: &mut Snapshot, query: Query) -> Result<(), Failure> {
-    let rows = query_sorted_rows(connection, &query.format_sql()).await;
-    snapshot.results.push((query, rows.map_err(|failure| failure.with_scope(ReadScope::OpenTransaction))?));
+    snapshot.results.push((query, run_query(connection, query).await?));
     Ok(())
 }
 
 impl Session {
-    fn choose_query(&mut self) -> Query {
-        let relation = Relation::ALL[self.random.random_range(0..Relation::ALL.len())];
+    pub fn choose_query(&mut self, relations: &[Relation]) -> Query {
+        let relation = relations[self.random.random_range(0..relations.len())];
         let bucket = self.random.random_bool(0.8).then(|| self.random.random_range(0..BUCKET_COUNT));
         Query { bucket, ..Query::for_relation(relation) }
     }
@@ -50,12 +67,43 @@ impl Session {
         mode: ReadMode,
     ) -> Result<Snapshot, Failure> {
         let (span, timestamp) = self.measure_span(connection.query_integer(&format!("{begin}; SELECT mz_now()"))).await;
-        Ok(Snapshot { span, mode, timestamp: timestamp?, results: Vec::new() })
+        Ok(Snapshot::new(span, mode, timestamp?, Vec::new()))
     }
 
     pub async fn probe_relations(&mut self, connection: &Connection, relations: &[Relation]) -> Result<(), Failure> {
         let relation = relations[self.operation_count % relations.len()];
         self.read_in_autocommit(connection, relation, relation.get_name(), ReadMode::Strict).await?;
+        self.record_success();
+        Ok(())
+    }
+
+    /// Reads only `relation`, so that no other read raises the session floor while it lags.
+    pub async fn probe_stale_relation(
+        &self,
+        connection: &Connection,
+        level: &str,
+        relation: Relation,
+    ) -> Result<(), Failure> {
+        let mode = set_isolation(connection, level).await?;
+        self.read_in_autocommit(connection, relation, relation.get_name(), mode).await?;
+        self.record_success();
+        Ok(())
+    }
+
+    /// Reads the views that fail at times. The first of them selects the timestamp.
+    pub async fn read_fallible(&mut self, connection: &Connection, level: &str) -> Result<(), Failure> {
+        let mode = set_isolation(connection, level).await?;
+        let queries: [Query; 4] = std::array::from_fn(|_| self.choose_query(&Relation::FALLIBLE));
+        let mut results = Vec::new();
+        let transaction = async {
+            connection.execute_sql("BEGIN READ ONLY").await?;
+            for query in queries {
+                results.push((query, run_query(connection, query).await?));
+            }
+            connection.query_integer("SELECT mz_now(); COMMIT").await
+        };
+        let (span, timestamp) = self.measure_span(transaction).await;
+        self.record_snapshot(Snapshot::new(span, mode, timestamp?, results));
         self.record_success();
         Ok(())
     }
@@ -79,8 +127,8 @@ impl Session {
             self.report_violation(Promise::Recomputation, format!("{sql} read at {timestamp} and {}", last[0]));
         }
         let rows = rows[1..].iter().map(|&[_, row @ ..]| row).collect();
-        let results = vec![(Query::for_relation(relation), rows)];
-        self.record_snapshot(Snapshot { span, mode, timestamp, results });
+        let results = vec![(Query::for_relation(relation), Ok(rows))];
+        self.record_snapshot(Snapshot::new(span, mode, timestamp, results));
         Ok(())
     }
 
@@ -92,14 +140,14 @@ impl Session {
     ) -> Result<(), Failure> {
         let mode = set_isolation(connection, level).await?;
         if self.random.random_bool(0.3) {
-            let relation = self.choose_query().relation;
+            let relation = self.choose_query(&Relation::ALL).relation;
             self.read_in_autocommit(connection, relation, relation.get_name(), mode).await?;
         }
         let mut snapshot = self.begin_snapshot(connection, "BEGIN READ ONLY", mode).await?;
         let result = async {
             for _ in 0..4 {
                 tokio::time::sleep(pause).await;
-                extend_snapshot(connection, &mut snapshot, self.choose_query()).await?;
+                extend_snapshot(connection, &mut snapshot, self.choose_query(&Relation::ALL)).await?;
             }
             connection.query_integer("SELECT mz_now(); COMMIT").await
         };
@@ -144,12 +192,8 @@ impl Session {
             let [[timestamp]] = timestamps[..] else { return Err(Failure::from_malformed(timestamps)) };
             results.iter_mut().for_each(|rows| rows.sort_unstable());
             let queries = relations.iter().map(|&relation| Query::for_bucket(relation, bucket[0]));
-            self.record_snapshot(Snapshot {
-                span,
-                mode: ReadMode::Strict,
-                timestamp,
-                results: queries.zip(results).collect(),
-            });
+            let results = queries.zip(results.into_iter().map(Ok)).collect();
+            self.record_snapshot(Snapshot::new(span, ReadMode::Strict, timestamp, results));
             self.record_success();
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
@@ -164,10 +208,14 @@ impl Session {
             let Some(snapshot) = history.snapshots.iter().rev().take(1 << age).next_back() else { return Ok(()) };
             snapshot.timestamp + self.random.random_range(0..20)
         };
-        let query = self.choose_query();
+        let query = self.choose_query(&[Relation::ALL.as_slice(), &Relation::FALLIBLE].concat());
         let sql = format!("{} AS OF {timestamp}", query.format_sql());
         let (span, rows) = self.measure_span(query_sorted_rows(connection, &sql)).await;
-        self.record_snapshot(Snapshot { span, mode: ReadMode::Historical, timestamp, results: vec![(query, rows?)] });
+        let result = match rows {
+            Err(failure) if failure.code == DivisionByZero::CODE => Err(DivisionByZero),
+            rows => Ok(rows?),
+        };
+        self.record_snapshot(Snapshot::new(span, ReadMode::Historical, timestamp, vec![(query, result)]));
         self.record_success();
         Ok(())
     }

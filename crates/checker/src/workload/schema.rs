@@ -47,7 +47,7 @@ pub async fn create_schema(
     ];
     for table in Table::ALL {
         let key = match table {
-            Table::Partitioned => {
+            Table::Partitioned | Table::Divisors => {
                 format!("PRIMARY KEY (bucket, id)) PARTITION BY HASH (bucket) PARTITIONS {PARTITION_COUNT}")
             }
             Table::Unpartitioned | Table::Quiet | Table::Large => "PRIMARY KEY (bucket, id))".into(),
@@ -79,12 +79,14 @@ pub async fn create_schema(
              ON CONFLICT (id) DO UPDATE SET bucket = excluded.bucket"
         ));
     }
-    for relation in Relation::ALL.into_iter().chain(Relation::IDLE_STACKED) {
-        let is_replicated = matches!(relation, Relation::Totals | Relation::QuietTotals);
+    for relation in Relation::list_relations() {
+        let Some(definition) = relation.get_definition() else { continue };
+        let is_replicated = matches!(relation, Relation::Totals | Relation::QuietTotals | Relation::EvenQuotients);
         let (name, cluster) = (relation.get_name(), &clusters[usize::from(!is_replicated)]);
-        let definition = relation.get_definition();
-        statements
-            .extend(definition.map(|sql| format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster} AS {sql}")));
+        statements.push(match relation {
+            Relation::FilteredAlarms => format!("CREATE VIEW {name} AS {definition}"),
+            _ => format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster} AS {definition}"),
+        });
     }
     for sql in statements {
         connection.execute_sql(&sql).await.with_context(|| format!("cannot run {sql}"))?;
@@ -98,7 +100,7 @@ pub async fn read_final_state(
     snapshot: &mut Snapshot,
     start_timestamp: Timestamp,
 ) -> anyhow::Result<(i64, Vec<Receipt>)> {
-    for relation in Relation::ALL.into_iter().chain(Relation::IDLE_STACKED) {
+    for relation in Relation::list_relations() {
         extend_snapshot(connection, snapshot, Query::for_relation(relation)).await?;
     }
     let counter = connection.query_integer("SELECT value FROM counter; COMMIT").await?;

@@ -17,6 +17,8 @@ use crate::model::{BUCKET_COUNT, PARTITION_COUNT, Relation, Table};
 
 pub const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PADDING_BYTES: usize = 3 << 20;
+/// A seldom written table changes about twice per second.
+const MAX_FEED_PAUSE_MS: u64 = 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The operation that a session repeats.
@@ -24,6 +26,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 pub enum Activity {
     /// Autocommit strict reads of these relations in turn.
     ReadProbe(&'static [Relation]),
+    /// Autocommit reads of one relation at this isolation level.
+    StaleProbe(&'static str, Relation),
+    /// Read-only transactions at this isolation level, of the views that fail at times.
+    FallibleReader(&'static str),
     /// Read-only transactions at this isolation level.
     Reader(&'static str),
     /// Pipelined transactions that look one bucket up in each of these relations.
@@ -41,6 +47,12 @@ pub enum Activity {
     BulkFeed,
     /// Read-write transactions.
     Transactor,
+    /// Transactions that read tables and views after their own writes.
+    OwnWriteReader,
+    /// Transactions that write after a read through a temporal filter.
+    ClockWriter,
+    /// Transactions that cause and correct the errors of views.
+    DivisorWriter,
     /// Autocommit increments.
     Incrementer,
     /// A subscription that resumes after errors, and after this many fetches.
@@ -60,7 +72,11 @@ pub enum Activity {
 impl Activity {
     fn is_read_only(self) -> bool {
         use Activity::*;
-        !matches!(self, Feed(..) | BulkFeed | Transactor | Incrementer | SchemaChanger | ViewReplacer | PlanReuser)
+        let writes_rows = matches!(
+            self,
+            Feed(..) | BulkFeed | Transactor | OwnWriteReader | ClockWriter | DivisorWriter | Incrementer
+        );
+        !writes_rows && !matches!(self, SchemaChanger | ViewReplacer | PlanReuser)
     }
 }
 
@@ -116,7 +132,17 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
         CopySubscriber(&[PARTITIONED, UNPARTITIONED, Relation::Totals]),
         CopySubscriber(&[Relation::Pairs, Relation::QuietTotals, Relation::ActiveAlarms]),
     ];
-    let others = others.chain(idle_stacked).chain(copy_subscribers);
+    let fallible = [
+        DivisorWriter,
+        FallibleReader("strict serializable"),
+        FallibleReader("serializable"),
+        Subscriber(Relation::Quotients, 20),
+        Subscriber(Relation::EvenQuotients, 20),
+        QuerySubscriber(Relation::Quotients, 20),
+        CopySubscriber(&Relation::FALLIBLE),
+    ];
+    let others = others.chain(idle_stacked).chain(copy_subscribers).chain(fallible);
+    let others = others.chain([StaleProbe("bounded staleness 1s", Relation::Pairs), OwnWriteReader, ClockWriter]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -183,6 +209,10 @@ impl Session {
         }
         match activity {
             Activity::ReadProbe(relations) => self.probe_relations(connection, relations).await,
+            Activity::StaleProbe(isolation, relation) => {
+                self.probe_stale_relation(connection, isolation, relation).await
+            }
+            Activity::FallibleReader(isolation) => self.read_fallible(connection, isolation).await,
             Activity::Reader(isolation) => self.read_snapshot(connection, isolation, Duration::ZERO).await,
             Activity::PipelineReader(relations) => self.read_pipelines(connection, relations).await,
             Activity::CacheReader(isolation) => self.read_cacheable(connection, isolation).await,
@@ -193,17 +223,20 @@ impl Session {
             Activity::HistoricalReader => self.read_history(connection).await,
             Activity::Feed(table, bucket) => {
                 if table == Table::Quiet {
-                    self.pause_randomly().await;
+                    self.pause_randomly(MAX_FEED_PAUSE_MS).await;
                 }
                 self.write_blindly(connection, table, bucket, 0).await
             }
             Activity::BulkFeed => {
-                self.pause_randomly().await;
+                self.pause_randomly(MAX_FEED_PAUSE_MS).await;
                 let is_bulk = self.recorder.has_bulk_feed.load(Ordering::Relaxed);
                 let padding_bytes = if is_bulk { self.random.random_range(1..MAX_PADDING_BYTES) } else { 0 };
                 self.write_blindly(connection, Table::Partitioned, BUCKET_COUNT - 1, padding_bytes).await
             }
             Activity::Transactor => self.run_transaction(connection).await,
+            Activity::OwnWriteReader => self.read_own_writes(connection).await,
+            Activity::ClockWriter => self.write_after_clock_read(connection).await,
+            Activity::DivisorWriter => self.write_divisors(connection).await,
             Activity::Incrementer => self.increment_counter(connection).await,
             Activity::Subscriber(relation, fetch_limit) => {
                 self.subscribe_to(connection, relation, relation.get_name(), fetch_limit).await
@@ -219,8 +252,8 @@ impl Session {
         }
     }
 
-    async fn pause_randomly(&mut self) {
-        tokio::time::sleep(Duration::from_millis(self.random.random_range(0..1000))).await;
+    pub async fn pause_randomly(&mut self, max_pause_ms: u64) {
+        tokio::time::sleep(Duration::from_millis(self.random.random_range(0..max_pause_ms))).await;
     }
 
     /// Counts `failure`, and reports it if the promises exclude it.

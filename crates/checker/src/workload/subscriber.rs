@@ -7,11 +7,15 @@ use rand::RngExt;
 
 use super::connection::{Connection, Failure};
 use super::session::Session;
-use crate::history::{Event, Promise, Subscription};
-use crate::model::{Query, Relation, Timestamp};
+use crate::history::{Event, Promise, Subscription, SubscriptionError};
+use crate::model::{DivisionByZero, Query, Relation, Timestamp};
 
 /// A subscribed collection keeps 60 s of history. The margin covers the lag of the last progress row.
 const GUARANTEED_RESUME_AGE: Duration = Duration::from_secs(45);
+/// How often a subscriber discards its resume point.
+const SNAPSHOT_PROBABILITY: f64 = 0.1;
+/// Several times the duration of a failed interval.
+const MAX_RESUME_DELAY_MS: u64 = 600;
 
 /// The last progress row of a subscriber.
 #[derive(Clone, Copy, Debug)]
@@ -31,12 +35,20 @@ impl Session {
         source: &str,
         fetch_limit: usize,
     ) -> Result<(), Failure> {
+        // The time before a change of a fallible view can have an error, and is then no resume point.
+        let uses_progress = Relation::FALLIBLE.contains(&relation) || self.random.random();
         let resumed_at =
-            self.resume_point.map(|point| if self.random.random() { point.progress } else { point.previous_timestamp });
+            self.resume_point.map(|point| if uses_progress { point.progress } else { point.previous_timestamp });
         let query = Query::for_relation(relation);
         let mut subscription =
-            Subscription { session: self.index, query, uses_copy: false, resumed_at, events: Vec::new() };
+            Subscription { session: self.index, query, uses_copy: false, resumed_at, events: Vec::new(), error: None };
+        let first_timestamp = connection.query_integer("SELECT mz_now()").await?;
         let result = self.fetch_events(connection, &mut subscription, source, fetch_limit).await;
+        if result.as_ref().is_err_and(|failure| failure.code == DivisionByZero::CODE) {
+            let last_timestamp = connection.query_integer("ROLLBACK; SELECT mz_now()").await.unwrap_or(Timestamp::MAX);
+            let as_of = resumed_at.map(|progress| progress - 1);
+            subscription.error = Some(SubscriptionError { as_of, live_timestamps: first_timestamp..=last_timestamp });
+        }
         self.recorder.history.lock().subscriptions.push(subscription);
         self.should_reconnect = true;
         match &result {
@@ -48,7 +60,15 @@ impl Session {
                     self.report_violation(Promise::Availability, description);
                 }
             }
-            Ok(()) if self.random.random_bool(0.1) => self.resume_point = None,
+            Err(failure) if failure.code == DivisionByZero::CODE => {
+                if self.random.random_bool(SNAPSHOT_PROBABILITY) {
+                    self.resume_point = None;
+                }
+                // Meanwhile the view recovers, and often fails again.
+                self.pause_randomly(MAX_RESUME_DELAY_MS).await;
+                return Ok(());
+            }
+            Ok(()) if self.random.random_bool(SNAPSHOT_PROBABILITY) => self.resume_point = None,
             _ => {}
         }
         result

@@ -1,12 +1,29 @@
 //! The schema of the workload, and a recomputation of each relation at any timestamp.
 
+mod evaluate;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
+
+pub use evaluate::{Model, State};
 
 /// Milliseconds on the database's timeline.
 pub type Timestamp = i64;
 /// Every relation has four `bigint` columns. The first is `bucket`.
 pub type Row = [i64; 4];
+/// The rows of a query, or the error of its relation.
+pub type QueryResult = Result<Vec<Row>, DivisionByZero>;
+/// The uncommitted rows of a transaction. `None` is a delete.
+pub type OwnWrites = BTreeMap<Key, Option<Row>>;
+
+/// The error of the [`Relation::FALLIBLE`] views while a row of [`Table::Divisors`] has the amount 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DivisionByZero;
+
+impl DivisionByZero {
+    /// The SQLSTATE.
+    pub const CODE: &str = "22012";
+}
 
 /// Buckets are numbered from 0.
 pub const BUCKET_COUNT: i64 = 12;
@@ -20,6 +37,9 @@ pub const ALARM_LENGTH: i64 = 3;
 
 /// [`Relation::LargeTotals`] reads its input this many times, which exceeds a worker's scan threads.
 const LARGE_INPUT_COUNT: i64 = 6;
+
+/// [`Relation::Quotients`] divides this by each amount.
+const DIVIDEND: i64 = 100_000;
 
 /// The version and amount of the constant rows of [`Table::Large`]. Wide values make its snapshot exceed 2 MiB.
 pub const FILLER_VALUE: i64 = 1 << 40;
@@ -46,11 +66,13 @@ pub enum Table {
     Quiet,
     /// In the default log, and large enough for shared and parallel snapshots. Only a view reads it.
     Large,
+    /// Partitioned by `bucket`. At times one of its amounts is 0.
+    Divisors,
 }
 
 impl Table {
     /// All tables.
-    pub const ALL: [Self; 4] = [Self::Partitioned, Self::Unpartitioned, Self::Quiet, Self::Large];
+    pub const ALL: [Self; 5] = [Self::Partitioned, Self::Unpartitioned, Self::Quiet, Self::Large, Self::Divisors];
 
     /// Returns the SQL name.
     pub fn get_name(self) -> &'static str {
@@ -59,6 +81,7 @@ impl Table {
             Self::Unpartitioned => "unpartitioned",
             Self::Quiet => "quiet",
             Self::Large => "large",
+            Self::Divisors => "divisors",
         }
     }
 }
@@ -74,7 +97,14 @@ pub struct Key {
     pub id: i64,
 }
 
-/// A table or a materialized view.
+impl Key {
+    /// Returns the row after the transaction `version` has written `amount`. `None` is a delete.
+    pub fn build_row(self, version: i64, amount: Option<i64>) -> Option<Row> {
+        amount.map(|amount| [self.bucket, self.id, version, amount])
+    }
+}
+
+/// A table or a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Relation {
     /// A table.
@@ -97,6 +127,12 @@ pub enum Relation {
     QuietTotals,
     /// The [`Self::ActiveAlarms`] with even ids, on the unreplicated cluster.
     EvenAlarms,
+    /// The same rows as [`Self::ActiveAlarms`], but not materialized: each read filters the table by `mz_now()`.
+    FilteredAlarms,
+    /// An aggregate that divides by the amounts of [`Table::Divisors`], on the unreplicated cluster.
+    Quotients,
+    /// The [`Self::Quotients`] of even buckets, on the replicated cluster. It also fails for a row of an odd one.
+    EvenQuotients,
 }
 
 impl Relation {
@@ -116,6 +152,17 @@ impl Relation {
     /// The views on views that change at few cuts. They have sessions of their own.
     pub const IDLE_STACKED: [Self; 2] = [Self::QuietTotals, Self::EvenAlarms];
 
+    /// The views that have an error at times. They have sessions of their own.
+    pub const FALLIBLE: [Self; 2] = [Self::Quotients, Self::EvenQuotients];
+
+    /// The relations that time alone changes.
+    pub const TEMPORAL: [Self; 3] = [Self::ActiveAlarms, Self::EvenAlarms, Self::FilteredAlarms];
+
+    /// Returns every relation that a session reads, each after its inputs.
+    pub fn list_relations() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().chain(Self::IDLE_STACKED).chain(Self::FALLIBLE).chain([Self::FilteredAlarms])
+    }
+
     /// Returns the SQL name.
     pub fn get_name(self) -> &'static str {
         match self {
@@ -129,6 +176,9 @@ impl Relation {
             Self::LargeTotals => "large_totals",
             Self::QuietTotals => "quiet_totals",
             Self::EvenAlarms => "even_alarms",
+            Self::FilteredAlarms => "filtered_alarms",
+            Self::Quotients => "quotients",
+            Self::EvenQuotients => "even_quotients",
         }
     }
 
@@ -137,7 +187,8 @@ impl Relation {
         match self {
             Self::Table(_) | Self::Pairs | Self::QuietCopy => &["bucket", "id"],
             Self::Totals | Self::Leaders | Self::Backlog | Self::LargeTotals | Self::QuietTotals => &["bucket"],
-            Self::ActiveAlarms | Self::EvenAlarms => &["id"],
+            Self::Quotients | Self::EvenQuotients => &["bucket"],
+            Self::ActiveAlarms | Self::EvenAlarms | Self::FilteredAlarms => &["id"],
         }
     }
 
@@ -159,12 +210,19 @@ impl Relation {
                  FROM partitioned p JOIN unpartitioned u ON p.bucket = u.bucket AND p.id = u.id"
             }
             Self::QuietCopy => "SELECT * FROM quiet",
-            Self::ActiveAlarms => "SELECT * FROM alarms WHERE mz_now() >= starts_at AND mz_now() < ends_at",
+            Self::ActiveAlarms | Self::FilteredAlarms => {
+                "SELECT * FROM alarms WHERE mz_now() >= starts_at AND mz_now() < ends_at"
+            }
             Self::QuietTotals => {
                 "SELECT bucket, count(*) AS row_count, sum(version)::bigint AS version, sum(amount)::bigint AS amount \
                  FROM quiet_copy GROUP BY bucket"
             }
             Self::EvenAlarms => "SELECT * FROM active_alarms WHERE id % 2 = 0",
+            Self::Quotients => {
+                "SELECT bucket, count(*) AS row_count, sum(version)::bigint AS version, \
+                 sum(100000 / amount)::bigint AS amount FROM divisors GROUP BY bucket"
+            }
+            Self::EvenQuotients => "SELECT * FROM quotients WHERE bucket % 2 = 0",
             Self::Leaders => "SELECT * FROM totals ORDER BY amount DESC, bucket LIMIT 3",
             Self::Backlog => {
                 "SELECT bucket, count(*) AS row_count, min(id) AS first_id, max(id) AS last_id \
@@ -257,125 +315,5 @@ impl Query {
         let is_input = self.relation == Relation::Table(key.table)
             || (self.relation, key.table) == (Relation::Totals, Table::Partitioned);
         is_input && self.bucket.is_none_or(|bucket| bucket == key.bucket) && self.id.is_none_or(|id| id == key.id)
-    }
-}
-
-/// Every version of every table row.
-#[derive(Debug, Default)]
-pub struct Model {
-    versions: BTreeMap<Key, Vec<(Timestamp, Option<Row>)>>,
-    change_timestamps: Vec<Timestamp>,
-    constants: Constants,
-}
-
-impl Model {
-    /// Creates a model whose written tables are empty.
-    pub fn new(constants: Constants) -> Self {
-        Self { constants, ..Self::default() }
-    }
-
-    /// Sets or deletes a row. Calls must be ordered by `timestamp`.
-    pub fn write_row(&mut self, timestamp: Timestamp, key: Key, row: Option<Row>) {
-        self.versions.entry(key).or_default().push((timestamp, row));
-        if self.change_timestamps.last() != Some(&timestamp) {
-            self.change_timestamps.push(timestamp);
-        }
-    }
-
-    /// Returns the timestamps in `lower..upper` at which `relation` can change.
-    pub fn list_change_timestamps(&self, relation: Relation, lower: Timestamp, upper: Timestamp) -> Vec<Timestamp> {
-        if matches!(relation, Relation::ActiveAlarms | Relation::EvenAlarms) {
-            let starts = (lower / ALARM_INTERVAL_MS..=upper / ALARM_INTERVAL_MS).map(|id| id * ALARM_INTERVAL_MS);
-            return starts.filter(|timestamp| (lower..upper).contains(timestamp)).collect();
-        }
-        let find_index = |bound| self.change_timestamps.partition_point(|timestamp| *timestamp < bound);
-        self.change_timestamps[find_index(lower)..find_index(upper.max(lower))].to_vec()
-    }
-
-    /// Returns the row `key` at `timestamp`.
-    pub fn get_row(&self, key: Key, timestamp: Timestamp) -> Option<Row> {
-        let versions = self.versions.get(&key)?;
-        versions[..versions.partition_point(|version| version.0 <= timestamp)].last()?.1
-    }
-
-    /// Returns the result of `query` at `timestamp`, in the order of its limit or else sorted.
-    pub fn evaluate_query(&self, query: &Query, timestamp: Timestamp) -> Vec<Row> {
-        let buckets = query.bucket.map_or(0..BUCKET_COUNT, |bucket| bucket..bucket + 1);
-        let mut rows: Vec<Row> = match query.relation {
-            Relation::Table(table) => buckets.flat_map(|bucket| self.scan_bucket(table, bucket, timestamp)).collect(),
-            Relation::Totals => {
-                buckets.filter_map(|bucket| self.compute_total(Table::Partitioned, bucket, timestamp)).collect()
-            }
-            Relation::Pairs => buckets.flat_map(|bucket| self.compute_pairs(bucket, timestamp)).collect(),
-            Relation::Leaders => {
-                let mut totals = self.evaluate_query(&Query::for_relation(Relation::Totals), timestamp);
-                totals.sort_by_key(|row| (-row[3], row[0]));
-                totals.into_iter().take(3).filter(|row| buckets.contains(&row[0])).collect()
-            }
-            Relation::QuietCopy => {
-                buckets.flat_map(|bucket| self.scan_bucket(Table::Quiet, bucket, timestamp)).collect()
-            }
-            Relation::ActiveAlarms => self.list_alarms(timestamp).filter(|row| buckets.contains(&row[0])).collect(),
-            Relation::QuietTotals => {
-                buckets.filter_map(|bucket| self.compute_total(Table::Quiet, bucket, timestamp)).collect()
-            }
-            Relation::EvenAlarms => {
-                self.list_alarms(timestamp).filter(|row| buckets.contains(&row[0]) && row[1] % 2 == 0).collect()
-            }
-            Relation::Backlog => buckets.filter_map(|bucket| self.compute_backlog(bucket)).collect(),
-            Relation::LargeTotals => buckets.filter_map(|bucket| self.compute_large_total(bucket, timestamp)).collect(),
-        };
-        rows.retain(|row| query.id.is_none_or(|id| id == row[1]));
-        rows.sort_unstable();
-        match query.limit {
-            None => {}
-            Some(Limit::KeyRange { first_bucket, row_count }) => {
-                rows.retain(|row| row[0] >= first_bucket);
-                rows.truncate(row_count);
-            }
-            Some(Limit::TopK(row_count)) => {
-                rows.sort_by_key(|row| -row[3]);
-                rows.truncate(row_count);
-            }
-        }
-        rows
-    }
-
-    fn scan_bucket(&self, table: Table, bucket: i64, timestamp: Timestamp) -> impl Iterator<Item = Row> {
-        let keys = Key { table, bucket, id: i64::MIN }..=Key { table, bucket, id: i64::MAX };
-        self.versions.range(keys).filter_map(move |(key, _)| self.get_row(*key, timestamp))
-    }
-
-    fn compute_total(&self, table: Table, bucket: i64, timestamp: Timestamp) -> Option<Row> {
-        let rows = self.scan_bucket(table, bucket, timestamp);
-        let total = rows.fold([bucket, 0, 0, 0], |sum, row| [bucket, sum[1] + 1, sum[2] + row[2], sum[3] + row[3]]);
-        (total[1] > 0).then_some(total)
-    }
-
-    fn compute_large_total(&self, bucket: i64, timestamp: Timestamp) -> Option<Row> {
-        let input_count = LARGE_INPUT_COUNT - i64::from(bucket < LARGE_INPUT_COUNT);
-        let written = self.compute_total(Table::Large, bucket, timestamp).unwrap_or_default();
-        let compute_sum =
-            |index: usize, filler| input_count * (written[index] + filler * self.constants.filler_rows_per_bucket);
-        let total = [bucket, compute_sum(1, 1), compute_sum(2, FILLER_VALUE), compute_sum(3, FILLER_VALUE)];
-        (total[1] > 0).then_some(total)
-    }
-
-    fn compute_pairs(&self, bucket: i64, timestamp: Timestamp) -> impl Iterator<Item = Row> {
-        self.scan_bucket(Table::Partitioned, bucket, timestamp).filter_map(move |[_, id, version, amount]| {
-            let other = self.get_row(Key { table: Table::Unpartitioned, bucket, id }, timestamp)?;
-            Some([bucket, id, version + other[2], amount - other[3]])
-        })
-    }
-
-    fn list_alarms(&self, timestamp: Timestamp) -> impl Iterator<Item = Row> {
-        let ids = (0..ALARM_LENGTH).map(move |age| timestamp / ALARM_INTERVAL_MS - age);
-        let ids = ids.filter(|id| self.constants.alarm_ids.contains(id));
-        ids.map(|id| [id % BUCKET_COUNT, id, id * ALARM_INTERVAL_MS, (id + ALARM_LENGTH) * ALARM_INTERVAL_MS])
-    }
-
-    fn compute_backlog(&self, bucket: i64) -> Option<Row> {
-        let row_count = (self.constants.backlog_row_count - bucket + BUCKET_COUNT - 1) / BUCKET_COUNT;
-        (row_count > 0).then_some([bucket, row_count, bucket, bucket + (row_count - 1) * BUCKET_COUNT])
     }
 }
