@@ -12,7 +12,9 @@ use futures::StreamExt;
 use tidemark_checker::gaps::{Gaps, Probe, format_gap_table};
 use tidemark_checker::harness::planted::PLANTED_BUGS;
 use tidemark_checker::harness::saturation::run_saturated;
-use tidemark_checker::harness::schedule::{Fault, FaultKind, Step, Target, generate_schedule, list_fault_types};
+use tidemark_checker::harness::schedule::{
+    Fault, FaultKind, Step, Target, generate_complete_schedule, generate_schedule, list_fault_types,
+};
 use tidemark_checker::harness::{RunOptions, run_schedule};
 use tidemark_checker::history::Promise;
 use tidemark_checker::workload::{Frontends, Workload};
@@ -79,12 +81,29 @@ struct SuiteOptions {
     /// The number of faults for each seed.
     #[arg(long, default_value_t = 55)]
     fault_count: usize,
+    /// Inject every kind of fault once on each kind of node to which it applies.
+    #[arg(long, conflicts_with = "fault_count")]
+    complete: bool,
+    /// The same, but only the steps that begin with one of these faults.
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["fault_count", "complete"])]
+    kinds: Vec<FaultKind>,
     /// Retain more history than the ingest workers' budget, so that they throttle writes and revoke holds.
     #[arg(long)]
     exceed_history_budget: bool,
     /// The number of clusters that run at once. Each needs about four cores.
     #[arg(long, default_value = "5")]
     parallel: NonZeroUsize,
+}
+
+impl SuiteOptions {
+    fn build_schedule(&self, seed: u64) -> Vec<Step> {
+        if !self.complete && self.kinds.is_empty() {
+            return generate_schedule(seed, self.fault_count);
+        }
+        let mut steps = generate_complete_schedule(seed);
+        steps.retain(|step| self.complete || self.kinds.contains(&step[0].kind));
+        steps
+    }
 }
 
 #[derive(clap::Args)]
@@ -173,9 +192,9 @@ fn format_longest_gaps(steps: &[(Step, Gaps)]) -> String {
 
 async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
     let runs = futures::stream::iter(options.seed..options.seed + options.seed_count).map(|seed| {
-        let (exceeds_history_budget, fault_count) = (options.exceed_history_budget, options.fault_count);
+        let (exceeds_history_budget, schedule) = (options.exceed_history_budget, options.build_schedule(seed));
         let run_options = RunOptions { exceeds_history_budget, ..options.server.build_run_options(seed) };
-        async move { (seed, run_schedule(&run_options, &generate_schedule(seed, fault_count)).await) }
+        async move { (seed, run_schedule(&run_options, &schedule).await) }
     });
     let mut runs = runs.buffer_unordered(options.parallel.get());
     let (mut fault_count, mut failed_seeds, mut counts) = (0, Vec::new(), BTreeMap::<_, usize>::new());

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -40,6 +40,20 @@ pub fn list_links(node: usize, peers: impl IntoIterator<Item = usize>) -> [Vec<L
     peers.into_iter().filter(|peer| *peer != node).map(|peer| ((node, peer), (peer, node))).unzip().into()
 }
 
+/// Returns the links between all pairs of `nodes`.
+pub fn list_links_among(nodes: impl Iterator<Item = usize> + Clone) -> Vec<Link> {
+    nodes.clone().flat_map(|node| list_links(node, nodes.clone().filter(|peer| *peer > node)).concat()).collect()
+}
+
+/// What differs between the processes of one node.
+pub struct ProcessOptions {
+    pub data_directory: PathBuf,
+    /// Added to each port on which it listens.
+    pub port_offset: u16,
+    pub advertised_port: u16,
+    pub should_initialize: bool,
+}
+
 /// Dropping it kills every node.
 pub struct Cluster {
     options: RunOptions,
@@ -61,10 +75,17 @@ impl Cluster {
             network: Network::start(ALL_NODES.len()).await?,
         };
         for node in ALL_NODES {
-            cluster.spawn_process(node, COORDINATORS.contains(&node))?;
+            let process_options =
+                ProcessOptions { should_initialize: COORDINATORS.contains(&node), ..cluster.get_process_options(node) };
+            *cluster.processes[node].lock() = Some(cluster.spawn_process(node, &process_options)?);
         }
         cluster.wait_until_all_up().await?;
         Ok(cluster)
+    }
+
+    /// Starts another deployment with the same flags and names, in `directory`.
+    pub async fn start_other_deployment(&self, directory: &Path) -> anyhow::Result<Self> {
+        Self::start(&self.options, directory).await
     }
 
     pub fn get_frontends(&self) -> anyhow::Result<Frontends> {
@@ -84,17 +105,23 @@ impl Cluster {
         self.get_data_directory(node).with_extension("clock")
     }
 
-    fn list_arguments(&self, node: usize) -> Vec<String> {
+    pub fn get_process_options(&self, node: usize) -> ProcessOptions {
+        let data_directory = self.get_data_directory(node);
+        ProcessOptions { data_directory, port_offset: 0, advertised_port: PROXY_PORT, should_initialize: false }
+    }
+
+    fn list_arguments(&self, node: usize, options: &ProcessOptions) -> Vec<String> {
+        let get_listen_address = |port: u16| self.network.get_address(node, port + options.port_offset);
         let get_proxy = |node| self.network.get_address(node, PROXY_PORT).to_string();
         let role = get_role(node).0;
         let mut arguments = vec![
             format!("--role={role}"),
             format!("--name={}", get_node_name(node)),
-            format!("--data-dir={}", self.get_data_directory(node).display()),
+            format!("--data-dir={}", options.data_directory.display()),
             format!("--coordinators={}", COORDINATORS.map(get_proxy).collect::<Vec<_>>().join(",")),
-            format!("--listen={}", self.network.get_address(node, NODE_PORT)),
-            format!("--advertise={}", get_proxy(node)),
-            format!("--http-listen={}", self.network.get_address(node, HTTP_PORT)),
+            format!("--listen={}", get_listen_address(NODE_PORT)),
+            format!("--advertise={}", self.network.get_address(node, options.advertised_port)),
+            format!("--http-listen={}", get_listen_address(HTTP_PORT)),
         ];
         // Short history and small checkpoints make faults coincide with compaction and checkpoints.
         arguments.extend(match role {
@@ -102,7 +129,7 @@ impl Cluster {
                 [format!("--clock-offset-file={}", self.get_clock_path(node).display()), "--default-history=3s".into()]
             }
             "ingest" => ["--checkpoint-bytes=16384".into(), "--threads=2".into()],
-            "frontend" => [format!("--sql-listen={}", self.network.get_address(node, SQL_PORT)), "--threads=2".into()],
+            "frontend" => [format!("--sql-listen={}", get_listen_address(SQL_PORT)), "--threads=2".into()],
             _ if REPLICATED_WORKERS.contains(&node) => ["--cluster=replicated".into(), "--replication-factor=2".into()],
             _ => ["--cluster=unreplicated".into(), "--replication-factor=1".into()],
         });
@@ -113,14 +140,18 @@ impl Cluster {
         arguments
     }
 
-    fn spawn_process(&self, node: usize, should_initialize: bool) -> anyhow::Result<()> {
+    /// Dropping the result kills the process.
+    pub fn spawn_process(&self, node: usize, options: &ProcessOptions) -> anyhow::Result<Child> {
         // SAFETY: ignoring a signal has no preconditions. The node inherits it, so a full disk gives it errors.
         unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
         // In the caller's process group, a paused node would get SIGHUP when the shell exits. Both wrappers keep the
         // process id. A `pre_exec` hook would need `fork`, which stalls all sessions while it maps a large history.
         let mut command = Command::new("setsid");
         command.args(["setpriv", "--pdeathsig=KILL", "--"]).arg(&self.options.binary);
-        command.arg("node").args(self.list_arguments(node)).args(should_initialize.then_some("--initialize"));
+        command
+            .arg("node")
+            .args(self.list_arguments(node, options))
+            .args(options.should_initialize.then_some("--initialize"));
         command.envs(self.options.planted_bug.map(|name| ("TIDEMARK_PLANTED_BUG", name)));
         let child =
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn();
@@ -129,12 +160,22 @@ impl Cluster {
         let mut output = child.stderr.take().context("the node has no stderr")?;
         let log = std::fs::File::options().create(true).append(true).open(self.get_log_path(node))?;
         tokio::spawn(async move { tokio::io::copy(&mut output, &mut tokio::fs::File::from_std(log)).await });
-        *self.processes[node].lock() = Some(child);
-        Ok(())
+        Ok(child)
     }
 
     pub fn start_node(&self, node: usize) -> anyhow::Result<()> {
-        self.spawn_process(node, false)
+        *self.processes[node].lock() = Some(self.spawn_process(node, &self.get_process_options(node))?);
+        Ok(())
+    }
+
+    /// Waits until the node exits by itself. If it does not, this kills it and returns `None`.
+    pub async fn wait_for_exit(&self, node: usize) -> anyhow::Result<Option<ExitStatus>> {
+        let mut child = self.processes[node].lock().take().context("the node is not running")?;
+        let Ok(status) = tokio::time::timeout(RECOVERY_TIMEOUT, child.wait()).await else {
+            child.kill().await?;
+            return Ok(None);
+        };
+        Ok(Some(status?))
     }
 
     /// Sends SIGKILL and waits for the exit.

@@ -1,24 +1,22 @@
-//! Shows from the nodes' metrics that a run took the paths that it is meant to check.
+//! Shows from the nodes' metrics and the history that a run took the paths that it is meant to check.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use super::cluster::{ALL_NODES, Cluster, get_node_name};
+use super::http::fetch_page;
 use super::network::HTTP_PORT;
-use crate::workload::RECOVERY_TIMEOUT;
 
 const CACHE_HITS: &str = "cache hits";
+const RECOMPUTED_READS: &str = "recomputed reads";
 const THROTTLED_COMMITS: &str = "throttled commits";
 /// The name of each count, with its metric and the end of its labels.
 const COUNTERS: &[(&str, &str, &str)] = &[
     (CACHE_HITS, "tidemark_cache_lookups_total", "outcome=\"hit\"}"),
     ("cache misses", "tidemark_cache_lookups_total", "outcome=\"miss\"}"),
     ("hold revocations", "tidemark_hold_revocations_total", ""),
-    ("recomputed reads", "tidemark_view_recomputations_total", ""),
+    (RECOMPUTED_READS, "tidemark_view_recomputations_total", ""),
     (THROTTLED_COMMITS, "tidemark_sql_throttled_commits_total", ""),
 ];
 /// A shorter run can end before a frontend has cached a partition.
@@ -37,8 +35,7 @@ impl Coverage {
     pub async fn record_step(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let mut pages = Vec::new();
         for node in ALL_NODES {
-            let request = fetch_metrics(cluster.network.get_address(node, HTTP_PORT));
-            let page = async { tokio::time::timeout(RECOVERY_TIMEOUT, request).await? }.await;
+            let page = fetch_page(cluster.network.get_address(node, HTTP_PORT), "/metrics").await;
             let page = page.with_context(|| format!("cannot read the metrics of {}", get_node_name(node)))?;
             pages.push((cluster.get_pid(node)?, page));
         }
@@ -68,23 +65,20 @@ impl Coverage {
         COUNTERS.iter().map(|(name, ..)| (*name, self.get_count(name)))
     }
 
-    /// Fails if a long run had cache hits in at most half of its steps, or if it `should_throttle` and did not.
-    pub fn check_paths(&self, should_throttle: bool) -> anyhow::Result<()> {
+    /// Fails if a long run had cache hits in at most half of its steps, if it `should_throttle` and did not, or if one
+    /// of its `feature_counts` is 0.
+    pub fn check_paths(&self, should_throttle: bool, feature_counts: &[(&str, usize)]) -> anyhow::Result<()> {
         let Self { step_count, steps_with_hits, .. } = *self;
         if step_count >= MIN_CHECKED_STEP_COUNT {
             ensure!(2 * steps_with_hits > step_count, "only {steps_with_hits} of {step_count} steps had a cache hit");
             ensure!(!should_throttle || self.get_count(THROTTLED_COMMITS) > 0, "no commit was throttled");
+            ensure!(self.get_count(RECOMPUTED_READS) > 0, "no read of a lagging view was recomputed");
+            for (name, count) in feature_counts {
+                ensure!(*count > 0, "the run had no {name}");
+            }
         }
         Ok(())
     }
-}
-
-async fn fetch_metrics(address: SocketAddr) -> anyhow::Result<String> {
-    let (mut stream, mut response) = (TcpStream::connect(address).await?, String::new());
-    stream.write_all(format!("GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes()).await?;
-    stream.read_to_string(&mut response).await?;
-    ensure!(response.split(' ').nth(1) == Some("200"), "the response is {response:.200}");
-    Ok(response)
 }
 
 #[cfg(test)]
@@ -97,18 +91,19 @@ mod tests {
         for (pid, hit_count) in steps {
             let metric = "tidemark_cache_lookups_total";
             let page = format!("{metric}{{outcome=\"hit\"}} {hit_count}\n{metric}{{outcome=\"miss\"}} 1000\n");
-            coverage.record_pages(&[(pid, page)]);
+            coverage.record_pages(&[(pid, page + "tidemark_view_recomputations_total 1\n")]);
         }
         coverage
     }
 
     #[test]
     fn a_long_run_needs_cache_hits_in_most_steps() {
-        assert!(record_steps([(1, 0); 10]).check_paths(false).is_err());
-        assert!(record_steps([(1, 7); 10]).check_paths(false).is_err());
+        assert!(record_steps([(1, 0); 10]).check_paths(false, &[("failed scans", 1)]).is_err());
+        assert!(record_steps([(1, 7); 10]).check_paths(false, &[("failed scans", 1)]).is_err());
         let restarts = record_steps((0..10).map(|pid| (pid, 7)));
         assert_eq!(restarts.get_count(CACHE_HITS), 70);
-        assert!(restarts.check_paths(false).is_ok());
-        assert!(restarts.check_paths(true).is_err());
+        assert!(restarts.check_paths(false, &[("failed scans", 1)]).is_ok());
+        assert!(restarts.check_paths(true, &[]).is_err());
+        assert!(restarts.check_paths(false, &[("failed scans", 0)]).is_err());
     }
 }

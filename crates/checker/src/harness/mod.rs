@@ -5,6 +5,7 @@
 mod cluster;
 mod coverage;
 mod disk;
+mod http;
 mod injector;
 mod network;
 pub mod planted;
@@ -191,7 +192,7 @@ pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Re
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;
         }
         run.wait_until_compacted().await?;
-        run.coverage.check_paths(options.exceeds_history_budget)
+        run.coverage.check_paths(options.exceeds_history_budget, &run.workload.count_features())
     };
     let result = result.await;
     Ok(run.finish_run(options, result).await)

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -20,6 +22,8 @@ pub const NODE_PORT: u16 = 7400;
 pub const PROXY_PORT: u16 = 7401;
 pub const SQL_PORT: u16 = 7402;
 pub const HTTP_PORT: u16 = 7403;
+/// A second process of a node adds this to each port.
+pub const DUPLICATE_PORT_OFFSET: u16 = 10;
 const CHUNK_BYTES: usize = 32 << 10;
 const MAX_QUEUED_CHUNKS: usize = 256;
 
@@ -35,6 +39,10 @@ pub enum Condition {
     Delayed(Duration),
     /// Their connections are closed, and what was in flight is lost.
     Reset,
+    /// The connections that the sender dials are closed. Those that the receiver dials work in both directions.
+    Refused,
+    /// The same, but a new connection hangs, as in the backlog of a process without file descriptors.
+    Unaccepted,
 }
 
 type Conditions = watch::Receiver<BTreeMap<Link, Condition>>;
@@ -43,6 +51,8 @@ type Conditions = watch::Receiver<BTreeMap<Link, Condition>>;
 pub struct Network {
     subnet: [u8; 2],
     conditions: watch::Sender<BTreeMap<Link, Condition>>,
+    /// For each node, the port to which its [`PROXY_PORT`] leads.
+    target_ports: Vec<Arc<AtomicU16>>,
     proxies: JoinSet<()>,
 }
 
@@ -60,13 +70,27 @@ impl Network {
 
     async fn bind_subnet(node_count: usize) -> std::io::Result<Self> {
         let subnet = [rand::random_range(100..250), rand::random_range(1..250)];
-        let mut network = Self { subnet, conditions: watch::Sender::default(), proxies: JoinSet::new() };
+        let mut network =
+            Self { subnet, conditions: watch::Sender::default(), target_ports: Vec::new(), proxies: JoinSet::new() };
         for node in 0..node_count {
-            let listener = TcpListener::bind(network.get_address(node, PROXY_PORT)).await?;
-            let target = network.get_address(node, NODE_PORT);
-            network.proxies.spawn(serve_proxy(listener, subnet, node, target, network.conditions.subscribe()));
+            let target_port = network.start_proxy(node, 0).await?;
+            network.target_ports.push(target_port);
+            network.start_proxy(node, DUPLICATE_PORT_OFFSET).await?;
         }
         Ok(network)
+    }
+
+    /// Returns the port to which the proxy forwards.
+    async fn start_proxy(&mut self, node: usize, port_offset: u16) -> std::io::Result<Arc<AtomicU16>> {
+        let listener = TcpListener::bind(self.get_address(node, PROXY_PORT + port_offset)).await?;
+        let target_port = Arc::new(AtomicU16::new(NODE_PORT + port_offset));
+        self.proxies.spawn(serve_proxy(listener, self.subnet, node, target_port.clone(), self.conditions.subscribe()));
+        Ok(target_port)
+    }
+
+    /// Leads new connections to the process of `node` that has `port_offset`, as a change of its DNS name would.
+    pub fn redirect_address(&self, node: usize, port_offset: u16) {
+        self.target_ports[node].store(NODE_PORT + port_offset, Ordering::Relaxed);
     }
 
     pub fn get_address(&self, node: usize, port: u16) -> SocketAddr {
@@ -90,7 +114,7 @@ async fn serve_proxy(
     listener: TcpListener,
     own_subnet: [u8; 2],
     node: usize,
-    target: SocketAddr,
+    target_port: Arc<AtomicU16>,
     conditions: Conditions,
 ) {
     let mut connections = JoinSet::new();
@@ -101,7 +125,12 @@ async fn serve_proxy(
             continue;
         }
         let dialer = usize::from(host.wrapping_sub(1));
-        connections.spawn(forward_connection(stream, (dialer, node), target, conditions.clone()));
+        connections.spawn(forward_connection(
+            stream,
+            (dialer, node),
+            target_port.load(Ordering::Relaxed),
+            conditions.clone(),
+        ));
         while connections.try_join_next().is_some() {}
     }
 }
@@ -109,14 +138,16 @@ async fn serve_proxy(
 async fn forward_connection(
     inbound: TcpStream,
     link: Link,
-    target: SocketAddr,
+    target_port: u16,
     mut conditions: Conditions,
 ) -> anyhow::Result<()> {
     let reverse = (link.1, link.0);
     // The TCP handshake needs both directions.
     wait_until_open(&mut conditions, link).await?;
     wait_until_open(&mut conditions, reverse).await?;
-    let outbound = TcpStream::connect(target).await?;
+    conditions.wait_for(|all| all.get(&link) != Some(&Condition::Unaccepted)).await?;
+    ensure!(conditions.borrow().get(&link) != Some(&Condition::Refused), "the link {link:?} refuses connections");
+    let outbound = TcpStream::connect((inbound.local_addr()?.ip(), target_port)).await?;
     inbound.set_nodelay(true)?;
     outbound.set_nodelay(true)?;
     let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
@@ -124,10 +155,11 @@ async fn forward_connection(
     let requests = forward_bytes(inbound_reader, outbound_writer, link, conditions.clone());
     let responses = forward_bytes(outbound_reader, inbound_writer, reverse, conditions.clone());
     let is_reset = |all: &BTreeMap<_, _>| [link, reverse].iter().any(|link| all.get(link) == Some(&Condition::Reset));
+    let is_refused = |all: &BTreeMap<_, _>| matches!(all.get(&link), Some(Condition::Refused | Condition::Unaccepted));
     tokio::select! {
         result = requests => result,
         result = responses => result,
-        _ = conditions.wait_for(is_reset) => Ok(()),
+        _ = conditions.wait_for(|all| is_reset(all) || is_refused(all)) => Ok(()),
     }
 }
 

@@ -39,6 +39,10 @@ pub enum FaultKind {
     TornTail,
     /// A restart with a wrong byte near the end of each log.
     CorruptTail,
+    /// A restart with a zeroed sector or a wrong bit in the middle of each log.
+    CorruptLog,
+    /// The same in each checkpoint.
+    CorruptCheckpoint,
     /// Every write to a file fails.
     FullDisk,
     /// The clock jumps an hour ahead, and those of the other coordinators follow later.
@@ -55,7 +59,7 @@ pub enum FaultKind {
     /// The same on the coordinators, with DDL as the last of those entries. A frontend restarts meanwhile,
     /// and its first answer must reflect that DDL.
     StaleCatalog,
-    /// A log leader and the coordinator leader cannot reach each other. This fault and the next three last at
+    /// A log leader and the coordinator leader cannot reach each other. This fault and the next five last at
     /// least until the node leads no log and every session has succeeded.
     CoordinatorPartition,
     /// A log leader and one frontend cannot reach each other.
@@ -64,18 +68,33 @@ pub enum FaultKind {
     SlowNetwork,
     /// A log leader runs for a tenth of the time, in pauses that are too short for an election.
     SlowProcessor,
+    /// The leader of a log or of the coordinators dials other nodes, but closes the connections that they dial.
+    RefusedConnections,
+    /// The same, but new connections hang.
+    UnacceptedConnections,
     /// The node is killed, and so is the worker that takes over its views.
     KillDuringHydration,
     /// The node is killed and restarted while nothing is written, so that cuts are less frequent.
     KillWhileIdle,
     /// Every node is killed at once.
     ClusterRestart,
+    /// A second process starts under the node's name with an empty disk. The first must exit.
+    DuplicateProcess,
+    /// The same while the first is paused. It resumes when the other members of its Raft groups cannot reach each
+    /// other, so that it could form a majority without the last commits.
+    DuplicateOfPausedProcess,
+    /// A restart with the data directory of another deployment, which the node must refuse.
+    ForeignDirectory,
+    /// Views start to lag, and then the coordinators reach every node but each other.
+    QuorumPartition,
+    /// The other two coordinators are killed or paused for longer than a table retains its history.
+    QuorumLoss,
 }
 
 impl FaultKind {
     /// Returns whether the node loses data that it has acknowledged.
     fn loses_data(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::RolledBackDisk | Self::TornTail | Self::CorruptTail)
+        (Self::EmptyDisk..=Self::CorruptCheckpoint).contains(&self)
     }
 
     /// Returns whether the fault acts on no other node than its own.
@@ -154,7 +173,8 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     };
     add_types(&[Kill, Pause, Partition, InboundPartition, OutboundPartition], &Target::ALL);
     add_types(&[PartialPartition, Delay, ConnectionReset, CrashLoop], &Target::ALL);
-    add_types(&[EmptyDisk, RolledBackDisk, TornTail, CorruptTail, FullDisk], &Target::ALL[..3]);
+    add_types(&[EmptyDisk, RolledBackDisk, TornTail, CorruptTail, CorruptLog, FullDisk], &Target::ALL[..3]);
+    add_types(&[CorruptCheckpoint], &[Target::Ingest]);
     add_types(&[ClockForward, ClockBackward, RegainedLeadership], &[Target::CoordinatorLeader]);
     add_types(&[OracleSkew, StaleMajority, ClusterRestart], &[Target::CoordinatorLeader]);
     add_types(&[StaleMajority], &[Target::Ingest]);
@@ -162,6 +182,11 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[CoordinatorPartition, FrontendPartition, SlowNetwork, SlowProcessor], &[Target::Ingest]);
     add_types(&[KillDuringHydration], &[Target::UnreplicatedCompute]);
     add_types(&[KillWhileIdle], &[Target::CoordinatorLeader, Target::Ingest, Target::UnreplicatedCompute]);
+    add_types(&[RefusedConnections, UnacceptedConnections], &[Target::CoordinatorLeader, Target::Ingest]);
+    add_types(&[DuplicateProcess, DuplicateOfPausedProcess], &Target::ALL);
+    add_types(&[ForeignDirectory], &Target::ALL[..3]);
+    add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
+    add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);
     types
 }
 
@@ -190,14 +215,22 @@ pub fn generate_schedule(seed: u64, fault_count: usize) -> Vec<Step> {
     steps
 }
 
+/// Returns the first steps of the schedule of `seed`, in which every type of fault occurs.
+pub fn generate_complete_schedule(seed: u64) -> Vec<Step> {
+    let type_count = list_fault_types().len();
+    let mut steps = generate_schedule(seed, 2 * type_count);
+    steps.truncate(type_count);
+    steps
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_long_schedule_is_reproducible_and_has_every_fault_type() {
-        let schedule = generate_schedule(7, 2 * list_fault_types().len());
-        assert_eq!(schedule, generate_schedule(7, 2 * list_fault_types().len()));
+        let schedule = generate_complete_schedule(7);
+        assert_eq!(schedule, generate_complete_schedule(7));
         for fault_type in list_fault_types() {
             assert!(schedule.iter().any(|step| (step[0].kind, step[0].target) == fault_type), "{fault_type:?}");
         }

@@ -28,7 +28,7 @@ use session::{Session, list_activities, list_feed_buckets};
 use crate::gaps::{Gaps, Probe, find_longest_gap};
 use crate::history::{History, Promise, ReadMode, Violation};
 use crate::model::{ALARM_INTERVAL_MS, Constants, Timestamp};
-use crate::verify::{verify_history, verify_incomplete_history};
+use crate::verify::{count_features, verify_history, verify_incomplete_history};
 
 /// How long after the last fault a session may take to succeed. It bounds only a failing run.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -186,6 +186,11 @@ impl Workload {
             Probe::LeastAffectedWrite => list_gaps(Probe::Write).min().unwrap_or_default(),
             _ => list_gaps(probe).max().unwrap_or_default(),
         })
+    }
+
+    /// Returns how often the history so far has each kind of operation that a long run must have.
+    pub fn count_features(&self) -> Vec<(&'static str, usize)> {
+        count_features(&self.recorder.history.lock()).into()
     }
 
     /// Stops the sessions, reads the final state and checks the history.

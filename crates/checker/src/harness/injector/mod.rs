@@ -1,5 +1,8 @@
 //! Applies a fault to a cluster and undoes it.
 
+mod identity;
+mod quorum;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -12,10 +15,12 @@ use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
 use super::cluster::*;
-use super::disk::{copy_directory, damage_log_tails};
-use super::network::{Condition, Link};
+use super::disk::{copy_directory, corrupt_files, damage_log_tails, list_files_with_extension};
+use super::http::fetch_page;
+use super::network::{Condition, HTTP_PORT, Link};
 use super::schedule::{FaultKind, Target};
 use super::witness::Witness;
+use crate::history::Promise;
 use crate::workload::{RECOVERY_TIMEOUT, Workload};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -104,6 +109,8 @@ impl Injector<'_> {
             | FaultKind::RolledBackDisk
             | FaultKind::TornTail
             | FaultKind::CorruptTail => self.restart_node(kind).await?,
+            FaultKind::CorruptLog => self.restart_with_corrupt_files("wal").await?,
+            FaultKind::CorruptCheckpoint => self.restart_with_corrupt_files("snapshot").await?,
             FaultKind::CrashLoop => {
                 for _ in 0..5 {
                     cluster.kill_node(node).await?;
@@ -153,6 +160,8 @@ impl Injector<'_> {
                 self.impair_links(&links, Condition::Delayed(SLOW_NETWORK_DELAY)).await?;
             }
             FaultKind::SlowProcessor => self.slow_processor().await?,
+            FaultKind::RefusedConnections => self.impair_links(&inbound, Condition::Refused).await?,
+            FaultKind::UnacceptedConnections => self.impair_links(&inbound, Condition::Unaccepted).await?,
             FaultKind::KillDuringHydration => {
                 cluster.kill_node(node).await?;
                 sleep(Duration::from_millis(self.random.random_range(REPLACEMENT_WAIT_MS))).await;
@@ -169,6 +178,11 @@ impl Injector<'_> {
                 result?;
             }
             FaultKind::ClusterRestart => self.restart_nodes(ALL_NODES.collect()).await?,
+            FaultKind::DuplicateProcess => self.duplicate_process(false).await?,
+            FaultKind::DuplicateOfPausedProcess => self.duplicate_process(true).await?,
+            FaultKind::ForeignDirectory => self.start_with_foreign_directory().await?,
+            FaultKind::QuorumPartition => self.partition_coordinators().await,
+            FaultKind::QuorumLoss => self.stop_other_coordinators().await?,
         }
         Ok(())
     }
@@ -260,6 +274,32 @@ impl Injector<'_> {
         }
         sleep(self.duration).await;
         self.cluster.start_node(self.node)
+    }
+
+    async fn restart_with_corrupt_files(&mut self, extension: &str) -> anyhow::Result<()> {
+        let directory = self.cluster.get_data_directory(self.node);
+        self.cluster.kill_node(self.node).await?;
+        list_files_with_extension(&directory, "corrupt")?.iter().try_for_each(std::fs::remove_file)?;
+        let changed_count = corrupt_files(&directory, extension, &mut self.random)?;
+        // A worker that is down for longer loses its replicas, and deletes them unread.
+        self.cluster.start_node(self.node)?;
+        self.wait_until_ready(0).await?;
+        if changed_count > 0 && list_files_with_extension(&directory, "corrupt")?.is_empty() {
+            let description = format!("{directory:?} has no copy of its {changed_count} corrupt .{extension} files");
+            self.workload.report_violation(Promise::Retention, description);
+        }
+        Ok(())
+    }
+
+    /// Waits for `/readyz` of the node's process that has `port_offset`.
+    async fn wait_until_ready(&self, port_offset: u16) -> anyhow::Result<()> {
+        let (address, started_at) =
+            (self.cluster.network.get_address(self.node, HTTP_PORT + port_offset), Instant::now());
+        while let Err(error) = fetch_page(address, "/readyz").await {
+            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "{} is not ready: {error:#}", get_node_name(self.node));
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
     }
 
     async fn save_disk(&self, node: usize) -> anyhow::Result<()> {

@@ -1,0 +1,84 @@
+//! Faults that stop the timeline, because no two coordinators can commit a cut.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use rand::RngExt;
+use tokio::time::sleep;
+
+use super::Injector;
+use crate::harness::cluster::*;
+use crate::harness::network::Condition;
+use crate::history::Promise;
+use crate::model::Timestamp;
+use crate::workload::{Connection, RECOVERY_TIMEOUT};
+
+/// Above the pace limit, and below the smallest staleness bound of the workload.
+const VIEW_LAG: Duration = Duration::from_millis(200);
+/// Long enough for the frontends to learn of a lag, and for stale reads to follow it.
+const LAG_WAIT: Duration = Duration::from_secs(1);
+/// Twice the smallest staleness bound of the workload.
+const MIN_PARTITION_DURATION: Duration = Duration::from_secs(2);
+const RETAINED_HISTORY: Duration = Duration::from_secs(6);
+/// The running time for which that history is checked. The rest allows for the time to detect an outage.
+const CHECKED_HISTORY: Duration = Duration::from_secs(4);
+const HISTORY_READ_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Injector<'_> {
+    /// The registers still answer, so reads continue at a read timestamp that no longer advances.
+    pub(super) async fn partition_coordinators(&mut self) {
+        let links = UNREPLICATED_WORKERS.flat_map(|worker| INGEST_WORKERS.map(move |source| (source, worker)));
+        let input_links: Vec<_> = links.collect();
+        self.cluster.network.set_condition(&input_links, Some(Condition::Delayed(VIEW_LAG)));
+        sleep(LAG_WAIT).await;
+        self.duration += MIN_PARTITION_DURATION;
+        self.block_links(&list_links_among(COORDINATORS)).await;
+        self.cluster.network.set_condition(&input_links, None);
+    }
+
+    pub(super) async fn stop_other_coordinators(&mut self) -> anyhow::Result<()> {
+        let table = format!("retained_{}", self.workload.get_elapsed().as_micros());
+        let connection = self.workload.connect(0, RECOVERY_TIMEOUT).await?;
+        let retention = format!("RETAIN HISTORY FOR '{}s'", RETAINED_HISTORY.as_secs());
+        connection.execute_sql(&format!("CREATE TABLE {table} (id bigint) WITH ({retention})")).await?;
+        let (insert, started_at) = (format!("INSERT INTO {table} VALUES (1)"), Instant::now());
+        connection.execute_sql(&insert).await?;
+        let timestamp = connection.query_integer("SHOW last_commit_timestamp").await?;
+
+        let others: Vec<usize> = COORDINATORS.filter(|other| *other != self.node).collect();
+        let (should_kill, outage) = (self.random.random(), RETAINED_HISTORY + self.duration);
+        for &other in &others {
+            if should_kill { self.cluster.kill_node(other).await? } else { self.cluster.pause_node(other).await? }
+        }
+        sleep(outage).await;
+        for &other in &others {
+            if should_kill { self.cluster.start_node(other)? } else { self.cluster.resume_node(other)? }
+        }
+
+        connection.execute_sql(&insert).await.context("cannot write after the outage")?;
+        self.check_retained_row(&connection, &table, timestamp, started_at + outage + CHECKED_HISTORY).await?;
+        Ok(connection.execute_sql(&format!("DROP TABLE {table}")).await?)
+    }
+
+    /// Checks that `table` has one row at `timestamp` in every response that arrives before `deadline`.
+    async fn check_retained_row(
+        &self,
+        connection: &Connection,
+        table: &str,
+        timestamp: Timestamp,
+        deadline: Instant,
+    ) -> anyhow::Result<()> {
+        let sql = format!("SELECT count(*) FROM {table} AS OF {timestamp}");
+        loop {
+            match connection.query_integer(&sql).await {
+                _ if Instant::now() >= deadline => return Ok(()),
+                Ok(1) => sleep(HISTORY_READ_INTERVAL).await,
+                Err(failure) if failure.code != "72000" => return Err(failure.into()),
+                result => {
+                    self.workload.report_violation(Promise::Retention, format!("after an outage, {sql}: {result:?}"));
+                    return Ok(());
+                }
+            }
+        }
+    }
+}
