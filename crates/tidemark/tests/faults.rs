@@ -1,6 +1,8 @@
 //! The short fault suite: real processes under load, with every history checked.
 //! `tidemark-checker faults` runs the long one; see docs/reliability.md.
 
+mod common;
+
 use std::time::Duration;
 
 use tidemark_checker::harness::schedule::FaultKind::{self, *};
@@ -13,7 +15,7 @@ const SEED: u64 = 1;
 const FAULT_DURATION: Duration = Duration::from_secs(1);
 
 async fn check_schedule(schedule: &[Step]) {
-    let result = run_schedule(&RunOptions::new(env!("CARGO_BIN_EXE_tidemark"), SEED), schedule).await.unwrap();
+    let result = run_schedule(&RunOptions::new(common::get_binary_path(), SEED), schedule).await.unwrap();
     assert!(result.report.violations.is_empty(), "{result}");
     assert_eq!(result.steps.len(), schedule.len());
 }
@@ -55,6 +57,11 @@ async fn promises_hold_across_restarts() {
         (ClusterRestart, CoordinatorLeader),
     ])
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_without_a_coordinator_quorum() {
+    check_faults(&[(QuorumPartition, CoordinatorLeader), (QuorumLoss, CoordinatorLeader)]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

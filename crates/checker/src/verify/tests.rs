@@ -299,7 +299,8 @@ fn a_bounded_read_must_reflect_the_writes_that_precede_its_bound() {
 #[test]
 fn tables_and_views_must_reflect_own_writes() {
     let (table, new_key) = (Query::for_bucket(Relation::Table(Table::Partitioned), 0), Key { id: 1, ..FIRST });
-    let cases: [(Key, Option<i64>, Query, &[Row], &[Row]); 4] = [
+    type Case = (Key, Option<i64>, Query, &'static [Row], &'static [Row]);
+    let cases: [Case; 4] = [
         (new_key, Some(7), table, &[FIRST_ROW, [0, 1, 2, 7]], &[FIRST_ROW]),
         (new_key, Some(7), TOTALS, &[[0, 2, 3, 12]], &[[0, 1, 1, 5]]),
         (FIRST, Some(7), TOTALS, &[[0, 1, 2, 7]], &[[0, 2, 3, 12]]),
