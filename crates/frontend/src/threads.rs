@@ -21,6 +21,7 @@ use std::task::{Context, Poll};
 use futures::future::BoxFuture;
 use tidemark_dataplane::PeekClient;
 use tidemark_query::ClusterSource;
+use tidemark_repr::panic_scope::contain_panics;
 use tidemark_rpc::{ReadCoordinator, ThreadPriority};
 use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
@@ -100,7 +101,7 @@ pub fn run_computation<T>(input_bytes: usize, work: impl FnOnce() -> T) -> T {
     }
 }
 
-/// Spawns `future` on the current runtime as a task that can move to another.
+/// Spawns `future` on the current runtime as a task that can move to another. A panic ends only that task.
 pub fn spawn_movable(future: impl Future<Output = ()> + Send + 'static) {
     tokio::spawn(MovableTask(Some(Box::pin(future))));
 }
@@ -125,7 +126,8 @@ impl Future for MovableTask {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        if self.0.as_mut().is_none_or(|future| future.as_mut().poll(context).is_ready()) {
+        let poll = self.0.as_mut().map(|future| contain_panics(|| future.as_mut().poll(context)));
+        if poll.is_none_or(|poll| poll.is_ready()) {
             return Poll::Ready(());
         }
         let Some(destination) = DESTINATION.take() else { return Poll::Pending };

@@ -11,6 +11,7 @@ pub mod jsonb;
 mod key;
 pub mod memory;
 mod numeric;
+pub mod panic_scope;
 pub mod planted;
 mod prefetch;
 pub mod record;

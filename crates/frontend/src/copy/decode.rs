@@ -8,6 +8,7 @@
 
 use std::borrow::Cow;
 
+use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{
     Arena, Column, Datum, Diff, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState, TimeZone,
     parse_binary, parse_text,
@@ -76,7 +77,9 @@ pub(super) fn decode_parts(input: &CopyInput<'_>, text: &str, part_count: usize)
     std::thread::scope(|scope| {
         let spawn_thread = |part: &[usize]| {
             let (start, end) = (part[0], part[1]);
-            std::thread::Builder::new().name("copy".into()).spawn_scoped(scope, move || decode_part(start, end))
+            std::thread::Builder::new()
+                .name("copy".into())
+                .spawn_scoped(scope, move || contain_panics(|| decode_part(start, end)))
         };
         let threads: Vec<_> = bounds.windows(2).map(spawn_thread).collect();
         threads.into_iter().map(|thread| thread.ok()?.join().ok()?).collect()

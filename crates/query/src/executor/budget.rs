@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use tidemark_dataflow::Limits;
 use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
+use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_rpc::ThreadPriority;
 use tokio::runtime::{Builder, Runtime};
@@ -171,7 +172,7 @@ pub(super) async fn run_on_pool<T: Send + 'static>(
         let _permit = permit;
         let mut budget = Budget { remaining_row_count: 0, turn: Some(turn), is_exhausted: false };
         budget.renew_rows()?;
-        work(&mut budget)
+        contain_panics(|| work(&mut budget))
     });
     task.await.map_err(|error| report(&error))?
 }
