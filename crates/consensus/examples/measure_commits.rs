@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_consensus::{Group, GroupConfig, GroupId, GroupOptions, HostConfig, RaftHost, Term};
+use tidemark_consensus::{Group, GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, Term};
 use tidemark_repr::NodeId;
 use tidemark_rpc::{Network, NetworkConfig};
 
@@ -22,12 +22,19 @@ async fn start_groups(directory: &std::path::Path) -> anyhow::Result<Vec<Group>>
         addresses.lock().insert(node_id, network.get_address().to_owned());
         let addresses = addresses.clone();
         let resolve_address = Arc::new(move |peer| addresses.lock().get(&peer).cloned());
-        let host = RaftHost::start(HostConfig { node_id, deployment_id: "example".into(), network, resolve_address })?;
+        let host = RaftHost::start(HostConfig {
+            node_id,
+            incarnations: IncarnationSource::Negotiated,
+            deployment_id: "example".into(),
+            network,
+            resolve_address,
+        })?;
         let config = GroupConfig {
             id: GroupId::Coordinator,
             directory: directory.join(node_id.to_string()),
             members: members.to_vec(),
             may_initialize: true,
+            known_committed: None,
             options: GroupOptions::default(),
         };
         groups.push(host.open_group(config).await?);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{LogId, NodeId};
+use tidemark_repr::{LogId, LogPosition, NodeId};
 
 /// Identifies a group within a deployment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +39,9 @@ pub struct GroupConfig {
     /// a second group. Pass `false` once the group is known to have committed an entry, so that
     /// the loss of all disks stops the group instead of resetting it.
     pub may_initialize: bool,
+    /// An entry that is known from outside the group to be committed. The replica does not run Raft
+    /// while neither it nor any peer has reached it.
+    pub known_committed: Option<LogPosition>,
     /// Timeouts and size limits.
     pub options: GroupOptions,
 }

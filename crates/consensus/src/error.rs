@@ -39,6 +39,17 @@ pub enum Error {
         /// The last removed entry. The current snapshot is at or after it.
         through: LogPosition,
     },
+    /// The caller knows an entry to be committed, and the group has committed another history.
+    #[error(
+        "the log has committed {committed:?} without {expected:?}, which was committed before; its replicas have lost \
+         entries or come from another deployment, so put back their current data directories or restore a backup"
+    )]
+    Diverged {
+        /// The caller's entry.
+        expected: LogPosition,
+        /// The last entry that this replica knows to be committed.
+        committed: LogPosition,
+    },
     /// A peer or a quorum did not answer.
     #[error("{0}")]
     Unavailable(String),

@@ -89,6 +89,8 @@ impl Group {
         let wal = &self.replica.wal;
         loop {
             let has_changed = wal.has_changed.notified();
+            // Read before the log, which then holds at least this entry, unless a snapshot covers it.
+            let committed = self.get_committed();
             let (purged, held) = {
                 let index = wal.lock_index();
                 (index.purged, index.get_position(through.index))
@@ -97,7 +99,15 @@ impl Group {
                 return Err(Error::Compacted { through: purged });
             }
             if held != Some(through) {
-                self.replica.run_until_closed(has_changed).await?;
+                self.check_divergence(through, committed)?;
+                let mut commits = self.watch_committed();
+                let has_progressed = async {
+                    tokio::select! {
+                        () = has_changed => {}
+                        _ = commits.wait_for(|latest| *latest != committed) => {}
+                    }
+                };
+                self.replica.run_until_closed(has_progressed).await?;
                 continue;
             }
             let entries = wal.read_entries(first_index..through.index + 1, READ_BATCH_BYTES).await?;
@@ -105,6 +115,18 @@ impl Group {
             if entries.first().is_some_and(|entry| entry.position.index == first_index) {
                 return Ok(entries.into_iter().map(Entry::from_stored).collect());
             }
+        }
+    }
+
+    /// Fails if the log, which lacks `expected`, can never get it because it has `committed` something else.
+    fn check_divergence(&self, expected: LogPosition, committed: Option<LogPosition>) -> Result<()> {
+        // The log is purged only some time after a snapshot is installed.
+        let is_in_snapshot = self.replica.snapshots.get_position().is_some_and(|last| last.index >= expected.index);
+        match committed {
+            Some(committed) if !is_in_snapshot && (committed > expected || committed.index >= expected.index) => {
+                Err(Error::Diverged { expected, committed })
+            }
+            _ => Ok(()),
         }
     }
 
@@ -209,16 +231,20 @@ impl Group {
     }
 
     /// Asks the leader, which must be this replica, to hand leadership to `target`. It fails without
-    /// interrupting appends unless `target` soon fsyncs everything that was committed before the call.
+    /// interrupting appends unless `target` accepts connections and soon fsyncs everything that was
+    /// committed before the call.
     pub async fn transfer_leadership(&self, target: NodeId) -> Result<()> {
+        if !self.replica.transport.reachability.lock().is_reachable(target) {
+            return Err(Error::Unavailable(format!("node {target} accepts no connection")));
+        }
         self.replica.transfer_leadership(target).await
     }
 
-    /// Asks the last known leader to run [`Group::transfer_leadership`] with this replica as the target.
-    pub async fn request_leadership(&self) -> Result<()> {
-        let leader = self.replica.status.borrow().leader.ok_or(Error::NotLeader { leader: None })?;
-        let (replica, request) = (self.replica.clone(), Request::YieldLeadership { target: self.replica.node_id });
-        self.run_on_host(async move { replica.call_peer(leader, request).await.map(drop) }).await
+    /// Asks the last known leader once to hand leadership to this replica. The request travels with the
+    /// response to the leader's next heartbeat, so the leader need not accept connections.
+    pub fn request_leadership(&self) {
+        let leader = self.replica.status.borrow().leader;
+        *self.replica.leadership_request.lock() = leader;
     }
 
     /// Stops waiting for [`GroupStatus::awaited_peers`]. This is an operator override: if the local

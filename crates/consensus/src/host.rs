@@ -3,23 +3,28 @@
 //! The groups run on a runtime of their own, so that a backlog of the node's other tasks cannot
 //! delay heartbeats and cause an election.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_repr::NodeId;
-use tidemark_rpc::{Network, Service, serve_requests};
+use tidemark_rpc::{Network, Service, Superseded, serve_requests};
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::watch;
 
 use crate::replica::Replica;
 use crate::supervisor::supervise_replica;
-use crate::transport::{Envelope, Reply, Transport};
-use crate::{Error, Group, GroupConfig, GroupId, Result};
+use crate::transport::{Envelope, Response, Transport};
+use crate::{Error, Group, GroupConfig, GroupId, IncarnationSource, Incarnations, Result};
 
 /// One commit passes through about ten small tasks. With a second thread, most hops between them wake
 /// that thread, which costs more than the task (journal/log-throughput.md).
 const WORKER_THREAD_COUNT: usize = 1;
+
+/// A probe costs a handshake, and a leader that accepts none is replaced after a few of these intervals.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the current RPC address of a node. It is called for every request, so it must be cheap.
 pub type AddressResolver = Arc<dyn Fn(NodeId) -> Option<String> + Send + Sync>;
@@ -28,6 +33,8 @@ pub type AddressResolver = Arc<dyn Fn(NodeId) -> Option<String> + Send + Sync>;
 pub struct HostConfig {
     /// This node.
     pub node_id: NodeId,
+    /// Orders the processes of this node and of its peers.
+    pub incarnations: IncarnationSource,
     /// Written into every file. A replica refuses the files of another deployment.
     pub deployment_id: String,
     /// The node's port.
@@ -69,23 +76,37 @@ impl Drop for HostState {
 impl RaftHost {
     /// Starts serving Raft requests.
     pub fn start(config: HostConfig) -> Result<Self> {
-        let HostConfig { node_id, deployment_id, network, resolve_address } = config;
+        let HostConfig { node_id, incarnations, deployment_id, network, resolve_address } = config;
         let runtime =
             Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).thread_name("raft").enable_all().build()?;
         let replicas = Replicas::default();
-        let handler = {
-            let replicas = replicas.clone();
-            move |envelope| dispatch_request(node_id, replicas.clone(), envelope)
+        let transport = Arc::new(Transport::new(node_id, incarnations, &network, resolve_address));
+        let shared = (transport.clone(), replicas.clone());
+        let handler = move |envelope| {
+            let (transport, replicas) = shared.clone();
+            async move { transport.answer_envelope(envelope, |envelope| dispatch_request(replicas, envelope)).await }
         };
         runtime.spawn(serve_requests(&network, Service::Raft, handler));
+        runtime.spawn(probe_voters(node_id, transport.clone(), replicas.clone()));
         Ok(Self(Arc::new(HostState {
             node_id,
             deployment_id,
-            transport: Arc::new(Transport::new(&network, resolve_address)),
+            transport,
             replicas,
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
         })))
+    }
+
+    /// Waits until a peer knows a later process of this node. The peers refuse this one from then on.
+    pub async fn wait_until_superseded(&self) -> Superseded {
+        self.0.transport.incarnations.is_superseded.wait().await;
+        Superseded
+    }
+
+    /// Watches the incarnations that this host accepts.
+    pub fn watch_incarnations(&self) -> watch::Receiver<Incarnations> {
+        self.0.transport.incarnations.watch_current()
     }
 
     /// Opens the local replica of a group. It returns once the files are read; the replica rejoins
@@ -123,13 +144,28 @@ impl RaftHost {
     }
 }
 
-async fn dispatch_request(node_id: NodeId, replicas: Replicas, envelope: Envelope) -> Reply {
-    let Envelope { target, group, request } = envelope;
-    if target != node_id {
-        return Err(format!("its address belongs to node {node_id}"));
+/// Keeps track of which other voters of the open groups accept connections.
+async fn probe_voters(node_id: NodeId, transport: Arc<Transport>, replicas: Replicas) {
+    let mut interval = tokio::time::interval(PROBE_INTERVAL);
+    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        interval.tick().await;
+        let mut peers: BTreeSet<_> =
+            replicas.lock().values().flat_map(|replica| replica.status.borrow().voters.clone()).collect();
+        peers.remove(&node_id);
+        let probes = peers.into_iter().map(async |peer| (peer, transport.probe_peer(peer).await));
+        let probes = futures::future::join_all(probes).await;
+        let mut reachability = transport.reachability.lock();
+        reachability.record_probes(&probes);
+        let unreachable_count = probes.iter().filter(|(peer, _)| !reachability.is_reachable(*peer)).count();
+        metrics::gauge!("tidemark_raft_unreachable_peers").set(unreachable_count as f64);
     }
+}
+
+async fn dispatch_request(replicas: Replicas, envelope: Envelope) -> Result<Response, String> {
+    let Envelope { sender, group, request, .. } = envelope;
     let replica = replicas.lock().get(&group).cloned();
     let replica = replica.filter(|replica| !replica.is_closing.initialized());
     let replica = replica.ok_or_else(|| format!("it has no open replica of {group}"))?;
-    replica.handle_request(request).await.map_err(|error| format!("{error:#}"))
+    replica.handle_request(sender, request).await.map_err(|error| format!("{error:#}"))
 }

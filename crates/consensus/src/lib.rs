@@ -7,7 +7,8 @@
 //! # Invariant
 //!
 //! A committed entry is fsynced on a majority and is never replaced, even if one member at a time
-//! restarts from an empty, rolled-back or corrupt disk. The `rejoin` module has the argument.
+//! restarts from an empty, rolled-back or corrupt disk, or while its earlier process still runs. The
+//! `rejoin` and `incarnation` modules have the argument.
 
 mod config;
 mod directory;
@@ -15,6 +16,7 @@ pub mod disk;
 mod error;
 mod group;
 mod host;
+mod incarnation;
 mod machine;
 mod proposal;
 mod raft;
@@ -24,7 +26,9 @@ mod snapshot;
 mod snapshot_manifest;
 mod snapshot_transfer;
 mod snapshot_writer;
+mod startup;
 mod status;
+mod succession;
 mod supervisor;
 mod transport;
 mod wal;
@@ -34,6 +38,7 @@ pub use directory::create_private_directory;
 pub use error::{Error, Result};
 pub use group::{Entry, Group, PendingAppend, Snapshot};
 pub use host::{AddressResolver, HostConfig, RaftHost};
+pub use incarnation::{IncarnationSource, Incarnations};
 pub use machine::{Leadership, ReplicatedMachine, StateMachine};
 pub use proposal::MAX_ENTRY_BYTES;
 pub use snapshot_writer::SnapshotWriter;

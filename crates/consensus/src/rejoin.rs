@@ -12,14 +12,17 @@
 //! The voters are those of the most advanced log among the reports, because the local membership
 //! may be stale too. Every membership change is committed by a majority of the old voters, so
 //! following the reports leads to the current membership.
+//!
+//! A report may come from a superseded process, which does not know what its successor has done since.
+//! That successor has announced itself to the other voters, so the reports must agree on who sent them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{LogPosition, NodeId};
 
-use crate::Term;
 use crate::wal::Membership;
+use crate::{Incarnations, Term};
 
 /// What a replica holds. Replicas that are still rejoining report too.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +31,7 @@ pub struct Report {
     pub last: Option<LogPosition>,
     /// The latest membership at or before `last`.
     pub membership: Membership,
+    pub incarnations: Incarnations,
 }
 
 /// The reports by node, the local one included.
@@ -59,10 +63,17 @@ pub fn find_unreported_nodes(members: &[NodeId], reports: &Reports) -> BTreeSet<
     voters.chain(members.iter().copied()).filter(|node| !reports.contains_key(node)).collect()
 }
 
+/// Returns whether `node` has sent a report, and no reporter knows another process of `node`.
+fn has_undisputed_report(node: NodeId, reports: &Reports) -> bool {
+    let Some(report) = reports.get(&node) else { return false };
+    let mut known = reports.values().filter_map(|other| other.incarnations.get(&node));
+    known.all(|incarnation| Some(incarnation) == report.incarnations.get(&node))
+}
+
 /// Decides for the replica `node_id`, whose configured target membership is `members`.
 pub fn decide_rejoin(node_id: NodeId, members: &[NodeId], reports: &Reports) -> Decision {
     let find_missing = |nodes: &BTreeSet<NodeId>| -> Vec<NodeId> {
-        nodes.iter().copied().filter(|node| !reports.contains_key(node)).collect()
+        nodes.iter().copied().filter(|node| !has_undisputed_report(*node, reports)).collect()
     };
     let members = members.iter().copied().collect();
     let latest = reports.values().filter(|report| report.last.is_some()).max_by_key(|report| report.last);
@@ -97,7 +108,7 @@ mod tests {
             let last = last_index.map(|index| LogPosition { term: 1, leader: NodeId(1), index });
             let voter_sets = voter_sets.iter().map(|set| set.iter().copied().map(NodeId).collect());
             let membership = Membership { voter_sets: voter_sets.collect(), ..Default::default() };
-            (NodeId(node), Report { term: None, last, membership })
+            (NodeId(node), Report { last, membership, ..Report::default() })
         });
         let members: Vec<_> = members.iter().copied().map(NodeId).collect();
         assert_eq!(decide_rejoin(NodeId(specs[0].0), &members, &reports.collect()), expected);
@@ -129,6 +140,22 @@ mod tests {
         check_decision(OLD, &[(1, Some(5), &[OLD]), (2, Some(7), &[NEW]), (3, Some(5), &[OLD])], wait_for(4));
         check_decision(&[1, 2], &[(1, Some(5), &[&[1]])], wait_for(2));
         check_decision(&[1], &[(1, Some(5), &[&[1]])], Decision::Rejoin);
+    }
+
+    #[test]
+    fn report_of_a_process_that_another_reporter_does_not_accept_is_missing() {
+        let membership =
+            Membership { voter_sets: vec![OLD.iter().copied().map(NodeId).collect()], ..Default::default() };
+        let decide = |numbers_of_node_2: [u64; 3]| {
+            let reports = OLD.iter().zip(numbers_of_node_2).map(|(&node, number)| {
+                let incarnations = [(NodeId(2), tidemark_rpc::Incarnation { number, nonce: 0 })].into();
+                let last = Some(LogPosition::default());
+                (NodeId(node), Report { term: None, last, membership: membership.clone(), incarnations })
+            });
+            decide_rejoin(NodeId(1), &[], &reports.collect())
+        };
+        assert_eq!(decide([4, 4, 4]), Decision::Rejoin);
+        assert_eq!([decide([4, 4, 5]), decide([4, 4, 3])], [wait_for(2), wait_for(2)]);
     }
 
     #[test]

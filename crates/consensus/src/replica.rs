@@ -1,5 +1,6 @@
 //! The shared state of a replica, and its answers to peers.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use crate::directory::{create_private_directory, restrict_permissions};
 use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot};
 use crate::rejoin::Report;
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
-use crate::transport::{Envelope, Request, Response, Transport};
+use crate::succession::Advice;
+use crate::transport::{Request, Response, Transport};
 use crate::wal::{FileIdentity, MembershipEntry, Wal, WalConfig};
 use crate::{Error, GroupConfig, GroupId, GroupOptions, GroupStatus, Result, SnapshotWriter};
 
@@ -24,6 +26,7 @@ pub struct Replica {
     pub node_id: NodeId,
     pub options: GroupOptions,
     pub may_initialize: bool,
+    pub known_committed: Option<LogPosition>,
     pub wal: Arc<Wal>,
     pub snapshots: SnapshotStore,
     /// The target membership.
@@ -34,15 +37,21 @@ pub struct Replica {
     pub floor: Mutex<Option<LogPosition>>,
     pub committed: watch::Sender<Option<LogPosition>>,
     pub status: watch::Sender<GroupStatus>,
+    /// The leader that the next response to an append asks for the leadership.
+    pub leadership_request: Mutex<Option<NodeId>>,
+    /// The advice that followers have given since this replica last considered handing over.
+    pub advice: Mutex<BTreeMap<NodeId, Advice>>,
     /// Set by the operator's override.
     pub is_rejoin_forced: SetOnce<()>,
+    /// Set once the replica has adopted the reports of its peers.
+    pub has_rejoined: SetOnce<()>,
     /// Set when the replica is told to close.
     pub is_closing: SetOnce<()>,
     /// Set when the replica has released its directory.
     pub is_closed: SetOnce<()>,
     /// Holds an exclusive lock on the directory.
     pub lock_file: File,
-    transport: Arc<Transport>,
+    pub transport: Arc<Transport>,
     /// Held while the leader's snapshot is downloaded.
     install_lock: tokio::sync::Mutex<()>,
 }
@@ -55,7 +64,7 @@ impl Replica {
         deployment_id: &str,
         transport: Arc<Transport>,
     ) -> io::Result<Self> {
-        let GroupConfig { id, directory, members, may_initialize, options } = config;
+        let GroupConfig { id, directory, members, may_initialize, known_committed, options } = config;
         create_private_directory(&directory)?;
         let lock_file = File::create(directory.join("lock"))?;
         lock_file.try_lock().map_err(|error| io::Error::other(format!("cannot lock the directory: {error}")))?;
@@ -76,6 +85,7 @@ impl Replica {
             node_id,
             options,
             may_initialize,
+            known_committed,
             wal: Wal::open(wal_config, snapshot)?,
             snapshots,
             members: Mutex::new(members),
@@ -83,7 +93,10 @@ impl Replica {
             floor: Mutex::default(),
             committed: watch::Sender::new(snapshot),
             status: watch::Sender::new(GroupStatus { snapshot, ..GroupStatus::default() }),
+            leadership_request: Mutex::default(),
+            advice: Mutex::default(),
             is_rejoin_forced: SetOnce::new(),
+            has_rejoined: SetOnce::new(),
             is_closing: SetOnce::new(),
             is_closed: SetOnce::new(),
             lock_file,
@@ -132,6 +145,8 @@ impl Replica {
     }
 
     pub fn build_report(&self) -> Report {
+        // Read first, so that the rest covers everything that was exchanged with earlier processes.
+        let incarnations = self.transport.incarnations.watch_current().borrow().clone();
         let index = self.wal.lock_index();
         let (vote, last) = (index.vote, index.get_last().max(self.snapshots.get_position()));
         drop(index);
@@ -139,7 +154,7 @@ impl Replica {
         let membership = self.find_membership(u64::MAX).unwrap_or_default().1;
         // Corruption can remove the vote and leave the snapshot.
         let term = vote.map(|vote| vote.term).max(last.map(crate::Term::from_position));
-        Report { term, last, membership }
+        Report { term, last, membership, incarnations }
     }
 
     /// Fails if the candidate's log is below the floor.
@@ -163,13 +178,25 @@ impl Replica {
     }
 
     pub async fn call_peer(&self, target: NodeId, request: Request) -> Result<Response> {
-        self.run_until_closed(self.transport.call(Envelope { target, group: self.id, request })).await?
+        let is_rejoining = !self.has_rejoined.initialized();
+        self.run_until_closed(self.transport.call(target, self.id, request, is_rejoining)).await?
     }
 
-    pub async fn handle_request(self: Arc<Self>, request: Request) -> anyhow::Result<Response> {
+    fn take_advice(&self, leader: NodeId) -> Option<Advice> {
+        let requested_from = self.leadership_request.lock().take();
+        if requested_from == Some(leader) {
+            return Some(Advice::LeadershipRequested);
+        }
+        let is_unreachable =
+            self.transport.reachability.lock().is_leader_unreachable(leader, &self.status.borrow().voters);
+        is_unreachable.then_some(Advice::LeaderUnreachable)
+    }
+
+    pub async fn handle_request(self: Arc<Self>, sender: NodeId, request: Request) -> anyhow::Result<Response> {
         Ok(match request {
             Request::Append(request) => {
-                Response::Append(self.get_raft().await?.append_entries(request).await?.map_err(Into::into))
+                let result = self.get_raft().await?.append_entries(request).await?;
+                Response::Append(result.map_err(Into::into), self.take_advice(sender))
             }
             Request::Vote { request, is_pre_vote } => {
                 let raft = self.get_raft().await?;
@@ -189,11 +216,7 @@ impl Replica {
             Request::ReadChunk { id, offset } => {
                 Response::Chunk(run_blocking(move || self.snapshots.transfers.read_chunk(id, offset)).await?)
             }
-            Request::YieldLeadership { target } => {
-                self.transfer_leadership(target).await?;
-                Response::Yielded
-            }
-            Request::GetReport => Response::Report(self.build_report()),
+            Request::Announce | Request::GetReport => Response::Report(self.build_report()),
             Request::ConfirmCommitted => Response::Committed(self.confirm_as_leader().await?),
         })
     }

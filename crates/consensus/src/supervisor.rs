@@ -5,23 +5,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, LogIdOptionExt};
-use tidemark_repr::{LogPosition, NodeId, planted};
-use tokio::time::{Instant, sleep};
+use tidemark_repr::NodeId;
+use tokio::time::sleep;
 
+use crate::Term;
 use crate::raft::{Raft, RaftMetrics, start_raft, to_position, to_term};
-use crate::rejoin::{Decision, Reports, decide_rejoin, find_unreported_nodes, get_floor, get_highest_term};
 use crate::replica::{Replica, run_blocking};
-use crate::transport::{Request, Response};
-use crate::wal::{Body, LogEntry, Membership, Vote};
-use crate::{Result, Term};
+use crate::startup::{Rejoin, announce_to_voters, has_reached_floor, refresh_floor, rejoin_group};
+use crate::succession::choose_successor;
 
-const REPORT_INTERVAL: Duration = Duration::from_millis(25);
-const REJOIN_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-const FLOOR_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs `replica` until it is closed, and then releases its directory.
@@ -45,7 +39,7 @@ pub async fn supervise_replica(replica: Arc<Replica>) {
 }
 
 async fn run_replica(replica: &Arc<Replica>) -> anyhow::Result<()> {
-    let is_creator = rejoin_group(replica).await?;
+    let Rejoin { is_creator, informed_nodes } = rejoin_group(replica).await?;
     let raft = start_raft(replica).await?;
     replica.raft.send_replace(Some(raft.clone()));
     if is_creator {
@@ -54,105 +48,12 @@ async fn run_replica(replica: &Arc<Replica>) -> anyhow::Result<()> {
     tokio::try_join!(
         publish_status(replica, &raft),
         refresh_floor(replica),
+        announce_to_voters(replica, informed_nodes),
+        follow_advice(replica),
         maintain_membership(replica, &raft),
         compact_log(replica, &raft),
     )?;
     Ok(())
-}
-
-/// Applies the rule of [`crate::rejoin`]. Returns whether this replica has created the group.
-async fn rejoin_group(replica: &Replica) -> Result<bool> {
-    if planted::is_active("stale-disk-vote") && replica.build_report().last.is_some() {
-        return Ok(false);
-    }
-    let mut warning_time = Instant::now() + REJOIN_WARNING_INTERVAL;
-    loop {
-        let members = replica.members.lock().clone();
-        let (decision, reports) = collect_reports(replica, &members).await;
-        let may_create = replica.may_initialize && members.first() == Some(&replica.node_id);
-        let is_creator = decision == Decision::Uninitialized && may_create;
-        if is_creator || decision == Decision::Rejoin || replica.is_rejoin_forced.initialized() {
-            if let Decision::Wait(peers) = &decision {
-                tracing::warn!(group = %replica.id, ?peers, "forced rejoin without these peers");
-            }
-            adopt_reports(replica, &reports).await?;
-            if is_creator {
-                create_group(replica, &members).await?;
-            }
-            replica.update_status(|status| status.awaited_peers.clear());
-            return Ok(is_creator);
-        }
-        if Instant::now() >= warning_time {
-            tracing::warn!(group = %replica.id, ?decision, "the replica cannot rejoin yet");
-            warning_time = Instant::now() + REJOIN_WARNING_INTERVAL;
-        }
-        let peers = if let Decision::Wait(peers) = decision { peers } else { Vec::new() };
-        replica.update_status(|status| status.awaited_peers = peers);
-        sleep(REPORT_INTERVAL).await;
-    }
-}
-
-/// Asks each relevant peer once, and returns as soon as the reports suffice.
-async fn collect_reports(replica: &Replica, members: &[NodeId]) -> (Decision, Reports) {
-    let mut reports = Reports::from([(replica.node_id, replica.build_report())]);
-    let mut asked_peers = BTreeSet::new();
-    let mut calls = FuturesUnordered::new();
-    loop {
-        let decision = decide_rejoin(replica.node_id, members, &reports);
-        if !matches!(decision, Decision::Wait(_)) {
-            return (decision, reports);
-        }
-        for peer in find_unreported_nodes(members, &reports) {
-            if asked_peers.insert(peer) {
-                calls.push(async move { (peer, replica.call_peer(peer, Request::GetReport).await) });
-            }
-        }
-        match calls.next().await {
-            Some((peer, Ok(Response::Report(report)))) => _ = reports.insert(peer, report),
-            Some(_) => {}
-            None => return (decision, reports),
-        }
-    }
-}
-
-async fn adopt_reports(replica: &Replica, reports: &Reports) -> Result<()> {
-    *replica.floor.lock() = get_floor(reports);
-    let stored_term = replica.wal.lock_index().vote.map(|vote| vote.term);
-    if let Some(term) = get_highest_term(reports).filter(|term| Some(*term) > stored_term) {
-        replica.wal.save_vote(Vote { term, is_committed: false }).await?;
-    }
-    Ok(())
-}
-
-/// Writes the first entry. `openraft`'s own initialization refuses a replica that has a vote, which
-/// this one has if it has adopted the term of an earlier, lost attempt.
-async fn create_group(replica: &Replica, members: &[NodeId]) -> Result<()> {
-    tracing::info!(group = %replica.id, ?members, "creating the group");
-    let voter_sets = vec![members.iter().copied().collect()];
-    let body = Body::Membership(Membership { voter_sets, learners: BTreeSet::new() });
-    let position = LogPosition { term: 0, leader: replica.node_id, index: 0 };
-    replica.wal.append_entries(vec![LogEntry { position, body }], || ()).await?;
-    Ok(replica.wal.flush_records().await?)
-}
-
-fn has_reached_floor(replica: &Replica) -> bool {
-    let last = replica.wal.lock_index().get_last();
-    last.is_some() && last >= *replica.floor.lock()
-}
-
-/// Repeats the rejoin query while the log is below the floor. The floor can name an entry that was
-/// never fsynced or committed and that its holder has since lost, which would block all elections.
-async fn refresh_floor(replica: &Replica) -> anyhow::Result<()> {
-    loop {
-        sleep(FLOOR_REFRESH_INTERVAL).await;
-        let members = replica.members.lock().clone();
-        if !has_reached_floor(replica)
-            && let (Decision::Rejoin, reports) = collect_reports(replica, &members).await
-        {
-            let mut floor = replica.floor.lock();
-            *floor = get_floor(&reports).min(*floor);
-        }
-    }
 }
 
 async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
@@ -223,6 +124,19 @@ async fn maintain_membership(replica: &Replica, raft: &Raft) -> anyhow::Result<(
             if let Err(error) = raft.change_membership(change, false).await {
                 tracing::warn!(group = %replica.id, %error, "the membership change failed; retrying");
             }
+        }
+    }
+}
+
+/// On the leader, hands over when the followers' advice calls for it.
+async fn follow_advice(replica: &Replica) -> anyhow::Result<()> {
+    loop {
+        sleep(MAINTENANCE_INTERVAL).await;
+        let advice = std::mem::take(&mut *replica.advice.lock());
+        let successor = choose_successor(&replica.status.borrow().voters, &advice);
+        if let Some(successor) = successor {
+            let result = replica.transfer_leadership(successor).await;
+            tracing::warn!(group = %replica.id, %successor, ?advice, ?result, "yielding the leadership");
         }
     }
 }

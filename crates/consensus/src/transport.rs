@@ -11,13 +11,16 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::VoteOf;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{LogPosition, NodeId};
-use tidemark_rpc::{Network, RpcPool, Service};
+use tidemark_rpc::{Incarnation, Network, RpcPool, Service};
 
+use crate::incarnation::{IncarnationError, IncarnationSource, IncarnationTable};
 use crate::raft::Types;
 use crate::rejoin::Report;
 use crate::snapshot::SnapshotDescriptor;
+use crate::succession::{Advice, Reachability};
 use crate::{AddressResolver, Error, GroupId, Result};
 
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,16 +44,15 @@ pub enum Request {
         id: u64,
         offset: u64,
     },
+    /// Asks for a report, and makes the sender the current process of its node.
+    Announce,
     GetReport,
     ConfirmCommitted,
-    YieldLeadership {
-        target: NodeId,
-    },
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
-    Append(StreamAppendResult<Types>),
+    Append(StreamAppendResult<Types>, Option<Advice>),
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     InstallSnapshot(SnapshotResponse<Types>),
@@ -58,7 +60,6 @@ pub enum Response {
     Chunk(Bytes),
     Report(Report),
     Committed(LogPosition),
-    Yielded,
 }
 
 impl Response {
@@ -71,15 +72,35 @@ impl Response {
 /// A request and its destination. An address can pass to another node, so the receiver checks it.
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
+    pub sender: NodeId,
+    pub incarnation: Incarnation,
     pub target: NodeId,
     pub group: GroupId,
     pub request: Request,
 }
 
-/// A response, or the text of the peer's error.
-pub type Reply = Result<Response, String>;
+/// Why a peer sends no response.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error(transparent)]
+    Incarnation(#[from] IncarnationError),
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// The answer to an [`Envelope`].
+#[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub sender: NodeId,
+    pub incarnation: Incarnation,
+    pub result: Result<Response, Refusal>,
+}
 
 pub struct Transport {
+    pub incarnations: IncarnationTable,
+    pub reachability: Mutex<Reachability>,
+    node_id: NodeId,
+    network: Network,
     resolve_address: AddressResolver,
     control: RpcPool<Envelope, Reply>,
     entries: RpcPool<Envelope, Reply>,
@@ -87,27 +108,89 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(network: &Network, resolve_address: AddressResolver) -> Self {
+    pub fn new(
+        node_id: NodeId,
+        source: IncarnationSource,
+        network: &Network,
+        resolve_address: AddressResolver,
+    ) -> Self {
         let create_pool = || RpcPool::new(network, Service::Raft);
-        Self { resolve_address, control: create_pool(), entries: create_pool(), snapshots: create_pool() }
+        Self {
+            incarnations: IncarnationTable::new(node_id, source),
+            reachability: Mutex::default(),
+            node_id,
+            network: network.clone(),
+            resolve_address,
+            control: create_pool(),
+            entries: create_pool(),
+            snapshots: create_pool(),
+        }
     }
 
-    pub async fn call(&self, envelope: Envelope) -> Result<Response> {
-        let (pool, timeout) = match &envelope.request {
+    /// Answers `envelope` with `handle_request`, if its sender is the current process of its node.
+    pub async fn answer_envelope<Handling: Future<Output = Result<Response, String>>>(
+        &self,
+        envelope: Envelope,
+        handle_request: impl FnOnce(Envelope) -> Handling,
+    ) -> Reply {
+        let Envelope { sender, incarnation, target, .. } = envelope;
+        let result = async {
+            if target != self.node_id {
+                return Err(Refusal::Failed(format!("its address belongs to node {}", self.node_id)));
+            }
+            if let Request::Announce = envelope.request {
+                self.incarnations.record_announcement(sender, incarnation);
+            }
+            self.incarnations.admit_peer(sender, incarnation)?;
+            let response = handle_request(envelope).await.map_err(Refusal::Failed)?;
+            // A successor that was announced meanwhile may have got a report without this request's effect.
+            self.incarnations.admit_peer(sender, incarnation)?;
+            Ok(response)
+        }
+        .await;
+        Reply { sender: self.node_id, incarnation: self.incarnations.get_own(), result }
+    }
+
+    /// Opens a new connection to `peer`, and returns whether it was accepted.
+    pub async fn probe_peer(&self, peer: NodeId) -> bool {
+        let Some(address) = (self.resolve_address)(peer) else { return false };
+        self.network.connect::<(), ()>(&address, Service::Raft).await.is_ok()
+    }
+
+    /// Sends `request` to the current process of `target`, for a replica of `group` that `is_rejoining` or runs Raft.
+    pub async fn call(&self, target: NodeId, group: GroupId, request: Request, is_rejoining: bool) -> Result<Response> {
+        let result = self.exchange_messages(target, group, request).await;
+        if let Err(Refusal::Incarnation(IncarnationError::Superseded(successor))) = result {
+            self.incarnations.record_successor(successor, is_rejoining);
+        }
+        result.map_err(|cause| Error::Unavailable(format!("request to node {target} failed: {cause}")))
+    }
+
+    async fn exchange_messages(&self, target: NodeId, group: GroupId, request: Request) -> Result<Response, Refusal> {
+        let (pool, timeout) = match &request {
             Request::Append(request) if !request.entries.is_empty() => (&self.entries, BULK_TIMEOUT),
             Request::ReadChunk { .. } => (&self.snapshots, BULK_TIMEOUT),
             // Bounded by the timeouts of the follower's chunk requests and by connection heartbeats.
             Request::InstallSnapshot { .. } => (&self.snapshots, Duration::MAX),
             _ => (&self.control, CONTROL_TIMEOUT),
         };
-        let target = envelope.target;
-        let reply = match (self.resolve_address)(target) {
-            None => Err("its address is unknown".to_owned()),
-            Some(address) => match tokio::time::timeout(timeout, pool.get_client(&address).call(envelope)).await {
-                Ok(result) => result.unwrap_or_else(|error| Err(error.to_string())),
-                Err(_) => Err(format!("no response within {timeout:?}")),
-            },
+        let address = (self.resolve_address)(target).ok_or_else(|| Refusal::Failed("its address is unknown".into()))?;
+        let client = pool.get_client(&address);
+        let is_announcement = matches!(request, Request::Announce);
+        let envelope =
+            Envelope { sender: self.node_id, incarnation: self.incarnations.get_own(), target, group, request };
+        let reply = match tokio::time::timeout(timeout, client.call(envelope)).await {
+            Ok(result) => result.map_err(|error| Refusal::Failed(error.to_string()))?,
+            Err(_) => return Err(Refusal::Failed(format!("no response within {timeout:?}"))),
         };
-        reply.map_err(|cause| Error::Unavailable(format!("request to node {target} failed: {cause}")))
+        if is_announcement && reply.result.is_ok() {
+            self.incarnations.record_announcement(reply.sender, reply.incarnation);
+        }
+        if let Err(error) = self.incarnations.admit_peer(reply.sender, reply.incarnation) {
+            // The address may lead to the current process by now.
+            client.disconnect();
+            return Err(Refusal::Failed(format!("the answer is from another process: {error}")));
+        }
+        reply.result
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_repr::{CollectionId, LogId, LogPosition, Timestamp};
+use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
 use tidemark_rpc::{CommitDecision, LogAdvance, LogHead, TransactionId};
 
 use crate::state::State;
@@ -13,7 +13,8 @@ const MAX_PENDING_DECISIONS: usize = 1 << 16;
 /// A head only moves forward: all reported positions are committed, so the highest covers the others.
 #[derive(Default)]
 pub(crate) struct CutBuilder {
-    heads: BTreeMap<LogId, LogHead>,
+    /// Each head with the node that reported it.
+    heads: BTreeMap<LogId, (NodeId, LogHead)>,
     decisions: BTreeMap<TransactionId, CommitDecision>,
     /// The position of each log in the last cut that was built.
     positions: BTreeMap<LogId, LogPosition>,
@@ -26,16 +27,23 @@ impl CutBuilder {
     }
 
     fn get_position(&self, log: LogId) -> Option<LogPosition> {
-        self.heads.get(&log).map(|head| head.position).or(self.positions.get(&log).copied())
+        self.heads.get(&log).map(|(_, head)| head.position).or(self.positions.get(&log).copied())
     }
 
     /// Returns whether `head` is news.
-    pub(crate) fn record_head(&mut self, head: LogHead) -> bool {
-        let is_new = self.get_position(head.log).is_none_or(|position| position.index < head.position.index);
+    pub(crate) fn record_head(&mut self, reporter: NodeId, head: LogHead) -> bool {
+        let is_new =
+            self.get_position(head.log).is_none_or(|known| head.position != known && head.position.may_extend(known));
         if is_new {
-            self.heads.insert(head.log, head);
+            self.heads.insert(head.log, (reporter, head));
         }
         is_new
+    }
+
+    /// Forgets the heads of an earlier process of `reporter`. Its successor checks its log against the cuts up to
+    /// its registration, and as a sole replica it may lack a later entry.
+    pub(crate) fn discard_heads(&mut self, reporter: NodeId) {
+        self.heads.retain(|_, (node, _)| *node != reporter);
     }
 
     pub(crate) fn record_decision(&mut self, decision: CommitDecision) {
@@ -47,7 +55,7 @@ impl CutBuilder {
     /// Returns the log advances of the cut at `timestamp`, which must directly follow `state`.
     pub(crate) fn build_advances(&mut self, state: &State, timestamp: Timestamp) -> Vec<LogAdvance> {
         let mut advances = BTreeMap::new();
-        for (log, head) in std::mem::take(&mut self.heads) {
+        for (log, (_, head)) in std::mem::take(&mut self.heads) {
             let previous = self.positions.insert(log, head.position);
             let changed = head.tables.iter().filter(|(_, index)| previous.is_none_or(|cut| *index > cut.index));
             let tables: Vec<CollectionId> = changed.map(|(table, _)| *table).collect();

@@ -87,7 +87,9 @@ impl Leader {
 
     fn track_nodes(&mut self, metadata: &Metadata) {
         for node in metadata.nodes.values() {
-            if self.monitor.track_node(node, self.active_ms) && matches!(node.role, Role::Compute | Role::Ingest) {
+            let is_new = self.monitor.track_node(node, self.active_ms);
+            if is_new && matches!(node.role, Role::Compute | Role::Ingest) {
+                self.cut_builder.discard_heads(node.id);
                 self.frontiers.add_worker(node.id, node.role == Role::Compute);
             }
         }
@@ -97,10 +99,14 @@ impl Leader {
     }
 
     pub(crate) fn record_report(&mut self, NodeReport { node, sequence, report }: NodeReport, now_ms: u64) {
+        if !self.monitor.is_current_incarnation(node, sequence.0) {
+            return;
+        }
         match (report, self.monitor.accept_report(node, sequence, self.active_ms)) {
             // A committed position stays true, however late it arrives.
             (Report::LogHead(head), _) => {
-                if self.cut_builder.record_head(head) {
+                let is_new = self.cut_builder.record_head(node, head);
+                if is_new {
                     self.schedule.record_work(now_ms);
                 }
             }

@@ -26,7 +26,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, HostConfig, RaftHost, ReplicatedMachine};
+use tidemark_consensus::{
+    GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, ReplicatedMachine,
+};
 use tidemark_repr::NodeId;
 use tidemark_rpc::control::{ControlResponse, FeedHub, OracleClient};
 use tidemark_rpc::{Network, Service, serve_requests};
@@ -63,6 +65,8 @@ struct Coordinator {
     hub: FeedHub,
     oracle: OracleClient,
     started_at: Instant,
+    /// A random number, from which the epochs of this process are derived.
+    epoch_seed: u64,
 }
 
 impl Coordinator {
@@ -77,10 +81,10 @@ impl Coordinator {
 
 type CurrentTerm = Arc<RwLock<Option<Arc<LeaderTerm>>>>;
 
-/// Runs a coordinator until its Raft group fails.
+/// Runs a coordinator until its Raft group fails or another process supersedes it.
 pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<()> {
     let state = Arc::new(RwLock::new(State::default()));
-    let (_host, machine) = start_machine(&context, &config, state.clone()).await?;
+    let (host, machine) = start_machine(&context, &config, state.clone()).await?;
     let network = &context.network;
     let coordinator = Arc::new(Coordinator {
         config,
@@ -89,6 +93,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         hub: FeedHub::default(),
         oracle: OracleClient::start(network, &context.coordinator_addresses),
         started_at: Instant::now(),
+        epoch_seed: rand::random(),
     });
     let current = CurrentTerm::default();
     let (for_reports, for_requests) = (current.clone(), current.clone());
@@ -97,8 +102,8 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
             term.record_reports(reports);
         }
     }));
-    tokio::spawn(serve_requests(network, Service::Control, move |request| {
-        let term = for_requests.read().clone();
+    tokio::spawn(serve_requests(network, Service::Control, move |(epoch, request): (Option<u64>, _)| {
+        let term = for_requests.read().clone().filter(|term| epoch == Some(term.get_epoch()));
         async move {
             let Some(term) = term else { return ControlResponse::NotLeader };
             term.handle_request(request).await.unwrap_or(ControlResponse::NotLeader)
@@ -108,8 +113,18 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
     tokio::spawn(serve_requests(network, Service::Admin, move |()| {
         std::future::ready(group.get_status().storage_error)
     }));
-    let register = tokio::spawn(register::serve_register(network.clone(), coordinator.clone()));
+    let describer = register::Describer {
+        index: context.index as usize,
+        coordinator_count: context.coordinator_addresses.len() as u32,
+        incarnations: host.watch_incarnations(),
+    };
+    let register = tokio::spawn(register::serve_register(network.clone(), coordinator.clone(), describer));
+    let group = coordinator.machine.get_group().clone();
     tokio::select! {
+        superseded = host.wait_until_superseded() => Err(superseded.into()),
+        () = group.wait_until_closed() => {
+            anyhow::bail!("the Raft group has stopped: {}", group.get_status().storage_error.unwrap_or_default())
+        }
         result = register => result?,
         result = tokio::spawn(follow_leadership(coordinator, current)) => result?,
     }
@@ -124,6 +139,7 @@ async fn start_machine(
     let members = (0..addresses.len() as u32).map(NodeId).collect();
     let host = RaftHost::start(HostConfig {
         node_id: NodeId(context.index),
+        incarnations: IncarnationSource::Negotiated,
         deployment_id: context.deployment_id.clone(),
         network: context.network.clone(),
         resolve_address: Arc::new(move |node| addresses.get(node.0 as usize).cloned()),
@@ -134,6 +150,7 @@ async fn start_machine(
             directory: context.data_directory.join("coordinator"),
             members,
             may_initialize: config.initialize,
+            known_committed: None,
             options: GroupOptions { segment_bytes: 4 << 20, retained_bytes: 4 << 20, ..GroupOptions::default() },
         })
         .await?;

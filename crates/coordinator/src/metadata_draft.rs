@@ -76,6 +76,11 @@ impl MetadataDraft {
             let message = format!("the name \"{name}\" belongs to {} node {}", node.role, node.id);
             return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
         }
+        // Both processes would get the same incarnation.
+        if existing.as_ref().is_some_and(|node| node.incarnation == self.metadata.version) {
+            let message = format!("another process is registering as \"{name}\"; give each node its own --name");
+            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+        }
         if let Some((name, replication_factor)) = cluster.clone()
             && self.metadata.catalog.find_cluster(&name).is_none()
         {

@@ -46,6 +46,10 @@ impl NodeMonitor {
         is_new
     }
 
+    pub(crate) fn is_current_incarnation(&self, node: NodeId, incarnation: u64) -> bool {
+        self.nodes.get(&node).is_some_and(|record| record.sequence.0 == incarnation)
+    }
+
     /// Returns the record of `node` unless it is unknown or a later report has overtaken this one.
     pub(crate) fn accept_report(&mut self, node: NodeId, sequence: (u64, u64), now_ms: u64) -> Option<&mut NodeRecord> {
         let record = self.nodes.get_mut(&node).filter(|record| record.sequence < sequence)?;

@@ -3,14 +3,39 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_rpc::control::OracleMessage;
+use tidemark_consensus::Incarnations;
+use tidemark_repr::NodeId;
+use tidemark_rpc::control::{OracleMessage, OracleReply, RegisterDescription};
 use tidemark_rpc::{Connection, Network, Service};
 use tidemark_timeline::Register;
+use tokio::sync::watch;
 
 use crate::Coordinator;
 
+/// Builds the descriptions of this coordinator's register.
+#[derive(Clone)]
+pub(crate) struct Describer {
+    pub(crate) index: usize,
+    pub(crate) coordinator_count: u32,
+    pub(crate) incarnations: watch::Receiver<Incarnations>,
+}
+
+impl Describer {
+    fn take_changed_description(&mut self) -> Option<RegisterDescription> {
+        self.incarnations.has_changed().unwrap_or(true).then(|| {
+            let known = self.incarnations.borrow_and_update();
+            let incarnations = (0..self.coordinator_count).map(|index| known.get(&NodeId(index)).copied()).collect();
+            RegisterDescription { index: self.index, incarnations }
+        })
+    }
+}
+
 /// Recovers the register from the latest committed cut, and then serves it.
-pub(crate) async fn serve_register(network: Network, coordinator: Arc<Coordinator>) -> anyhow::Result<()> {
+pub(crate) async fn serve_register(
+    network: Network,
+    coordinator: Arc<Coordinator>,
+    describer: Describer,
+) -> anyhow::Result<()> {
     coordinator.machine.wait_until_current().await?;
     let mut register = Register::default();
     register.recover(coordinator.state.read().get_oracle_value());
@@ -18,18 +43,20 @@ pub(crate) async fn serve_register(network: Network, coordinator: Arc<Coordinato
     let register = Arc::new(Mutex::new(register));
     let mut listener = network.listen(Service::Oracle);
     while let Some(connection) = listener.accept().await {
-        tokio::spawn(serve_connection(connection, register.clone()));
+        tokio::spawn(serve_connection(connection, register.clone(), describer.clone()));
     }
     Ok(())
 }
 
 async fn serve_connection(
-    (sender, mut receiver): Connection<OracleMessage, OracleMessage>,
+    (sender, mut receiver): Connection<OracleReply, OracleMessage>,
     register: Arc<Mutex<Register>>,
+    mut describer: Describer,
 ) {
+    describer.incarnations.mark_changed();
     while let Ok(OracleMessage { round, value }) = receiver.receive().await {
         if let Some(value) = register.lock().advance(value) {
-            sender.send(&OracleMessage { round, value }).ok();
+            sender.send(&(OracleMessage { round, value }, describer.take_changed_description())).ok();
         }
     }
 }

@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, LogId, LogPosition, SqlResult, Timestamp};
-use tidemark_rpc::control::MetadataUpdate;
+use tidemark_rpc::control::{Lineage, MetadataUpdate};
 use tidemark_rpc::{CommitOutcome, Cut, CutHistory, LogAdvance, Metadata, TransactionId};
 use tidemark_timeline::{CutTime, OracleValue, SkippedTime};
 
@@ -24,6 +25,9 @@ const MAX_REQUEST_RESULTS: usize = 4096;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Command {
     pub(crate) cut: Arc<Cut>,
+    /// The leader's epoch in the [`Lineage`]. Commands of format 1 have none.
+    #[serde(default)]
+    pub(crate) epoch: Option<u64>,
     pub(crate) skipped_ms: u64,
     pub(crate) update: Option<Arc<MetadataUpdate>>,
     /// The results of the requests that this command handles.
@@ -47,6 +51,8 @@ pub(crate) struct LogCuts {
 pub(crate) struct State {
     pub(crate) metadata: Arc<Metadata>,
     pub(crate) last_cut: Timestamp,
+    #[serde(default)]
+    pub(crate) lineage: Lineage,
     pub(crate) skipped_time: SkippedTime,
     pub(crate) subscribed: BTreeSet<CollectionId>,
     /// The highest node identifier ever assigned.
@@ -66,6 +72,11 @@ impl State {
         let cut = &command.cut;
         if cut.previous != self.last_cut {
             return Ok(false);
+        }
+        self.check_command(command)?;
+        if let Some(epoch) = command.epoch {
+            self.lineage.enter_epoch(epoch);
+            self.lineage.record_cut(cut.previous, cut.timestamp)?;
         }
         if let Some(update) = &command.update {
             self.metadata = Arc::new(self.metadata.apply_update(update)?);
@@ -92,6 +103,36 @@ impl State {
         self.results.extend(results);
         self.forget_old_results();
         Ok(true)
+    }
+
+    /// Fails if `command`, which directly follows this state, breaks an invariant of cuts.
+    pub(crate) fn check_command(&self, command: &Command) -> anyhow::Result<()> {
+        let Cut { previous, timestamp, metadata_version, logs } = &*command.cut;
+        ensure!(*timestamp > previous + 1, "the cut at {timestamp} is at a time that the cut at {previous} has closed");
+        let expected_version = self.metadata.version + u64::from(command.update.is_some());
+        ensure!(
+            *metadata_version == expected_version
+                && command.update.iter().all(|update| update.version == expected_version),
+            "the cut at {timestamp} does not lead to metadata version {expected_version}"
+        );
+        ensure!(
+            logs.is_sorted_by(|left, right| left.log < right.log),
+            "the logs of the cut at {timestamp} do not ascend"
+        );
+        for LogAdvance { log, position, commits, .. } in logs {
+            let current = self.logs.get(log).and_then(|cuts| cuts.position);
+            ensure!(
+                current.is_none_or(|current| position.may_extend(current)),
+                "the cut at {timestamp} moves log {log} from {current:?} back to {position:?}"
+            );
+            for id in commits {
+                ensure!(
+                    *timestamp <= id.deadline && !self.decisions.contains_key(id),
+                    "the cut at {timestamp} commits {id:?}, which is already decided"
+                );
+            }
+        }
+        Ok(())
     }
 
     fn forget_old_results(&mut self) {
@@ -123,6 +164,7 @@ impl State {
     }
 
     pub(crate) fn get_cut_history(&self, log: LogId, after: Timestamp) -> CutHistory {
+        let position = self.logs.get(&log).and_then(|log| log.position);
         let mut advances = Vec::new();
         if let Some(log) = self.logs.get(&log) {
             if after < log.compacted_through {
@@ -131,7 +173,7 @@ impl State {
             let first_index = log.advances.partition_point(|(timestamp, _)| *timestamp <= after);
             advances.extend(log.advances.range(first_index..).cloned());
         }
-        CutHistory::Cuts { advances, through: self.last_cut, metadata_version: self.metadata.version }
+        CutHistory::Cuts { advances, through: self.last_cut, metadata_version: self.metadata.version, position }
     }
 
     pub(crate) fn encode(&self) -> anyhow::Result<Vec<u8>> {

@@ -15,6 +15,7 @@ use crate::Coordinator;
 use crate::config::to_millis;
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
+use crate::state::Command;
 
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The start of the year 3000. A greater value is most likely in another unit than milliseconds.
@@ -50,6 +51,11 @@ impl LeaderTerm {
             released: watch::Sender::default(),
             progress: watch::Sender::new(Some(OracleValue::default())),
         }
+    }
+
+    /// Returns this term's identifier in the lineage of the cuts.
+    pub(crate) fn get_epoch(&self) -> u64 {
+        self.coordinator.epoch_seed ^ self.term.to_u64()
     }
 
     /// Leads until a command cannot be committed.
@@ -98,6 +104,7 @@ impl LeaderTerm {
 
     async fn commit_cuts(&self) -> anyhow::Result<()> {
         let coordinator = &self.coordinator;
+        let mut is_first_cut = true;
         loop {
             let deadline_ms = self.leader.lock().get_cut_deadline_ms();
             if coordinator.get_now_ms() < deadline_ms {
@@ -107,17 +114,30 @@ impl LeaderTerm {
                 }
             }
             let (wall_clock_ms, now_ms) = (self.read_wall_clock_ms(), coordinator.get_now_ms());
-            let command = self.leader.lock().build_command(&coordinator.state.read(), wall_clock_ms, now_ms);
+            let command = self.build_command(wall_clock_ms, now_ms);
             let is_applied = coordinator.machine.propose(self.term, rmp_serde::to_vec_named(&command)?.into()).await?;
             anyhow::ensure!(is_applied, "another command preceded the cut at {}", command.cut.timestamp);
             metrics::counter!("tidemark_cuts_total").increment(1);
             self.update_leader(|leader, now_ms| {
                 let state = coordinator.state.read();
-                self.broadcast_events(leader.record_commit(command, &state, now_ms), Some(&state.metadata));
+                let mut events = leader.record_commit(command, &state, now_ms);
+                if is_first_cut {
+                    events.insert(0, FeedEvent::Lineage(Arc::new(state.lineage.clone())));
+                }
+                self.broadcast_events(events, Some(&state.metadata));
             });
+            is_first_cut = false;
             self.has_pending_cut.notify_one();
             self.progress.send_modify(|_| {});
         }
+    }
+
+    fn build_command(&self, wall_clock_ms: u64, now_ms: u64) -> Command {
+        let (mut leader, state) = (self.leader.lock(), self.coordinator.state.read());
+        let command = Command { epoch: Some(self.get_epoch()), ..leader.build_command(&state, wall_clock_ms, now_ms) };
+        // Once in the log, an invalid command would stop every coordinator at every start.
+        state.check_command(&command).expect("the leader builds only valid commands");
+        command
     }
 
     fn read_wall_clock_ms(&self) -> u64 {

@@ -263,3 +263,44 @@ fn a_retried_request_applies_once_and_the_state_survives_a_snapshot() {
     assert_eq!(harness.state.metadata.logs.len(), 3);
     assert_eq!(State::decode(&harness.state.encode().unwrap()).unwrap(), harness.state);
 }
+
+#[test]
+fn no_cut_after_a_registration_names_a_head_of_the_earlier_process() {
+    let (mut harness, [node, ..]) = start_with_log();
+    let head = Report::LogHead(LogHead { log: LogId(0), position: build_position(7), tables: Vec::new() });
+    let report =
+        NodeReport { node, sequence: (harness.state.metadata.nodes[&node].incarnation, 1 << 20), report: head };
+    let registration = Registration {
+        name: "a".into(),
+        role: Role::Ingest,
+        address: "a:2".into(),
+        coordinator_index: None,
+        cluster: None,
+    };
+    harness.leader.submit_request(u128::MAX, ChangeRequest::Register(registration), harness.now_ms);
+    let command = harness.leader.build_command(&harness.state, 0, harness.now_ms);
+    harness.leader.record_report(report.clone(), harness.now_ms);
+    assert!(harness.state.apply_command(&command).unwrap());
+    harness.leader.record_commit(command, &harness.state, harness.now_ms);
+    harness.leader.record_report(report, harness.now_ms);
+    assert_eq!(harness.commit_cut().logs, []);
+}
+
+#[test]
+fn a_command_that_breaks_an_invariant_of_cuts_is_refused() {
+    let (mut harness, [node, ..]) = start_with_log();
+    harness.report_head(node, 7, &[]);
+    let last = harness.commit_cut();
+    let get_error = |change_cut: fn(&mut Cut)| {
+        let mut cut = Cut { previous: last.timestamp, timestamp: last.timestamp + 2, ..Cut::clone(&last) };
+        change_cut(&mut cut);
+        let result = harness.state.clone().apply_command(&Command { cut: cut.into(), ..Command::default() });
+        result.err().map(|error| error.to_string())
+    };
+    assert_eq!(get_error(|_| {}), None);
+    assert!(get_error(|cut| cut.timestamp -= 1).unwrap().contains("has closed"));
+    assert!(get_error(|cut| cut.metadata_version += 1).unwrap().contains("metadata version"));
+    assert!(get_error(|cut| cut.logs[0].position.index -= 1).unwrap().contains("back to"));
+    let commit_expired = |cut: &mut Cut| cut.logs[0].commits.push(TransactionId { deadline: cut.previous, nonce: 1 });
+    assert!(get_error(commit_expired).unwrap().contains("already decided"));
+}

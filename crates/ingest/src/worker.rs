@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use parking_lot::RwLock;
-use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, RaftHost};
+use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, IncarnationSource, RaftHost};
 use tidemark_dataplane::PartitionHost;
-use tidemark_repr::{LogId, PartitionId};
+use tidemark_repr::{LogId, LogPosition, PartitionId, Timestamp};
 use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
-use tidemark_rpc::{ControlClient, LogDescriptor, Metadata, NodeContext, Service, serve_requests};
+use tidemark_rpc::{ControlClient, CutHistory, LogDescriptor, Metadata, NodeContext, Service, serve_requests};
 use tidemark_sql::catalog::Item;
 use tokio::sync::mpsc;
 
@@ -40,12 +40,16 @@ struct Worker {
     replicas: RwLock<BTreeMap<LogId, ReplicaHandle>>,
 }
 
-/// Runs the worker until a replica fails.
+/// Runs the worker until a replica fails or another process supersedes it.
 pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()> {
     let control = node.control.clone();
-    let resolver = control.clone();
+    let (resolver, registry) = (control.clone(), control.clone());
     let raft = RaftHost::start(tidemark_consensus::HostConfig {
         node_id: control.get_node_id(),
+        incarnations: IncarnationSource::Assigned {
+            own_number: control.get_incarnation(),
+            find_number: Arc::new(move |id| registry.get_metadata().get_node(id).map(|node| node.incarnation)),
+        },
         deployment_id: node.deployment_id.clone(),
         network: node.network.clone(),
         resolve_address: Arc::new(move |id| resolver.get_metadata().get_node(id).map(|node| node.address.clone())),
@@ -64,6 +68,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         () = serve_requests(&node.network, Service::Admin, handle_admin_request) => Ok(()),
         () = context.frontiers.follow_publications() => Ok(()),
         result = worker.follow_metadata() => result,
+        superseded = worker.raft.wait_until_superseded() => Err(superseded.into()),
         Some(error) = failure.recv() => Err(error),
     }
 }
@@ -122,12 +127,24 @@ impl Worker {
         Ok(())
     }
 
+    /// Returns the last entry of `log` that a cut names. It waits for as long as the coordinators have no leader.
+    async fn fetch_cut_position(&self, log: LogId) -> Option<LogPosition> {
+        loop {
+            match self.context.control.fetch_cuts(log, Timestamp::MAX).await {
+                Ok(CutHistory::Cuts { position, .. }) => return position,
+                Ok(CutHistory::Compacted { through }) => unreachable!("cuts after all time are compacted to {through}"),
+                Err(error) => tracing::warn!(%log, %error, "cannot fetch the position of the last cut"),
+            }
+        }
+    }
+
     async fn start_replica(&self, log: LogId, descriptor: &LogDescriptor) -> anyhow::Result<()> {
         let config = GroupConfig {
             id: GroupId::Log(log),
             directory: self.log_directory.join(log.to_string()),
             members: descriptor.replicas.clone(),
             may_initialize: !descriptor.is_initialized,
+            known_committed: if descriptor.is_initialized { self.fetch_cut_position(log).await } else { None },
             // The sequencer bounds the uncommitted bytes, and admits one transaction of any valid size.
             options: GroupOptions { pending_bytes: 2 * MAX_SUBMISSION_BYTES as u64, ..GroupOptions::default() },
         };

@@ -54,3 +54,10 @@ pub struct LogPosition {
     /// The index of the entry.
     pub index: u64,
 }
+
+impl LogPosition {
+    /// Returns whether one log can have this entry at or after `earlier`.
+    pub fn may_extend(self, earlier: Self) -> bool {
+        self == earlier || (self > earlier && self.index > earlier.index)
+    }
+}

@@ -38,3 +38,20 @@ impl TryFrom<String> for DeploymentIdentity {
         text.parse()
     }
 }
+
+/// One process of a node. Of two processes of the same node, the greater one supersedes the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// The metadata version of the process's registration, or a number that a coordinator's peers have accepted.
+    pub number: u64,
+    /// Tells apart processes that have chosen the same `number`.
+    pub nonce: u64,
+}
+
+/// The error with which a process stops once another runs as the same node.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "this process was superseded by a later one that runs as the same node; if both are meant to run, give each \
+     its own --name and address"
+)]
+pub struct Superseded;

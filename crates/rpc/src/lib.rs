@@ -12,7 +12,7 @@ pub use control::{
     CommitDecision, CommitOutcome, ControlClient, Cut, CutHistory, LogAdvance, LogDescriptor, LogHead, LogStatus,
     Metadata, NodeDescriptor, NodeStatus, ReadCoordinator, ReadSnapshot, Role, TransactionId,
 };
-pub use identity::DeploymentIdentity;
+pub use identity::{DeploymentIdentity, Incarnation, Superseded};
 pub use thread_priority::ThreadPriority;
 pub use transport::{
     Connection, DeferredWrites, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver, RpcClient,

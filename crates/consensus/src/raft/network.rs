@@ -59,7 +59,12 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         match self.send_request(Request::Append(request)).await? {
-            Response::Append(result) => Ok(result.map_err(Into::into)),
+            Response::Append(result, advice) => {
+                if let Some(advice) = advice {
+                    self.replica.advice.lock().insert(self.target, advice);
+                }
+                Ok(result.map_err(Into::into))
+            }
             other => Err(Unreachable::new(&other.into_mismatch_error()).into()),
         }
     }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tidemark_consensus::{Error, Group, GroupConfig, GroupId, GroupOptions, HostConfig, RaftHost, Result, Term};
+use tidemark_consensus::{
+    Error, Group, GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, Result, Term,
+};
 use tidemark_repr::{LogPosition, NodeId};
 use tidemark_rpc::{Network, NetworkConfig};
 
@@ -21,6 +23,8 @@ struct Routes {
     addresses: BTreeMap<u32, String>,
     /// The first node of each pair cannot send requests to the second.
     blocked: BTreeSet<(u32, u32)>,
+    /// The only node that a process reaches after its own node has got another address.
+    peer_of_detached: Option<u32>,
 }
 
 pub struct Cluster {
@@ -28,7 +32,10 @@ pub struct Cluster {
     pub members: Vec<u32>,
     pub options: GroupOptions,
     pub may_initialize: bool,
+    pub known_committed: Option<LogPosition>,
     pub deployment_id: &'static str,
+    hosts: BTreeMap<u32, RaftHost>,
+    detached_counts: BTreeMap<u32, usize>,
     routes: Arc<Mutex<Routes>>,
     root: TempDir,
 }
@@ -46,7 +53,10 @@ impl Cluster {
                 ..GroupOptions::default()
             },
             may_initialize: true,
+            known_committed: None,
             deployment_id: "test",
+            hosts: BTreeMap::new(),
+            detached_counts: BTreeMap::new(),
             routes: Arc::default(),
             root: tempfile::tempdir().unwrap(),
         }
@@ -66,15 +76,21 @@ impl Cluster {
 
     pub async fn start_node(&mut self, node: u32) -> Result<Group> {
         let network = Network::bind(NetworkConfig::for_loopback("node", "test")).await.unwrap();
-        self.routes.lock().addresses.insert(node, network.get_address().to_owned());
+        let address = network.get_address().to_owned();
+        self.routes.lock().addresses.insert(node, address.clone());
         let routes = self.routes.clone();
         let host = RaftHost::start(HostConfig {
             node_id: NodeId(node),
+            incarnations: IncarnationSource::Negotiated,
             deployment_id: self.deployment_id.into(),
             network,
             resolve_address: Arc::new(move |NodeId(peer)| {
                 let routes = routes.lock();
-                routes.addresses.get(&peer).filter(|_| !routes.blocked.contains(&(node, peer))).cloned()
+                let is_open = match routes.addresses.get(&node) == Some(&address) {
+                    true => !routes.blocked.contains(&(node, peer)),
+                    false => routes.peer_of_detached == Some(peer),
+                };
+                routes.addresses.get(&peer).filter(|_| is_open).cloned()
             }),
         })?;
         let config = GroupConfig {
@@ -82,16 +98,31 @@ impl Cluster {
             directory: self.get_directory(node),
             members: to_node_ids(&self.members),
             may_initialize: self.may_initialize,
+            known_committed: self.known_committed,
             options: self.options.clone(),
         };
         let group = host.open_group(config).await?;
         self.groups.insert(node, group.clone());
+        self.hosts.insert(node, host);
         Ok(group)
+    }
+
+    /// Leaves the process of `node` running without any link, and frees the node's address and directory.
+    pub fn detach_process(&mut self, node: u32) -> (RaftHost, Group) {
+        self.routes.lock().addresses.remove(&node);
+        *self.detached_counts.entry(node).or_default() += 1;
+        (self.hosts.remove(&node).unwrap(), self.groups.remove(&node).unwrap())
+    }
+
+    /// Lets the detached processes send requests to `peer`.
+    pub fn connect_detached_processes(&self, peer: u32) {
+        self.routes.lock().peer_of_detached = Some(peer);
     }
 
     pub async fn stop_node(&mut self, node: u32) {
         self.routes.lock().addresses.remove(&node);
         self.groups.remove(&node).unwrap().close().await;
+        self.hosts.remove(&node);
     }
 
     pub async fn stop_all(&mut self) {
@@ -125,7 +156,7 @@ impl Cluster {
     }
 
     pub fn get_directory(&self, node: u32) -> PathBuf {
-        self.root.path().join(node.to_string())
+        self.root.path().join(format!("{node}-{}", self.detached_counts.get(&node).unwrap_or(&0)))
     }
 
     /// Returns the node's files with `extension`, sorted.

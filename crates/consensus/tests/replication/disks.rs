@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tidemark_consensus::Error;
 use tidemark_repr::NodeId;
 
 use crate::cluster::{Cluster, to_node_ids, wait_until};
@@ -146,4 +147,30 @@ async fn leader_with_an_unwritable_disk_steps_down_and_resumes_later() {
     cluster.stop_all().await;
     cluster.start_members().await;
     cluster.assert_replicated(&committed).await;
+}
+
+#[tokio::test]
+async fn reading_an_entry_that_the_group_has_replaced_fails() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.commit_entries(1).await;
+    cluster.stop_all().await;
+    cluster.back_up_disk(1);
+    cluster.start_members().await;
+    cluster.commit_entries(1).await;
+    // The second restart makes the lost entry's term higher than that of its replacement.
+    cluster.stop_all().await;
+    cluster.start_members().await;
+    let (lost, _) = cluster.commit_entries(1).await[0];
+    cluster.stop_all().await;
+    cluster.roll_back_disk(1);
+
+    cluster.known_committed = Some(lost);
+    let group = cluster.start_node(1).await.unwrap();
+    wait_until("the refusal", || group.get_status().storage_error.is_some()).await;
+    cluster.stop_all().await;
+
+    cluster.known_committed = None;
+    let group = cluster.start_node(1).await.unwrap();
+    cluster.commit_entries(5).await;
+    assert!(matches!(group.read_entries(lost.index, lost).await, Err(Error::Diverged { .. })));
 }

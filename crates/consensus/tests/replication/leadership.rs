@@ -124,7 +124,7 @@ async fn leadership_goes_only_to_a_follower_that_holds_the_committed_entries() {
 
     let requesting = async {
         while cluster.wait_for_leader().await.leader.0 != connected {
-            cluster.groups[&connected].request_leadership().await.ok();
+            cluster.groups[&connected].request_leadership();
             sleep_briefly().await;
         }
     };

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod disks;
+mod duplicates;
 mod leadership;
 mod machine;
 mod snapshots;

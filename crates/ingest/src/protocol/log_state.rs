@@ -7,14 +7,19 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::{Context, ensure};
 use tidemark_repr::{LogPosition, PartitionId, Timestamp};
 use tidemark_rpc::TransactionId;
+use tidemark_rpc::control::LostCuts;
 use tidemark_rpc::write::PartitionWrites;
 
 use super::record::{Record, RecordKind};
 
 /// How long after its deadline the commit timestamp of a transaction is kept for retries.
 const OUTCOME_RETENTION_MS: u64 = 10_000;
+
+const MISMATCH_REMEDY: &str =
+    "start this worker with an empty data directory, and restore a backup if all replicas fail alike";
 
 /// What the applied cuts say about a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +48,8 @@ pub struct LogState {
     pub(super) position: Option<LogPosition>,
     /// The timestamp of the last cut.
     pub(super) timestamp: Timestamp,
+    /// The timestamp of the last cut that named or created the log. A checkpoint of format 1 lacks it.
+    pub(super) named_at: Option<Timestamp>,
     /// The covered prepares that are undecided, in deadline order.
     pub(super) prepared: BTreeMap<TransactionId, Record>,
     /// The commit timestamps of recent transactions, in deadline order.
@@ -52,7 +59,7 @@ pub struct LogState {
 impl LogState {
     /// Creates the state of a log that is empty at the cut `timestamp`.
     pub fn new(timestamp: Timestamp) -> Self {
-        Self { timestamp, ..Self::default() }
+        Self { timestamp, named_at: Some(timestamp), ..Self::default() }
     }
 
     /// Returns the last entry that a cut has covered.
@@ -92,19 +99,22 @@ impl LogState {
         }
     }
 
-    /// Applies the cut at `timestamp`. `head` is this log's new position, if it advanced, and
+    /// Applies the cut at `timestamp`. `head` is this log's new position, if the cut names it, and
     /// `records` are those of the entries through it. `decisions` are the cross-log transactions
-    /// that the cut commits, including those of other logs.
+    /// that the cut commits in this log. After an error, the state must be discarded.
     pub fn apply_cut(
         &mut self,
         timestamp: Timestamp,
         head: Option<LogPosition>,
         records: Vec<Record>,
         decisions: impl IntoIterator<Item = TransactionId>,
-    ) -> CutEffects {
+    ) -> anyhow::Result<CutEffects> {
+        self.check_cut(timestamp, head, &records)?;
         let mut effects = CutEffects::default();
         self.timestamp = timestamp;
-        self.position = head.or(self.position);
+        if head.is_some() {
+            (self.position, self.named_at) = (head, Some(timestamp));
+        }
         for record in records {
             let is_live = timestamp <= record.id.deadline;
             match record.kind {
@@ -118,12 +128,33 @@ impl LogState {
             }
         }
         for id in decisions {
-            if let Some(record) = self.prepared.remove(&id) {
-                self.commit_record(record, &mut effects);
-            }
+            let record = self.prepared.remove(&id).with_context(|| {
+                format!("the cut at {timestamp} commits {id:?}, which is not prepared in this log; {MISMATCH_REMEDY}")
+            })?;
+            self.commit_record(record, &mut effects);
         }
         self.expire_transactions(&mut effects);
-        effects
+        Ok(effects)
+    }
+
+    fn check_cut(&self, timestamp: Timestamp, head: Option<LogPosition>, records: &[Record]) -> anyhow::Result<()> {
+        ensure!(
+            timestamp > self.timestamp || (timestamp == self.timestamp && head.is_none()),
+            "the cut at {timestamp} does not follow the cut at {}; {MISMATCH_REMEDY}",
+            self.timestamp
+        );
+        if let Some((head, position)) = head.zip(self.position) {
+            ensure!(
+                head.may_extend(position),
+                "the cut at {timestamp} moves the log from {position:?} back to {head:?}; {MISMATCH_REMEDY}"
+            );
+        }
+        // Such a record may depend on a transaction that the lost cut committed, and that would now be aborted.
+        let observed_cut = records.iter().filter_map(|record| record.observed_cut).max();
+        match observed_cut.zip(self.named_at) {
+            Some((seen, named_at)) if seen > named_at => Err(LostCuts { seen }.into()),
+            _ => Ok(()),
+        }
     }
 
     fn commit_record(&mut self, record: Record, effects: &mut CutEffects) {
@@ -151,4 +182,33 @@ impl LogState {
 
 fn is_forgotten(deadline: Timestamp, timestamp: Timestamp) -> bool {
     deadline.saturating_add(OUTCOME_RETENTION_MS) < timestamp
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: TransactionId = TransactionId { deadline: 100, nonce: 1 };
+
+    fn build_head(term: u64, index: u64) -> Option<LogPosition> {
+        Some(LogPosition { term, index, ..LogPosition::default() })
+    }
+
+    #[test]
+    fn cuts_that_contradict_the_log_are_refused() {
+        let mut state = LogState::new(10);
+        state.apply_cut(20, build_head(2, 5), Vec::new(), []).unwrap();
+        state.apply_cut(30, None, Vec::new(), []).unwrap();
+        let get_error = |timestamp, head, observed_cut, decision: Option<TransactionId>| {
+            let records = vec![Record { observed_cut, ..Record::new_abort(ID) }];
+            state.clone().apply_cut(timestamp, head, records, decision).err().map(|error| error.to_string())
+        };
+        assert_eq!(get_error(40, build_head(2, 6), Some(20), None), None);
+        assert!(get_error(40, build_head(2, 6), None, Some(ID)).unwrap().contains("not prepared"));
+        assert!(get_error(40, build_head(2, 6), Some(25), None).unwrap().contains("lost cuts"));
+        assert!(get_error(30, build_head(2, 6), None, None).unwrap().contains("does not follow"));
+        for head in [build_head(2, 4), build_head(3, 5), build_head(1, 6)] {
+            assert!(get_error(40, head, None, None).unwrap().contains("back to"));
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! The records of a log.
 
-use tidemark_repr::{Key, PartitionId};
+use tidemark_repr::{Key, PartitionId, Timestamp};
 use tidemark_rpc::TransactionId;
 use tidemark_rpc::write::{PartitionReads, PartitionWrites, Submission, SubmissionKind};
 
@@ -13,6 +13,8 @@ pub struct Record {
     pub kind: RecordKind,
     /// The upserts and deletes.
     pub writes: Vec<PartitionWrites>,
+    /// The last cut that had named the log when the leader appended the record. Only the first record of a batch has it.
+    pub observed_cut: Option<Timestamp>,
 }
 
 /// The kinds of [`Record`].
@@ -49,7 +51,7 @@ impl StoredReads {
 impl Record {
     /// Builds the record that aborts the prepare `id`.
     pub fn new_abort(id: TransactionId) -> Self {
-        Self { id, kind: RecordKind::Abort, writes: Vec::new() }
+        Self { id, kind: RecordKind::Abort, writes: Vec::new(), observed_cut: None }
     }
 
     /// Builds the record of a submission that passed validation.
@@ -63,7 +65,7 @@ impl Record {
             SubmissionKind::Commit => RecordKind::Commit,
             SubmissionKind::Prepare { .. } => RecordKind::Prepare(request.reads.iter().map(store_reads).collect()),
         };
-        Self { id: submission.id, kind, writes: request.writes.clone() }
+        Self { id: submission.id, kind, writes: request.writes.clone(), observed_cut: None }
     }
 
     /// Returns the size of the written rows.

@@ -216,6 +216,9 @@ impl<Responder> Sequencer<Responder> {
                 }
             }
         }
+        if let Some(first) = records.first_mut() {
+            first.observed_cut = state.named_at;
+        }
         records
     }
 

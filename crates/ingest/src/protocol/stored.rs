@@ -27,6 +27,8 @@ pub struct StoredRecord {
     kind: StoredKind,
     #[serde(rename = "w")]
     writes: Vec<StoredWrites>,
+    #[serde(rename = "o", default, skip_serializing_if = "Option::is_none")]
+    observed_cut: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +73,8 @@ pub struct StoredLogState {
     timestamp: u64,
     prepared: Vec<StoredRecord>,
     committed: Vec<(StoredTransactionId, u64)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    named_at: Option<u64>,
 }
 
 impl From<TransactionId> for StoredTransactionId {
@@ -98,7 +102,7 @@ impl From<StoredPartition> for PartitionId {
 }
 
 impl From<&Record> for StoredRecord {
-    fn from(Record { id, kind, writes }: &Record) -> Self {
+    fn from(Record { id, kind, writes, observed_cut }: &Record) -> Self {
         let store_reads = |StoredReads { partition, keys }| StoredReadSet { partition: partition.into(), keys };
         let store_writes = |PartitionWrites { partition, key_columns, changes, kept_columns }| StoredWrites {
             partition: partition.into(),
@@ -111,12 +115,17 @@ impl From<&Record> for StoredRecord {
             RecordKind::Prepare(reads) => StoredKind::Prepare(reads.iter().cloned().map(store_reads).collect()),
             RecordKind::Abort => StoredKind::Abort,
         };
-        Self { id: (*id).into(), kind, writes: writes.iter().cloned().map(store_writes).collect() }
+        Self {
+            id: (*id).into(),
+            kind,
+            writes: writes.iter().cloned().map(store_writes).collect(),
+            observed_cut: *observed_cut,
+        }
     }
 }
 
 impl From<StoredRecord> for Record {
-    fn from(StoredRecord { id, kind, writes }: StoredRecord) -> Self {
+    fn from(StoredRecord { id, kind, writes, observed_cut }: StoredRecord) -> Self {
         let load_reads = |StoredReadSet { partition, keys }| StoredReads { partition: partition.into(), keys };
         let load_writes = |StoredWrites { partition, key_columns, changes, kept_columns }| PartitionWrites {
             partition: partition.into(),
@@ -129,13 +138,14 @@ impl From<StoredRecord> for Record {
             StoredKind::Prepare(reads) => RecordKind::Prepare(reads.into_iter().map(load_reads).collect()),
             StoredKind::Abort => RecordKind::Abort,
         };
-        Self { id: id.into(), kind, writes: writes.into_iter().map(load_writes).collect() }
+        Self { id: id.into(), kind, writes: writes.into_iter().map(load_writes).collect(), observed_cut }
     }
 }
 
 impl From<&LogState> for StoredLogState {
-    fn from(LogState { position, timestamp, prepared, committed }: &LogState) -> Self {
+    fn from(LogState { position, timestamp, prepared, committed, named_at }: &LogState) -> Self {
         Self {
+            named_at: *named_at,
             position: position.map(Into::into),
             timestamp: *timestamp,
             prepared: prepared.values().map(Into::into).collect(),
@@ -145,8 +155,9 @@ impl From<&LogState> for StoredLogState {
 }
 
 impl From<StoredLogState> for LogState {
-    fn from(StoredLogState { position, timestamp, prepared, committed }: StoredLogState) -> Self {
+    fn from(StoredLogState { position, timestamp, prepared, committed, named_at }: StoredLogState) -> Self {
         Self {
+            named_at,
             position: position.map(Into::into),
             timestamp,
             prepared: prepared.into_iter().map(Record::from).map(|record| (record.id, record)).collect(),
@@ -181,7 +192,7 @@ impl Stored for StoredRecord {
             changes,
             kept_columns: Vec::new(),
         };
-        Self { id, kind, writes: writes.into_iter().map(convert_writes).collect() }
+        Self { id, kind, writes: writes.into_iter().map(convert_writes).collect(), observed_cut: None }
     }
 }
 
@@ -195,6 +206,6 @@ impl Stored for StoredLogState {
 
     fn from_format_1((position, timestamp, prepared, committed): Self::Format1) -> Self {
         let prepared = prepared.into_iter().map(|(_, record)| Stored::from_format_1(record)).collect();
-        Self { position, timestamp, prepared, committed }
+        Self { position, timestamp, prepared, committed, named_at: None }
     }
 }

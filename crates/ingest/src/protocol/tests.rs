@@ -67,7 +67,7 @@ impl Leader {
     }
 
     fn apply_cut(&mut self, timestamp: u64) {
-        let effects = self.state.apply_cut(timestamp, None, std::mem::take(&mut self.uncut_records), []);
+        let effects = self.state.apply_cut(timestamp, None, std::mem::take(&mut self.uncut_records), []).unwrap();
         self.sequencer.record_cut(&effects.outcomes);
     }
 

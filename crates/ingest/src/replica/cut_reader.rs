@@ -14,6 +14,7 @@ use anyhow::Context;
 use futures::Stream;
 use tidemark_consensus::{Error as ConsensusError, Group, Snapshot};
 use tidemark_repr::{LogPosition, Timestamp};
+use tidemark_rpc::control::LostCuts;
 use tidemark_rpc::{Cut, CutHistory, LogAdvance, TransactionId};
 use tokio::sync::broadcast;
 use tokio::task::spawn_blocking;
@@ -147,7 +148,11 @@ impl CutReader {
     async fn fetch_missed_cuts(&mut self) -> anyhow::Result<Option<ReplicaInput>> {
         let log = self.context.log;
         match self.context.worker.control.fetch_cuts(log, self.timestamp).await {
-            Ok(CutHistory::Cuts { advances, through, .. }) => {
+            Ok(CutHistory::Cuts { advances, through, position, .. }) => {
+                let covered_count = position.map_or(0, |position| position.index + 1);
+                if through >= self.timestamp && covered_count < self.next_index {
+                    return Err(LostCuts { seen: self.timestamp }.into());
+                }
                 self.backlog.extend(advances.into_iter().map(|(timestamp, advance)| (timestamp, Some(advance))));
                 // A step that repeats the current timestamp changes nothing, but starts the service.
                 if self.backlog.back().is_none_or(|(timestamp, _)| *timestamp < through) {

@@ -57,8 +57,8 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
                 // Without new cuts, the metadata of this replica may be the stale one.
                 let rank = find_takeover_rank(&context, &metadata, &status).filter(|_| applied_timestamp > previous);
                 if takeover.record_check(rank) {
-                    let result = context.group.request_leadership().await;
-                    tracing::info!(log = %context.log, ?result, "taking over from a slow or unreachable leader");
+                    context.group.request_leadership();
+                    tracing::info!(log = %context.log, "taking over from a slow or unreachable leader");
                 }
             }
         }

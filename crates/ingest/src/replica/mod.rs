@@ -72,9 +72,8 @@ impl ReplicaHandle {
         let run_thread = move || {
             thread_context.worker.config.log_thread_priority.apply_to_current_thread();
             let failures = thread_context.worker.failures.clone();
-            let run = || runtime.block_on(Replica::new(thread_context, created_at).run(request_receiver));
-            let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run));
-            if let Err(error) = result.unwrap_or_else(|_| Err(anyhow::anyhow!("its thread panicked"))) {
+            let result = runtime.block_on(Replica::new(thread_context, created_at).run(request_receiver));
+            if let Err(error) = result {
                 failures.try_send(error.context(format!("the replica of log {log} failed"))).ok();
             }
             drop::<oneshot::Sender<()>>(stop_guard);
@@ -162,7 +161,7 @@ impl Replica {
         loop {
             tokio::select! {
                 Some(input) = inputs.next() => {
-                    self.apply_input(input?);
+                    self.apply_input(input?)?;
                     self.follow_term();
                 }
                 Ok(()) = status.changed() => self.follow_term(),
@@ -192,7 +191,7 @@ impl Replica {
         self.leadership.set_term(term.filter(|_| self.tables.is_served()));
     }
 
-    fn apply_input(&mut self, input: ReplicaInput) {
+    fn apply_input(&mut self, input: ReplicaInput) -> anyhow::Result<()> {
         match input {
             ReplicaInput::Cut(step) => self.apply_cut(step),
             ReplicaInput::Checkpoint(checkpoint) => {
@@ -201,14 +200,15 @@ impl Replica {
                 self.checkpointer.record_restore(&checkpoint);
                 self.state = checkpoint.header.state;
                 self.tables.replace_tables(checkpoint.tables);
+                Ok(())
             }
         }
     }
 
-    fn apply_cut(&mut self, step: CutStep) {
+    fn apply_cut(&mut self, step: CutStep) -> anyhow::Result<()> {
         let start = Instant::now();
         let CutStep { timestamp, head, records, commits, byte_size, is_latest } = step;
-        let effects = self.state.apply_cut(timestamp, head, records, commits);
+        let effects = self.state.apply_cut(timestamp, head, records, commits)?;
         self.tables.apply_writes(timestamp, &effects.writes);
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);
@@ -222,5 +222,6 @@ impl Replica {
         if is_latest {
             self.checkpointer.start_if_due(&self.state, self.tables.get_tables());
         }
+        Ok(())
     }
 }

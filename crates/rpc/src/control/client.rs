@@ -12,10 +12,10 @@ use tokio::sync::{broadcast, watch};
 use super::feed::Feed;
 use super::feed_link::FeedLink;
 use super::{
-    ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, Cut, CutHistory, LogHead,
-    LogStatus, Metadata, Registration, Report, Role,
+    ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, Cut, CutHistory, Lineage,
+    LogHead, LogStatus, LostCuts, Metadata, Registration, Report, Role,
 };
-use crate::{Network, RpcClient, RpcError, Service};
+use crate::{Network, RpcClient, RpcError, Service, Superseded};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -37,13 +37,14 @@ pub struct ControlConfig {
 struct ClientState {
     link: Arc<FeedLink>,
     coordinator_addresses: Vec<String>,
-    coordinators: Vec<RpcClient<ControlRequest, ControlResponse>>,
+    coordinators: Vec<RpcClient<(Option<u64>, ControlRequest), ControlResponse>>,
 }
 
 /// Follows the coordinator's feed, sends reports, and retries requests across leader changes.
 #[derive(Clone)]
 pub struct ControlClient {
     node_id: NodeId,
+    incarnation: u64,
     state: Arc<ClientState>,
 }
 
@@ -52,7 +53,7 @@ impl ControlClient {
     /// Background tasks run on the current runtime until it stops.
     pub async fn start(network: &Network, config: ControlConfig) -> anyhow::Result<Self> {
         let ControlConfig { coordinator_addresses, registration } = config;
-        let mut client = Self::start_unregistered(network, coordinator_addresses)?;
+        let mut client = Self::start_unregistered(network, coordinator_addresses, Lineage::default())?;
         match registration {
             Some(registration) => client.register_node(registration).await?,
             None => drop(client.wait_for_metadata(1).await),
@@ -60,19 +61,23 @@ impl ControlClient {
         Ok(client)
     }
 
-    /// Starts following the feed, and waits for nothing.
-    pub fn start_unregistered(network: &Network, coordinator_addresses: Vec<String>) -> anyhow::Result<Self> {
+    /// Starts following the feed of a leader whose history includes `lineage`, and waits for nothing.
+    pub fn start_unregistered(
+        network: &Network,
+        coordinator_addresses: Vec<String>,
+        lineage: Lineage,
+    ) -> anyhow::Result<Self> {
         anyhow::ensure!(!coordinator_addresses.is_empty(), "no coordinator address is configured");
         let coordinators = coordinator_addresses.iter();
         let state = Arc::new(ClientState {
-            link: FeedLink::start(network, &coordinator_addresses),
+            link: FeedLink::start(network, &coordinator_addresses, lineage),
             coordinators: coordinators.map(|address| RpcClient::new(network, address, Service::Control)).collect(),
             coordinator_addresses,
         });
-        Ok(Self { node_id: NodeId(u32::MAX), state })
+        Ok(Self { node_id: NodeId(u32::MAX), incarnation: 0, state })
     }
 
-    /// Registers this process as the current incarnation of a node. Call it once, before the client is cloned.
+    /// Registers this process as the current incarnation of a node. Earlier clones stay unregistered.
     pub async fn register_node(&mut self, registration: Registration) -> anyhow::Result<()> {
         let request = ControlRequest::Register { request_id: rand::random(), registration: registration.clone() };
         let registered = loop {
@@ -84,7 +89,7 @@ impl ControlClient {
         };
         let metadata = self.wait_for_metadata(registered.metadata_version).await;
         let node = metadata.find_node(&registration.name).context("the node was removed while it registered")?;
-        self.node_id = node.id;
+        (self.node_id, self.incarnation) = (node.id, registered.metadata_version);
         // Most nodes never send another request, and an open connection costs the leader its heartbeats.
         self.state.coordinators.iter().for_each(RpcClient::disconnect);
         let is_worker = matches!(node.role, Role::Ingest | Role::Compute);
@@ -99,6 +104,32 @@ impl ControlClient {
     /// Returns this node's identifier.
     pub fn get_node_id(&self) -> NodeId {
         self.node_id
+    }
+
+    /// Returns the metadata version at which this process registered.
+    pub fn get_incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    /// Waits until a later process has registered in place of this one, which has registered as `name`.
+    pub async fn wait_until_superseded(&self, name: &str) -> Superseded {
+        let is_superseded = |metadata: &Arc<Metadata>| {
+            // A node that has left the deployment gets a new identifier when its name returns.
+            let node = metadata.get_node(self.node_id).or_else(|| metadata.find_node(name));
+            node.is_some_and(|node| node.incarnation > self.incarnation)
+        };
+        self.watch_metadata().wait_for(is_superseded).await.expect("the feed outlives its clients");
+        Superseded
+    }
+
+    /// Waits until a leader's history lacks a cut that this node has seen. The feed has ended by then.
+    pub async fn wait_for_lost_cuts(&self) -> LostCuts {
+        *self.get_feed().lost_cuts.wait().await
+    }
+
+    /// Watches the cuts that this node has seen. A cut that changes nothing causes no notification.
+    pub fn watch_lineage(&self) -> watch::Receiver<Lineage> {
+        self.get_feed().lineage.subscribe()
     }
 
     /// Returns the addresses of all coordinators.
@@ -259,7 +290,8 @@ impl ControlClient {
             loop {
                 let known = *leader.borrow_and_update();
                 if let Some(coordinator) = known.and_then(|(_, id)| coordinators.get(id.0 as usize)) {
-                    let call = tokio::time::timeout(ATTEMPT_TIMEOUT, coordinator.call(request.clone()));
+                    let epoch = self.get_feed().lineage.borrow().get_epoch();
+                    let call = tokio::time::timeout(ATTEMPT_TIMEOUT, coordinator.call((epoch, request.clone())));
                     last_failure = tokio::select! {
                         result = call => match result {
                             Ok(Ok(ControlResponse::NotLeader)) => "the last known leader has stepped down".into(),

@@ -68,6 +68,8 @@ pub enum CutHistory {
         through: Timestamp,
         /// The metadata version after that cut.
         metadata_version: u64,
+        /// The last entry of the log that a cut up to `through` has named.
+        position: Option<LogPosition>,
     },
     /// The cuts up to `through` are discarded. A majority of the replicas reported a checkpoint at or
     /// after that time.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_repr::{NodeId, Timestamp};
 use tidemark_timeline::{Compaction, FrontierSummary, OracleValue};
-use tokio::sync::{broadcast, watch};
+use tokio::sync::{SetOnce, broadcast, watch};
 
-use super::{Cut, FeedEvent, FeedHub, FeedMessage, Metadata};
+use super::{Cut, FeedEvent, FeedHub, FeedMessage, Lineage, LostCuts, Metadata};
 
 /// A consumer that is this many cuts behind misses the oldest.
 const CUT_QUEUE_LENGTH: usize = 1024;
@@ -27,7 +27,11 @@ pub(super) struct MetadataGap;
 
 pub(super) struct Feed {
     cursor: Mutex<FeedCursor>,
-    /// The highest term seen, with its leader.
+    /// The cuts seen. Watchers are notified only of new epochs and of cuts that change something.
+    pub(super) lineage: watch::Sender<Lineage>,
+    /// Once it is set, no message is applied.
+    pub(super) lost_cuts: SetOnce<LostCuts>,
+    /// The term of the last epoch of `lineage`, with its leader.
     pub(super) leader: watch::Sender<Option<(u64, NodeId)>>,
     pub(super) metadata: watch::Sender<Arc<Metadata>>,
     pub(super) published: watch::Sender<OracleValue>,
@@ -39,9 +43,11 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(lineage: Lineage) -> Self {
         Self {
             cursor: Mutex::default(),
+            lineage: watch::Sender::new(lineage),
+            lost_cuts: SetOnce::new(),
             leader: watch::Sender::default(),
             metadata: watch::Sender::default(),
             published: watch::Sender::default(),
@@ -54,14 +60,18 @@ impl Feed {
 
     pub(super) fn apply_message(&self, message: &FeedMessage) -> Result<(), MetadataGap> {
         let mut cursor = self.cursor.lock();
-        let origin = Some((message.term, message.leader));
-        if origin < *self.leader.borrow() {
-            return Ok(());
+        match self.follow_lineage(message) {
+            Ok(true) => {}
+            Ok(false) => return Ok(()),
+            Err(error) => {
+                self.lost_cuts.set(error).ok();
+                return Ok(());
+            }
         }
-        self.leader.send_if_modified(|leader| std::mem::replace(leader, origin) != origin);
         let version = self.metadata.borrow().version;
         let order = (message.term, message.sequence);
         match &message.event {
+            FeedEvent::Lineage(_) => {}
             FeedEvent::Snapshot(metadata) if metadata.version > version => {
                 self.metadata.send_replace(metadata.clone());
             }
@@ -88,6 +98,31 @@ impl Feed {
         }
         self.hub.broadcast(message, &self.metadata.borrow());
         Ok(())
+    }
+
+    /// Adds `message` to the lineage, and returns whether it comes from the current leader.
+    fn follow_lineage(&self, message: &FeedMessage) -> Result<bool, LostCuts> {
+        if let Some(error) = self.lost_cuts.get() {
+            return Err(*error);
+        }
+        let origin = Some((message.term, message.leader));
+        let is_current = origin == *self.leader.borrow();
+        let mut result = Ok(is_current);
+        match &message.event {
+            FeedEvent::Lineage(offered) => self.lineage.send_modify(|lineage| result = lineage.adopt_lineage(offered)),
+            FeedEvent::Cut(cut) if is_current => {
+                let has_changes = !cut.logs.is_empty() || cut.timestamp == self.metadata.borrow().timestamp;
+                self.lineage.send_if_modified(|lineage| {
+                    result = lineage.record_cut(cut.previous, cut.timestamp).map(|()| true);
+                    has_changes
+                });
+            }
+            _ => {}
+        }
+        if result == Ok(true) && !is_current {
+            self.leader.send_replace(origin);
+        }
+        result
     }
 
     /// Sends the published value to this relay's group again.

@@ -21,6 +21,7 @@ struct HubState {
     snapshot: Option<FeedMessage>,
     /// The latest metadata updates, ascending. Versions may be missing.
     updates: VecDeque<Arc<MetadataUpdate>>,
+    lineage: Option<FeedMessage>,
     compaction: Option<FeedMessage>,
     summary: Option<FeedMessage>,
 }
@@ -56,6 +57,7 @@ impl FeedHub {
                 }
                 state.updates.push_back(update.clone());
             }
+            FeedEvent::Lineage(_) => state.lineage = Some(message.clone()),
             FeedEvent::Compaction(_) => state.compaction = Some(message.clone()),
             FeedEvent::Summary(_) => state.summary = Some(message.clone()),
             _ => {}
@@ -63,7 +65,7 @@ impl FeedHub {
         if state.subscribers.is_empty() {
             return;
         }
-        let Ok(frame) = Frame::encode(message) else { return };
+        let frame = Frame::encode(message).expect("every feed message has an encoding");
         let subscriber_count = state.subscribers.len() as u64;
         metrics::counter!("tidemark_feed_messages_sent_total").increment(subscriber_count);
         metrics::counter!("tidemark_feed_bytes_sent_total").increment(subscriber_count * frame.get_byte_count() as u64);
@@ -110,6 +112,9 @@ impl FeedHub {
 
     fn add_subscriber(&self, id: u64, sender: &Sender<FeedMessage>, metadata_version: u64) {
         let mut state = self.0.lock();
+        if let Some(lineage) = &state.lineage {
+            sender.send(lineage).ok();
+        }
         state.send_missing_metadata(sender, metadata_version);
         for message in state.compaction.iter().chain(&state.summary) {
             sender.send(message).ok();

@@ -13,7 +13,7 @@ use tidemark_repr::{LogId, NodeId};
 use tokio::sync::Notify;
 
 use super::feed::Feed;
-use super::{FeedMessage, FeedRequest, NodeReport, Report};
+use super::{FeedMessage, FeedRequest, Lineage, NodeReport, Report};
 use crate::{Network, Sender, Service};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -132,9 +132,9 @@ pub(super) struct FeedLink {
 }
 
 impl FeedLink {
-    pub(super) fn start(network: &Network, coordinator_addresses: &[String]) -> Arc<Self> {
+    pub(super) fn start(network: &Network, coordinator_addresses: &[String], lineage: Lineage) -> Arc<Self> {
         let link = Arc::new(Self {
-            feed: Feed::new(),
+            feed: Feed::new(lineage),
             network: network.clone(),
             state: Mutex::default(),
             has_relayed_reports: Notify::new(),
@@ -322,8 +322,9 @@ impl FeedLink {
         let mut state = self.state.lock();
         state.feed_heard_at = Some(Instant::now());
         let origin = Some((message.term, message.leader));
-        if origin > state.leader {
-            state.leader = origin;
+        let leader = *self.feed.leader.borrow();
+        if leader != state.leader {
+            state.leader = leader;
             state.resend_reports();
         }
         if source == Source::Relay && origin == state.leader && state.relay_heard_at.replace(Instant::now()).is_none() {

@@ -8,11 +8,15 @@ use tidemark_repr::{CollectionId, LogId, NodeId, SqlResult, Timestamp};
 use tidemark_sql::catalog::CatalogOp;
 use tidemark_timeline::{Compaction, FrontierReport, FrontierSummary, HoldSummary, OracleValue};
 
-use super::{CommitDecision, CommitOutcome, Cut, CutHistory, LogHead, LogStatus, Metadata, MetadataUpdate, Role};
+use super::{
+    CommitDecision, CommitOutcome, Cut, CutHistory, Lineage, LogHead, LogStatus, Metadata, MetadataUpdate, Role,
+};
 
 /// One item of the leader's broadcast.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedEvent {
+    /// The history that the leader continues. It precedes the term's other events on every connection.
+    Lineage(Arc<Lineage>),
     /// The whole metadata, for a node that missed an update.
     Snapshot(Arc<Metadata>),
     /// The next metadata version.
@@ -27,7 +31,7 @@ pub enum FeedEvent {
     Summary(Arc<FrontierSummary>),
 }
 
-/// An event with its origin. Nodes ignore everything from a term below the highest they have seen.
+/// An event with its origin. Nodes follow only the latest term whose lineage they have adopted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FeedMessage {
     /// The leader's term.
@@ -105,6 +109,9 @@ pub struct Registration {
 }
 
 /// A request to the coordinator leader. Every request may be repeated.
+///
+/// It is sent with the sender's [epoch](Lineage::get_epoch), so that only a leader whose history the sender has
+/// checked answers it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlRequest {
     /// Adds or updates a node. A name keeps its identifier.

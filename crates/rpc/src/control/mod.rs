@@ -9,18 +9,22 @@ mod cut;
 mod feed;
 mod feed_hub;
 mod feed_link;
+mod lineage;
 mod messages;
 mod metadata;
 mod oracle;
 mod reads;
+mod register_description;
 
 pub use client::{ControlClient, ControlConfig};
 pub use cut::{CommitDecision, CommitOutcome, Cut, CutHistory, LogAdvance, LogHead, LogStatus, TransactionId};
 pub use feed_hub::FeedHub;
+pub use lineage::{Lineage, LostCuts};
 pub use messages::{
     ClusterDescription, ControlRequest, ControlResponse, FeedEvent, FeedMessage, FeedRequest, HoldDescription,
     NodeDescription, NodeReport, Registration, Report,
 };
 pub use metadata::{LogDescriptor, Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, Role};
-pub use oracle::{OracleClient, OracleMessage};
+pub use oracle::{OracleClient, OracleMessage, OracleReply};
 pub use reads::{ReadCoordinator, ReadSnapshot};
+pub use register_description::RegisterDescription;

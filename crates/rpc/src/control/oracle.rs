@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 use tidemark_timeline::{OracleValue, QuorumRound, QuorumStep};
 use tokio::sync::{Notify, oneshot};
 
+use super::RegisterDescription;
 use crate::{Network, RpcError, Sender, Service, batch_writes};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,6 +44,9 @@ pub struct OracleMessage {
     pub value: OracleValue,
 }
 
+/// A register's reply. The description is omitted while it stays the same.
+pub type OracleReply = (OracleMessage, Option<RegisterDescription>);
+
 struct Round {
     number: u64,
     started_at: Instant,
@@ -52,8 +56,18 @@ struct Round {
     callers: Vec<oneshot::Sender<OracleValue>>,
 }
 
+impl Round {
+    /// Forgets the replies so far. The resend of a stalled round asks for new ones.
+    fn discard_replies(&mut self, register_count: usize) {
+        self.quorum = QuorumRound::new(register_count);
+        self.responders.clear();
+    }
+}
+
 struct OracleState {
     registers: Vec<Option<Sender<OracleMessage>>>,
+    /// The description that holds for each register's replies in the rounds in flight.
+    descriptions: Vec<RegisterDescription>,
     /// The registers that completed the latest round, or none after a failure.
     preferred: SmallVec<[usize; 4]>,
     /// The highest value seen. It names a committed cut.
@@ -70,6 +84,9 @@ impl OracleState {
     fn new(register_count: usize) -> Self {
         Self {
             registers: vec![None; register_count],
+            descriptions: (0..register_count)
+                .map(|index| RegisterDescription { index, incarnations: vec![None; register_count] })
+                .collect(),
             preferred: SmallVec::new(),
             highest: OracleValue::default(),
             round_number: 0,
@@ -118,10 +135,23 @@ impl OracleState {
         }
     }
 
+    fn record_description(&mut self, description: RegisterDescription) {
+        let index = description.index;
+        if description != self.descriptions[index] {
+            self.descriptions[index] = description;
+            for round in self.rounds.iter_mut().filter(|round| round.responders.contains(&index)) {
+                round.discard_replies(self.registers.len());
+            }
+        }
+    }
+
     fn record_reply(&mut self, index: usize, reply: OracleMessage) {
         self.highest = self.highest.max(reply.value);
         let Some(position) = self.rounds.iter().position(|round| round.number == reply.round) else { return };
         let round = &mut self.rounds[position];
+        if !round.responders.iter().all(|other| self.descriptions[*other].agrees_with(&self.descriptions[index])) {
+            round.discard_replies(self.registers.len());
+        }
         if !round.responders.contains(&index) {
             round.responders.push(index);
         }
@@ -216,7 +246,15 @@ impl OracleClient {
         let (sender, mut receiver) = network.connect(address, Service::Oracle).await?;
         self.state.lock().registers[index] = Some(sender);
         loop {
-            let reply = receiver.receive().await?;
+            let (reply, description): OracleReply = receiver.receive().await?;
+            if let Some(description) = description {
+                let mut state = self.state.lock();
+                if (description.index, description.incarnations.len()) != (index, state.registers.len()) {
+                    tracing::error!(address, index, "the list of coordinators differs from that of this coordinator");
+                    return Err(RpcError::Disconnected(format!("{address} serves another register")));
+                }
+                state.record_description(description);
+            }
             self.update_state(|state| state.record_reply(index, reply));
         }
     }
@@ -259,6 +297,28 @@ mod tests {
         assert!(second.try_recv().is_err(), "30 is not on a majority yet");
         state.record_reply(1, build_reply(3, 30));
         assert_eq!([second.try_recv(), third.try_recv()].map(|value| value.unwrap().timestamp), [30, 30]);
+    }
+
+    #[test]
+    fn a_superseded_register_is_part_of_no_majority() {
+        let describe = |index, number_of_register_1| {
+            let incarnations = [1, number_of_register_1, 1].map(|number| Some(crate::Incarnation { number, nonce: 0 }));
+            RegisterDescription { index, incarnations: incarnations.into() }
+        };
+        let mut state = OracleState::new(3);
+        [describe(0, 2), describe(1, 1), describe(2, 2)].into_iter().for_each(|next| state.record_description(next));
+        let (caller, mut result) = oneshot::channel();
+        state.waiting.push(caller);
+        state.start_round();
+        [0, 1].into_iter().for_each(|register| state.record_reply(register, build_reply(1, 10)));
+        assert!(result.try_recv().is_err());
+
+        // The connection now leads to the successor, which has not replied.
+        state.record_description(describe(1, 2));
+        state.record_reply(0, build_reply(1, 10));
+        assert!(result.try_recv().is_err());
+        state.record_reply(1, build_reply(1, 10));
+        assert_eq!(result.try_recv().unwrap().timestamp, 10);
     }
 
     #[test]

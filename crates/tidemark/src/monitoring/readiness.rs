@@ -63,7 +63,7 @@ impl Monitor {
         let replicas = result.ok().and_then(Result::ok).filter(|replicas| replicas.len() >= expected_count);
         for replica in replicas.ok_or("opening its logs")? {
             let log = replica.log;
-            require(replica.storage_error.is_none(), &format!("log {log} cannot write to the disk"))?;
+            require(replica.storage_error.is_none(), &format!("log {log} has a storage error; see `tidemark logs`"))?;
             require(replica.awaited_peers.is_empty(), &format!("log {log} waits for its other replicas"))?;
             require(replica.is_voter && replica.applied_timestamp > 0, &format!("log {log} is catching up"))?;
         }

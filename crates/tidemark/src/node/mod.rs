@@ -1,7 +1,9 @@
 //! `tidemark node`: the process of one node.
 
 mod identity;
+mod lineage_file;
 mod options;
+mod standby;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -12,7 +14,8 @@ use clap::Parser;
 use tidemark_coordinator::CoordinatorContext;
 use tidemark_rpc::control::Registration;
 use tidemark_rpc::{
-    ControlClient, Network, NetworkConfig, NodeContext, NodeCredentials, Role, Service, serve_requests,
+    ControlClient, DeploymentIdentity, Metadata, Network, NetworkConfig, NodeContext, NodeCredentials, NodeStatus,
+    Role, Service, Superseded, serve_requests,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -20,6 +23,7 @@ pub use identity::fetch_identity;
 use identity::{CoordinatorOptions, DirectoryIdentity};
 pub use options::parse_role;
 use options::{NodeCommand, NodeOptions};
+use standby::SupersededMarker;
 
 use crate::certificates::{SERVER_CERTIFICATE_FILE, SERVER_KEY_FILE};
 use crate::deployment::Deployment;
@@ -33,12 +37,12 @@ pub fn run_node(arguments: Vec<String>) -> anyhow::Result<()> {
     let arguments = options::expand_config_file(arguments)?;
     match options::find_flag_value(&arguments, "--role").and_then(|name| parse_role(name).ok()) {
         Some(Role::Frontend) => run_role(arguments, run_frontend),
-        Some(Role::Ingest) => {
-            run_role(arguments, async |node, config| tidemark_ingest::run(node.register(None).await?, config).await)
-        }
-        Some(Role::Compute) => {
-            run_role(arguments, async |node, config| tidemark_compute::run(node.register(None).await?, config).await)
-        }
+        Some(Role::Ingest) => run_role(arguments, async |node, config| {
+            node.run_registered(None, |context| tidemark_ingest::run(context, config)).await
+        }),
+        Some(Role::Compute) => run_role(arguments, async |node, config| {
+            node.run_registered(None, |context| tidemark_compute::run(context, config)).await
+        }),
         // Without a valid role, the parser prints the help or the error.
         Some(Role::Coordinator) | None => run_role(arguments, run_coordinator),
     }
@@ -59,6 +63,7 @@ fn run_role<RoleConfig: clap::Args>(
         Role::Ingest | Role::Frontend => tidemark_rpc::ThreadPriority::Normal,
     };
     let runtime = crate::runtime::build_runtime(&options.role.to_string(), thread_count, priority)?;
+    let marker = SupersededMarker::new(&options.data_dir);
     let result = runtime.block_on(async {
         let mut signals = StopSignals::install()?;
         let shutdown_timeout = options.shutdown_timeout;
@@ -76,7 +81,11 @@ fn run_role<RoleConfig: clap::Args>(
         }
         exit_process()
     });
-    runtime.shutdown_background();
+    if result.as_ref().is_err_and(anyhow::Error::is::<Superseded>) {
+        marker.create_file();
+    }
+    // Other threads still use the runtime. Its shutdown would make them panic, and so hide `result`.
+    std::mem::forget(runtime);
     result
 }
 
@@ -89,14 +98,7 @@ fn initialize_process(options: &NodeOptions) {
     } else {
         logs.with_ansi(false).init()
     }
-    // A worker or coordinator with a dead task would look alive and stall. A frontend loses one session.
-    if options.role != Role::Frontend {
-        let report_panic = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |information| {
-            report_panic(information);
-            std::process::abort();
-        }));
-    }
+    tidemark_repr::panic_scope::abort_on_uncontained_panics();
     if options.exit_with_stdin {
         std::thread::spawn(|| {
             std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
@@ -161,16 +163,51 @@ impl BoundNode {
         Ok(Self { options, deployment, directory, network, monitor })
     }
 
-    async fn register(self, coordinator_index: Option<u32>) -> anyhow::Result<NodeContext> {
+    /// Joins the deployment and runs `run_role`, until it ends or this process may no longer take part.
+    async fn run_registered<Running: Future<Output = anyhow::Result<()>>>(
+        self,
+        coordinator_index: Option<u32>,
+        run_role: impl FnOnce(NodeContext) -> Running,
+    ) -> anyhow::Result<()> {
+        let NodeOptions { role, name, data_dir, .. } = self.options.clone();
+        let addresses = self.deployment.coordinator_addresses.clone();
+        let identity = fetch_identity(&self.network, &addresses).await?;
+        self.directory.check_deployment(identity)?;
+        self.network.set_deployment_identity(identity);
+        let control =
+            ControlClient::start_unregistered(&self.network, addresses, lineage_file::read_lineage(&data_dir)?)?;
+        let run_until_superseded = async {
+            let context = self.register_process(control.clone(), identity, coordinator_index).await?;
+            let registered = context.control.clone();
+            tokio::select! {
+                biased;
+                superseded = registered.wait_until_superseded(&name) => Err(superseded.into()),
+                result = run_role(context) => result,
+            }
+        };
+        tokio::select! {
+            result = run_until_superseded => result,
+            lost_cuts = control.wait_for_lost_cuts() => Err(lost_cuts.into()),
+            never = lineage_file::store_changes(&data_dir, role, control.watch_lineage()) => match never {},
+        }
+    }
+
+    async fn register_process(
+        self,
+        mut control: ControlClient,
+        deployment_identity: DeploymentIdentity,
+        coordinator_index: Option<u32>,
+    ) -> anyhow::Result<NodeContext> {
         let Self { options, deployment, mut directory, network, monitor } = self;
-        let deployment_identity = fetch_identity(&network, &deployment.coordinator_addresses).await?;
-        directory.check_deployment(deployment_identity)?;
-        network.set_deployment_identity(deployment_identity);
-        let mut control = ControlClient::start_unregistered(&network, deployment.coordinator_addresses.clone())?;
         // A deposed leader can send old metadata, but it publishes no cut.
         let published = control.wait_until_published(1).await;
-        directory
-            .join_deployment(deployment_identity, &*control.wait_for_metadata(published.metadata_version).await)?;
+        let metadata = control.wait_for_metadata(published.metadata_version).await;
+        directory.join_deployment(deployment_identity, &metadata)?;
+        let is_vacant = |metadata: &Arc<Metadata>| {
+            metadata.find_node(&options.name).is_none_or(|node| node.status == NodeStatus::Down)
+        };
+        let vacancy = async { _ = control.watch_metadata().wait_for(is_vacant).await };
+        SupersededMarker::new(&options.data_dir).wait_if_marked("the other process is down", vacancy).await?;
         if let Err(error) = files::write_json(&Deployment::get_path(&options.data_dir), &deployment) {
             tracing::warn!("{error:#}");
         }
@@ -216,8 +253,11 @@ async fn run_frontend(node: BoundNode, mut config: tidemark_frontend::Config) ->
         config.sql_tls_key.get_or_insert_with(|| directory.join(SERVER_KEY_FILE));
     }
     let monitor = node.monitor.clone();
-    monitor.set_frontend(&tidemark_frontend::start(node.register(None).await?, config).await?);
-    std::future::pending().await
+    let serve_sql = async |context| {
+        monitor.set_frontend(&tidemark_frontend::start(context, config).await?);
+        std::future::pending().await
+    };
+    node.run_registered(None, serve_sql).await
 }
 
 async fn run_coordinator(mut node: BoundNode, config: tidemark_coordinator::Config) -> anyhow::Result<()> {
@@ -232,6 +272,8 @@ async fn run_coordinator(mut node: BoundNode, config: tidemark_coordinator::Conf
     };
     let identity = node.directory.agree_with_coordinators(&node.network, addresses, options).await?;
     node.network.set_deployment_identity(identity);
+    let vacancy = node.directory.wait_until_addressed(&node.network, address);
+    SupersededMarker::new(&node.options.data_dir).wait_if_marked("its address leads to this process", vacancy).await?;
     let index = index as u32;
     let context = CoordinatorContext {
         index,
@@ -240,5 +282,9 @@ async fn run_coordinator(mut node: BoundNode, config: tidemark_coordinator::Conf
         deployment_id: node.deployment.deployment_id.clone(),
         network: node.network.clone(),
     };
-    tokio::try_join!(tidemark_coordinator::run(context, config), node.register(Some(index))).map(drop)
+    tokio::try_join!(
+        tidemark_coordinator::run(context, config),
+        node.run_registered(Some(index), |_| std::future::pending())
+    )
+    .map(drop)
 }

@@ -344,7 +344,8 @@ impl Simulation {
         let records = log.read_records(log.replicas[replica_index].state.get_next_index() as usize..entry_count);
         let Replica { state, tables, applied_cut_count } = &mut log.replicas[replica_index];
         let head = (entry_count > 0).then(|| get_position(entry_count));
-        let effects = state.apply_cut(cut.timestamp, head, records, cut.commits.iter().copied());
+        let commits = cut.commits.iter().copied().filter(|id| self.clients[id].logs.contains(&index));
+        let effects = state.apply_cut(cut.timestamp, head, records, commits).map_err(|error| error.to_string())?;
         effects.writes.iter().for_each(|(&partition, writes)| tables.apply_writes(partition, cut.timestamp, writes));
         tables.advance_upper(state.get_upper());
         *applied_cut_count += 1;

@@ -52,6 +52,8 @@ struct IdentityResponse {
     state: DirectoryState,
     /// Set once this process has seen its identity on a majority.
     confirmed: Option<DeploymentIdentity>,
+    /// A random number of this process.
+    process_nonce: u64,
 }
 
 /// The identity of a node's data directory.
@@ -86,7 +88,7 @@ impl DirectoryIdentity {
             None if has_replicas => DirectoryState::Unidentified,
             None => DirectoryState::Empty,
         };
-        let response = watch::Sender::new(IdentityResponse { state, confirmed: None });
+        let response = watch::Sender::new(IdentityResponse { state, confirmed: None, process_nonce: rand::random() });
         Ok(Self { directory: directory.into(), role, name: name.into(), coordinator: None, record, response })
     }
 
@@ -171,6 +173,15 @@ impl DirectoryIdentity {
                 Decision::Refuse(identity) => bail!(self.describe_refusal(identity)),
                 Decision::Wait(reason) => retries.wait_for_next(reason).await,
             }
+        }
+    }
+
+    /// Waits until `address` leads to this coordinator process, which must have agreed with the others.
+    pub async fn wait_until_addressed(&self, network: &Network, address: &str) {
+        let own_nonce = self.response.borrow().process_nonce;
+        while !query_coordinator(network, address).await.is_ok_and(|(response, _)| response.process_nonce == own_nonce)
+        {
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 

@@ -1,0 +1,163 @@
+//! Collects the reports that a starting replica needs, and applies the rule of [`crate::rejoin`] to them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidemark_repr::{LogPosition, NodeId, planted};
+use tokio::time::{Instant, sleep};
+
+use crate::Result;
+use crate::rejoin::{Decision, Reports, decide_rejoin, find_unreported_nodes, get_floor, get_highest_term};
+use crate::replica::Replica;
+use crate::transport::{Request, Response};
+use crate::wal::{Body, LogEntry, Membership, Vote};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(25);
+const REJOIN_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// The interval of the queries that a running replica repeats. They matter only after rare faults.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The result of [`rejoin_group`].
+#[derive(Default)]
+pub struct Rejoin {
+    /// Whether this replica has created the group.
+    pub is_creator: bool,
+    /// The nodes that have recorded this process as the current one.
+    pub informed_nodes: BTreeSet<NodeId>,
+}
+
+/// Waits until the replica may run Raft.
+pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
+    let mut warning_time = Instant::now() + REJOIN_WARNING_INTERVAL;
+    loop {
+        let members = replica.members.lock().clone();
+        let incarnation = replica.transport.incarnations.get_own();
+        let (decision, reports) = collect_reports(replica, &members, || Request::Announce).await;
+        if replica.transport.incarnations.get_own() != incarnation {
+            continue;
+        }
+        let may_create = replica.may_initialize && members.first() == Some(&replica.node_id);
+        let is_creator = decision == Decision::Uninitialized && may_create;
+        let is_forced = replica.is_rejoin_forced.initialized();
+        let awaited_peers = if let Decision::Wait(peers) = &decision { peers.clone() } else { Vec::new() };
+        let loss = describe_lost_entries(replica, &reports).filter(|_| awaited_peers.is_empty() || is_forced);
+        if loss.is_none() && (is_creator || decision == Decision::Rejoin || is_forced) {
+            if !awaited_peers.is_empty() {
+                tracing::warn!(group = %replica.id, peers = ?awaited_peers, "forced rejoin without these peers");
+            }
+            replica.has_rejoined.set(()).ok();
+            adopt_reports(replica, &reports).await?;
+            if is_creator {
+                create_group(replica, &members).await?;
+            }
+            replica.update_status(|status| status.awaited_peers.clear());
+            return Ok(Rejoin { is_creator, informed_nodes: reports.into_keys().collect() });
+        }
+        if Instant::now() >= warning_time {
+            match &loss {
+                Some(loss) => tracing::error!(group = %replica.id, "{loss}"),
+                None => tracing::warn!(group = %replica.id, ?decision, "the replica cannot rejoin yet"),
+            }
+            warning_time = Instant::now() + REJOIN_WARNING_INTERVAL;
+        }
+        replica.update_status(|status| (status.awaited_peers, status.storage_error) = (awaited_peers, loss));
+        sleep(REPORT_INTERVAL).await;
+    }
+}
+
+/// Returns the error of a group in whose `reports` an entry is missing that is known to be committed.
+fn describe_lost_entries(replica: &Replica, reports: &Reports) -> Option<String> {
+    let last = get_floor(reports);
+    let committed = replica.known_committed.filter(|committed| last < Some(*committed))?;
+    Some(format!(
+        "{} is behind its cuts: they cover {} entries, and the most recent replica has {}; start one of its \
+         workers on a current data directory, or restore a backup into a new deployment",
+        replica.id,
+        committed.index + 1,
+        last.map_or(0, |last| last.index + 1)
+    ))
+}
+
+/// Asks each relevant peer once, and returns as soon as the reports suffice.
+async fn collect_reports(replica: &Replica, members: &[NodeId], build_request: fn() -> Request) -> (Decision, Reports) {
+    let mut reports = Reports::new();
+    let mut asked_peers = BTreeSet::new();
+    let mut calls = FuturesUnordered::new();
+    loop {
+        // Built anew, because a reporter may have been superseded meanwhile.
+        reports.insert(replica.node_id, replica.build_report());
+        let decision = decide_rejoin(replica.node_id, members, &reports);
+        if !matches!(decision, Decision::Wait(_)) {
+            return (decision, reports);
+        }
+        for peer in find_unreported_nodes(members, &reports) {
+            if asked_peers.insert(peer) {
+                calls.push(async move { (peer, replica.call_peer(peer, build_request()).await) });
+            }
+        }
+        match calls.next().await {
+            Some((peer, Ok(Response::Report(report)))) => _ = reports.insert(peer, report),
+            Some(_) => {}
+            None => return (decision, reports),
+        }
+    }
+}
+
+async fn adopt_reports(replica: &Replica, reports: &Reports) -> Result<()> {
+    if planted::is_active("stale-disk-vote") && replica.build_report().last.is_some() {
+        return Ok(());
+    }
+    *replica.floor.lock() = get_floor(reports);
+    let stored_term = replica.wal.lock_index().vote.map(|vote| vote.term);
+    if let Some(term) = get_highest_term(reports).filter(|term| Some(*term) > stored_term) {
+        replica.wal.save_vote(Vote { term, is_committed: false }).await?;
+    }
+    Ok(())
+}
+
+/// Writes the first entry. `openraft`'s own initialization refuses a replica that has a vote, which
+/// this one has if it has adopted the term of an earlier, lost attempt.
+async fn create_group(replica: &Replica, members: &[NodeId]) -> Result<()> {
+    tracing::info!(group = %replica.id, ?members, "creating the group");
+    let voter_sets = vec![members.iter().copied().collect()];
+    let body = Body::Membership(Membership { voter_sets, learners: BTreeSet::new() });
+    let position = LogPosition { term: 0, leader: replica.node_id, index: 0 };
+    replica.wal.append_entries(vec![LogEntry { position, body }], || ()).await?;
+    Ok(replica.wal.flush_records().await?)
+}
+
+pub fn has_reached_floor(replica: &Replica) -> bool {
+    let last = replica.wal.lock_index().get_last();
+    last.is_some() && last >= *replica.floor.lock()
+}
+
+/// Repeats the rejoin query while the log is below the floor. The floor can name an entry that was
+/// never fsynced or committed and that its holder has since lost, which would block all elections.
+pub async fn refresh_floor(replica: &Replica) -> anyhow::Result<()> {
+    loop {
+        sleep(REFRESH_INTERVAL).await;
+        let members = replica.members.lock().clone();
+        if !has_reached_floor(replica)
+            && let (Decision::Rejoin, reports) = collect_reports(replica, &members, || Request::GetReport).await
+        {
+            let mut floor = replica.floor.lock();
+            *floor = get_floor(&reports).min(*floor).max(replica.known_committed);
+        }
+    }
+}
+
+/// Announces this process to the voters that its rejoin did not wait for, as a new member or by an override.
+pub async fn announce_to_voters(replica: &Replica, mut informed_nodes: BTreeSet<NodeId>) -> anyhow::Result<()> {
+    loop {
+        let voters = replica.status.borrow().voters.clone();
+        for voter in voters {
+            if !informed_nodes.contains(&voter) {
+                let result = replica.call_peer(voter, Request::Announce).await;
+                informed_nodes.extend(result.is_ok().then_some(voter));
+            }
+        }
+        sleep(REFRESH_INTERVAL).await;
+    }
+}

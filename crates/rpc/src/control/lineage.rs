@@ -1,0 +1,167 @@
+//! Detects coordinators that have lost cuts. No I/O.
+//!
+//! Coordinators that are all restored from older copies continue with the same terms and with later
+//! timestamps, so neither reveals the loss. Each term of each coordinator process is therefore an **epoch**
+//! with a random identifier, and the replicated state lists the epochs with the last cut of each.
+//!
+//! # Invariant
+//!
+//! An epoch has one writer, so two histories that share an epoch share all earlier ones, and its cuts up to
+//! the earlier of their two last cuts. A node follows a leader only if that leader's history includes
+//! the last cut that the node has seen.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::Timestamp;
+
+/// Every node receives the list after each election. One that misses more elections than this trusts the leader.
+const MAX_EPOCHS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Epoch {
+    id: u64,
+    last_cut: Timestamp,
+}
+
+/// The latest epochs of one history of cuts. This is an on-disk format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The number of epochs that precede `epochs`.
+    discarded_count: usize,
+    epochs: VecDeque<Epoch>,
+}
+
+/// The error with which a node stops if the coordinators' history lacks a cut that the node has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the coordinators have lost cuts: this node has seen the cut at {seen}, which their history lacks; their data \
+     directories are older copies, so put back a current one, or restore a backup into a new deployment"
+)]
+pub struct LostCuts {
+    /// The timestamp of the missing cut.
+    pub seen: Timestamp,
+}
+
+impl Lineage {
+    /// Returns the identifier of the last epoch.
+    pub fn get_epoch(&self) -> Option<u64> {
+        self.epochs.back().map(|epoch| epoch.id)
+    }
+
+    fn get_last_cut(&self) -> Timestamp {
+        self.epochs.back().map_or(0, |epoch| epoch.last_cut)
+    }
+
+    fn count_epochs(&self) -> usize {
+        self.discarded_count + self.epochs.len()
+    }
+
+    /// Returns the epoch that was the last one when there were `epoch_count`.
+    fn find_epoch(&self, epoch_count: usize) -> Option<Epoch> {
+        self.epochs.get(epoch_count.checked_sub(self.discarded_count + 1)?).copied()
+    }
+
+    /// Makes `id` the last epoch, unless it is already.
+    pub fn enter_epoch(&mut self, id: u64) {
+        if self.get_epoch() == Some(id) {
+            return;
+        }
+        self.epochs.push_back(Epoch { id, last_cut: self.get_last_cut() });
+        if self.epochs.len() > MAX_EPOCHS {
+            self.epochs.pop_front();
+            self.discarded_count += 1;
+        }
+    }
+
+    /// Records a cut of the last epoch at `timestamp`, whose predecessor is at `previous`. Cuts may be repeated or omitted.
+    pub fn record_cut(&mut self, previous: Timestamp, timestamp: Timestamp) -> Result<(), LostCuts> {
+        let epoch = self.epochs.back_mut().expect("every cut follows the start of its epoch");
+        if previous < epoch.last_cut && epoch.last_cut < timestamp {
+            return Err(LostCuts { seen: epoch.last_cut });
+        }
+        epoch.last_cut = epoch.last_cut.max(timestamp);
+        Ok(())
+    }
+
+    /// Adopts the lineage that a leader has `offered`. Returns false if that leader is deposed.
+    pub fn adopt_lineage(&mut self, offered: &Self) -> Result<bool, LostCuts> {
+        let order = offered.count_epochs().cmp(&self.count_epochs());
+        let common_count = offered.count_epochs().min(self.count_epochs());
+        if let Some((own, other)) = self.find_epoch(common_count).zip(offered.find_epoch(common_count)) {
+            // The last cut of an epoch is final only once another epoch follows it.
+            let exceeds_final_cut = order.is_ne() && other.last_cut.cmp(&own.last_cut) == order.reverse();
+            if own.id != other.id || exceeds_final_cut {
+                return Err(LostCuts { seen: self.get_last_cut() });
+            }
+        }
+        if order == Ordering::Greater {
+            self.clone_from(offered);
+        }
+        Ok(order != Ordering::Less)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// A lineage with the timestamps of all its cuts.
+    type History = (Lineage, Vec<Timestamp>);
+
+    /// Returns every state of coordinators that commit cuts, change leaders and are restored to earlier states.
+    fn generate_histories(random: &mut StdRng) -> Vec<History> {
+        let mut histories = vec![History::default()];
+        for timestamp in 1..40 {
+            let is_restored = timestamp == 1 || random.random_bool(0.1);
+            let index = if is_restored { random.random_range(0..histories.len()) } else { histories.len() - 1 };
+            let (mut lineage, mut cuts) = histories[index].clone();
+            if is_restored || random.random_bool(0.3) {
+                lineage.enter_epoch(random.random());
+            }
+            lineage.record_cut(cuts.last().copied().unwrap_or(0), timestamp).unwrap();
+            cuts.push(timestamp);
+            histories.push((lineage, cuts));
+        }
+        histories
+    }
+
+    #[test]
+    fn a_leader_is_refused_exactly_if_neither_history_is_a_prefix_of_the_other() {
+        for seed in 0..100 {
+            let histories = generate_histories(&mut StdRng::seed_from_u64(seed));
+            for (seen, seen_cuts) in &histories {
+                for (offered, offered_cuts) in &histories[1..] {
+                    let is_current = offered_cuts.starts_with(seen_cuts) || offered.get_epoch() == seen.get_epoch();
+                    let expected = (is_current || seen_cuts.starts_with(offered_cuts)).then_some(is_current);
+                    assert_eq!(seen.clone().adopt_lineage(offered).ok(), expected, "{seen:?} is offered {offered:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_cut_that_skips_a_seen_one_is_refused() {
+        let mut lineage = Lineage::default();
+        lineage.enter_epoch(1);
+        for (previous, timestamp) in [(0, 10), (20, 30), (10, 20), (20, 30)] {
+            lineage.record_cut(previous, timestamp).unwrap();
+        }
+        assert_eq!(lineage.record_cut(20, 40), Err(LostCuts { seen: 30 }));
+    }
+
+    #[test]
+    fn lineages_without_a_common_epoch_are_ordered_by_length() {
+        let mut short = Lineage::default();
+        short.enter_epoch(0);
+        let mut long = short.clone();
+        (1..=MAX_EPOCHS as u64).for_each(|id| long.enter_epoch(id));
+        assert_eq!(long.epochs.len(), MAX_EPOCHS);
+        assert_eq!([long.adopt_lineage(&short), short.adopt_lineage(&long)], [Ok(false), Ok(true)]);
+        assert_eq!(short, long);
+    }
+}

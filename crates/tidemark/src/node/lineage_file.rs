@@ -1,0 +1,37 @@
+//! Keeps the cuts that a node has seen across its restarts, so that it notices if the coordinators lose any.
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tidemark_rpc::Role;
+use tidemark_rpc::control::Lineage;
+use tokio::sync::watch;
+
+use crate::files;
+
+/// The file trails the cuts by up to this long. Each write costs two fsyncs, which compete with the logs'.
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+
+fn get_path(data_directory: &Path) -> PathBuf {
+    data_directory.join("lineage.json")
+}
+
+pub fn read_lineage(data_directory: &Path) -> anyhow::Result<Lineage> {
+    let path = get_path(data_directory);
+    if path.exists() { files::read_json(&path) } else { Ok(Lineage::default()) }
+}
+
+/// Stores the changes of `lineage` on the roles that answer from the cuts: an ingest worker with its tables, and
+/// a frontend with the catalog. A view has no data unless those tables are served.
+pub async fn store_changes(data_directory: &Path, role: Role, mut lineage: watch::Receiver<Lineage>) -> Infallible {
+    while matches!(role, Role::Ingest | Role::Frontend) && lineage.changed().await.is_ok() {
+        let (path, latest) = (get_path(data_directory), lineage.borrow_and_update().clone());
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || files::write_json(&path, &latest)).await {
+            tracing::warn!("{error:#}");
+            lineage.mark_changed();
+        }
+        tokio::time::sleep(WRITE_INTERVAL).await;
+    }
+    std::future::pending().await
+}

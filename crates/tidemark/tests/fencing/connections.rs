@@ -1,0 +1,71 @@
+//! Addresses, handshakes and ports that accept nothing.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::common::query_rows;
+use crate::deployment::{Deployment, insert_and_check_items};
+
+#[tokio::test]
+async fn a_log_leader_that_accepts_no_connection_is_replaced() {
+    check_unreachable_leader("ingest").await;
+}
+
+#[tokio::test]
+async fn a_coordinator_leader_that_accepts_no_connection_is_replaced() {
+    check_unreachable_leader("coordinator").await;
+}
+
+async fn check_unreachable_leader(role: &str) {
+    let mut deployment = Deployment::start(3, 3).await;
+    let leader = deployment.wait_for_leader(role).await;
+    deployment.get_proxy(&leader).refuse_connections();
+    // A new frontend has no connection to the leader yet.
+    deployment.start_process("frontend-1", &[]).await;
+    let client = deployment.connect("frontend-1").await;
+    query_rows(&client, "CREATE TABLE other (id int PRIMARY KEY)").await;
+    insert_and_check_items(&client, 21).await;
+    let follower = deployment.list_nodes(role).into_iter().find(|name| *name != leader).unwrap();
+    deployment.wait_for_metric(&follower, "\ntidemark_raft_unreachable_peers 1").await;
+}
+
+#[tokio::test]
+async fn a_node_with_another_list_of_coordinators_is_refused() {
+    let mut deployment = Deployment::start(3, 1).await;
+    deployment.coordinator_addresses.swap(1, 2);
+    deployment.kill_processes("coordinator-2").await;
+    for process in ["coordinator-2", "coordinator-2.empty", "frontend-1"] {
+        deployment.start_process(process, &[]).await;
+        deployment.wait_for_failure(process, "list all coordinators").await;
+    }
+    // This frontend would take one register for a majority.
+    deployment.coordinator_addresses.truncate(1);
+    deployment.start_process("frontend-1", &[]).await;
+    deployment.wait_for_failure("frontend-1", "list all coordinators").await;
+}
+
+#[tokio::test]
+async fn a_peer_of_protocol_version_1_is_told_both_versions() {
+    let deployment = Deployment::start(1, 1).await;
+    let mut stream = tokio::net::TcpStream::connect(&deployment.coordinator_addresses[0]).await.unwrap();
+    // The length, the version, the deployment id, the node's name and the service.
+    stream.write_all(b"\x00\x0f\x01\x08tidemark\x03old\x02").await.unwrap();
+    let mut answer = vec![0; stream.read_u16().await.unwrap().into()];
+    stream.read_exact(&mut answer).await.unwrap();
+    let answer = String::from_utf8_lossy(&answer);
+    assert!(answer.contains("coordinator-0 speaks protocol version 2, and old speaks version 1"), "{answer:?}");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_host_is_reached_at_its_second_address() {
+    let mut deployment = Deployment::start(1, 1).await;
+    let (source, library) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fencing/dual_stack.c"), deployment.get_path("dual_stack.so"));
+    let status =
+        std::process::Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status();
+    assert!(status.unwrap().success());
+    deployment.environment.push(("LD_PRELOAD", library));
+    deployment.coordinator_addresses[0] = deployment.coordinator_addresses[0].replace("127.0.0.1", "dual-stack.test");
+    deployment.start_process("frontend-1", &[]).await;
+    insert_and_check_items(&deployment.connect("frontend-1").await, 21).await;
+}

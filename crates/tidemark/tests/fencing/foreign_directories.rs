@@ -1,0 +1,64 @@
+//! Data directories of another deployment or node.
+
+use crate::common::query_rows;
+use crate::deployment::{Deployment, insert_and_check_items};
+
+#[tokio::test]
+async fn a_directory_of_another_deployment_is_refused_in_every_role() {
+    let mut foreign = Deployment::start(3, 3).await;
+    // The restart gives its logs higher terms, with which they would replace the others.
+    foreign.kill_processes("").await;
+    foreign.start_nodes("").await;
+    query_rows(&foreign.connect("frontend-0").await, "INSERT INTO items VALUES (1000)").await;
+    foreign.kill_processes("").await;
+
+    let mut deployment = Deployment::start(3, 3).await;
+    for name in ["ingest-0", "coordinator-0", "compute-0", "frontend-0"] {
+        deployment.kill_processes(name).await;
+        deployment.replace_directory(name, &foreign.get_path(name));
+        deployment.start_process(name, &[]).await;
+        deployment.wait_for_failure(name, "belongs to deployment").await;
+        std::fs::remove_dir_all(deployment.get_path(name)).unwrap();
+        deployment.start_process(name, &[]).await;
+        deployment.wait_until_all_ready().await;
+    }
+    insert_and_check_items(&deployment.connect("frontend-0").await, 21).await;
+}
+
+#[tokio::test]
+async fn a_worker_under_a_new_name_keeps_the_logs_in_its_directory() {
+    let mut deployment = Deployment::start(1, 1).await;
+    deployment.kill_processes("ingest-0").await;
+    deployment.start_process("ingest-0", &["--name=ingest-renamed"]).await;
+    deployment.wait_for_failure("ingest-0", r#"belongs to ingest node "ingest-0""#).await;
+    deployment.start_process("ingest-0", &[]).await;
+    insert_and_check_items(&deployment.connect("frontend-0").await, 21).await;
+}
+
+#[tokio::test]
+async fn a_directory_without_an_identity_is_accepted_only_for_the_upgrade_of_its_node() {
+    let mut deployment = Deployment::create(1, 1).await;
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/files.tar.gz");
+    let status = std::process::Command::new("tar").args(["-xzf", archive, "-C"]).arg(deployment.get_path("")).status();
+    assert!(status.unwrap().success());
+    let fixture = deployment.get_path("data");
+    let stored: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(fixture.join("deployment.json")).unwrap()).unwrap();
+    deployment.flags.push(format!("--deployment-id={}", stored["deployment_id"].as_str().unwrap()));
+    for name in ["coordinator-0", "ingest-0"] {
+        deployment.replace_directory(name, &fixture.join(name));
+    }
+    deployment.start_nodes("coordinator").await;
+    deployment.start_nodes("frontend").await;
+    deployment.start_process("ingest-0", &["--name=ingest-renamed"]).await;
+    deployment.wait_for_failure("ingest-0", "belongs to another deployment or node").await;
+
+    deployment.start_nodes("ingest").await;
+    let client = deployment.connect("frontend-0").await;
+    assert_eq!(query_rows(&client, "SELECT id FROM typed ORDER BY id").await, ["1", "2"]);
+
+    deployment.kill_processes("ingest").await;
+    deployment.replace_directory("ingest-0", &fixture.join("ingest-0"));
+    deployment.start_nodes("ingest").await;
+    deployment.wait_for_failure("ingest-0", "belongs to another deployment or node").await;
+}

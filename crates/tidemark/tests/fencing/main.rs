@@ -1,0 +1,11 @@
+//! Operators' mistakes against real processes: foreign and old data directories, duplicate processes, and
+//! nodes that cannot be reached.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod connections;
+mod deployment;
+mod duplicates;
+mod foreign_directories;
+mod old_directories;
+mod proxy;

@@ -1,0 +1,49 @@
+//! A TCP proxy at a node's advertised address.
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+/// It runs until the test's runtime stops.
+pub struct Proxy {
+    pub address: String,
+    target: watch::Sender<Option<String>>,
+}
+
+impl Proxy {
+    pub async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (target, current_target) = watch::channel(None::<String>);
+        tokio::spawn(async move {
+            while let Ok((inbound, _)) = listener.accept().await {
+                if let Some(target) = current_target.borrow().clone() {
+                    let mut current_target = current_target.clone();
+                    tokio::spawn(async move {
+                        tokio::select! {
+                            _ = forward_connection(inbound, target) => {}
+                            _ = current_target.wait_for(Option::is_none) => {}
+                        }
+                    });
+                }
+            }
+        });
+        Self { address, target }
+    }
+
+    /// Forwards new connections to `target`. Open connections are unaffected, as by a change to a DNS name.
+    pub fn set_target(&self, target: &str) {
+        self.target.send_replace(Some(target.into()));
+    }
+
+    /// Closes the open connections and all new ones.
+    pub fn refuse_connections(&self) {
+        self.target.send_replace(None);
+    }
+}
+
+async fn forward_connection(mut inbound: TcpStream, target: String) -> std::io::Result<()> {
+    let mut outbound = TcpStream::connect(target).await?;
+    inbound.set_nodelay(true)?;
+    outbound.set_nodelay(true)?;
+    tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await.map(drop)
+}
