@@ -273,9 +273,9 @@ fn make_days(call: &Call<'_, '_>) -> SqlResult<i64> {
 
 fn make_time(call: &Call<'_, '_>, first_index: usize) -> SqlResult<i64> {
     let (hours, minutes) = (call.get_int(first_index)?, call.get_int(first_index + 1)?);
-    let seconds = call.get_float(first_index + 2)?;
-    ((0..=24).contains(&hours) && (0..60).contains(&minutes) && (0.0..=60.0).contains(&seconds))
-        .then(|| hours * HOUR_US + minutes * MINUTE_US + (seconds * 1e6).round_ties_even() as i64)
+    let microseconds = (call.get_float(first_index + 2)? * 1e6).round_ties_even();
+    ((0..=24).contains(&hours) && (0..60).contains(&minutes) && (0.0..=MINUTE_US as f64).contains(&microseconds))
+        .then(|| hours * HOUR_US + minutes * MINUTE_US + microseconds as i64)
         .filter(|time_us| *time_us <= DAY_US)
         .ok_or_else(|| report_out_of_range("time field value"))
 }

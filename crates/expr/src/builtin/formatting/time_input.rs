@@ -319,7 +319,7 @@ impl Fields {
             if date.year == 0 && self.era == 0 {
                 return Err(report_invalid_format("a day or a week of the year requires a year"));
             }
-            date = if is_iso { convert_iso_day(date.year, day_of_year) } else { complete_date(date, day_of_year)? };
+            date = if is_iso { convert_iso_day(date.year, day_of_year) } else { complete_date(date, day_of_year) };
         }
         // Without a year, a day beyond the end of the month continues into the next.
         let has_year = year.is_some() || self.julian_day != 0;
@@ -367,13 +367,14 @@ fn convert_iso_day(year: i64, day: i64) -> CivilDate {
 }
 
 /// Takes the month and the day from `day_of_year`, unless `date` has a later one than the default of 1.
-fn complete_date(date: CivilDate, day_of_year: i64) -> SqlResult<CivilDate> {
-    let derived = CivilDate::from_days(CivilDate { month: 1, day: day_of_year, ..date }.to_days());
-    if derived.year != date.year {
-        return Err(report_out_of_range("day of the year"));
+/// A field that is taken from a day outside the year is out of range.
+fn complete_date(date: CivilDate, day_of_year: i64) -> CivilDate {
+    let mut derived = CivilDate { month: 1, day: day_of_year, ..date };
+    while derived.month <= 12 && derived.day > derived.get_month_length() {
+        derived = CivilDate { month: derived.month + 1, day: derived.day - derived.get_month_length(), ..date };
     }
     let select_field = |field: i64, default: i64| if field > 1 { field } else { default };
-    Ok(CivilDate { month: select_field(date.month, derived.month), day: select_field(date.day, derived.day), ..date })
+    CivilDate { month: select_field(date.month, derived.month), day: select_field(date.day, derived.day), ..date }
 }
 
 pub(super) fn parse_date<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
