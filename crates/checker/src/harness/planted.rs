@@ -20,7 +20,7 @@ pub struct PlantedBug {
 }
 
 /// All planted bugs.
-pub const PLANTED_BUGS: [PlantedBug; 8] = [
+pub const PLANTED_BUGS: [PlantedBug; 12] = [
     PlantedBug {
         name: "ack-before-publication",
         faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
@@ -32,6 +32,10 @@ pub const PLANTED_BUGS: [PlantedBug; 8] = [
     PlantedBug { name: "resume-off-by-one", faults: &[(Kill, Frontend); 3] },
     PlantedBug { name: "skipped-validation", faults: &[(NoFault, Frontend)] },
     PlantedBug { name: "stale-disk-vote", faults: &[(StaleCatalog, CoordinatorLeader); 2] },
+    PlantedBug { name: "skipped-clock-deadline", faults: &[(NoFault, Frontend); 3] },
+    PlantedBug { name: "stored-view-after-write", faults: &[(NoFault, Frontend)] },
+    PlantedBug { name: "progress-in-failed-interval", faults: &[(NoFault, Frontend); 3] },
+    PlantedBug { name: "skipped-error-check", faults: &[(DelayedInputs, UnreplicatedCompute); 6] },
 ];
 
 impl PlantedBug {

@@ -85,6 +85,8 @@ pub enum FaultKind {
     DuplicateOfPausedProcess,
     /// A restart with the data directory of another deployment, which the node must refuse.
     ForeignDirectory,
+    /// The changes of tables reach the unreplicated cluster 200 ms late, so that all its views lag.
+    DelayedInputs,
     /// Views start to lag, and then the coordinators reach every node but each other.
     QuorumPartition,
     /// The other two coordinators are killed or paused for longer than a table retains its history.
@@ -180,7 +182,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[StaleMajority], &[Target::Ingest]);
     add_types(&[StaleCatalog], &[Target::CoordinatorLeader]);
     add_types(&[CoordinatorPartition, FrontendPartition, SlowNetwork, SlowProcessor], &[Target::Ingest]);
-    add_types(&[KillDuringHydration], &[Target::UnreplicatedCompute]);
+    add_types(&[KillDuringHydration, DelayedInputs], &[Target::UnreplicatedCompute]);
     add_types(&[KillWhileIdle], &[Target::CoordinatorLeader, Target::Ingest, Target::UnreplicatedCompute]);
     add_types(&[RefusedConnections, UnacceptedConnections], &[Target::CoordinatorLeader, Target::Ingest]);
     add_types(&[DuplicateProcess, DuplicateOfPausedProcess], &Target::ALL);

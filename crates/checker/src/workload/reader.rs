@@ -91,9 +91,14 @@ impl Session {
     }
 
     /// Reads the views that fail at times. The first of them selects the timestamp.
-    pub async fn read_fallible(&mut self, connection: &Connection, level: &str) -> Result<(), Failure> {
+    pub async fn read_fallible(
+        &mut self,
+        connection: &Connection,
+        level: &str,
+        read_count: usize,
+    ) -> Result<(), Failure> {
         let mode = set_isolation(connection, level).await?;
-        let queries: [Query; 4] = std::array::from_fn(|_| self.choose_query(&Relation::FALLIBLE));
+        let queries: Vec<Query> = (0..read_count).map(|_| self.choose_query(&Relation::FALLIBLE)).collect();
         let mut results = Vec::new();
         let transaction = async {
             connection.execute_sql("BEGIN READ ONLY").await?;

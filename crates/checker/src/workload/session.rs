@@ -28,8 +28,8 @@ pub enum Activity {
     ReadProbe(&'static [Relation]),
     /// Autocommit reads of one relation at this isolation level.
     StaleProbe(&'static str, Relation),
-    /// Read-only transactions at this isolation level, of the views that fail at times.
-    FallibleReader(&'static str),
+    /// Read-only transactions at this isolation level, with this many reads of the views that fail at times.
+    FallibleReader(&'static str, usize),
     /// Read-only transactions at this isolation level.
     Reader(&'static str),
     /// Pipelined transactions that look one bucket up in each of these relations.
@@ -134,8 +134,9 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     ];
     let fallible = [
         DivisorWriter,
-        FallibleReader("strict serializable"),
-        FallibleReader("serializable"),
+        FallibleReader("strict serializable", 4),
+        FallibleReader("strict serializable", 1),
+        FallibleReader("serializable", 4),
         Subscriber(Relation::Quotients, 20),
         Subscriber(Relation::EvenQuotients, 20),
         QuerySubscriber(Relation::Quotients, 20),
@@ -212,7 +213,9 @@ impl Session {
             Activity::StaleProbe(isolation, relation) => {
                 self.probe_stale_relation(connection, isolation, relation).await
             }
-            Activity::FallibleReader(isolation) => self.read_fallible(connection, isolation).await,
+            Activity::FallibleReader(isolation, read_count) => {
+                self.read_fallible(connection, isolation, read_count).await
+            }
             Activity::Reader(isolation) => self.read_snapshot(connection, isolation, Duration::ZERO).await,
             Activity::PipelineReader(relations) => self.read_pipelines(connection, relations).await,
             Activity::CacheReader(isolation) => self.read_cacheable(connection, isolation).await,

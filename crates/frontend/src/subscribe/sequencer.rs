@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_repr::{RowBatch, Timestamp};
+use tidemark_repr::{RowBatch, Timestamp, planted};
 
 /// Markers that follow no change are at least this far apart, so idle subscribers cost few system calls.
 const IDLE_PROGRESS_INTERVAL_MS: Timestamp = 20;
@@ -123,7 +123,10 @@ impl Sequencer {
 
     /// Advances the marker to `limit`, or to the next undelivered span.
     fn push_marker(&mut self, limit: Timestamp, output: &mut VecDeque<Event>) {
-        let marker = self.spans.front().map_or(limit, |next| next.lower.min(limit));
+        let get_start = |span: &ChangeSpan| {
+            if planted::is_active("progress-in-failed-interval") { span.timestamp } else { span.lower }
+        };
+        let marker = self.spans.front().map_or(limit, |next| get_start(next).min(limit));
         if marker > self.progress {
             self.progress = marker;
             output.extend(self.with_progress.then_some(Event::Progress(marker)));

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tidemark_expr::ScalarExpr;
-use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, Timestamp, planted};
 use tidemark_sql::Catalog;
 use tidemark_store::Columns;
 use tokio::sync::{OnceCell, Semaphore};
@@ -147,7 +147,9 @@ impl Recomputer {
         let check = self.check_errors(&plan.error_check, context, source);
         let check = self.run_shared_task(Task::ErrorCheck(view), timestamp, check);
         let (check_result, batches) = join(check, join_all(evaluations)).await;
-        check_result?;
+        if !planted::is_active("skipped-error-check") {
+            check_result?;
+        }
         let mut rows = RowBatchBuilder::new();
         for batch in batches {
             rows.push_batch(&batch?);

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tidemark_dataplane::Peek;
-use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_rpc::write::CommitRequest;
 use tidemark_sql::Catalog;
 
@@ -169,7 +169,7 @@ impl Transaction {
     pub fn into_commit_request(self, catalog: &Catalog) -> Option<CommitRequest> {
         self.has_writes().then(|| {
             let (read_timestamp, reads) = self.reads.into_inner().into_partition_reads(catalog);
-            let deadline = self.clock_reads.get_deadline();
+            let deadline = self.clock_reads.get_deadline().filter(|_| !planted::is_active("skipped-clock-deadline"));
             CommitRequest { read_timestamp, deadline, reads, writes: self.writes.into_partition_writes() }
         })
     }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tidemark_dataplane::Peek;
 use tidemark_expr::{Comparison, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{CollectionId, Datum, Row, RowBatch, SqlError, SqlResult};
+use tidemark_repr::{CollectionId, Datum, Row, RowBatch, SqlError, SqlResult, planted};
 use tidemark_sql::Catalog;
 use tokio::sync::OnceCell;
 
@@ -47,7 +47,8 @@ impl<S: ReadSource> ReadSource for WrittenViewSource<'_, S> {
         peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        if self.transaction.has_writes() && peeks.iter().any(|peek| self.reads_written_view(context.catalog, peek)) {
+        let has_writes = self.transaction.has_writes() && !planted::is_active("stored-view-after-write");
+        if has_writes && peeks.iter().any(|peek| self.reads_written_view(context.catalog, peek)) {
             let without_lookups = || peeks.into_iter().map(|peek| KeyedPeek { peek, lookup: None }).collect();
             return self.answer_round(context, rebuild_peeks().unwrap_or_else(without_lookups)).await;
         }

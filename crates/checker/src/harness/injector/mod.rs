@@ -181,6 +181,11 @@ impl Injector<'_> {
             FaultKind::DuplicateProcess => self.duplicate_process(false).await?,
             FaultKind::DuplicateOfPausedProcess => self.duplicate_process(true).await?,
             FaultKind::ForeignDirectory => self.start_with_foreign_directory().await?,
+            FaultKind::DelayedInputs => {
+                self.set_view_lag(true);
+                sleep(self.duration).await;
+                self.set_view_lag(false);
+            }
             FaultKind::QuorumPartition => self.partition_coordinators().await,
             FaultKind::QuorumLoss => self.stop_other_coordinators().await?,
         }

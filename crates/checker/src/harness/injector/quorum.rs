@@ -25,15 +25,18 @@ const CHECKED_HISTORY: Duration = Duration::from_secs(4);
 const HISTORY_READ_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Injector<'_> {
+    pub(super) fn set_view_lag(&self, is_lagging: bool) {
+        let links = UNREPLICATED_WORKERS.flat_map(|worker| INGEST_WORKERS.map(move |source| (source, worker)));
+        self.cluster.network.set_condition(&Vec::from_iter(links), is_lagging.then_some(Condition::Delayed(VIEW_LAG)));
+    }
+
     /// The registers still answer, so reads continue at a read timestamp that no longer advances.
     pub(super) async fn partition_coordinators(&mut self) {
-        let links = UNREPLICATED_WORKERS.flat_map(|worker| INGEST_WORKERS.map(move |source| (source, worker)));
-        let input_links: Vec<_> = links.collect();
-        self.cluster.network.set_condition(&input_links, Some(Condition::Delayed(VIEW_LAG)));
+        self.set_view_lag(true);
         sleep(LAG_WAIT).await;
         self.duration += MIN_PARTITION_DURATION;
         self.block_links(&list_links_among(COORDINATORS)).await;
-        self.cluster.network.set_condition(&input_links, None);
+        self.set_view_lag(false);
     }
 
     pub(super) async fn stop_other_coordinators(&mut self) -> anyhow::Result<()> {
