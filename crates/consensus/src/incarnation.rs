@@ -81,7 +81,8 @@ impl IncarnationTable {
 
     /// Fails unless `incarnation` is the current one of `peer`. The first one that is seen becomes current.
     pub fn admit_peer(&self, peer: NodeId, incarnation: Incarnation) -> Result<(), IncarnationError> {
-        if self.current.borrow().get(&peer) == Some(&incarnation) || planted::is_active("unchecked-incarnation") {
+        // The planted bug skips the rejoin, and with it the announcement.
+        if self.current.borrow().get(&peer) == Some(&incarnation) || planted::is_active("stale-disk-vote") {
             return Ok(());
         }
         let assigned = match &self.source {

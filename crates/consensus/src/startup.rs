@@ -20,7 +20,6 @@ const REJOIN_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The result of [`rejoin_group`].
-#[derive(Default)]
 pub struct Rejoin {
     /// Whether this replica has created the group.
     pub is_creator: bool,
@@ -30,6 +29,9 @@ pub struct Rejoin {
 
 /// Waits until the replica may run Raft.
 pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
+    if planted::is_active("stale-disk-vote") && replica.build_report().last.is_some() {
+        return Ok(Rejoin { is_creator: false, informed_nodes: [replica.node_id].into() });
+    }
     let mut warning_time = Instant::now() + REJOIN_WARNING_INTERVAL;
     loop {
         let members = replica.members.lock().clone();
@@ -106,9 +108,6 @@ async fn collect_reports(replica: &Replica, members: &[NodeId], build_request: f
 }
 
 async fn adopt_reports(replica: &Replica, reports: &Reports) -> Result<()> {
-    if planted::is_active("stale-disk-vote") && replica.build_report().last.is_some() {
-        return Ok(());
-    }
     *replica.floor.lock() = get_floor(reports);
     let stored_term = replica.wal.lock_index().vote.map(|vote| vote.term);
     if let Some(term) = get_highest_term(reports).filter(|term| Some(*term) > stored_term) {
