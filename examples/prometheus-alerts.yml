@@ -13,6 +13,10 @@ groups:
         expr: tidemark_raft_awaited_peers > 0
         for: 30s
         labels: { severity: page }
+      - alert: PeerUnreachable
+        expr: tidemark_raft_unreachable_peers > 0
+        for: 1m
+        labels: { severity: ticket }
       - alert: DiskFailing
         expr: tidemark_raft_storage_error > 0 or increase(tidemark_log_checkpoint_failures_total[5m]) > 0
         labels: { severity: page }
