@@ -19,6 +19,11 @@ async fn check_unreachable_leader(role: &str) {
     let mut deployment = Deployment::start(3, 3).await;
     let leader = deployment.wait_for_leader(role).await;
     deployment.get_proxy(&leader).refuse_connections();
+    // The harder case differs: an open connection lets a follower ask a log's leader to yield, and
+    // keeps the coordinators' leader from noticing that it is isolated.
+    if role == "ingest" {
+        deployment.get_proxy(&leader).close_open_connections();
+    }
     // A new frontend has no connection to the leader yet.
     deployment.start_process("frontend-1", &[]).await;
     let client = deployment.connect("frontend-1").await;

@@ -1,12 +1,15 @@
 //! A TCP proxy at a node's advertised address.
 
+use std::sync::Arc;
+
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// It runs until the test's runtime stops.
 pub struct Proxy {
     pub address: String,
     target: watch::Sender<Option<String>>,
+    close_request: Arc<Notify>,
 }
 
 impl Proxy {
@@ -14,20 +17,22 @@ impl Proxy {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (target, current_target) = watch::channel(None::<String>);
+        let close_request = Arc::new(Notify::new());
+        let shared_request = close_request.clone();
         tokio::spawn(async move {
             while let Ok((inbound, _)) = listener.accept().await {
                 if let Some(target) = current_target.borrow().clone() {
-                    let mut current_target = current_target.clone();
+                    let is_closing = shared_request.clone().notified_owned();
                     tokio::spawn(async move {
                         tokio::select! {
                             _ = forward_connection(inbound, target) => {}
-                            _ = current_target.wait_for(Option::is_none) => {}
+                            () = is_closing => {}
                         }
                     });
                 }
             }
         });
-        Self { address, target }
+        Self { address, target, close_request }
     }
 
     /// Forwards new connections to `target`. Open connections are unaffected, as by a change to a DNS name.
@@ -35,9 +40,13 @@ impl Proxy {
         self.target.send_replace(Some(target.into()));
     }
 
-    /// Closes the open connections and all new ones.
+    /// Closes new connections at once.
     pub fn refuse_connections(&self) {
         self.target.send_replace(None);
+    }
+
+    pub fn close_open_connections(&self) {
+        self.close_request.notify_waiters();
     }
 }
 
