@@ -3,6 +3,7 @@
 use tidemark_repr::{Datum, SqlError, SqlResult, SqlState};
 
 use super::regex::{Match, Regex};
+use super::string::change_case;
 use super::{Call, Definition, check_value_size, define};
 
 pub(super) const TABLE: &[Definition] = &[
@@ -72,7 +73,7 @@ fn match_like(text: &str, pattern: &str, ignores_case: bool) -> SqlResult<bool> 
                 let expected =
                     expected.ok_or_else(|| report_invalid_escape("LIKE pattern must not end with escape character"))?;
                 text.next().is_some_and(|actual| {
-                    actual == expected || ignores_case && actual.to_lowercase().eq(expected.to_lowercase())
+                    actual == expected || ignores_case && change_case(actual, false) == change_case(expected, false)
                 })
             }
         };
@@ -106,17 +107,44 @@ fn convert_like_escape<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     call.store_text(&result)
 }
 
+/// The position of a scan among the bracket expressions of a pattern.
+#[derive(Default)]
+struct BracketState {
+    depth: usize,
+    /// Whether the outermost expression has no member yet, so that a `]` is a member.
+    is_empty: bool,
+    is_negated: bool,
+}
+
+impl BracketState {
+    fn consume_character(&mut self, character: char) {
+        match character {
+            '[' => *self = Self { depth: self.depth + 1, is_empty: self.depth == 0, is_negated: false },
+            '^' if self.is_empty && !self.is_negated => self.is_negated = true,
+            ']' if !self.is_empty => self.depth = self.depth.saturating_sub(1),
+            _ => self.is_empty = false,
+        }
+    }
+}
+
 /// Rewrites a `SIMILAR TO` pattern as a regular expression.
 fn convert_similar_pattern<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let escape = get_escape_character(call)?;
     let (mut result, mut characters) = (String::from("^(?:"), call.get_text(0)?.chars());
-    let mut is_in_class = false;
+    let mut brackets = BracketState::default();
+    // Two escaped quotes enclose the part that `substring` returns.
+    let mut separators = ["){1,1}?(", "){1,1}(?:"].into_iter();
     while let Some(character) = characters.next() {
-        is_in_class = (is_in_class || character == '[') && character != ']';
+        let is_in_class = brackets.depth > 0;
+        brackets.consume_character(if Some(character) == escape { '\\' } else { character });
         match character {
-            _ if Some(character) == escape => {
-                result.extend(characters.next().into_iter().flat_map(|next| ['\\', next]))
-            }
+            _ if Some(character) == escape => match characters.next() {
+                Some('"') if !is_in_class => result.push_str(separators.next().ok_or_else(|| {
+                    let message = "a SIMILAR TO pattern cannot have more than two escape-double-quote separators";
+                    SqlError::new(SqlState::INVALID_USE_OF_ESCAPE_CHARACTER, message)
+                })?),
+                escaped => result.extend(escaped.into_iter().flat_map(|next| ['\\', next])),
+            },
             '\\' => result.push_str("\\\\"),
             _ if is_in_class => result.push(character),
             '%' => result.push_str(".*"),

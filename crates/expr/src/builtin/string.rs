@@ -195,10 +195,15 @@ fn count_characters<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 }
 
 /// Maps one character to one character, as PostgreSQL's `C.UTF-8` locale does.
-fn change_case(character: char, is_upper: bool) -> char {
+pub(super) fn change_case(character: char, is_upper: bool) -> char {
     match is_upper {
         true if character.to_uppercase().len() == 1 => character.to_uppercase().next(),
-        true => None,
+        // The full uppercase of a Greek letter with an iota subscript has two characters.
+        true => match u32::from(character) {
+            code @ 0x1f80..=0x1faf => char::from_u32(code | 8),
+            code @ (0x1fb3 | 0x1fc3 | 0x1ff3) => char::from_u32(code + 9),
+            _ => None,
+        },
         false => character.to_lowercase().next(),
     }
     .unwrap_or(character)

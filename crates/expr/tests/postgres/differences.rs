@@ -1,6 +1,7 @@
 //! The differences from PostgreSQL that `docs/functions.md` lists. Every other difference fails the test.
 
 use crate::case::{Answer, Case, Kind};
+use crate::text_differences::explain_text_difference;
 
 /// Parts of the messages of the rare forms that are refused with 0A000.
 #[rustfmt::skip]
@@ -14,7 +15,10 @@ const REFUSALS: &[&str] = &[
 /// Returns the documented reason for which `actual` is not PostgreSQL's answer `expected`.
 pub fn explain_difference(case: &Case, actual: &Answer, expected: &str) -> Option<&'static str> {
     let refusal = REFUSALS.iter().find(|part| actual.text == "error 0A000" && actual.error_message.contains(**part));
-    refusal.copied().or_else(|| explain_float_difference(case, &actual.text, expected))
+    refusal
+        .copied()
+        .or_else(|| explain_text_difference(case, actual, expected))
+        .or_else(|| explain_float_difference(case, &actual.text, expected))
 }
 
 fn explain_float_difference(case: &Case, actual: &str, expected: &str) -> Option<&'static str> {

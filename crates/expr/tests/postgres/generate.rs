@@ -40,6 +40,8 @@ const MODIFIED_TYPES: &[&str] = &[
 const VOLATILE_FUNCTIONS: &str = "random gen_random_uuid clock_timestamp";
 /// Functions that read the catalog, which the reference server does not share.
 const CATALOG_FUNCTIONS: &str = "obj_description shobj_description col_description pg_get_serial_sequence";
+/// Functions that only the binder calls.
+const INTERNAL_FUNCTIONS: &str = "json_build_row annotate_record_field";
 
 const AGGREGATES: &str = "count sum avg min max variance var_samp var_pop stddev stddev_samp stddev_pop bool_and \
     bool_or every bit_and bit_or mode percentile_cont percentile_disc string_agg array_agg json_agg jsonb_agg \
@@ -66,12 +68,16 @@ fn select_role<'a>(name: &str, parameters: &[&'a str], index: usize) -> &'a str 
         (_, _, other) if other != "text" => other,
         ("extract" | "date_part" | "date_trunc", 0, _) => "unit",
         ("timezone" | "date_trunc" | "make_timestamptz", ..) => "zone",
-        ("~~" | "!~~" | "~~*" | "!~~*" | "like_escape" | "similar_to_escape", 1, _) => "like",
+        ("~~" | "!~~" | "~~*" | "!~~*", 1, _) | ("like_escape", 0, _) => "like",
+        ("like_escape" | "similar_to_escape", 1, _) => "escape",
+        ("similar_to_escape", 0, _) => "similar",
+        (_, 0, _) if name.starts_with("regexp_") => "subject",
         ("~" | "!~" | "~*" | "!~*" | "substring", 1, _) => "regex",
         ("regexp_replace", 2, _) => "replacement",
         (_, 1, _) if name.starts_with("regexp_") => "regex",
         (_, 2.., _) if name.starts_with("regexp_") => "flags",
         ("encode" | "decode", 1, _) => "encoding",
+        ("decode", 0, _) => "encoded",
         ("format", 0, _) => "format",
         ("to_regtype", ..) => "type name",
         ("to_char", ..) if parameters[0].contains("time") || ["date", "interval"].contains(&parameters[0]) => {
@@ -149,7 +155,8 @@ impl Generator<'_> {
         let mut declared_calls = Vec::new();
         for signature in list_signatures() {
             let (name, rest) = signature.split_once('(').unwrap();
-            let mut skipped_names = VOLATILE_FUNCTIONS.split(' ').chain(CATALOG_FUNCTIONS.split(' '));
+            let mut skipped_names =
+                [VOLATILE_FUNCTIONS, CATALOG_FUNCTIONS, INTERNAL_FUNCTIONS].into_iter().flat_map(str::split_whitespace);
             // An anonymous record has no literal.
             if skipped_names.any(|skipped| skipped == name) || rest.starts_with("record") {
                 continue;

@@ -10,6 +10,7 @@ mod generate;
 mod grammar;
 mod number_values;
 mod reference;
+mod text_differences;
 mod text_values;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,132 @@
+//! PostgreSQL's regular expressions ("POSIX Regular Expressions" in its manual), except for back references.
+//!
+//! Their semantics differ from those of Perl and of the available libraries. A pattern as a whole is greedy or not,
+//! which selects the longest or the shortest match at the leftmost position. Only then is that match divided among
+//! the capture groups. `regex-automata` therefore only finds where a match can start.
+
+mod captures;
+mod classes;
+mod compile;
+mod escapes;
+mod nfa;
+mod prefilter;
+mod syntax;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use tidemark_repr::{Datum, SqlError, SqlResult, SqlState};
+
+use super::report_invalid_parameter;
+use compile::Node;
+use nfa::Nfa;
+use prefilter::Prefilter;
+
+const MAX_CACHED_PATTERNS: usize = 128;
+
+/// A compiled regular expression.
+pub(crate) struct Regex {
+    nfa: Nfa,
+    root: Node,
+    /// It is absent if it would be too large.
+    prefilter: Option<Prefilter>,
+    group_count: usize,
+    is_global: bool,
+}
+
+/// One match.
+pub(crate) struct Match<'a> {
+    pub range: Range<usize>,
+    /// The whole match, and then each capture group.
+    pub groups: Vec<Option<&'a str>>,
+}
+
+impl<'a> Match<'a> {
+    /// Lists the capture groups, or the whole match if the pattern has none.
+    pub fn list_captures(&self) -> impl Iterator<Item = Datum<'a>> {
+        self.groups.iter().skip(usize::from(self.groups.len() > 1)).map(|group| (*group).into())
+    }
+}
+
+/// A pattern's compilations by their flags.
+type Compilations = Vec<(String, Rc<Regex>)>;
+
+thread_local! {
+    static CACHE: RefCell<HashMap<String, Compilations>> = RefCell::default();
+}
+
+impl Regex {
+    /// Returns the compiled `pattern` from this thread's cache.
+    pub fn compile(pattern: &str, flags: &str) -> SqlResult<Rc<Self>> {
+        CACHE.with_borrow_mut(|cache| {
+            if let Some((_, regex)) = cache.get(pattern).into_iter().flatten().find(|entry| entry.0 == flags) {
+                return Ok(regex.clone());
+            }
+            let regex = Rc::new(Self::build(pattern, flags)?);
+            if cache.values().map(Vec::len).sum::<usize>() >= MAX_CACHED_PATTERNS {
+                cache.clear();
+            }
+            cache.entry(pattern.to_owned()).or_default().push((flags.to_owned(), regex.clone()));
+            Ok(regex)
+        })
+    }
+
+    /// Compiles `pattern` for a function that refuses the flag `g`.
+    pub fn compile_non_global(pattern: &str, flags: &str) -> SqlResult<Rc<Self>> {
+        if flags.contains('g') {
+            return Err(report_invalid_parameter("this function does not support the \"global\" option"));
+        }
+        Self::compile(pattern, flags)
+    }
+
+    fn build(pattern: &str, flags: &str) -> SqlResult<Self> {
+        let (ast, group_count) = syntax::parse_pattern(pattern, flags)?;
+        let mut nfa = Nfa::default();
+        let root = nfa.compile_detached(&ast)?;
+        Ok(Self { nfa, root, prefilter: Prefilter::build(&ast), group_count, is_global: flags.contains('g') })
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        match &self.prefilter {
+            Some(prefilter) if prefilter.is_exact => prefilter.is_match(text),
+            _ => self.find_range(text, 0, true).is_some(),
+        }
+    }
+
+    fn find_range(&self, text: &str, start: usize, is_shortest: bool) -> Option<Range<usize>> {
+        let start = self.prefilter.as_ref().map_or(Some(start), |prefilter| prefilter.find_start(text, start))?;
+        self.nfa.find_leftmost(self.root.fragment, text, start, is_shortest)
+    }
+
+    /// Returns the first match that starts at or after the byte index `start`.
+    pub fn find_match<'a>(&self, text: &'a str, start: usize) -> Option<Match<'a>> {
+        let range = self.find_range(text, start, self.root.is_lazy())?;
+        let mut groups = vec![None; self.group_count + 1];
+        groups[0] = Some(&text[range.clone()]);
+        captures::assign_groups(&self.nfa, &self.root, text, range.clone(), &mut groups);
+        Some(Match { range, groups })
+    }
+
+    /// Lists all matches, including an empty one directly after another.
+    pub fn list_matches<'a>(&self, text: &'a str) -> impl Iterator<Item = Match<'a>> {
+        std::iter::successors(self.find_match(text, 0), move |Match { range, .. }| {
+            let skipped_length = if range.is_empty() { text[range.end..].chars().next()?.len_utf8() } else { 0 };
+            self.find_match(text, range.end + skipped_length)
+        })
+    }
+
+    /// Lists the first match, or all of them with the flag `g`.
+    pub fn list_selected_matches<'a>(&self, text: &'a str) -> impl Iterator<Item = Match<'a>> {
+        self.list_matches(text).take(if self.is_global { usize::MAX } else { 1 })
+    }
+}
+
+fn report_invalid_pattern(cause: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {cause}"))
+}
+
+fn report_excessive_size() -> SqlError {
+    report_invalid_pattern("regular expression is too complex")
+}
