@@ -158,6 +158,7 @@ impl Cast {
             _ if matches!(from, ScalarType::Char(_)) && (to == ScalarType::Char(None) || !to.is_string()) => {
                 return parse_text(pad_text(datum, from, arena), to, zone, arena);
             }
+            (Datum::Bool(value), ..) if to == ScalarType::Name => Datum::Text(if value { "t" } else { "f" }),
             _ if to.is_string() || to == ScalarType::InternalChar => cast_to_text(datum, from, zone, arena),
             (Datum::Text(text), ..) => return parse_text(text, to, zone, arena),
             (Datum::Array(elements), Some(from), Some(to)) => {

@@ -24,6 +24,7 @@ pub use cast::{Cast, CastContext, can_cast_implicitly, resolve_cast};
 pub use function::{Comparison, Function};
 pub use mfp::Mfp;
 pub use mfp_evaluator::MfpEvaluator;
+pub use overload::is_preferred;
 pub use relation::*;
 pub use resolve::{Resolution, find_common_type, resolve_function, resolve_operator};
 pub use scalar::{Context, ContextValue, ScalarExpr};

@@ -69,7 +69,7 @@ impl Declared {
 }
 
 /// Returns `pg_type.typispreferred`.
-pub(crate) fn is_preferred(scalar_type: ScalarType) -> bool {
+pub fn is_preferred(scalar_type: ScalarType) -> bool {
     use ScalarType::*;
     matches!(scalar_type, Bool | Text | Float8 | Oid | TimestampTz | Interval)
 }

@@ -39,6 +39,7 @@ pub fn resolve_function(name: &str, arguments: &[ScalarType], zone: TimeZone) ->
             let equality = resolve_operator("=", arguments, zone)?;
             let result_type = match equality.argument_types[0] {
                 ScalarType::Varchar(_) => ScalarType::Text,
+                _ if arguments[0] == ScalarType::Name => ScalarType::Name,
                 widened if arguments[0].get_category() == 'D' && widened != arguments[0] => {
                     return Err(SqlError::unsupported(format!("NULLIF of {} and {widened}", arguments[0])));
                 }

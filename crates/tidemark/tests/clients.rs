@@ -49,6 +49,12 @@ fn asyncpg_pool_reads_writes_and_subscribes() {
 
 #[test]
 #[ignore = "needs tests/clients/run"]
+fn adbc_reads_typed_columns_and_ingests() {
+    run_client(&mut Command::new("python3"), "adbc_client.py");
+}
+
+#[test]
+#[ignore = "needs tests/clients/run"]
 fn sqlalchemy_reflects_reads_and_subscribes() {
     run_client(&mut Command::new("python3"), "sqlalchemy_client.py");
 }

@@ -16,6 +16,7 @@ pub(crate) mod pattern;
 pub(crate) mod regex;
 mod stored;
 mod string;
+mod string_format;
 mod system;
 pub(crate) mod transcendental;
 
@@ -42,6 +43,7 @@ fn list_definitions() -> impl Iterator<Item = &'static Definition> {
         math::TABLE,
         pattern::TABLE,
         string::TABLE,
+        string_format::TABLE,
         system::TABLE,
     ];
     [arithmetic::TABLES, json::TABLES, TABLES].into_iter().flatten().copied().flatten()

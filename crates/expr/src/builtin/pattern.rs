@@ -36,8 +36,10 @@ pub(super) const TABLE: &[Definition] = &[
     define("regexp_substr(text, text) -> text", |call| {
         Ok(find_first_match(call)?.and_then(|found| found.groups[0]).into())
     }),
-    define("substring(text, text) -> text", |call| {
-        Ok(find_first_match(call)?.and_then(|found| found.list_captures().next()).into())
+    define("substring(text, text) -> text", extract_first_capture),
+    define("substring(text, text, text) -> text", |call| {
+        let pattern = convert_similar_pattern(&Call { arguments: &call.arguments[1..], ..*call })?;
+        extract_first_capture(&Call { arguments: &[call.get_datum(0), pattern], ..*call })
     }),
     define("regexp_replace(text, text, text) -> text", replace_matches),
     define("regexp_replace(text, text, text, text) -> text", replace_matches),
@@ -163,6 +165,10 @@ fn match_regex(call: &Call<'_, '_>, flags: &str) -> SqlResult<bool> {
 
 fn find_first_match<'a>(call: &Call<'a, '_>) -> SqlResult<Option<Match<'a>>> {
     Ok(Regex::compile_non_global(call.get_text(1)?, call.get_text_or(2, ""))?.find_match(call.get_text(0)?, 0))
+}
+
+fn extract_first_capture<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
+    Ok(find_first_match(call)?.and_then(|found| found.list_captures().next()).into())
 }
 
 fn store_first_match<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {

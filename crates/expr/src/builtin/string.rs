@@ -8,6 +8,7 @@ use tidemark_repr::{
     Datum, ScalarType, SqlError, SqlResult, SqlState, check_integer, decode_hex, decode_utf8, encode_hex, to_text,
 };
 
+use super::regex::is_word_character;
 use super::{Call, Definition, check_value_size, define, define_nullable, report_invalid_parameter};
 use crate::cast::cast_to_text;
 
@@ -19,8 +20,6 @@ pub(super) const TABLE: &[Definition] = &[
     define_nullable("concat_ws(text, any...) -> text", |call| {
         call.get_datum(0).as_text().map_or(Ok(Datum::Null), |separator| join_arguments(call, 1, separator))
     }),
-    define("format(text) -> text", format_arguments),
-    define_nullable("format(text, any...) -> text", format_arguments),
     define("length(text) -> int4", count_characters),
     define("char_length(text) -> int4", count_characters),
     define("character_length(text) -> int4", count_characters),
@@ -32,7 +31,10 @@ pub(super) const TABLE: &[Definition] = &[
     define("initcap(text) -> text", |call| {
         let mut is_in_word = false;
         map_characters(call, |character| {
-            change_case(character, !std::mem::replace(&mut is_in_word, character.is_alphanumeric()))
+            change_case(
+                character,
+                !std::mem::replace(&mut is_in_word, character != '_' && is_word_character(character)),
+            )
         })
     }),
     define("reverse(text) -> text", |call| call.store_text(&call.get_text(0)?.chars().rev().collect::<String>())),
@@ -46,7 +48,12 @@ pub(super) const TABLE: &[Definition] = &[
     }),
     define("right(text, int4) -> text", |call| {
         let (text, count) = (call.get_text(0)?, call.get_int(1)?);
-        Ok(split_at_character(text, if count < 0 { -count } else { text.chars().count() as i64 - count }).1.into())
+        Ok(split_at_character(
+            text,
+            if count < 0 { (count as i32).wrapping_neg().into() } else { text.chars().count() as i64 - count },
+        )
+        .1
+        .into())
     }),
     define("overlay(text, text, int4) -> text", overlay_text),
     define("overlay(text, text, int4, int4) -> text", overlay_text),
@@ -83,6 +90,12 @@ pub(super) const TABLE: &[Definition] = &[
     define("to_hex(int4) -> text", |call| call.store_text(&format!("{:x}", call.get_int(0)? as i32))),
     define("to_hex(int8) -> text", |call| call.store_text(&format!("{:x}", call.get_int(0)?))),
     define("quote_ident(text) -> text", |call| call.store_text(&quote_identifier(call.get_text(0)?))),
+    define("parse_ident(text) -> text[]", |call| {
+        let text = call.get_text(0)?;
+        let names = split_qualified_name(text)
+            .ok_or_else(|| report_invalid_parameter(format!("string is not a valid identifier: \"{text}\"")))?;
+        Ok(call.arena.store_array(names.iter().map(|name| Datum::Text(name))))
+    }),
     define("quote_literal(any) -> text", quote_argument),
     define_nullable("quote_nullable(any) -> text", quote_argument),
     define("md5(text) -> text", |call| call.store_text(&encode_hex(&Md5::digest(call.get_text(0)?)))),
@@ -123,7 +136,36 @@ pub fn quote_identifier(name: &str) -> String {
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 
-fn quote_literal(text: Option<&str>) -> String {
+fn split_qualified_name(mut text: &str) -> Option<Vec<String>> {
+    let mut names = Vec::new();
+    loop {
+        let (name, rest) = split_identifier(text.trim_ascii_start()).filter(|(name, _)| !name.is_empty())?;
+        names.push(name);
+        match rest.trim_ascii_start() {
+            "" => return Some(names),
+            rest => text = rest.strip_prefix('.')?,
+        }
+    }
+}
+
+/// Returns the name that the identifier at the start of `text` stands for, and the text after it.
+fn split_identifier(text: &str) -> Option<(String, &str)> {
+    if !text.starts_with('"') {
+        let rest = text
+            .trim_start_matches(|next: char| next.is_ascii_alphanumeric() || matches!(next, '_' | '$' | '\u{80}'..));
+        let is_valid = !text.starts_with(|first: char| first.is_ascii_digit() || first == '$');
+        return is_valid.then(|| (text[..text.len() - rest.len()].to_ascii_lowercase(), rest));
+    }
+    let (mut parts, mut rest) = (Vec::new(), text);
+    while let Some(quoted) = rest.strip_prefix('"') {
+        let (part, tail) = quoted.split_once('"')?;
+        parts.push(part);
+        rest = tail;
+    }
+    Some((parts.join("\""), rest))
+}
+
+pub(super) fn quote_literal(text: Option<&str>) -> String {
     let Some(text) = text else { return "NULL".to_owned() };
     let prefix = if text.contains('\\') { "E" } else { "" };
     format!("{prefix}'{}'", text.replace('\'', "''").replace('\\', "\\\\"))
@@ -138,7 +180,7 @@ fn cast_argument<'a>(call: &Call<'a, '_>, index: usize) -> Datum<'a> {
 }
 
 /// Returns the text output of an argument that is not NULL.
-fn format_argument(call: &Call<'_, '_>, index: usize) -> Option<String> {
+pub(super) fn format_argument(call: &Call<'_, '_>, index: usize) -> Option<String> {
     let datum = call.get_datum(index);
     (!datum.is_null()).then(|| to_text(datum, call.get_type(index), call.zone))
 }
@@ -149,45 +191,6 @@ fn concatenate_casts<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 
 fn join_arguments<'a>(call: &Call<'a, '_>, first_index: usize, separator: &str) -> SqlResult<Datum<'a>> {
     call.join_texts((first_index..call.arguments.len()).filter_map(|index| format_argument(call, index)), separator)
-}
-
-/// Implements `format`, whose specifiers are `%[position$][-][width]type`.
-fn format_arguments<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    let Some(mut rest) = call.get_datum(0).as_text() else { return Ok(Datum::Null) };
-    let (mut result, mut index) = (String::new(), 0);
-    while let Some((plain, specifier)) = rest.split_once('%') {
-        result.push_str(plain);
-        let tail =
-            specifier.trim_start_matches(|character: char| character.is_ascii_digit() || "$-".contains(character));
-        let options = &specifier[..specifier.len() - tail.len()];
-        rest = tail.get(1..).unwrap_or("");
-        if specifier.starts_with('%') {
-            result.push('%');
-            continue;
-        }
-        let (position, width) =
-            options.split_once('$').map_or((None, options), |(position, width)| (Some(position), width));
-        index = position.map_or(index + 1, |position| position.parse().unwrap_or(0));
-        if !(1..call.arguments.len()).contains(&index) {
-            return Err(report_invalid_parameter(format!("format() has no argument {index}")));
-        }
-        let text = match (tail.chars().next(), format_argument(call, index)) {
-            (Some('s'), text) => text.unwrap_or_default(),
-            (Some('L'), text) => quote_literal(text.as_deref()),
-            (Some('I'), Some(text)) => quote_identifier(&text),
-            (Some('I'), None) => {
-                let message = "null values cannot be formatted as an SQL identifier";
-                return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
-            }
-            _ => return Err(report_invalid_parameter("unrecognized format() type specifier")),
-        };
-        let padding_length =
-            width.trim_start_matches('-').parse().unwrap_or(0usize).saturating_sub(text.chars().count());
-        check_value_size(padding_length.saturating_add(result.len()))?;
-        let padding = " ".repeat(padding_length);
-        result.extend(if width.starts_with('-') { [text, padding] } else { [padding, text] });
-    }
-    call.store_text(&(result + rest))
 }
 
 fn count_characters<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
@@ -301,7 +304,7 @@ fn store_bytes<'a>(call: &Call<'a, '_>, bytes: &[u8]) -> SqlResult<Datum<'a>> {
 
 fn require_utf8(call: &Call<'_, '_>) -> SqlResult<()> {
     match call.get_text(1)?.to_ascii_lowercase().as_str() {
-        "utf8" | "utf-8" => Ok(()),
+        "utf8" | "utf-8" | "unicode" => Ok(()),
         other => Err(SqlError::unsupported(format!("the encoding \"{other}\""))),
     }
 }
@@ -333,6 +336,9 @@ fn decode_bytes<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let bytes = match encoding.as_str() {
         "hex" => decode_hex(text),
         "base64" => BASE64.decode(text.split_ascii_whitespace().collect::<String>()).ok(),
+        "escape" if text.starts_with("\\x") => {
+            return Err(SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, "invalid escape data: \\x is no escape"));
+        }
         "escape" => return tidemark_repr::parse_text(text, ScalarType::Bytea, call.zone, call.arena),
         other => return Err(report_unknown_encoding(other)),
     };

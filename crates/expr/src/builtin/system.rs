@@ -2,19 +2,28 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use tidemark_repr::{Datum, ScalarType, SqlResult, parse_text, record};
+use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState, parse_text, record};
 
 use super::{Call, Definition, define, define_nullable, define_volatile};
 
-const UTF8_ENCODING_ID: i64 = 6;
+/// PostgreSQL's encodings in the order of their identifiers.
+const ENCODING_NAMES: &str = "SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004 UTF8 MULE_INTERNAL LATIN1 LATIN2 LATIN3 \
+    LATIN4 LATIN5 LATIN6 LATIN7 LATIN8 LATIN9 LATIN10 WIN1256 WIN1258 WIN866 WIN874 KOI8R WIN1251 WIN1252 ISO_8859_5 \
+    ISO_8859_6 ISO_8859_7 ISO_8859_8 WIN1250 WIN1253 WIN1254 WIN1255 WIN1257 KOI8U SJIS BIG5 GBK UHC GB18030 JOHAB \
+    SHIFT_JIS_2004";
 
 pub(super) const TABLE: &[Definition] = &[
     define_nullable("format_type(oid, int4) -> text", format_type),
     define("to_regtype(text) -> regtype", |call| {
-        Ok(parse_text(call.get_text(0)?, ScalarType::RegType, call.zone, call.arena).unwrap_or_default())
+        let name = call.get_text(0)?;
+        if !name.trim_start().starts_with(|first: char| first.is_alphabetic() || matches!(first, '_' | '"')) {
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, format!("invalid type name \"{name}\"")));
+        }
+        Ok(parse_text(name, ScalarType::RegType, call.zone, call.arena).unwrap_or_default())
     }),
     define("pg_encoding_to_char(int4) -> name", |call| {
-        Ok(if call.get_int(0)? == UTF8_ENCODING_ID { "UTF8" } else { "" }.into())
+        let index = usize::try_from(call.get_int(0)?).ok();
+        Ok(index.and_then(|index| ENCODING_NAMES.split(' ').nth(index)).unwrap_or("").into())
     }),
     define("pg_client_encoding() -> name", |_| Ok("UTF8".into())),
     define("getdatabaseencoding() -> name", |_| Ok("UTF8".into())),
@@ -48,8 +57,25 @@ pub(super) const TABLE: &[Definition] = &[
 fn format_type<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let Some(oid) = call.get_datum(0).as_int() else { return Ok(Datum::Null) };
     match ScalarType::from_oid(oid as u32) {
-        Some(scalar_type) => call.store_text(&scalar_type.with_modifier(call.get_int_or(1, -1) as i32).to_string()),
+        Some(scalar_type) => call.store_text(&format_modified_type(scalar_type, call.get_datum(1).as_int())),
         None => Ok(if oid == 0 { "-" } else { "???" }.into()),
+    }
+}
+
+fn format_modified_type(scalar_type: ScalarType, modifier: Option<i64>) -> String {
+    use ScalarType::*;
+    match (scalar_type, modifier) {
+        (Array(_), _) => format_modified_type(scalar_type.get_element_type().unwrap_or(Unknown), modifier) + "[]",
+        // As a type name, `character` would mean `character(1)`.
+        (Char(_), Some(..0)) => "bpchar".to_owned(),
+        (_, None | Some(..0)) | (Bool | Int2 | Int4 | Int8 | Float4 | Float8, _) => scalar_type.to_string(),
+        (Numeric(_) | Varchar(_) | Char(_) | Interval, Some(modifier)) => {
+            scalar_type.with_modifier(modifier as i32).to_string()
+        }
+        (Time | Timestamp | TimestampTz, Some(precision)) => {
+            scalar_type.to_string().replacen(' ', &format!("({precision}) "), 1)
+        }
+        (_, Some(modifier)) => format!("{scalar_type}({modifier})"),
     }
 }
 

@@ -61,6 +61,8 @@ fn select_role<'a>(name: &str, parameters: &[&'a str], index: usize) -> &'a str 
     match (name, index, parameters[index]) {
         // A large count would build a value of a gigabyte in the reference server.
         ("repeat" | "lpad" | "rpad", _, "int4") | ("make_interval", _, "int4") => "small",
+        ("convert_to" | "convert_from", 1, _) => "character set",
+        ("format" | "to_regtype", 0, "unknown" | "varchar" | "char(5)" | "name") => "name",
         ("format_type", 1, "int4") => "type modifier",
         ("make_time", 0..2, "int4") => ["hour", "minute"][index],
         (_, 0..5, "int4") if is_constructor => ["year", "month", "day", "hour", "minute"][index],
@@ -71,6 +73,8 @@ fn select_role<'a>(name: &str, parameters: &[&'a str], index: usize) -> &'a str 
         ("~~" | "!~~" | "~~*" | "!~~*", 1, _) | ("like_escape", 0, _) => "like",
         ("like_escape" | "similar_to_escape", 1, _) => "escape",
         ("similar_to_escape", 0, _) => "similar",
+        ("substring", 1.., _) if parameters.len() == 3 => ["similar", "escape"][index - 1],
+        ("parse_ident", ..) => "identifier",
         (_, 0, _) if name.starts_with("regexp_") => "subject",
         ("~" | "!~" | "~*" | "!~*" | "substring", 1, _) => "regex",
         ("regexp_replace", 2, _) => "replacement",

@@ -51,7 +51,12 @@ pub fn parse_text<'a>(
         Uuid => Datum::Uuid(parse_uuid(text).ok_or_else(report_syntax)?),
         Json => jsonb::validate_syntax(text).map(|()| Datum::Json(text))?,
         Jsonb => Datum::Jsonb(arena.store_text(&jsonb::normalize(text)?)),
-        Bytea => Datum::Bytes(arena.store_bytes(&parse_bytea(text).ok_or_else(report_syntax)?)),
+        Bytea if text.starts_with("\\x") => {
+            let report_digits =
+                || SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "invalid hexadecimal data for type bytea");
+            Datum::Bytes(arena.store_bytes(&decode_hex(&text[2..]).ok_or_else(report_digits)?))
+        }
+        Bytea => Datum::Bytes(arena.store_bytes(&parse_escaped_bytes(text).ok_or_else(report_syntax)?)),
         Int2Vector => {
             let elements = text.split_ascii_whitespace().map(|element| parse_integer(element, Int2));
             arena.store_array(elements.collect::<SqlResult<Vec<_>>>()?)
@@ -95,6 +100,11 @@ pub fn apply_modifier<'a>(
         (Datum::Text(text), ScalarType::Char(None)) if text.ends_with(' ') => Datum::PaddedText(text),
         (Datum::Text(text), ScalarType::Char(length)) => Datum::Text(limit_text(text, length)?.trim_end_matches(' ')),
         (Datum::Text(text), ScalarType::Name) => Datum::Text(&text[..text.floor_char_boundary(MAX_NAME_BYTES)]),
+        (Datum::Text(text), ScalarType::InternalChar)
+            if text.len() > 1 && text.starts_with(|first: char| first == '\\' || !first.is_ascii()) =>
+        {
+            return Err(SqlError::unsupported("a \"char\" value that is an escape or not ASCII"));
+        }
         (Datum::Text(text), ScalarType::InternalChar) => Datum::Text(&text[..text.ceil_char_boundary(1)]),
         _ => datum,
     })
@@ -213,10 +223,7 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     rest.is_empty().then_some(uuid)
 }
 
-fn parse_bytea(text: &str) -> Option<Vec<u8>> {
-    if let Some(digits) = text.strip_prefix("\\x") {
-        return decode_hex(digits);
-    }
+fn parse_escaped_bytes(text: &str) -> Option<Vec<u8>> {
     let (mut rest, mut bytes) = (text.as_bytes(), Vec::new());
     loop {
         let (byte, length) = match *rest {
@@ -236,6 +243,9 @@ fn parse_bytea(text: &str) -> Option<Vec<u8>> {
 fn parse_array<'a>(text: &str, element_type: ScalarType, zone: TimeZone, arena: &'a Arena) -> SqlResult<Datum<'a>> {
     let report_malformed =
         || SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, format!("malformed array literal: \"{text}\""));
+    if text.trim_ascii_start().starts_with('[') && text.contains("]=") {
+        return Err(SqlError::unsupported("an array with explicit bounds"));
+    }
     let contents = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
     let mut rest = contents.ok_or_else(report_malformed)?.trim_ascii_start();
     if rest.starts_with('{') {

@@ -90,7 +90,13 @@ fn format_elements(item: &Item, table: &Table) -> String {
     let columns = item.list_visible_columns().map(|(index, column)| {
         let default = table.defaults[index].as_ref().map(|default| format!(" DEFAULT {}", default.sql));
         let not_null = if column.nullable { "" } else { " NOT NULL" };
-        format!("{} {}{}{not_null}", quote_identifier(&column.name), column.scalar_type, default.unwrap_or_default())
+        // As a type name, `character` would mean `character(1)`.
+        let type_name = match column.scalar_type.to_string().as_str() {
+            "character" => "bpchar".to_owned(),
+            "character[]" => "bpchar[]".to_owned(),
+            other => other.to_owned(),
+        };
+        format!("{} {type_name}{}{not_null}", quote_identifier(&column.name), default.unwrap_or_default())
     });
     let key = table.hidden_key.is_none().then(|| {
         format!(

@@ -29,6 +29,28 @@ pub(super) enum Precedence {
 /// The collations that order text by its bytes.
 const COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
 
+/// Fails if `expression`, an operand of which has `COLLATE "C"`, would then treat only ASCII characters as letters.
+fn refuse_locale_dependence(expression: &Expr) -> SqlResult<()> {
+    // Only escapes, named classes and embedded options make a case-sensitive pattern depend on the locale.
+    let is_plain_pattern = |pattern: &Expr| matches!(pattern, Expr::String(text) if !["\\", "[:", "(?"].iter().any(|part| text.contains(part)));
+    let name = match expression {
+        Expr::Binary { operator, right, .. } if matches!(operator.as_str(), "~" | "!~") && is_plain_pattern(right) => {
+            return Ok(());
+        }
+        Expr::Function(call) => &call.name,
+        Expr::Binary { operator, .. }
+        | Expr::QuantifiedArray { operator, .. }
+        | Expr::QuantifiedQuery { operator, .. } => operator,
+        _ => return Ok(()),
+    };
+    if name.starts_with("regexp_")
+        || ["lower", "upper", "initcap", "~~*", "~", "~*"].contains(&name.trim_start_matches('!'))
+    {
+        return Err(SqlError::unsupported(format_args!("{name} with a collation other than the default")));
+    }
+    Ok(())
+}
+
 impl<'a> Parser<'a> {
     pub(super) fn parse_expression(&mut self) -> SqlResult<Expr> {
         self.parse_operand(Precedence::Lowest)
@@ -37,7 +59,11 @@ impl<'a> Parser<'a> {
     /// Parses an expression whose operators bind more tightly than `precedence`.
     pub(super) fn parse_operand(&mut self, precedence: Precedence) -> SqlResult<Expr> {
         self.parse_nested(|parser| {
+            let (collation_count, is_parenthesized) = (parser.ascii_collation_count, parser.peek() == "(");
             let mut left = parser.parse_prefix()?;
+            if parser.ascii_collation_count > collation_count && !is_parenthesized {
+                refuse_locale_dependence(&left)?;
+            }
             loop {
                 let next = parser.peek_precedence();
                 if next <= precedence {
@@ -45,6 +71,9 @@ impl<'a> Parser<'a> {
                 }
                 parser.add_level()?;
                 left = parser.parse_infix(left, next)?;
+                if parser.ascii_collation_count > collation_count && next != Precedence::Collate {
+                    refuse_locale_dependence(&left)?;
+                }
             }
         })
     }
@@ -142,12 +171,15 @@ impl<'a> Parser<'a> {
         Ok(Expr::Subscript { operand, index: Box::new(index), end: end.map(Box::new) })
     }
 
-    /// Parses `COLLATE name`. Every accepted collation is the default one.
+    /// Parses `COLLATE name`. Every accepted collation sorts as the default one does.
     pub(super) fn parse_collation(&mut self) -> SqlResult<()> {
         self.expect("collate")?;
         self.accept_all(&["pg_catalog", "."]);
         match self.parse_label()? {
-            name if COLLATIONS.contains(&name.as_str()) => Ok(()),
+            name if COLLATIONS.contains(&name.as_str()) => {
+                self.ascii_collation_count += usize::from(name != "default");
+                Ok(())
+            }
             name => Err(SqlError::unsupported(format_args!("collation \"{name}\""))),
         }
     }

@@ -62,7 +62,16 @@ fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResu
     }
     let Tokens { tokens, strings } = lexer::tokenize(text)?;
     let lowercase = text.to_ascii_lowercase();
-    let mut parser = Parser { text, lowercase: &lowercase, tokens, strings, index: 0, depth: 0, deepest: 0 };
+    let mut parser = Parser {
+        text,
+        lowercase: &lowercase,
+        tokens,
+        strings,
+        index: 0,
+        depth: 0,
+        deepest: 0,
+        ascii_collation_count: 0,
+    };
     let result = rule(&mut parser)?;
     match parser.peek_kind() {
         TokenKind::End => Ok(result),
@@ -82,6 +91,8 @@ struct Parser<'a> {
     depth: usize,
     /// The depth of the deepest descendant of that node so far.
     deepest: usize,
+    /// The number of `COLLATE` clauses so far that name `C` or an equivalent.
+    ascii_collation_count: usize,
 }
 
 impl<'a> Parser<'a> {

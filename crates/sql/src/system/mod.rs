@@ -9,6 +9,7 @@ mod objects;
 mod relations;
 mod runtime;
 mod static_catalog;
+mod types;
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -16,7 +17,7 @@ use std::sync::LazyLock;
 use tidemark_expr::RelationExpr;
 use tidemark_repr::{Column, Datum, Row, ScalarType};
 
-pub(crate) use static_catalog::find_procedure_oid;
+pub(crate) use types::find_procedure_oid;
 
 use crate::Catalog;
 

@@ -5,7 +5,8 @@ use tidemark_repr::{Column, Datum, Row};
 
 use super::access_list::{RELATION_LETTERS, SCHEMA_LETTERS, pack_access_list};
 use super::objects::format_view_definition;
-use super::static_catalog::{BTREE_OID, HEAP_OID, get_collation_oid};
+use super::static_catalog::{BTREE_OID, HEAP_OID};
+use super::types::get_collation_oid;
 use super::*;
 use crate::catalog::{Grants, Item, ItemKind};
 

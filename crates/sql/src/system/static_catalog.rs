@@ -1,8 +1,9 @@
 //! The relations of `pg_catalog` that are the same in every deployment. Many are empty, because Tidemark has no
 //! object of their kind; clients still join them.
 
-use tidemark_repr::{ScalarType, TYPE_DESCRIPTORS};
+use tidemark_repr::TYPE_DESCRIPTORS;
 
+use super::types::{list_procedures, push_type};
 use super::*;
 use crate::catalog::DATABASE_NAME;
 
@@ -10,22 +11,10 @@ pub(super) const HEAP_OID: u32 = 2;
 pub(super) const BTREE_OID: u32 = 403;
 const DATABASE_OID: u32 = 5;
 const TABLESPACE_OID: u32 = 1663;
-const DEFAULT_COLLATION_OID: u32 = 100;
-const PG_CATALOG_OID: u32 = SCHEMA_OIDS[0].1;
+pub(super) const DEFAULT_COLLATION_OID: u32 = 100;
+pub(super) const C_COLLATION_OID: u32 = 950;
+pub(super) const PG_CATALOG_OID: u32 = SCHEMA_OIDS[0].1;
 const UTF8_ENCODING: i32 = 6;
-const ARRAY_IN_OID: u32 = 750;
-const ARRAY_SUBSCRIPT_OID: u32 = 6179;
-
-/// The procedures by which clients recognize array types.
-const PROCEDURES: [(&str, u32); 2] = [("array_in", ARRAY_IN_OID), ("array_subscript_handler", ARRAY_SUBSCRIPT_OID)];
-
-pub(crate) fn find_procedure_oid(name: &str) -> Option<u32> {
-    PROCEDURES.iter().find(|(procedure, _)| *procedure == name).map(|(_, oid)| *oid)
-}
-
-pub(super) fn get_collation_oid(scalar_type: ScalarType) -> u32 {
-    if scalar_type.get_element_type().unwrap_or(scalar_type).is_string() { DEFAULT_COLLATION_OID } else { 0 }
-}
 
 pub(super) const DEFINITIONS: &[Definition] = &[
     define_relation(
@@ -51,7 +40,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         |_, rows| {
             push_row!(rows, {
                 oid: DATABASE_OID, datname: DATABASE_NAME, datdba: SUPERUSER_OID, encoding: UTF8_ENCODING, datlocprovider: "c",
-                datallowconn: true, datconnlimit: -1, dattablespace: TABLESPACE_OID, datcollate: "C", datctype: "C",
+                datallowconn: true, datconnlimit: -1, dattablespace: TABLESPACE_OID, datcollate: "C", datctype: "C.UTF-8",
             });
         },
     ),
@@ -68,6 +57,10 @@ pub(super) const DEFINITIONS: &[Definition] = &[
                 oid: DEFAULT_COLLATION_OID, collname: "default", collnamespace: PG_CATALOG_OID, collowner: SUPERUSER_OID,
                 collprovider: "d", collisdeterministic: true, collencoding: -1,
             });
+            push_row!(rows, {
+                oid: C_COLLATION_OID, collname: "C", collnamespace: PG_CATALOG_OID, collowner: SUPERUSER_OID,
+                collprovider: "c", collisdeterministic: true, collencoding: -1, collcollate: "C", collctype: "C",
+            });
         },
     ),
     define_relation(
@@ -76,8 +69,8 @@ pub(super) const DEFINITIONS: &[Definition] = &[
          pronargs int2, prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes char[], proargnames text[], \
          prosrc text, proacl text[]",
         |_, rows| {
-            for (name, oid) in PROCEDURES {
-                push_row!(rows, { oid: oid, proname: name, pronamespace: PG_CATALOG_OID, proowner: SUPERUSER_OID, prokind: "f" });
+            for (name, oid) in list_procedures() {
+                push_row!(rows, { oid: oid, proname: &name, pronamespace: PG_CATALOG_OID, proowner: SUPERUSER_OID, prokind: "f" });
             }
         },
     ),
@@ -141,17 +134,3 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_empty("pg_catalog.pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
     define_empty("pg_catalog.pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions text[]"),
 ];
-
-fn push_type(rows: &mut Rows<'_>, scalar_type: ScalarType, name: &str, array_oid: u32) {
-    let (category, length) = (scalar_type.get_category(), scalar_type.get_length());
-    let is_array = matches!(scalar_type, ScalarType::Array(_));
-    let element_oid = scalar_type.get_element_type().map(ScalarType::get_oid);
-    push_row!(rows, {
-        oid: scalar_type.get_oid(), typname: name, typnamespace: PG_CATALOG_OID, typowner: SUPERUSER_OID,
-        typlen: i32::from(length), typbyval: (1..=8).contains(&length),
-        typtype: if matches!(category, 'P' | 'X') { "p" } else { "b" }, typcategory: &category.to_string(),
-        typisdefined: true, typdelim: ",", typsubscript: element_oid.map_or(0, |_| ARRAY_SUBSCRIPT_OID),
-        typelem: element_oid.unwrap_or(0), typarray: array_oid, typinput: if is_array { ARRAY_IN_OID } else { 0 },
-        typalign: "i", typstorage: "p", typtypmod: -1, typcollation: get_collation_oid(scalar_type),
-    });
-}

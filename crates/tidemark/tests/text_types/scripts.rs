@@ -33,3 +33,13 @@ async fn record_fields_are_printed_by_their_types() {
 async fn object_identifiers_are_printed_as_names() {
     compare_script("object_names.sql").await;
 }
+
+#[tokio::test]
+async fn patterns_match_by_the_rules_of_postgres() {
+    compare_script("patterns.sql").await;
+}
+
+#[tokio::test]
+async fn string_functions_give_the_answers_of_postgres() {
+    compare_script("strings.sql").await;
+}

@@ -61,7 +61,7 @@ pub(super) fn contains_character(class: &ClassUnicode, character: char) -> bool 
     ranges.get(ranges.partition_point(|range| range.end() < character)).is_some_and(|range| range.start() <= character)
 }
 
-pub(super) fn is_word_character(character: char) -> bool {
+pub(crate) fn is_word_character(character: char) -> bool {
     contains_character(&CLASSES[WORD_INDEX][0], character)
 }
 

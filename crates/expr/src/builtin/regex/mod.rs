@@ -20,6 +20,7 @@ use std::rc::Rc;
 use tidemark_repr::{Datum, SqlError, SqlResult, SqlState};
 
 use super::report_invalid_parameter;
+pub(super) use classes::is_word_character;
 use compile::Node;
 use nfa::Nfa;
 use prefilter::Prefilter;

@@ -1,0 +1,32 @@
+//! What the catalog says about types and collations.
+
+use crate::Servers;
+use crate::common::{TestCluster, query_error, query_rows};
+
+#[tokio::test]
+async fn every_row_of_pg_type_equals_that_of_postgres() {
+    let servers = Servers::start().await;
+    let oids = query_rows(&servers.tidemark, "SELECT oid FROM pg_type").await;
+    assert!(oids.len() > 50);
+    let names =
+        query_rows(&servers.tidemark, "SELECT attname FROM pg_attribute WHERE attrelid = 'pg_type'::regclass").await;
+    let columns = names.join(", ");
+    for oid in oids {
+        let query = format!(
+            "SELECT {columns}, typinput::oid, typoutput::oid, typreceive::oid, typsend::oid FROM pg_type WHERE oid = {oid}"
+        );
+        assert_eq!(query_rows(&servers.tidemark, &query).await, query_rows(&servers.postgres, &query).await);
+    }
+}
+
+#[tokio::test]
+async fn a_collation_is_refused_where_it_would_change_the_result() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    for expression in [r#"upper('é' COLLATE "C")"#, r#"'é' COLLATE "C" ILIKE 'É'"#, r#"'é' ~ '\w' COLLATE "POSIX""#]
+    {
+        assert_eq!(query_error(&client, &format!("SELECT {expression}")).await.0, "0A000");
+    }
+    let query = r#"SELECT (upper('é') COLLATE "C"), 'a' COLLATE "C" < upper('b'), 'é' ~ '\w' COLLATE "default""#;
+    assert_eq!(query_rows(&client, query).await, ["É|f|t"]);
+}
