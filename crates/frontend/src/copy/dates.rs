@@ -5,9 +5,11 @@
 
 use std::borrow::Cow;
 
-use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
+use tidemark_repr::datetime::find_day_and_month;
+use tidemark_repr::{
+    Arena, Column, Datum, RowPacker, ScalarType, SqlError, SqlResult, SqlState, TimeZone, parse_text, to_text,
+};
 
-const SEPARATORS: [char; 3] = ['/', '.', '-'];
 const MONTH_COUNT: u8 = 12;
 
 /// The order of day and month in one input.
@@ -28,21 +30,34 @@ impl<'a> DateOrder<'a> {
     pub fn normalize<'b>(&mut self, text: &'b str, column: &'a Column, line_number: u64) -> SqlResult<Cow<'b, str>> {
         let value_type = column.scalar_type.get_element_type().unwrap_or(column.scalar_type);
         let is_date = matches!(value_type, ScalarType::Date | ScalarType::Timestamp | ScalarType::TimestampTz);
-        if !is_date || starts_with_year(text) {
+        if !is_date {
             return Ok(text.into());
         }
-        let (mut normalized, mut copied_length) = (Cow::Borrowed(""), 0);
-        // A weekday or a time of day may precede a date.
-        let starts = text.match_indices([' ', '\t', ',', '{', '"']).map(|(index, _)| index + 1);
-        for start in std::iter::once(0).chain(starts) {
-            let Some((first, second, rest)) = split_date(text, start) else { continue };
-            if self.is_day_first == Some(true) && start >= copied_length {
-                normalized += Cow::Owned(format!("{}{second}/{first}/", &text[copied_length..start]));
-                copied_length = text.len() - rest.len();
-            }
+        if value_type == column.scalar_type {
+            return self.normalize_date(text, column, line_number);
+        }
+        let (arena, mut elements) = (Arena::new(), RowPacker::new());
+        for element in parse_text(text, ScalarType::TEXT_ARRAY, TimeZone::UTC, &arena)?.as_array().into_iter().flatten()
+        {
+            let date = element.as_text().map(|date| self.normalize_date(date, column, line_number)).transpose()?;
+            elements.push(date.as_deref().into());
+        }
+        Ok(to_text(Datum::Array(elements.as_row()), ScalarType::TEXT_ARRAY, TimeZone::UTC).into())
+    }
+
+    fn normalize_date<'b>(&mut self, text: &'b str, column: &'a Column, line_number: u64) -> SqlResult<Cow<'b, str>> {
+        if self.is_day_first == Some(false) {
+            return Ok(text.into());
+        }
+        let Some([first, second]) = find_day_and_month(text) else { return Ok(text.into()) };
+        let (prefix, separator, suffix) = (&text[..first.start], &text[first.end..second.start], &text[second.end..]);
+        if self.is_day_first == Some(true) {
+            return Ok([prefix, &text[second], separator, &text[first], suffix].concat().into());
+        }
+        if let (Ok(first), Ok(second)) = (text[first].parse(), text[second].parse()) {
             self.observe_date((first, second), text, column, line_number)?;
         }
-        Ok(normalized + &text[copied_length..])
+        Ok(text.into())
     }
 
     /// Records what the two leading numbers of a date in `text` show about an order that is not known yet.
@@ -71,29 +86,6 @@ impl<'a> DateOrder<'a> {
         let (line_number, column, text) = self.first_ambiguity.as_ref().filter(|_| self.is_day_first.is_none())?;
         Some((*line_number, column, build_order_error(format!("date \"{text}\" may start with the day or the month"))))
     }
-}
-
-/// Recognizes the ISO form, which most input has.
-fn starts_with_year(text: &str) -> bool {
-    matches!(text.as_bytes(), [b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', b'-', ..])
-}
-
-/// Splits off two numbers of one or two digits at the byte index `start`.
-fn split_date(text: &str, start: usize) -> Option<(u8, u8, &str)> {
-    let (first, rest) = split_number(&text[start..])?;
-    let is_value_start = || {
-        let prefix = text[..start].trim_ascii_end();
-        prefix.is_empty() || text.starts_with('{') && prefix.ends_with([',', '{', '"'])
-    };
-    // Elsewhere, as in "March 9 24 10:00", numbers between spaces are not a day and a month.
-    let separators: &[char] = if rest.starts_with(' ') && is_value_start() { &[' '] } else { &SEPARATORS };
-    let (second, rest) = split_number(rest.strip_prefix(separators)?)?;
-    Some((first, second, rest.strip_prefix(separators)?))
-}
-
-fn split_number(text: &str) -> Option<(u8, &str)> {
-    let (digits, rest) = text.split_at(text.bytes().take(2).take_while(u8::is_ascii_digit).count());
-    Some((digits.parse().ok()?, rest))
 }
 
 fn build_order_error(message: String) -> SqlError {

@@ -16,6 +16,7 @@ mod zone_database;
 pub(crate) use format::{write_date, write_interval, write_time, write_timestamp};
 pub use interval::{Interval, Unit};
 pub use interval_qualifier::{IntervalField, IntervalQualifier};
+pub use parse::find_day_and_month;
 pub(crate) use parse::{parse_date, parse_time, parse_timestamp};
 pub use zone::TimeZone;
 pub use zone_database::get_zone_database_version;

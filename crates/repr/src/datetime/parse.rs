@@ -387,3 +387,24 @@ pub(crate) fn parse_timestamp(text: &str, default_zone: Option<TimeZone>) -> Sql
         }
     }
 }
+
+/// Returns the byte ranges of the numbers in a date such as `01/02/2024` that are the day and the month in some order.
+pub fn find_day_and_month(text: &str) -> Option<[std::ops::Range<usize>; 2]> {
+    // Nearly all loaded dates start with a year, and need no tokens.
+    if take_digits(&mut { text }).len() > 2 {
+        return None;
+    }
+    let mut words = text.split(|character: char| !character.is_ascii_alphabetic()).filter(|word| !word.is_empty());
+    if words.any(|word| matches!(find_keyword(word), Some(Keyword::Month(_)))) {
+        return None;
+    }
+    let mut numbers = (split_tokens(text, is_keyword).ok()?.into_iter())
+        .filter(|token| matches!(token.kind, TokenKind::Number | TokenKind::Compound) && starts_with_digit(token.text))
+        .flat_map(|token| token.text.split(|character: char| !character.is_ascii_digit()))
+        .filter(|digits| !digits.is_empty());
+    let leading_numbers = [numbers.next().filter(|digits| digits.len() <= 2)?, numbers.next()?];
+    Some(leading_numbers.map(|digits| {
+        let start = digits.as_ptr().addr() - text.as_ptr().addr();
+        start..start + digits.len()
+    }))
+}
