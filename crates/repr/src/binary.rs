@@ -139,6 +139,7 @@ impl<'a> Reader<'a> {
             Type::QualifiedInterval(qualifier) => qualifier.restrict_interval(self.read_interval()?)?.into(),
             Type::Uuid => Datum::Uuid(self.read()?),
             Type::Bytea => Datum::Bytes(std::mem::take(&mut self.bytes)),
+            Type::InternalChar if self.bytes == [0] => self.read::<1>().map(|_| Datum::Text(""))?,
             Type::Jsonb if self.read()? != [JSONB_VERSION] => return Err(self.report_malformed()),
             _ => match scalar_type.get_element_type() {
                 Some(element_type) => self.read_array(element_type, arena)?,
@@ -169,6 +170,7 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
         Datum::Float(value) if scalar_type == ScalarType::Float4 => output.extend((value as f32).to_be_bytes()),
         Datum::Float(value) => output.extend(value.to_be_bytes()),
         Datum::Numeric(value) => write_numeric(value, output),
+        Datum::Text("") if scalar_type == ScalarType::InternalChar => output.push(0),
         Datum::Text(_) | Datum::PaddedText(_) | Datum::Jsonb(_) | Datum::Json(_) => {
             output.extend((scalar_type == ScalarType::Jsonb).then_some(JSONB_VERSION));
             write_text(datum, scalar_type, TimeZone::UTC, output);
@@ -189,10 +191,15 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
         }
         Datum::Uuid(bytes) => output.extend(bytes),
         Datum::Bytes(bytes) => output.extend_from_slice(bytes),
-        Datum::Array(elements) => match scalar_type.get_element_type() {
-            Some(element_type) => write_array(elements, element_type, scalar_type != ScalarType::Int2Vector, output),
-            None => write_record(elements, output),
-        },
+        Datum::Array(elements) => {
+            match (crate::object_name::split_named_value(elements, scalar_type), scalar_type.get_element_type()) {
+                (Some((value, _)), _) => write_binary(value, scalar_type, output),
+                (_, Some(element_type)) => {
+                    write_array(elements, element_type, scalar_type != ScalarType::Int2Vector, output)
+                }
+                (None, None) => write_record(elements, output),
+            }
+        }
     }
 }
 

@@ -11,6 +11,7 @@ pub mod jsonb;
 mod key;
 pub mod memory;
 mod numeric;
+mod object_name;
 pub mod panic_scope;
 pub mod planted;
 mod prefetch;

@@ -1,7 +1,7 @@
 //! String and `bytea` functions. Positions count characters from 1.
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
+use base64::engine::general_purpose::{GeneralPurpose, PAD};
 use md5::{Digest, Md5};
 use sha2::Sha256;
 use tidemark_repr::{
@@ -113,6 +113,9 @@ pub(super) const TABLE: &[Definition] = &[
         require_utf8(call).and(decode_utf8(call.get_bytes(0)?).map(Datum::Text))
     }),
 ];
+
+const BASE64: GeneralPurpose =
+    GeneralPurpose::new(&base64::alphabet::STANDARD, PAD.with_decode_allow_trailing_bits(true));
 
 /// The keywords that PostgreSQL 15 does not accept as every kind of name.
 const RESTRICTED_KEYWORDS: &str = "\

@@ -156,11 +156,16 @@ fn parse_object_name(text: &str, scalar_type: ScalarType) -> SqlResult<Datum<'st
     }
     let lowercase = text.trim_ascii().to_ascii_lowercase();
     let name = lowercase.strip_prefix("pg_catalog.").unwrap_or(&lowercase);
-    let name = match name.split_once('(').and_then(|(head, rest)| Some((head, rest.split_once(')')?.1))) {
-        Some((head, tail)) => [head.trim_end(), tail].concat(),
-        None => name.to_owned(),
+    let (head, rest) = name.split_once('(').unwrap_or((name, ")"));
+    let (modifier, tail) = rest.split_once(')').unwrap_or(("", "("));
+    let name = [head.trim_end(), tail].concat();
+    let (element_name, brackets) = name.split_at(name.find('[').unwrap_or(name.len()));
+    let element_name = match element_name.trim_end() {
+        "char" if !lowercase.starts_with("pg_catalog.") => "bpchar",
+        "float" if modifier.trim().parse().is_ok_and(|bit_count: u32| bit_count <= f32::MANTISSA_DIGITS) => "float4",
+        other => other.trim_matches('"'),
     };
-    match ScalarType::from_name(&name) {
+    match ScalarType::from_name(&[element_name, brackets].concat()) {
         Some(named) => Ok(named.get_oid().into()),
         None => Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{text}\" does not exist"))),
     }
@@ -205,7 +210,7 @@ fn decode_hex_pair(high: u8, low: u8) -> Option<u8> {
 pub fn decode_hex(text: &str) -> Option<Vec<u8>> {
     let mut bytes = Vec::with_capacity(text.len() / 2);
     let mut digits = text.bytes();
-    while let Some(high) = digits.find(|byte| !byte.is_ascii_whitespace()) {
+    while let Some(high) = digits.find(|byte| !b" \t\r\n".contains(byte)) {
         bytes.push(decode_hex_pair(high, digits.next()?)?);
     }
     Some(bytes)

@@ -40,7 +40,10 @@ pub fn write_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone, out
             output.extend_from_slice(b"\\x");
             write_hex(bytes, output);
         }
-        Datum::Array(elements) => write_sequence(elements, scalar_type, zone, output),
+        Datum::Array(elements) => match crate::object_name::split_named_value(elements, scalar_type) {
+            Some((_, names)) => write_text(names, scalar_type.get_printable_type(), zone, output),
+            None => write_sequence(elements, scalar_type, zone, output),
+        },
     }
 }
 

@@ -90,6 +90,8 @@ pub(crate) enum Expr {
         operand: Box<Expr>,
         index: Box<Expr>,
         end: Option<Box<Expr>>,
+        /// Whether another subscript follows directly. For an array, that would select in a second dimension.
+        is_chained: bool,
     },
     Field {
         operand: Box<Expr>,

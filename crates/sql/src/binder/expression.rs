@@ -21,7 +21,9 @@ impl Binder<'_> {
             Expr::Wildcard(_) => Err(SqlError::unsupported("a whole-row reference inside an expression")),
             Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
             Expr::Binary { operator, left, right } => self.bind_binary(operator, left, right),
-            Expr::Subscript { operand, index, end } => self.bind_subscript(operand, index, end.as_deref()),
+            Expr::Subscript { operand, index, end, is_chained } => {
+                self.bind_subscript(operand, index, end.as_deref(), *is_chained)
+            }
             Expr::And(operands) => self.bind_connective(operands, "AND", ScalarExpr::And, test_false),
             Expr::Or(operands) => self.bind_connective(operands, "OR", ScalarExpr::Or, test_true),
             Expr::Not(operand) => self.bind_test(operand, "NOT", Function::Not),
@@ -227,11 +229,14 @@ impl Binder<'_> {
 
     pub(super) fn bind_cast(&mut self, operand: &Expr, target: ScalarType) -> SqlResult<Typed> {
         if let (Expr::Array(elements), Some(element_type)) = (operand, target.get_element_type()) {
-            let elements = elements.iter().map(|element| Ok(self.bind_cast(element, element_type)?.expression));
-            return Ok(Typed::new(
-                ScalarExpr::new_call(Function::MakeArray, elements.collect::<SqlResult<_>>()?),
-                target,
-            ));
+            let mut converted = Vec::new();
+            for element in self.bind_expressions(elements)? {
+                if matches!(element.scalar_type, ScalarType::Array(_)) {
+                    return Err(SqlError::unsupported("a multidimensional array"));
+                }
+                converted.push(self.coerce_value(element, element_type, CastContext::Explicit)?);
+            }
+            return Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, converted), target));
         }
         let value = self.bind_expression(operand)?;
         Ok(Typed::new(self.coerce_value(value, target, CastContext::Explicit)?, target))
@@ -249,9 +254,18 @@ impl Binder<'_> {
         Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, elements), element_type.to_array()?))
     }
 
-    fn bind_subscript(&mut self, operand: &Expr, index: &Expr, end: Option<&Expr>) -> SqlResult<Typed> {
+    fn bind_subscript(
+        &mut self,
+        operand: &Expr,
+        index: &Expr,
+        end: Option<&Expr>,
+        is_chained: bool,
+    ) -> SqlResult<Typed> {
         let mut operands = vec![self.bind_expression(operand)?];
         let is_array = operands[0].scalar_type.get_element_type().is_some();
+        if is_array && is_chained {
+            return Err(SqlError::unsupported("a multidimensional array subscript"));
+        }
         for mut bound in self.bind_expressions([index].into_iter().chain(end))? {
             if is_array {
                 bound =

@@ -168,7 +168,7 @@ impl<'a> Parser<'a> {
             _ => parser.parse_expression(),
         })?;
         self.expect("]")?;
-        Ok(Expr::Subscript { operand, index: Box::new(index), end: end.map(Box::new) })
+        Ok(Expr::Subscript { operand, index: Box::new(index), end: end.map(Box::new), is_chained: self.peek() == "[" })
     }
 
     /// Parses `COLLATE name`. Every accepted collation sorts as the default one does.

@@ -183,7 +183,6 @@ fn unsupported_sql_names_the_construct() {
         ("SELECT note COLLATE \"de_DE\" FROM notes", "de_DE"),
         ("SELECT sum(id) OVER (ORDER BY id RANGE 1 PRECEDING) FROM carriers", "RANGE"),
         ("SELECT to_jsonb(c) FROM notes LEFT JOIN carriers c ON false", "whole-row"),
-        ("SELECT ((1, 2), 3)", "nested row"),
         ("SELECT 1 + pg_cancel_backend(1)::int", "pg_cancel_backend"),
         ("WITH d AS (DELETE FROM notes RETURNING *) TABLE d", "data-modifying"),
         ("COPY notes FROM 'notes.csv'", "file"),

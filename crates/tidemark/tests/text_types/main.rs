@@ -1,5 +1,6 @@
 //! `COPY` input, `json`, `character(n)`, patterns and `pg_type`, compared with PostgreSQL.
 
+mod arrays;
 mod catalog;
 #[path = "../common/mod.rs"]
 mod common;
