@@ -52,8 +52,8 @@ const REGPROC_NAME: &str = "coalesce((SELECT proname::text FROM pg_catalog.pg_pr
 const ELEMENT_NAMES: &str = "CASE WHEN $1 IS NOT NULL THEN \
      ARRAY(SELECT element::text FROM unnest($1) WITH ORDINALITY AS elements (element, number) ORDER BY number) END";
 const REGCLASS_OID: &str = "(SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n \
-     ON n.oid = c.relnamespace WHERE CASE WHEN $1 LIKE '%\"%' THEN replace($1, '\"', '') ELSE lower($1) END \
-     IN (n.nspname || '.' || c.relname, CASE WHEN n.nspname = ANY (current_schemas(true)) THEN c.relname::text END) \
+     ON n.oid = c.relnamespace WHERE parse_ident($1) IN (ARRAY[n.nspname, c.relname]::text[], \
+     CASE WHEN n.nspname = ANY (current_schemas(true)) THEN ARRAY[c.relname]::text[] END) \
      ORDER BY array_position(current_schemas(true), n.nspname) LIMIT 1)::regclass";
 
 const MACROS: &[Macro] = &[
