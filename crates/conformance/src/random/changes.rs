@@ -60,6 +60,12 @@ impl Generator {
                 )
             }
             _ if table.key_arity == 0 => insert,
+            0 if table.name == "lanes" => {
+                let order = self.generate_order(["n", "id"].into_iter().map(str::to_owned));
+                format!(
+                    "INSERT INTO lanes SELECT 'a', id % 5 AS lane, a, n FROM loads ORDER BY {order} ON CONFLICT DO NOTHING"
+                )
+            }
             0 => insert,
             1 => format!("{conflict} DO NOTHING"),
             2 => {

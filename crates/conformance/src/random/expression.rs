@@ -108,7 +108,7 @@ impl Generator {
 
     /// Replaces `{p}` with a predicate, `{x}` with an expression of `own_type`, `{c}` with a constant of it,
     /// `{o}` with a comparison operator, and the initial of a type with an expression of that type.
-    fn fill_template(&mut self, template: &str, scope: Scope<'_>, own_type: Type, depth: u32) -> String {
+    pub(super) fn fill_template(&mut self, template: &str, scope: Scope<'_>, own_type: Type, depth: u32) -> String {
         let mut pieces = template.split('{');
         let mut text = pieces.next().unwrap_or_default().to_owned();
         for piece in pieces {

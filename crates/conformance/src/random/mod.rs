@@ -8,10 +8,13 @@
 //! fractions, whose sums are exact in any order. Trailing zeros are ignored, because SQL leaves open
 //! whether `1.0` or `1.00` represents a group.
 
+mod aggregates;
 mod changes;
 mod expression;
+mod guards;
 mod query;
 mod schema;
+mod sequences;
 
 use futures::{StreamExt, TryStreamExt};
 use rand::rngs::Xoshiro256PlusPlus;

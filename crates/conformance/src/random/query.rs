@@ -33,8 +33,12 @@ impl Generator {
         self.alias_count = 0;
         self.parameters = has_parameters.then(Vec::new);
         let scope = Scope { columns: &[], query_depth: self.choose_item(&[0, 0, 1, 1, 1, 2]) };
-        if self.draw_chance(30) {
-            return self.generate_lookup();
+        match self.draw_below(10) {
+            0 | 1 => return self.generate_lookup(),
+            2 => return self.generate_sequence_query(),
+            3 => return self.generate_edge_value_query(),
+            4 => return self.generate_guarded_query(),
+            _ => {}
         }
         let types = self.choose_types();
         if !self.draw_chance(10) {
@@ -100,7 +104,7 @@ impl Generator {
     }
 
     /// Returns a query with the given column `types` that may read the columns of `outer`.
-    fn generate_query(&mut self, outer: Scope<'_>, types: Vec<Type>) -> Query {
+    pub(super) fn generate_query(&mut self, outer: Scope<'_>, types: Vec<Type>) -> Query {
         let (mut sql, mut row_count) = self.generate_select(outer, &types);
         if self.draw_chance(12) {
             let operator = self.choose_item(&[
@@ -129,7 +133,7 @@ impl Generator {
         Query { sql, types, row_count, is_ordered }
     }
 
-    fn generate_order(&mut self, columns: impl Iterator<Item = String>) -> String {
+    pub(super) fn generate_order(&mut self, columns: impl Iterator<Item = String>) -> String {
         let directions = ["", "", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
         columns.map(|column| column + self.choose_item(&directions)).collect::<Vec<_>>().join(", ")
     }

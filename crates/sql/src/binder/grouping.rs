@@ -44,11 +44,12 @@ impl Binder<'_> {
         let mut input = attach_steps(input, std::mem::take(&mut frame.input_steps));
         let (mut aggregates, calls) =
             (std::mem::take(&mut frame.aggregates), std::mem::take(&mut frame.grouping_calls));
-        let mut collecting =
-            aggregates.iter_mut().map(|(_, call)| call).filter(|call| call.follows_input_order()).peekable();
-        if collecting.peek().is_some() {
-            let order = self.derive_order(&mut input);
-            collecting.for_each(|call| call.extend_order(&order.columns));
+        let collecting: Vec<_> =
+            aggregates.iter_mut().map(|(_, call)| call).filter(|call| call.follows_input_order()).collect();
+        if !collecting.is_empty() {
+            let has_sort_keys = collecting.iter().all(|call| !call.get_sort_keys().is_empty());
+            let order = self.derive_order(&mut input, has_sort_keys);
+            collecting.into_iter().for_each(|call| call.extend_order(&order.columns));
         }
         let evaluate_calls = |set: &ColumnSet| -> SqlResult<Vec<_>> {
             calls.iter().map(|(id, arguments)| Ok((*id, compute_grouping_mask(arguments, &keys, set)?))).collect()

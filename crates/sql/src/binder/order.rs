@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_expr::{ColumnOrder, JoinKind, RelationExpr, ScalarExpr};
+use tidemark_expr::{ColumnOrder, JoinKind, RelationExpr, ScalarExpr, WindowExpr};
 
 use super::Binder;
 use crate::logical::{ColumnId, ColumnSet, Node, Operator, OrderOrigin, RowOrder, Window};
@@ -21,13 +21,24 @@ impl RowOrder {
     }
 
     pub(super) fn new_produced(columns: Vec<ColumnOrder>, is_total: bool) -> Self {
-        Self { columns, is_total, origin: OrderOrigin::Production }
+        Self { columns, is_total, origin: OrderOrigin::Production, row_number_index: None }
     }
 
     /// Returns the order of a nested loop, in which each row of this total order yields rows in the order `inner`.
     fn nest_order(self, inner: Self) -> Self {
         let origin = self.origin.max(OrderOrigin::Production);
-        Self { columns: [self.columns, inner.columns].concat(), is_total: inner.is_total, origin }
+        let row_number_index = self.row_number_index.or(inner.row_number_index.map(|index| self.columns.len() + index));
+        Self { columns: [self.columns, inner.columns].concat(), is_total: inner.is_total, origin, row_number_index }
+    }
+
+    /// Returns the order for a consumer. If it `has_sort_keys` of its own, the order only breaks their ties, which
+    /// is not worth maintaining a row number.
+    fn restrict_for_consumer(mut self, has_sort_keys: bool) -> Self {
+        if let (true, Some(index)) = (has_sort_keys, self.row_number_index) {
+            self.columns.truncate(index);
+            return Self { is_total: false, row_number_index: None, ..self };
+        }
+        self
     }
 
     /// Returns the order of the rows that `ordinal` numbers for each row of this total order.
@@ -66,9 +77,11 @@ impl Aliases {
         self.0.get(&id).copied().unwrap_or(id)
     }
 
-    fn remove_repeated_columns(&self, order: &mut Vec<ColumnOrder>) {
+    fn remove_repeated_columns(&self, order: &mut RowOrder) {
+        let row_number = order.row_number_index.map(|index| order.columns[index]);
         let mut sources = ColumnSet::new();
-        order.retain(|item| sources.insert(self.get_source(item.column)));
+        order.columns.retain(|item| sources.insert(self.get_source(item.column)));
+        order.row_number_index = order.columns.iter().position(|item| Some(*item) == row_number);
     }
 }
 
@@ -76,10 +89,10 @@ fn has_at_most_one_row(node: &Node) -> bool {
     node.find_key(&[]).is_some()
 }
 
-/// Returns columns that separate the rows of `node` as far as possible.
-fn list_identifying_columns(node: &Node) -> Vec<ColumnId> {
+/// Returns columns that separate the rows of `node`, if it has a key.
+fn find_identifying_columns(node: &Node) -> Option<Vec<ColumnId>> {
     let mut columns = node.list_columns();
-    let Some(key) = node.find_key(&columns) else { return columns };
+    let key = node.find_key(&columns)?;
     // The hidden key of a table is random. The columns before it come first, so equal tables give equal results.
     let mut selected = ColumnSet::from_iter(key);
     node.visit(&mut |node| {
@@ -90,13 +103,13 @@ fn list_identifying_columns(node: &Node) -> Vec<ColumnId> {
         }
     });
     columns.retain(|id| selected.contains(id));
-    columns
+    Some(columns)
 }
 
 impl Binder<'_> {
     /// Returns the sort columns of a query: `order_by`, and among ties the order of its `input`.
     pub(super) fn complete_order(&mut self, input: &mut Node, order_by: &[ColumnOrder], has_limit: bool) -> RowOrder {
-        let mut order = self.derive_order(input);
+        let mut order = self.derive_order(input, has_limit && !order_by.is_empty());
         if order.origin == OrderOrigin::Incidental {
             order = RowOrder::default();
         }
@@ -109,16 +122,16 @@ impl Binder<'_> {
         if has_limit && is_sorted_again && order.origin == OrderOrigin::OrderBy {
             order = RowOrder::default();
         }
-        order.columns.splice(..0, order_by.iter().copied());
-        aliases.remove_repeated_columns(&mut order.columns);
+        order = RowOrder::new_produced(order_by.to_vec(), false).nest_order(order);
+        aliases.remove_repeated_columns(&mut order);
         RowOrder { origin: OrderOrigin::OrderBy, ..order }
     }
 
     /// Returns the order of the rows of `node` for one value of its free columns, and adds the columns that it needs.
-    pub(super) fn derive_order(&mut self, node: &mut Node) -> RowOrder {
-        let mut order = self.derive_node_order(node);
+    pub(super) fn derive_order(&mut self, node: &mut Node, has_sort_keys: bool) -> RowOrder {
+        let mut order = self.derive_node_order(node).restrict_for_consumer(has_sort_keys);
         if order.columns.len() > 1 {
-            Aliases::new(node).remove_repeated_columns(&mut order.columns);
+            Aliases::new(node).remove_repeated_columns(&mut order);
         }
         order
     }
@@ -127,9 +140,22 @@ impl Binder<'_> {
     pub(super) fn derive_total_order(&mut self, node: &mut Node) -> RowOrder {
         let mut order = self.derive_node_order(node);
         if !order.is_total {
-            order.columns.extend(list_identifying_columns(node).into_iter().map(ColumnOrder::new_ascending));
+            let columns = find_identifying_columns(node).unwrap_or_else(|| self.number_copies(node));
+            order.columns.extend(columns.into_iter().map(ColumnOrder::new_ascending));
         }
         order
+    }
+
+    /// Returns columns that separate all rows of `node`, the last of which numbers the copies of a row.
+    fn number_copies(&mut self, node: &mut Node) -> Vec<ColumnId> {
+        // Computed columns separate no further rows, and must not be evaluated unless the query reads them.
+        if let Node::Unary { input, operator: Operator::Map(_) | Operator::Filter(_) | Operator::Order(_) } = node {
+            return self.number_copies(input);
+        }
+        let mut columns = node.list_columns();
+        let operator = Operator::NumberCopies { columns: columns.clone(), ordinal: self.append_column(&mut columns) };
+        *node = std::mem::replace(node, Node::new_unit()).apply(operator);
+        columns
     }
 
     fn derive_node_order(&mut self, node: &mut Node) -> RowOrder {
@@ -164,14 +190,13 @@ impl Binder<'_> {
 
     fn derive_operator_order(&mut self, input: &mut Node, operator: &mut Operator) -> RowOrder {
         match operator {
-            Operator::Map(_) | Operator::Filter(_) | Operator::Barrier => self.derive_node_order(input),
+            Operator::Map(_) | Operator::Filter(_) | Operator::Barrier | Operator::NumberCopies { .. } => {
+                self.derive_node_order(input)
+            }
             Operator::Order(order) => order.clone(),
             Operator::FlatMap { function, columns, .. } => {
                 let ordinal = self.require_ordinal(columns, function.get_arity());
                 self.derive_total_order(input).append_ordinal(ordinal)
-            }
-            Operator::Window(window) if window.partition_key.is_empty() && window.order.is_empty() => {
-                self.derive_node_order(input)
             }
             Operator::Window(window) => self.derive_window_order(input, window),
             // The order of a `TopK` is declared above it.
@@ -185,6 +210,10 @@ impl Binder<'_> {
 
     /// PostgreSQL sorts the input of a window by its partition key and its order, and leaves the rows so.
     fn derive_window_order(&mut self, input: &mut Node, window: &mut Window) -> RowOrder {
+        let reads_positions = window.functions.iter().any(|(_, function)| function.follows_peer_order());
+        if window.partition_key.is_empty() && window.order.is_empty() && !reads_positions {
+            return self.derive_node_order(input);
+        }
         let partition_key = window.partition_key.iter_mut().map(|key| (key, ColumnOrder::new_ascending(0)));
         let keys = partition_key.chain(window.order.iter_mut().map(|(key, direction)| (key, *direction)));
         let (mut columns, mut computed) = (Vec::new(), Vec::new());
@@ -198,7 +227,22 @@ impl Binder<'_> {
             columns.push(ColumnOrder { column, ..direction });
         }
         *input = std::mem::replace(input, Node::new_unit()).map(computed);
-        RowOrder::new_produced([&columns[..], &window.peer_order].concat(), false)
+        let order = RowOrder::new_produced([&columns[..], &window.peer_order].concat(), false);
+        if !reads_positions {
+            return order;
+        }
+        // Rows that no sort column separates still leave in the order in which the functions saw them.
+        let row_number = self.require_row_number(window);
+        order.nest_order(RowOrder { row_number_index: Some(0), ..RowOrder::new_numbered(row_number) })
+    }
+
+    fn require_row_number(&mut self, window: &mut Window) -> ColumnId {
+        if let Some((id, _)) = window.functions.iter().find(|(_, function)| *function == WindowExpr::RowNumber) {
+            return *id;
+        }
+        let id = self.allocate_column(true);
+        window.functions.push((id, WindowExpr::RowNumber));
+        id
     }
 
     fn derive_join_order(&mut self, kind: JoinKind, left: &mut Node, right: &mut Node) -> RowOrder {
@@ -220,8 +264,8 @@ impl Binder<'_> {
             (JoinKind::Inner, OrderOrigin::Production) => OrderOrigin::Incidental,
             (_, origin) => origin,
         };
-        let inner_columns = if has_inner_order { inner.columns } else { Vec::new() };
-        RowOrder { columns: [outer.columns, inner_columns].concat(), is_total: false, origin }
+        let order = if has_inner_order { outer.nest_order(inner) } else { outer };
+        RowOrder { is_total: false, origin, ..order }
     }
 
     /// Orders by the index of the input, and then by the order of each input. Rows of different inputs are never

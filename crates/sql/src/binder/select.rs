@@ -173,7 +173,7 @@ impl Binder<'_> {
             let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
-        let order = [rest, &self.derive_order(&mut input).columns].concat();
+        let order = [rest, &self.derive_order(&mut input, !rest.is_empty()).columns].concat();
         convert_to_positions(&mut order.clone(), &mut columns);
         let top_k = TopK { columns, group_key, order, limit: Some(ScalarExpr::new_literal(1i64)), offset: None };
         Ok(input

@@ -267,7 +267,7 @@ impl Binder<'_> {
         let column = get_only_column(columns)?;
         let element = self.coerce_all(vec![column.to_value()], &[column.scalar_type.without_modifier()])?;
         let mut aggregate = build_aggregate(AggregateKind::ArrayAgg.into(), element);
-        aggregate.extend_order(&self.derive_order(&mut node).columns);
+        aggregate.extend_order(&self.derive_order(&mut node, false).columns);
         let id = self.allocate_column(true);
         let aggregates = vec![(id, aggregate)];
         self.get_frame().steps.push(Step::Subquery(node.apply(Operator::Reduce { keys: Vec::new(), aggregates })));

@@ -68,7 +68,7 @@ impl Binder<'_> {
     pub(super) fn finish_view(&mut self, bound: BoundQuery, is_materialized: bool) -> SqlResult<View> {
         let (mut node, columns) = self.finish_query(bound);
         let key_columns = find_key_indexes(&node, &columns).unwrap_or_default();
-        let mut order = if is_materialized { RowOrder::default() } else { self.derive_order(&mut node) };
+        let mut order = if is_materialized { RowOrder::default() } else { self.derive_order(&mut node, false) };
         let mut ids = list_ids(&columns);
         convert_to_positions(&mut order.columns, &mut ids);
         let (plan, columns) = (self.finish_plan(node, &ids)?, to_result_columns(&columns));

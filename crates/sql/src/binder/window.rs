@@ -193,7 +193,7 @@ impl Binder<'_> {
             Reverse(partition_key.chain(order).collect::<Vec<_>>())
         });
         for mut window in windows {
-            window.peer_order = self.derive_order(&mut node).columns;
+            window.peer_order = self.derive_order(&mut node, !window.order.is_empty()).columns;
             node = node.apply(Operator::Window(window));
         }
         node

@@ -52,7 +52,7 @@ impl Binder<'_> {
                 }
             } else {
                 let key = find_key_indexes(&node, &columns);
-                let (mut order, mut ids) = (self.derive_order(&mut node), list_ids(&columns));
+                let (mut order, mut ids) = (self.derive_order(&mut node, false), list_ids(&columns));
                 convert_to_positions(&mut order.columns, &mut ids);
                 let (id, plan) = (self.lowering.allocate_local_id(), self.lowering.lower(node, &ids)?);
                 self.shared_plans.push((id, plan));
@@ -190,7 +190,12 @@ fn is_linear(term: &Node, working: &ColumnSet, is_distinct: bool) -> bool {
         Node::Unary { input, operator: Operator::Map(_) } if !reads_working(input) => true,
         Node::Unary {
             input,
-            operator: Operator::Map(_) | Operator::Filter(_) | Operator::FlatMap { .. } | Operator::Order(_),
+            operator:
+                Operator::Map(_)
+                | Operator::Filter(_)
+                | Operator::FlatMap { .. }
+                | Operator::Order(_)
+                | Operator::NumberCopies { .. },
         } => is_linear(input, working, is_distinct),
         Node::Unary { input, operator: Operator::Distinct(_) } => is_distinct && is_linear(input, working, is_distinct),
         Node::Join { kind: JoinKind::Inner, right, .. } if reads_working(right) => {

@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 
 use tidemark_expr::{
-    AggregateKind, ColumnOrder, Comparison, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr, resolve_function,
+    AggregateKind, ColumnOrder, Comparison, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr,
+    resolve_function,
 };
 use tidemark_repr::{SqlError, SqlResult, TimeZone};
 
@@ -409,6 +410,11 @@ fn lower_operator(mut input: Lowered, operator: Operator, domain: Option<&Domain
         Operator::Window(window) => lower_window(input, window, domain),
         Operator::Barrier => Ok(input.wrap_plan(|input| RelationExpr::Barrier { input })),
         Operator::Order(_) => Ok(input),
+        Operator::NumberCopies { columns, ordinal } => {
+            let partition_key = columns.into_iter().map(ScalarExpr::Column).collect();
+            let functions = vec![(ordinal, WindowExpr::RowNumber)];
+            lower_window(input, Window { partition_key, order: Vec::new(), peer_order: Vec::new(), functions }, domain)
+        }
         Operator::Negate => Ok(input.wrap_plan(|input| RelationExpr::Negate { input })),
         Operator::Threshold => Ok(input.wrap_plan(|input| RelationExpr::Threshold { input })),
     }

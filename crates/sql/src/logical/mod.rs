@@ -80,6 +80,11 @@ pub(crate) enum Operator {
     Barrier,
     /// Declares the order of the rows. It computes nothing; an operator that depends on the order sorts.
     Order(RowOrder),
+    /// Appends the column `ordinal`, which numbers the rows that are equal in `columns`.
+    NumberCopies {
+        columns: Vec<ColumnId>,
+        ordinal: ColumnId,
+    },
 }
 
 /// The order in which PostgreSQL would produce the rows of a relation.
@@ -90,6 +95,9 @@ pub struct RowOrder {
     /// Whether no two rows are equal in `columns`.
     pub(crate) is_total: bool,
     pub(crate) origin: OrderOrigin,
+    /// The index in `columns` of the first row number of a window. In a view, one change can alter it for a whole
+    /// window partition.
+    pub(crate) row_number_index: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -136,9 +144,13 @@ macro_rules! list_scalars {
                 let arguments = functions.$iterate().flat_map(|(_, function)| function.$list());
                 order.$iterate().map(|(key, _)| key).chain(partition_key).chain(arguments).collect()
             }
-            Self::Distinct(_) | Self::TopK(_) | Self::Order(_) | Self::Negate | Self::Threshold | Self::Barrier => {
-                Vec::new()
-            }
+            Self::Distinct(_)
+            | Self::TopK(_)
+            | Self::NumberCopies { .. }
+            | Self::Order(_)
+            | Self::Negate
+            | Self::Threshold
+            | Self::Barrier => Vec::new(),
         }
     };
 }
@@ -160,6 +172,7 @@ impl Operator {
             Self::Reduce { keys, aggregates } => {
                 keys.iter().map(|(id, _)| *id).chain(aggregates.iter().map(|(id, _)| *id)).collect()
             }
+            Self::NumberCopies { ordinal, .. } => vec![*ordinal],
             Self::TopK(top_k) => top_k.columns.clone(),
             Self::Window(window) => window.functions.iter().map(|(id, _)| *id).collect(),
             Self::Filter(_) | Self::Order(_) | Self::Negate | Self::Threshold | Self::Barrier => Vec::new(),
