@@ -16,24 +16,24 @@ struct Postponed {
     arity: usize,
 }
 
-/// Moves the partial functions in the maps directly below a join or a filter above it. Inputs come first.
+/// Moves the partial functions in the maps directly below a join, a filter or a limit above it. Inputs come first.
 pub(super) fn postpone_partial_maps(plan: &mut RelationExpr) {
     let outputs = match plan {
         RelationExpr::Filter { input, predicates } if has_partial_map(input) => {
-            let outputs = split_input(input, false).outputs;
+            let outputs = split_input(input, false, &[]).outputs;
             substitute_columns(predicates, &outputs);
             outputs
         }
         RelationExpr::Join { inputs, equivalences } if inputs.iter().any(has_partial_map) => {
-            let outputs = concatenate_outputs(inputs.iter_mut().map(|input| split_input(input, false)));
+            let outputs = concatenate_outputs(inputs.iter_mut().map(|input| split_input(input, false, &[])));
             substitute_columns(equivalences.iter_mut().flatten(), &outputs);
             outputs
         }
         RelationExpr::BinaryJoin { kind, left, right, keys, residual }
             if has_partial_map(left) || has_partial_map(right) =>
         {
-            let left = split_input(left, *kind == JoinKind::Full);
-            let right = split_input(right, matches!(kind, JoinKind::Left | JoinKind::Full));
+            let left = split_input(left, *kind == JoinKind::Full, &[]);
+            let right = split_input(right, matches!(kind, JoinKind::Left | JoinKind::Full), &[]);
             substitute_columns(keys.iter_mut().map(|key| &mut key.left), &left.outputs);
             substitute_columns(keys.iter_mut().map(|key| &mut key.right), &right.outputs);
             let left_column_count = left.outputs.len();
@@ -43,6 +43,10 @@ pub(super) fn postpone_partial_maps(plan: &mut RelationExpr) {
                 outputs.truncate(left_column_count);
             }
             outputs
+        }
+        RelationExpr::TopK { input, group_key, order, .. } if has_partial_map(input) => {
+            let sort_columns: Vec<_> = order.iter().map(|item| item.column).chain(group_key.iter().copied()).collect();
+            split_input(input, false, &sort_columns).outputs
         }
         _ => return,
     };
@@ -60,15 +64,16 @@ fn has_partial_map(plan: &RelationExpr) -> bool {
 }
 
 /// Replaces `input` with a plan without its partial functions. If an outer join pads it with NULLs (`is_padded`),
-/// only those that give NULL for the padding can move.
-fn split_input(input: &mut RelationExpr, is_padded: bool) -> Postponed {
+/// only those that give NULL for the padding can move. `fixed_columns` never move.
+fn split_input(input: &mut RelationExpr, is_padded: bool, fixed_columns: &[usize]) -> Postponed {
     let arity = input.get_arity();
     let mut outputs: Vec<_> = (0..arity).map(ScalarExpr::Column).collect();
     let Some(mut definitions) = has_partial_map(input).then(|| inline_maps(input, outputs.clone())).flatten() else {
         return Postponed { outputs, arity };
     };
     for (column, output) in outputs.iter_mut().enumerate() {
-        if !definitions[column].can_reject_row() || is_temporal(&definitions[column]) {
+        if !definitions[column].can_reject_row() || is_temporal(&definitions[column]) || fixed_columns.contains(&column)
+        {
             continue;
         }
         let mut postponed = definitions[column].clone();

@@ -68,14 +68,14 @@ impl Binder<'_> {
             return Err(SqlError::unsupported(format_args!("{} with a fraction that is not a constant", call.name)));
         }
         let mut resolution = resolve_aggregate(&call.name, &list_types(&values), self.context.time_zone)?;
-        let mut arguments = self.coerce_all(values, &resolution.argument_types)?;
+        let mut arguments = self.coerce_all(values.clone(), &resolution.argument_types)?;
         if let AggregateKind::OrderedSet { is_descending, .. } = &mut resolution.function.kind {
             *is_descending = call.within_group.as_ref().is_some_and(|item| item.descending);
         }
         let is_ordered = resolution.function.kind.is_order_sensitive();
         for item in &call.order_by {
             let key = self.bind_expression(&item.expression)?.expression;
-            if call.is_distinct && !arguments.contains(&key) {
+            if call.is_distinct && !values.iter().any(|value| value.expression == key) {
                 let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
                 return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
             }

@@ -149,7 +149,12 @@ impl Binder<'_> {
     }
 
     /// Returns the plan of the outermost `query`, and the sort and the limit that are applied to its rows.
-    fn finish_result(&mut self, query: BoundQuery) -> SqlResult<(RelationExpr, Finishing)> {
+    fn finish_result(&mut self, mut query: BoundQuery) -> SqlResult<(RelationExpr, Finishing)> {
+        // With the limit in the plan, the optimizer evaluates such a select list only for the rows that remain.
+        if query.limit.is_some() && query.node.list_scalars().into_iter().any(ScalarExpr::can_reject_row) {
+            let (node, columns) = self.finish_query(query);
+            query = BoundQuery::new(node, columns);
+        }
         let BoundQuery { mut node, columns, order, limit, offset } = query;
         let mut order = self.complete_order(&mut node, &order, limit.is_some()).columns;
         let mut ids = list_ids(&columns);

@@ -28,6 +28,8 @@ SELECT id, (SELECT (SELECT label::int) FROM items WHERE id = l.id) FROM loads l;
 SELECT l.id, s.x FROM (SELECT load, label::int x FROM items) s JOIN loads l ON l.id = s.load;
 SELECT l.id, s.x FROM loads l LEFT JOIN (SELECT load, label::int + 1 x FROM items) s ON l.id = s.load;
 SELECT x FROM (SELECT load, label::int x FROM items) s WHERE load IN (SELECT id FROM loads);
+SELECT label::int FROM (SELECT * FROM items ORDER BY id) s LIMIT 2;
+SELECT 1 / x FROM unnest(ARRAY[1, 0]) x LIMIT 1;
 INSERT INTO loads VALUES (4, 0, '{}'), (5, 1, '[]');
 UPDATE loads SET n = 0 WHERE id = 2;
 -- views: off

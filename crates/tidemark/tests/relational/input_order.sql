@@ -29,6 +29,9 @@ SELECT r, city FROM (VALUES (2), (1)) v(r), LATERAL (SELECT city FROM stops WHER
 SELECT k, (SELECT city FROM stops WHERE seq = k) FROM unnest(ARRAY[4, 9, 1]) k;
 SELECT ARRAY(SELECT city FROM reversed WHERE route = r) FROM (VALUES (2), (1)) v(r);
 SELECT array_agg(x) FROM (SELECT x FROM (VALUES (5), (2), (9), (1)) v(x) OFFSET 1) s;
+SELECT array_agg(n) FROM (SELECT route FROM stops ORDER BY route LIMIT 3) s, generate_series(route, 0, -1) n;
+SELECT array_agg(path) FROM (SELECT string_agg(route::text, '') OVER (ORDER BY route ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) path FROM stops) s;
+SELECT array_agg(DISTINCT city::char(5) ORDER BY city::char(5) DESC) FROM stops;
 INSERT INTO stops VALUES (0, 1, 'Wien', '{q,c}'), (5, 2, 'Graz', '{}');
 DELETE FROM stops WHERE seq = 2;
 -- views: off
