@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Arena, Datum, SqlError, SqlResult};
+use tidemark_repr::{Arena, Datum, Key, SqlError, SqlResult, compute_partition};
 
 use crate::{Builtin, Cast};
 
@@ -98,6 +98,17 @@ pub enum Function {
     /// An overload that [`resolve_function`](crate::resolve_function) or
     /// [`resolve_operator`](crate::resolve_operator) selected.
     Builtin(Builtin),
+    /// A short `bytea` that stands for its arguments as a sort key: the start of their key, then their hash.
+    AbbreviatedKey,
+}
+
+/// Enough for the leading identifiers of a row to decide its order.
+const ABBREVIATED_KEY_BYTES: usize = 24;
+
+fn abbreviate_key<'a>(arguments: &[Datum<'_>], arena: &'a Arena) -> Datum<'a> {
+    let key = Key::pack(arguments.iter().copied());
+    let hash = compute_partition(arguments.iter().copied(), u32::MAX);
+    Datum::Bytes(arena.store_bytes(&[&key[..key.len().min(ABBREVIATED_KEY_BYTES)], &hash.to_be_bytes()].concat()))
 }
 
 impl Function {
@@ -141,6 +152,7 @@ impl Function {
             (Self::Least, _) => non_null().min().into(),
             (Self::Any(operator), [value, array]) => operator.apply_quantified(*value, *array, true, arena)?,
             (Self::All(operator), [value, array]) => operator.apply_quantified(*value, *array, false, arena)?,
+            (Self::AbbreviatedKey, _) => abbreviate_key(arguments, arena),
             (Self::MakeArray, _) => arena.store_array(arguments.iter().copied()),
             _ => return Err(report_bad_arguments(self, arguments)),
         })
@@ -193,6 +205,7 @@ impl fmt::Display for Function {
             Self::Least => "least",
             Self::Any(operator) => return write!(formatter, "{operator} ANY"),
             Self::All(operator) => return write!(formatter, "{operator} ALL"),
+            Self::AbbreviatedKey => "abbreviated_key",
             Self::MakeArray => "array",
             Self::Cast(cast) => return write!(formatter, "cast_to_{}", cast.to.get_name()),
             Self::Builtin(builtin) => builtin.get_name(),

@@ -284,6 +284,9 @@ pub enum WindowExpr {
     LastValue(ScalarExpr, WindowFrame),
     /// An aggregate over the rows of the frame, in their order.
     Aggregate(AggregateExpr, WindowFrame),
+    /// A sort key that keeps peers in the order in which the other functions saw them. It is the row number, or a
+    /// constant if nothing reads another function.
+    Position,
 }
 
 /// The rows of a window partition that a function reads, both bounds included.
@@ -422,7 +425,7 @@ impl WindowExpr {
     /// Returns the scalar expressions of the function.
     pub fn list_scalars(&self) -> Vec<&ScalarExpr> {
         match self {
-            Self::RowNumber | Self::Rank | Self::DenseRank => Vec::new(),
+            Self::RowNumber | Self::Position | Self::Rank | Self::DenseRank => Vec::new(),
             Self::Shift { value, offset, default, .. } => vec![value, offset, default],
             Self::FirstValue(value, _) | Self::LastValue(value, _) => vec![value],
             Self::Aggregate(aggregate, _) => aggregate.list_scalars(),
@@ -432,7 +435,7 @@ impl WindowExpr {
     /// Returns the scalar expressions of the function for modification.
     pub fn list_scalars_mut(&mut self) -> Vec<&mut ScalarExpr> {
         match self {
-            Self::RowNumber | Self::Rank | Self::DenseRank => Vec::new(),
+            Self::RowNumber | Self::Position | Self::Rank | Self::DenseRank => Vec::new(),
             Self::Shift { value, offset, default, .. } => vec![value, offset, default],
             Self::FirstValue(value, _) | Self::LastValue(value, _) => vec![value],
             Self::Aggregate(aggregate, _) => aggregate.list_scalars_mut(),

@@ -135,6 +135,7 @@ fn describe_aggregate(aggregate: &AggregateExpr) -> String {
 fn describe_window_function(function: &WindowExpr) -> String {
     let name = match function {
         WindowExpr::RowNumber => "row_number",
+        WindowExpr::Position => "position",
         WindowExpr::Rank => "rank",
         WindowExpr::DenseRank => "dense_rank",
         WindowExpr::Shift { is_lead: true, .. } => "lead",

@@ -120,6 +120,9 @@ pub(crate) fn propagates_null(expression: &ScalarExpr, columns: &Range<usize>) -
         ScalarExpr::Call { function, arguments } => {
             function.is_strict() && arguments.iter().any(|argument| propagates_null(argument, columns))
         }
+        ScalarExpr::If { condition, otherwise, .. } => {
+            rejects_null(condition, columns) && otherwise.as_literal().is_some_and(|value| value.is_null())
+        }
         ScalarExpr::Coalesce(operands) => operands.iter().all(|operand| propagates_null(operand, columns)),
         _ => false,
     }

@@ -17,7 +17,7 @@ use crate::state::split_sort_entry;
 pub(super) fn find_reach(function: &WindowExpr) -> Option<usize> {
     let convert_offset = |offset: i64| u16::try_from(offset.unsigned_abs()).ok().map(usize::from);
     match function {
-        WindowExpr::RowNumber | WindowExpr::Rank | WindowExpr::DenseRank => None,
+        WindowExpr::RowNumber | WindowExpr::Position | WindowExpr::Rank | WindowExpr::DenseRank => None,
         WindowExpr::Shift { offset, .. } => convert_offset(offset.as_literal()?.as_int()?),
         WindowExpr::FirstValue(_, frame) | WindowExpr::LastValue(_, frame) | WindowExpr::Aggregate(_, frame) => {
             match (frame.start, frame.end) {
@@ -177,7 +177,7 @@ impl<'a> Evaluator<'a> {
             None => Ok(Datum::Null),
         };
         match self.function {
-            WindowExpr::RowNumber => Ok(Datum::Int(index as i64 + 1)),
+            WindowExpr::RowNumber | WindowExpr::Position => Ok(Datum::Int(index as i64 + 1)),
             WindowExpr::Rank => Ok(Datum::Int(rows[index].peers.start as i64 + 1)),
             WindowExpr::DenseRank => Ok(Datum::Int(rows[index].dense_rank as i64)),
             WindowExpr::Shift { is_lead, value, offset, default } => {

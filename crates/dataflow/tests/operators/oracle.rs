@@ -295,7 +295,7 @@ impl Oracle<'_> {
             |value, row: Option<&Row>| row.map_or(Ok(create_nulls(1)), |row| self.evaluate_scalars([value], row));
         let pack_rank = |preceding_count: usize| Ok(Row::pack([Datum::Int(preceding_count as i64 + 1)]));
         match function {
-            WindowExpr::RowNumber => pack_rank(index),
+            WindowExpr::RowNumber | WindowExpr::Position => pack_rank(index),
             WindowExpr::Rank => pack_rank((0..index).filter(|other| compare_to_current(*other).is_lt()).count()),
             WindowExpr::DenseRank => pack_rank(
                 rows[..=index].windows(2).filter(|pair| compare_by_order(order, &pair[0], &pair[1]).is_lt()).count(),

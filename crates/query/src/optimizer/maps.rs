@@ -16,7 +16,8 @@ struct Postponed {
     arity: usize,
 }
 
-/// Moves the partial functions in the maps directly below a join, a filter or a limit above it. Inputs come first.
+/// Moves the partial functions in the maps directly below a join, a filter or a limit above it, and those
+/// below a conditional or an aggregate into it. Inputs come first.
 pub(super) fn postpone_partial_maps(plan: &mut RelationExpr) {
     let outputs = match plan {
         RelationExpr::Filter { input, predicates } if has_partial_map(input) => {
@@ -48,9 +49,27 @@ pub(super) fn postpone_partial_maps(plan: &mut RelationExpr) {
             let sort_columns: Vec<_> = order.iter().map(|item| item.column).chain(group_key.iter().copied()).collect();
             split_input(input, false, &sort_columns).outputs
         }
+        RelationExpr::Reduce { input, .. } if has_partial_map(input) => {
+            let outputs = split_input(input, false, &[]).outputs;
+            return substitute_columns(plan.list_scalars_mut(), &outputs);
+        }
+        RelationExpr::Map { expressions, .. } if expressions.iter().any(is_conditional) => return merge_maps(plan),
         _ => return,
     };
     *plan = select_outputs(plan.take(), outputs);
+}
+
+fn is_conditional(expression: &ScalarExpr) -> bool {
+    use ScalarExpr::{And, Coalesce, If, Or};
+    expression.contains(|node| matches!(node, If { .. } | And(_) | Or(_) | Coalesce(_)))
+}
+
+/// Inlines the mapped columns of `plan` into each other, so that a branch that is not taken evaluates none.
+fn merge_maps(plan: &mut RelationExpr) {
+    let columns = (0..plan.get_arity()).map(ScalarExpr::Column).collect();
+    if let Some(outputs) = has_partial_map(plan).then(|| inline_maps(plan, columns)).flatten() {
+        *plan = select_outputs(remove_maps(plan.take()), outputs);
+    }
 }
 
 fn has_partial_map(plan: &RelationExpr) -> bool {

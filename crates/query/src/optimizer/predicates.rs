@@ -132,7 +132,7 @@ fn limit_row_number(plan: &mut RelationExpr, predicates: &mut Vec<ScalarExpr>) {
     let RelationExpr::Window { input, partition_key, order, peer_order, functions } = plan else {
         return;
     };
-    if !functions.iter().all(|function| *function == WindowExpr::RowNumber) {
+    if !functions.iter().all(|function| matches!(function, WindowExpr::RowNumber | WindowExpr::Position)) {
         return;
     }
     let input_arity = input.get_arity();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tidemark_expr::{ColumnOrder, LocalId, RelationExpr, ScalarExpr};
+use tidemark_expr::{ColumnOrder, LocalId, RelationExpr, ScalarExpr, WindowExpr};
 
 /// A sorted set of columns. The index of a column in it is its position after pruning.
 #[derive(Clone, Default)]
@@ -203,8 +203,8 @@ impl Pruner {
         let RelationExpr::Window { input, partition_key, order, peer_order, functions } = plan else { return demand };
         let input_arity = input.get_arity();
         let (passed, kept) = demand.split_at(input_arity);
-        if kept.is_empty() {
-            *plan = self.select_columns(input.take(), passed);
+        if kept.iter().all(|index| functions[*index] == WindowExpr::Position) {
+            *plan = self.select_columns(input.take(), passed).map(vec![ScalarExpr::new_null(); kept.len()]);
             return demand;
         }
         retain_indexes(functions, &kept);

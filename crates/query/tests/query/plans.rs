@@ -49,6 +49,22 @@ const CASES: &[Case] = &[
         &["14|carrier 7"],
         &[(2, 2)],
     ),
+    // Barriers, guards and carried orders keep the indexes.
+    (
+        "WITH s AS MATERIALIZED (SELECT s.id, name FROM shipments s JOIN carriers c ON c.id = s.carrier)
+         SELECT name FROM s WHERE id = $1 + 10 AND right(name, 1)::int > 0",
+        &["carrier 7"],
+        &[(1, 1), (1, 1)],
+    ),
+    (
+        "SELECT CASE WHEN carrier > 0 THEN (SELECT sum(dock / carrier) FROM scans WHERE shipment = s.id) END
+         FROM shipments s WHERE id = $1",
+        &["9"],
+        &[(2, 4)],
+    ),
+    ("SELECT name FROM carriers WHERE id = (SELECT weight / carrier FROM shipments WHERE id = $1)", &["carrier 2"], &[(1, 1), (1, 1)]),
+    ("SELECT shipment FROM (SELECT * FROM scans ORDER BY dock) s LIMIT 1", &["1"], &[(1, 1)]),
+    ("SELECT dock / shipment FROM scans ORDER BY dock LIMIT 2", &["3", "4"], &[(1, 2)]),
     // A key that comes from another input costs one more round trip.
     ("SELECT name FROM carriers c JOIN shipments s ON s.carrier = c.id WHERE s.id = $1 + 10", &["carrier 7"], &[(1, 1), (1, 1)]),
     ("SELECT name FROM shipments s JOIN carriers c ON c.id = s.carrier + 1 WHERE s.id = $1", &["carrier 8"], &[(1, 1), (1, 1)]),

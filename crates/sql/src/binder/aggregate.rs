@@ -3,7 +3,7 @@
 use tidemark_expr::{AggregateExpr, AggregateKind, ScalarExpr, SortDirection, resolve_aggregate};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
-use super::scope::{Clause, Frame, Step};
+use super::scope::{Clause, Frame};
 use super::{Binder, Typed, list_types};
 use crate::ast::FunctionCall;
 use crate::catalog::check_column_count;
@@ -12,24 +12,32 @@ use crate::logical::ColumnSet;
 impl Binder<'_> {
     /// Adds `call` to the aggregates of the query that it belongs to, and returns its column.
     pub(super) fn bind_aggregate(&mut self, call: &FunctionCall) -> SqlResult<Typed> {
+        let first_reference = self.references.len();
         let outer_steps = self.take_steps();
         let (aggregate, scalar_type) = self
             .bind_in_clause(Clause::new("the arguments of an aggregate"), |binder| binder.bind_aggregate_call(call))?;
         let steps = std::mem::replace(&mut self.get_frame().steps, outer_steps);
         let new_id = self.allocate_column(aggregate.function.kind != AggregateKind::Count);
-        let frame = self.find_aggregating_frame(&list_read_columns(&aggregate, &steps))?;
+        let frame = self.find_aggregating_frame(first_reference)?;
         check_column_count(frame.aggregates.len())?;
         frame.input_steps.extend(steps);
-        let id = frame.aggregates.iter().find(|(_, existing)| *existing == aggregate).map_or(new_id, |(id, _)| *id);
+        let is_volatile = aggregate.list_scalars().into_iter().any(ScalarExpr::is_volatile);
+        let id = frame
+            .aggregates
+            .iter()
+            .find(|(_, existing)| *existing == aggregate && !is_volatile)
+            .map_or(new_id, |(id, _)| *id);
         if id == new_id {
             frame.aggregates.push((id, aggregate));
         }
-        self.record_representation(id, scalar_type)?;
+        self.record_reference(id, scalar_type)?;
         Ok(Typed::new(ScalarExpr::Column(id), scalar_type))
     }
 
-    /// Returns the query of an aggregate that reads `columns`: the innermost one that has any of them.
-    fn find_aggregating_frame(&mut self, columns: &ColumnSet) -> SqlResult<&mut Frame> {
+    /// Returns the query of an aggregate whose arguments made the references from `first_reference` on: the
+    /// innermost one that has any of those columns.
+    pub(super) fn find_aggregating_frame(&mut self, first_reference: usize) -> SqlResult<&mut Frame> {
+        let columns: ColumnSet = self.references[first_reference..].iter().copied().collect();
         let reads_aggregate = |frame: &Frame| frame.aggregates.iter().any(|(id, _)| columns.contains(id));
         let is_read =
             |frame: &Frame| reads_aggregate(frame) || columns.iter().any(|id| frame.scope.contains_column(*id));
@@ -93,17 +101,4 @@ impl Binder<'_> {
             AggregateExpr { function: resolution.function, arguments, is_distinct: call.is_distinct, filter };
         Ok((aggregate, resolution.result_type))
     }
-}
-
-/// Returns the columns that `aggregate` reads, directly or through the `steps` of its arguments.
-fn list_read_columns(aggregate: &AggregateExpr, steps: &[Step]) -> ColumnSet {
-    let mut columns: ColumnSet = aggregate.list_scalars().into_iter().flat_map(ScalarExpr::list_columns).collect();
-    for step in steps {
-        match step {
-            Step::Subquery(subquery) => columns.extend(subquery.list_free_columns()),
-            Step::Value(_, value) | Step::Guard(_, value) => columns.extend(value.list_columns()),
-            Step::Window(_) | Step::TableFunction(_) => unreachable!("the arguments of an aggregate allow neither"),
-        }
-    }
-    columns
 }

@@ -152,12 +152,17 @@ impl Binder<'_> {
     fn bind_case_operand(&mut self, operand: &Expr) -> SqlResult<Typed> {
         let value = self.bind_expression(operand)?;
         let value = self.resolve_unknown(value)?;
+        self.evaluate_once(value)
+    }
+
+    /// Returns `value` in a form that may be copied: if it is volatile, as a column with one value for each row.
+    pub(super) fn evaluate_once(&mut self, value: Typed) -> SqlResult<Typed> {
         if !value.expression.is_volatile() {
             return Ok(value);
         }
         let clause = self.get_frame().clause;
         if !clause.allows_subqueries {
-            return Err(SqlError::unsupported(format_args!("a volatile operand of CASE in {}", clause.name)));
+            return Err(SqlError::unsupported(format_args!("a volatile operand of CASE or IN in {}", clause.name)));
         }
         self.count_relation()?;
         let id = self.allocate_column(true);

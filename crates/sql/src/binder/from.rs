@@ -289,7 +289,11 @@ fn build_join(operator: JoinOperator, left: Node, right: Node, condition: Condit
         let free = match &step {
             Step::Subquery(subquery) => subquery.list_free_columns(),
             Step::Guard(_, condition) => condition.list_columns(),
-            _ => return Err(SqlError::unsupported("a volatile operand of CASE in the condition of an outer join")),
+            _ => {
+                return Err(SqlError::unsupported(
+                    "a volatile operand of CASE or IN in the condition of an outer join",
+                ));
+            }
         };
         let reads = |input: &Node| !free.is_disjoint(&ColumnSet::from_iter(input.list_columns()));
         match (reads(&left), reads(&right)) {

@@ -18,18 +18,15 @@ fn build_grouping_error(message: impl Into<String>) -> SqlError {
 impl Binder<'_> {
     /// Binds `GROUPING(arguments)`.
     pub(super) fn bind_grouping_call(&mut self, arguments: &[Expr]) -> SqlResult<Typed> {
-        let clause = self.get_frame().clause;
-        if !clause.allows_aggregates {
-            return Err(build_grouping_error(format!("grouping operations are not allowed in {}", clause.name)));
-        }
         if !(1..=MAX_GROUPING_ARGUMENT_COUNT).contains(&arguments.len()) {
             return Err(build_grouping_error(format!(
                 "GROUPING must have 1 to {MAX_GROUPING_ARGUMENT_COUNT} arguments"
             )));
         }
+        let first_reference = self.references.len();
         let arguments = self.bind_expressions(arguments)?.into_iter().map(|argument| argument.expression).collect();
         let id = self.allocate_column(false);
-        self.get_frame().grouping_calls.push((id, arguments));
+        self.find_aggregating_frame(first_reference)?.grouping_calls.push((id, arguments));
         Ok(Typed::new(ScalarExpr::Column(id), ScalarType::Int4))
     }
 
@@ -113,11 +110,12 @@ pub(super) struct Grouping<'a> {
 
 impl Grouping<'_> {
     pub fn rewrite(&mut self, expression: &mut ScalarExpr) -> SqlResult<()> {
+        // A constant stays one, even if it is also a key that some grouping sets omit.
+        if expression.as_literal().is_some() {
+            return Ok(());
+        }
         if let Some((id, _)) = self.keys.iter().find(|(_, key)| key == expression) {
-            // A constant needs no column, and in a subquery a column would add a correlation.
-            if self.has_sets || !matches!(expression, ScalarExpr::Literal(_)) {
-                *expression = ScalarExpr::Column(*id);
-            }
+            *expression = ScalarExpr::Column(*id);
             return Ok(());
         }
         if let Some(id) = expression.as_column().filter(|id| self.input_columns.contains(id)) {
@@ -132,10 +130,26 @@ impl Grouping<'_> {
         result
     }
 
+    fn rewrite_columns(&mut self, expression: &mut ScalarExpr) -> SqlResult<()> {
+        let mut result = Ok(());
+        expression.visit_mut(&mut |node| {
+            if result.is_ok() && node.as_column().is_some() {
+                result = self.rewrite(node);
+            }
+        });
+        result
+    }
+
     pub fn rewrite_step(&mut self, step: &mut Step) -> SqlResult<()> {
         let mut scalars = Vec::new();
         match step {
-            Step::Subquery(node) => node.collect_scalars_mut(&mut scalars),
+            Step::Subquery(node) => {
+                node.collect_scalars_mut(&mut scalars);
+                // In a subquery only a column reads a key, so `a + 1` is not NULL in a set that has just `a`.
+                if self.has_sets {
+                    return scalars.into_iter().try_for_each(|scalar| self.rewrite_columns(scalar));
+                }
+            }
             Step::Value(_, expression) | Step::Guard(_, expression) => scalars.push(expression),
             Step::Window(window) => {
                 scalars.extend(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key));

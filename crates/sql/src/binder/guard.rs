@@ -4,7 +4,8 @@
 //! join, which is computed for all rows and whose filters run as early as possible. An expression that can fail is
 //! therefore made conditional on what guards it. It then reads the outer row, so it runs after the join.
 
-use tidemark_expr::{AggregateExpr, Comparison, ContextValue, Function, ScalarExpr};
+use tidemark_expr::clock::uses_mz_now;
+use tidemark_expr::{AggregateExpr, Comparison, Function, RelationExpr, ScalarExpr};
 use tidemark_repr::SqlResult;
 
 use super::scope::Step;
@@ -49,12 +50,12 @@ pub(super) fn test_not_null(operand: ScalarExpr) -> ScalarExpr {
     ScalarExpr::new_not(ScalarExpr::new_is_null(operand))
 }
 
-fn is_temporal(expression: &ScalarExpr) -> bool {
-    expression.contains(|node| *node == ScalarExpr::Context(ContextValue::MzNow))
+fn can_plan_fail(plan: &RelationExpr) -> bool {
+    plan.list_scalars().into_iter().any(ScalarExpr::can_reject_row) || plan.list_inputs().into_iter().any(can_plan_fail)
 }
 
 fn is_repeatable(expression: &ScalarExpr) -> bool {
-    !expression.is_volatile() && !is_temporal(expression)
+    !expression.is_volatile() && !uses_mz_now(expression)
 }
 
 /// Returns whether `predicate` may be the key of a hash join, which a condition around it would make a nested loop.
@@ -73,6 +74,8 @@ struct StepGuard {
     column: ColumnId,
     /// The guards among the steps. They imply this one, so what they protect needs nothing more.
     inner_guards: ColumnSet,
+    /// Whether some `WITH` query of the statement can reject a value.
+    can_shared_plan_fail: bool,
     is_used: bool,
 }
 
@@ -92,7 +95,7 @@ impl StepGuard {
     fn protect_expression(&mut self, expression: &mut ScalarExpr) {
         let is_protected = matches!(expression, ScalarExpr::If { condition, .. }
             if condition.as_column().is_some_and(|id| self.inner_guards.contains(&id)));
-        if !is_protected && !is_temporal(expression) {
+        if !is_protected && !uses_mz_now(expression) {
             make_conditional(expression, ScalarExpr::Column(self.column));
             self.is_used = true;
         }
@@ -103,6 +106,14 @@ impl StepGuard {
         let outer_columns = node.list_free_columns();
         // A guard takes an uncorrelated part away from the workers, which a possible overflow does not justify.
         let can_fail = if outer_columns.is_empty() { ScalarExpr::can_reject_row } else { ScalarExpr::can_fail_for_row };
+        // The plan of a view cannot read the guard. Instead the correlated filter above it matches no row.
+        if !outer_columns.is_empty()
+            && self.has_fallible_leaf(node)
+            && let Node::Unary { operator: Operator::Filter(predicates), .. } = node
+        {
+            predicates.push(ScalarExpr::Column(self.column));
+            self.is_used = true;
+        }
         match node {
             Node::Unary { operator: Operator::Filter(predicates), .. } | Node::Join { on: predicates, .. } => {
                 for predicate in predicates.iter_mut().filter(|predicate| can_fail(predicate)) {
@@ -124,6 +135,17 @@ impl StepGuard {
             }
             Node::Leaf { .. } | Node::Union { .. } | Node::Recursive(_) => {}
         }
+    }
+
+    fn has_fallible_leaf(&self, node: &Node) -> bool {
+        let mut is_found = false;
+        node.visit(&mut |node| {
+            if let Node::Leaf { plan, .. } = node {
+                is_found |= can_plan_fail(plan)
+                    || (self.can_shared_plan_fail && matches!(**plan, RelationExpr::LocalGet { .. }));
+            }
+        });
+        is_found
     }
 
     fn protect_predicate(&mut self, predicate: &mut ScalarExpr, outer_columns: &ColumnSet) {
@@ -163,8 +185,13 @@ impl Binder<'_> {
         if conjuncts.is_empty() {
             return Ok(());
         }
-        let mut guard =
-            StepGuard { column: self.allocate_column(true), inner_guards: ColumnSet::new(), is_used: false };
+        let can_shared_plan_fail = self.shared_plans.iter().any(|(_, plan)| can_plan_fail(plan));
+        let mut guard = StepGuard {
+            column: self.allocate_column(true),
+            inner_guards: ColumnSet::new(),
+            can_shared_plan_fail,
+            is_used: false,
+        };
         self.get_frame().steps[first_step..].iter_mut().for_each(|step| guard.protect_step(step));
         if guard.is_used {
             self.count_copies(count_nodes(&conjuncts))?;
@@ -186,7 +213,11 @@ impl Binder<'_> {
         let correlations: Vec<_> = predicates.iter().filter(is_correlation).cloned().collect();
         let has_join_key = correlations.iter().any(is_join_equality);
         for predicate in predicates {
-            if needs_guard(predicate) && !correlations.is_empty() && (has_join_key || !is_join_equality(predicate)) {
+            // An equality stays a join key if it is the only one, or if it can be looked up in an index.
+            let mut is_key = !has_join_key;
+            predicate
+                .visit_children(|operand| is_key |= operand.as_column().is_some_and(|id| own_columns.contains(&id)));
+            if needs_guard(predicate) && !correlations.is_empty() && !(is_key && is_join_equality(predicate)) {
                 self.count_copies(count_nodes(&correlations))?;
                 make_conditional(predicate, ScalarExpr::And(correlations.clone()));
             }

@@ -101,6 +101,8 @@ struct Binder<'a> {
     untyped_values: BTreeMap<ColumnId, ScalarExpr>,
     /// The enclosing scopes, outermost first.
     frames: Vec<Frame>,
+    /// Each column that the statement has named so far, in order. They decide which query an aggregate belongs to.
+    references: Vec<ColumnId>,
     /// The visible `WITH` queries, outermost first.
     common_tables: Vec<with::CommonTable>,
     /// While a function that is defined in SQL is expanded, the values of its `$n`.
@@ -127,6 +129,7 @@ impl<'a> Binder<'a> {
             record_fields: BTreeMap::new(),
             untyped_values: BTreeMap::new(),
             frames: Vec::new(),
+            references: Vec::new(),
             common_tables: Vec::new(),
             macro_arguments: None,
             shared_plans: Vec::new(),

@@ -9,10 +9,10 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_expr::{ColumnOrder, JoinKind, RelationExpr, ScalarExpr, WindowExpr};
+use tidemark_expr::{ColumnOrder, Function, JoinKind, RelationExpr, ScalarExpr, WindowExpr};
 
 use super::Binder;
-use crate::logical::{ColumnId, ColumnSet, Node, Operator, OrderOrigin, RowOrder, Window};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, OrderOrigin, RowOrder, Window, is_row_function};
 
 impl RowOrder {
     /// Creates the order of rows that `ordinal` numbers.
@@ -89,21 +89,30 @@ fn has_at_most_one_row(node: &Node) -> bool {
     node.find_key(&[]).is_some()
 }
 
-/// Returns columns that separate the rows of `node`, if it has a key.
-fn find_identifying_columns(node: &Node) -> Option<Vec<ColumnId>> {
-    let mut columns = node.list_columns();
-    let key = node.find_key(&columns)?;
-    // The hidden key of a table is random. The columns before it come first, so equal tables give equal results.
-    let mut selected = ColumnSet::from_iter(key);
+/// Returns the input of the maps, filters and table functions at the root of `node`.
+fn find_expanded_input(node: &mut Node) -> &mut Node {
+    let is_expansion = match node {
+        Node::Unary { operator, .. } => {
+            matches!(operator, Operator::Map(_) | Operator::Filter(_) | Operator::FlatMap { .. })
+        }
+        Node::Join { kind: JoinKind::Inner, right, .. } => right.is_correlated() && is_row_function(right),
+        _ => false,
+    };
+    if is_expansion { find_expanded_input(node.list_inputs_mut().swap_remove(0)) } else { node }
+}
+
+/// Returns the columns of `node` that precede a column of `key` in their table. The hidden key of a table is random
+/// and last, so ordering by these columns first makes equal tables give equal results.
+fn list_columns_before_key(node: &Node, key: &[ColumnId]) -> Vec<ColumnId> {
+    let mut preceding = ColumnSet::new();
     node.visit(&mut |node| {
         if let Node::Leaf { columns, .. } = node
-            && let Some(last_key_index) = columns.iter().rposition(|id| selected.contains(id))
+            && let Some(key_index) = columns.iter().position(|id| key.contains(id))
         {
-            selected.extend(&columns[..last_key_index]);
+            preceding.extend(&columns[..key_index]);
         }
     });
-    columns.retain(|id| selected.contains(id));
-    Some(columns)
+    node.list_columns().into_iter().filter(|id| preceding.contains(id)).collect()
 }
 
 impl Binder<'_> {
@@ -127,6 +136,20 @@ impl Binder<'_> {
         RowOrder { origin: OrderOrigin::OrderBy, ..order }
     }
 
+    /// Like [`Self::complete_order`], for the root of a one-shot plan. The executor keeps the rows of a table
+    /// function together and in order, so they need a sort only if its input has an order.
+    pub(super) fn derive_result_order(
+        &mut self,
+        root: &mut Node,
+        order_by: &[ColumnOrder],
+        has_limit: bool,
+    ) -> Vec<ColumnOrder> {
+        if order_by.is_empty() && self.complete_order(find_expanded_input(root), &[], false).columns.is_empty() {
+            return Vec::new();
+        }
+        self.complete_order(root, order_by, has_limit).columns
+    }
+
     /// Returns the order of the rows of `node` for one value of its free columns, and adds the columns that it needs.
     pub(super) fn derive_order(&mut self, node: &mut Node, has_sort_keys: bool) -> RowOrder {
         let mut order = self.derive_node_order(node).restrict_for_consumer(has_sort_keys);
@@ -140,22 +163,37 @@ impl Binder<'_> {
     pub(super) fn derive_total_order(&mut self, node: &mut Node) -> RowOrder {
         let mut order = self.derive_node_order(node);
         if !order.is_total {
-            let columns = find_identifying_columns(node).unwrap_or_else(|| self.number_copies(node));
-            order.columns.extend(columns.into_iter().map(ColumnOrder::new_ascending));
+            order.columns.extend(self.add_row_identity(node).into_iter().map(ColumnOrder::new_ascending));
         }
         order
     }
 
-    /// Returns columns that separate all rows of `node`, the last of which numbers the copies of a row.
-    fn number_copies(&mut self, node: &mut Node) -> Vec<ColumnId> {
-        // Computed columns separate no further rows, and must not be evaluated unless the query reads them.
-        if let Node::Unary { input, operator: Operator::Map(_) | Operator::Filter(_) | Operator::Order(_) } = node {
-            return self.number_copies(input);
+    /// Returns columns that separate all rows of `node`. They are short, because each row that a table function
+    /// makes of a large document carries them.
+    fn add_row_identity(&mut self, node: &mut Node) -> Vec<ColumnId> {
+        let columns = node.list_columns();
+        if let Some(mut key) = node.find_key(&columns) {
+            let preceding = list_columns_before_key(node, &key);
+            if !preceding.is_empty() {
+                key.insert(0, self.add_abbreviated_key(node, preceding));
+            }
+            return key;
         }
-        let mut columns = node.list_columns();
-        let operator = Operator::NumberCopies { columns: columns.clone(), ordinal: self.append_column(&mut columns) };
-        *node = std::mem::replace(node, Node::new_unit()).apply(operator);
-        columns
+        // Computed columns separate no further rows, and must not be evaluated unless the query reads them.
+        if let Node::Unary { input, operator: Operator::Map(_) | Operator::Order(_) } = node {
+            return self.add_row_identity(input);
+        }
+        let ordinal = self.allocate_column(true);
+        *node = std::mem::replace(node, Node::new_unit())
+            .apply(Operator::NumberCopies { columns: columns.clone(), ordinal });
+        vec![self.add_abbreviated_key(node, columns), ordinal]
+    }
+
+    fn add_abbreviated_key(&mut self, node: &mut Node, columns: Vec<ColumnId>) -> ColumnId {
+        let key = ScalarExpr::new_call(Function::AbbreviatedKey, columns.into_iter().map(ScalarExpr::Column).collect());
+        let id = self.allocate_column(true);
+        *node = std::mem::replace(node, Node::new_unit()).map(vec![(id, key)]);
+        id
     }
 
     fn derive_node_order(&mut self, node: &mut Node) -> RowOrder {
@@ -232,17 +270,9 @@ impl Binder<'_> {
             return order;
         }
         // Rows that no sort column separates still leave in the order in which the functions saw them.
-        let row_number = self.require_row_number(window);
-        order.nest_order(RowOrder { row_number_index: Some(0), ..RowOrder::new_numbered(row_number) })
-    }
-
-    fn require_row_number(&mut self, window: &mut Window) -> ColumnId {
-        if let Some((id, _)) = window.functions.iter().find(|(_, function)| *function == WindowExpr::RowNumber) {
-            return *id;
-        }
-        let id = self.allocate_column(true);
-        window.functions.push((id, WindowExpr::RowNumber));
-        id
+        let position = self.allocate_column(true);
+        window.functions.push((position, WindowExpr::Position));
+        order.nest_order(RowOrder { row_number_index: Some(0), is_total: false, ..RowOrder::new_numbered(position) })
     }
 
     fn derive_join_order(&mut self, kind: JoinKind, left: &mut Node, right: &mut Node) -> RowOrder {

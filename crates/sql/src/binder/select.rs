@@ -32,9 +32,9 @@ struct Computed<'a> {
     source: Source<'a>,
     value: Typed,
     id: ColumnId,
-    /// For a group key, the index of the target that it names, if an earlier target has the same value. With
-    /// grouping sets such a key can be NULL while the other is not.
-    repeated_target: Option<usize>,
+    /// For a group key, the index of the target that it names, if that is a constant or repeats an earlier one.
+    /// With grouping sets, such a key is NULL only in that target and not wherever its value occurs.
+    only_target: Option<usize>,
 }
 
 /// The bound clauses above `GROUP BY`.
@@ -186,7 +186,7 @@ impl Binder<'_> {
         for SelectItem { expression, alias } in items {
             if let Expr::Wildcard(relation) = expression {
                 for column in self.expand_wildcard(relation.as_ref())? {
-                    self.record_representation(column.id, column.scalar_type)?;
+                    self.record_reference(column.id, column.scalar_type)?;
                     targets.push(Target { source: Source::Bound(column.to_value()), name: column.name });
                 }
             } else {
@@ -231,16 +231,16 @@ impl Binder<'_> {
             let source = target.map_or(Source::Syntax(expression), |index| targets[index].source.clone());
             let value = self.bind_in_clause(Clause::new("GROUP BY"), |binder| binder.bind_source(&source))?;
             let value = self.resolve_unknown(value)?;
-            let is_repeated = |index: &usize| targets[..*index].iter().any(|earlier| earlier.source == source);
-            let repeated_target = target.filter(|index| group_by.sets.len() > 1 && is_repeated(index));
-            let is_duplicate = |key: &&Computed<'_>| {
-                key.value.expression == value.expression && key.repeated_target == repeated_target
-            };
+            let first_target = targets.iter().position(|target| target.source == source);
+            let is_separate = |index: &usize| first_target != Some(*index) || value.expression.as_literal().is_some();
+            let only_target = target.or(first_target).filter(|index| group_by.sets.len() > 1 && is_separate(index));
+            let is_duplicate =
+                |key: &&Computed<'_>| key.value.expression == value.expression && key.only_target == only_target;
             let duplicate = keys.iter().find(is_duplicate).map(|key| key.id);
             let input_column =
-                value.expression.as_column().filter(|id| input_columns.contains(id) && repeated_target.is_none());
+                value.expression.as_column().filter(|id| input_columns.contains(id) && only_target.is_none());
             let id = duplicate.or(input_column).unwrap_or_else(|| self.allocate_column(true));
-            keys.push(Computed { source, value, id, repeated_target });
+            keys.push(Computed { source, value, id, only_target });
         }
         self.get_frame().input_steps = self.take_steps();
         Ok(keys)
@@ -259,7 +259,7 @@ impl Binder<'_> {
         if value.scalar_type == ScalarType::Unknown {
             self.untyped_values.insert(id, value.expression.clone());
         }
-        Ok(Computed { source, value, id, repeated_target: None })
+        Ok(Computed { source, value, id, only_target: None })
     }
 
     fn bind_projection<'e>(
@@ -324,6 +324,10 @@ impl Binder<'_> {
         has_sets: bool,
         projection: &mut Projection<'_>,
     ) -> SqlResult<Vec<(ColumnId, ScalarExpr)>> {
+        for (id, index) in keys.iter().filter_map(|key| Some((key.id, key.only_target?))) {
+            projection.computed[index].value.expression = ScalarExpr::Column(id);
+            self.untyped_values.remove(&projection.computed[index].id);
+        }
         let frame = self.get_frame();
         let mut grouping = Grouping {
             scope: &frame.scope,
@@ -333,11 +337,8 @@ impl Binder<'_> {
         };
         let key_ids: Vec<_> = keys.iter().map(|key| key.id).collect();
         // Any other expression with the value of several keys reads the one of the first target.
-        keys.sort_by_key(|key| key.repeated_target);
+        keys.sort_by_key(|key| key.only_target);
         for key in keys {
-            if let Some(index) = key.repeated_target {
-                projection.computed[index].value.expression = ScalarExpr::Column(key.id);
-            }
             if !grouping.keys.iter().any(|(id, _)| *id == key.id) {
                 grouping.keys.push((key.id, key.value.expression));
             }

@@ -156,7 +156,7 @@ impl Binder<'_> {
             query = BoundQuery::new(node, columns);
         }
         let BoundQuery { mut node, columns, order, limit, offset } = query;
-        let mut order = self.complete_order(&mut node, &order, limit.is_some()).columns;
+        let mut order = self.derive_result_order(&mut node, &order, limit.is_some());
         let mut ids = list_ids(&columns);
         convert_to_positions(&mut order, &mut ids);
         Ok((

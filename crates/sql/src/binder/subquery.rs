@@ -50,6 +50,22 @@ fn strip_negations(mut expression: &Expr) -> (&Expr, bool) {
     (expression, is_negated)
 }
 
+/// Returns a node that is empty exactly if `node` is. The select list does not matter, and must not raise errors.
+fn remove_select_list(node: Node) -> Node {
+    let is_positive = |limit: &ScalarExpr| limit.as_literal().and_then(|value| value.as_int()) > Some(0);
+    match node {
+        Node::Unary { input, operator: Operator::Map(_) | Operator::Order(_) | Operator::Distinct(_) } => {
+            remove_select_list(*input)
+        }
+        Node::Unary { input, operator: Operator::TopK(top_k) }
+            if top_k.offset.is_none() && top_k.limit.iter().all(is_positive) =>
+        {
+            remove_select_list(*input)
+        }
+        other => other,
+    }
+}
+
 fn build_aggregate(function: AggregateFunction, arguments: Vec<ScalarExpr>) -> AggregateExpr {
     AggregateExpr { function, arguments, is_distinct: false, filter: None }
 }
@@ -119,11 +135,7 @@ impl Binder<'_> {
     }
 
     fn bind_existence(&mut self, query: &Query) -> SqlResult<Existence> {
-        let node = match self.bind_unordered_subquery(query)?.0 {
-            // The select list does not affect the result, and must not raise errors.
-            Node::Unary { input, operator: Operator::Map(_) } => *input,
-            other => other,
-        };
+        let node = remove_select_list(self.bind_subquery(query)?.0);
         Ok(Existence { node, conditions: Vec::new() })
     }
 
@@ -136,7 +148,8 @@ impl Binder<'_> {
         is_all: bool,
         needs_unknown: bool,
     ) -> SqlResult<AnyTest> {
-        let left = self.bind_fields(left)?;
+        let left = self.bind_fields(left)?.into_iter().map(|value| self.evaluate_once(value));
+        let left = left.collect::<SqlResult<Vec<_>>>()?;
         let (mut node, columns) = self.bind_unordered_subquery(query)?;
         if left.len() != columns.len() {
             let quantity = if left.len() < columns.len() { "many" } else { "few" };
@@ -221,9 +234,25 @@ impl Binder<'_> {
                 value.expression = check_row_count(row_count, id);
             }
             node = node.apply(Operator::Reduce { keys: Vec::new(), aggregates });
+        } else {
+            self.postpone_select_list(&mut node, &mut values);
         }
         self.get_frame().steps.push(Step::Subquery(node));
         Ok(values)
+    }
+
+    /// Moves the outputs of the one-row `node` that can reject a value into `values`, which the outer query
+    /// evaluates only when it needs them.
+    fn postpone_select_list(&mut self, node: &mut Node, values: &mut [Typed]) {
+        let Node::Unary { operator: Operator::Map(outputs), .. } = node else { return };
+        for value in values {
+            let output = outputs.iter_mut().find(|(id, _)| value.expression.as_column() == Some(*id));
+            if let Some((_, output)) = output.filter(|(_, output)| output.can_reject_row() && !output.is_volatile()) {
+                // The column remains, and tells whether the subquery has a row.
+                let postponed = std::mem::replace(output, ScalarExpr::new_literal(true));
+                value.expression = ScalarExpr::new_if(value.expression.take(), postponed, ScalarExpr::new_null());
+            }
+        }
     }
 
     /// If `node` is a correlated aggregation without `GROUP BY`, returns one that has no row for an empty input, and

@@ -67,7 +67,8 @@ impl Binder<'_> {
             _ => None,
         });
         if let Some(Window { functions, .. }) = same_window {
-            if let Some((existing, _)) = functions.iter().find(|(_, existing)| *existing == function) {
+            let is_volatile = function.list_scalars().into_iter().any(ScalarExpr::is_volatile);
+            if let Some((existing, _)) = functions.iter().find(|(_, existing)| *existing == function && !is_volatile) {
                 return Ok(Typed::new(ScalarExpr::Column(*existing), scalar_type));
             }
             functions.push((id, function));

@@ -24,16 +24,25 @@ enum Definition {
     /// A shared plan. `key` and `order` hold indexes into its columns.
     Shared { id: LocalId, columns: Vec<Column>, key: Option<Vec<usize>>, order: RowOrder },
     /// A correlated query, which is bound again at each reference in the first `frame_count` frames.
-    Correlated { table: Rc<ast::CommonTable>, is_recursive: bool, frame_count: usize },
+    Correlated { table: Rc<ast::CommonTable>, is_recursive: bool, frame_count: usize, is_volatile: bool },
     /// Inside the recursive term, one row of the previous iteration.
     WorkingRow(Vec<ScopeColumn>),
     /// A query under `WITH RECURSIVE` whose columns are not known yet.
     Incomplete,
+    /// A query under `WITH RECURSIVE` that follows the one being bound. It hides a table of the same name.
+    Later,
 }
 
 impl Binder<'_> {
     /// Makes the queries of `with` visible until `common_tables` is truncated.
     pub(super) fn bind_with(&mut self, with: &With) -> SqlResult<()> {
+        for table in with.tables.iter().filter(|_| with.is_recursive) {
+            self.common_tables.push(CommonTable {
+                name: table.alias.name.clone(),
+                definition: Definition::Later,
+                reference_count: 0,
+            });
+        }
         let first = self.common_tables.len();
         for table in &with.tables {
             let name = table.alias.name.clone();
@@ -49,6 +58,7 @@ impl Binder<'_> {
                     table: Rc::new(table.clone()),
                     is_recursive: with.is_recursive,
                     frame_count: self.frames.len(),
+                    is_volatile: node.has_scalar(ScalarExpr::is_volatile),
                 }
             } else {
                 let key = find_key_indexes(&node, &columns);
@@ -143,7 +153,16 @@ impl Binder<'_> {
                 let (leaf, columns) = self.build_leaf(RelationExpr::LocalGet { id, arity }, &columns, key.as_deref());
                 Ok(Some((self.declare_leaf_order(leaf, &order), columns)))
             }
-            Definition::Correlated { table, is_recursive, frame_count } => {
+            Definition::Later => {
+                Err(SqlError::unsupported(format_args!("a reference to the later WITH query \"{name}\""))
+                    .with_hint("Define it before the queries that read it."))
+            }
+            Definition::Correlated { is_volatile: true, .. } if self.common_tables[index].reference_count > 1 => {
+                Err(SqlError::unsupported(format_args!(
+                    "a second reference to the volatile, correlated WITH query \"{name}\""
+                )))
+            }
+            Definition::Correlated { table, is_recursive, frame_count, .. } => {
                 let (inner_frames, later_tables) =
                     (self.frames.split_off(frame_count), self.common_tables.split_off(index));
                 let instance =
@@ -155,7 +174,7 @@ impl Binder<'_> {
             Definition::WorkingRow(working) => {
                 let (mut columns, mut values) = (Vec::new(), Vec::new());
                 for column in working {
-                    self.record_representation(column.id, column.scalar_type)?;
+                    self.record_reference(column.id, column.scalar_type)?;
                     let id = self.allocate_column(true);
                     values.push((id, ScalarExpr::Column(column.id)));
                     columns.push(ScopeColumn { id, ..column });

@@ -196,7 +196,7 @@ impl Binder<'_> {
             Some(query) => {
                 let bound = self.bind_query(query)?;
                 let (mut node, columns) = self.finish_query(bound);
-                finishing.order = self.complete_order(&mut node, &[], false).columns;
+                finishing.order = self.derive_result_order(&mut node, &[], false);
                 check_value_count(columns.len(), indexes.len(), !names.is_empty())?;
                 let pairs = columns.iter().zip(&indexes);
                 let values = pairs

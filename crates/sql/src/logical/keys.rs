@@ -51,7 +51,8 @@ impl Facts {
             let Some((Comparison::Eq, left, right)) = predicate.as_comparison() else { continue };
             match (left, right) {
                 (ScalarExpr::Column(left), ScalarExpr::Column(right)) => self.add_equality(*left, *right),
-                (ScalarExpr::Column(id), ScalarExpr::Literal(_)) | (ScalarExpr::Literal(_), ScalarExpr::Column(id)) => {
+                (ScalarExpr::Column(id), ScalarExpr::Literal(_) | ScalarExpr::Parameter(_))
+                | (ScalarExpr::Literal(_) | ScalarExpr::Parameter(_), ScalarExpr::Column(id)) => {
                     self.dependencies.push((Vec::new(), vec![*id]));
                 }
                 _ => {}

@@ -328,7 +328,7 @@ impl Lowering {
 }
 
 /// Returns whether `node` computes rows from its free columns alone, as `LATERAL unnest(column)` does.
-fn is_row_function(node: &Node) -> bool {
+pub(crate) fn is_row_function(node: &Node) -> bool {
     match node {
         Node::Leaf { plan, .. } => **plan == RelationExpr::new_unit(),
         Node::Unary {

@@ -10,7 +10,7 @@ mod lower;
 
 use std::collections::BTreeSet;
 
-pub(crate) use lower::Lowering;
+pub(crate) use lower::{Lowering, is_row_function};
 use serde::{Deserialize, Serialize};
 use tidemark_expr::{AggregateExpr, ColumnOrder, JoinKind, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
 
@@ -80,7 +80,7 @@ pub(crate) enum Operator {
     Barrier,
     /// Declares the order of the rows. It computes nothing; an operator that depends on the order sorts.
     Order(RowOrder),
-    /// Appends the column `ordinal`, which numbers the rows that are equal in `columns`.
+    /// Appends the column `ordinal`, which numbers the rows that are equal in `columns`. Predicates on them pass it.
     NumberCopies {
         columns: Vec<ColumnId>,
         ordinal: ColumnId,

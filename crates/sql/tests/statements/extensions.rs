@@ -179,6 +179,8 @@ fn unsupported_sql_names_the_construct() {
         ("SELECT * FROM notes FOR UPDATE", "FOR UPDATE"),
         ("SELECT * FROM notes TABLESAMPLE SYSTEM (1)", "TABLESAMPLE"),
         ("SELECT * INTO e FROM notes", "INTO"),
+        ("WITH RECURSIVE a AS (TABLE notes), notes AS (SELECT) TABLE a", "later WITH query"),
+        ("SELECT (WITH r AS (SELECT random() * id) SELECT 1 FROM r a, r b) FROM carriers", "volatile, correlated"),
         ("SELECT * FROM notes ORDER BY 1 FETCH FIRST ROW WITH TIES", "WITH TIES"),
         ("SELECT note COLLATE \"de_DE\" FROM notes", "de_DE"),
         ("SELECT sum(id) OVER (ORDER BY id RANGE 1 PRECEDING) FROM carriers", "RANGE"),

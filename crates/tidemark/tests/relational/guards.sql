@@ -3,6 +3,7 @@ CREATE TABLE items (id int PRIMARY KEY, load int, w int, label text);
 CREATE TABLE absent (w int);
 INSERT INTO loads VALUES (1, 0, '7'), (2, 2, '[2, 1]');
 INSERT INTO items VALUES (1, 1, 0, NULL), (2, 2, 10, '4'), (3, 9, 0, 'n/a');
+CREATE VIEW parsed AS SELECT id, load, label::int x FROM items;
 -- views: on
 SELECT id, CASE WHEN n = 0 THEN 0 ELSE (SELECT sum(w) / n FROM items WHERE load = l.id) END FROM loads l;
 SELECT id, CASE WHEN n = 0 THEN 0 ELSE (SELECT sum(w) / n FROM items) END FROM loads l;
@@ -30,6 +31,14 @@ SELECT l.id, s.x FROM loads l LEFT JOIN (SELECT load, label::int + 1 x FROM item
 SELECT x FROM (SELECT load, label::int x FROM items) s WHERE load IN (SELECT id FROM loads);
 SELECT label::int FROM (SELECT * FROM items ORDER BY id) s LIMIT 2;
 SELECT 1 / x FROM unnest(ARRAY[1, 0]) x LIMIT 1;
+SELECT CASE WHEN id < 3 THEN x END FROM parsed;
+SELECT sum(x) FILTER (WHERE id < 3) FROM parsed;
+SELECT CASE WHEN id < 3 THEN (SELECT x FROM parsed WHERE id = i.id) + (SELECT max(x) FROM parsed WHERE load = i.load) END FROM items i;
+WITH p AS (SELECT load, label::int x FROM items) SELECT CASE WHEN id < 3 THEN (SELECT x FROM p WHERE load = i.load) END FROM items i;
+SELECT CASE WHEN n <> 0 THEN x END FROM loads, LATERAL (SELECT 4 / n x) s;
+SELECT CASE WHEN n <> 0 THEN x END FROM (SELECT n, (SELECT w / n FROM items WHERE id = l.id) x FROM loads l) s;
+SELECT id, (SELECT label::int FROM items WHERE id = s.id) FROM (SELECT id FROM items ORDER BY id) s LIMIT 2;
+SELECT EXISTS (SELECT 1 / n LIMIT 1), EXISTS (SELECT DISTINCT 1 / n) FROM loads;
 INSERT INTO loads VALUES (4, 0, '{}'), (5, 1, '[]');
 UPDATE loads SET n = 0 WHERE id = 2;
 -- views: off

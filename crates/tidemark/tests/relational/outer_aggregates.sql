@@ -8,6 +8,8 @@ SELECT (SELECT sum(t.w + max(s.w)) FROM s t) FROM s;
 SELECT (SELECT count(*) FILTER (WHERE s.w > 5)) FROM s;
 SELECT (SELECT sum((SELECT s.w + t.w)) FROM s t) FROM s;
 SELECT (SELECT array_agg(v.x)) FROM (VALUES (2), (1)) v(x);
+SELECT (SELECT sum(1 ORDER BY s.w)), (SELECT max((SELECT 1 WHERE EXISTS (SELECT s.w)))) FROM s;
+SELECT k, (SELECT grouping(s.k)), (SELECT grouping(s.k) FROM s t GROUP BY s.k) FROM s GROUP BY ROLLUP (k);
 INSERT INTO s VALUES (3, 1);
 -- views: off
 SELECT w, (SELECT sum(s.w)) FROM s;
