@@ -1,6 +1,6 @@
 //! Which expressions can raise an error. Planners use it to decide on which rows an expression may be evaluated.
 
-use tidemark_repr::ScalarType;
+use tidemark_repr::{Datum, ScalarType};
 
 use crate::{Function, ScalarExpr};
 
@@ -82,7 +82,7 @@ impl ScalarExpr {
     fn is_root_partial(&self) -> bool {
         match self {
             Self::Call { function: Function::Builtin(builtin), arguments } => match builtin.get_name() {
-                "/" | "%" => arguments.last().is_some_and(Self::reads_column),
+                "/" | "%" => matches!(arguments.last().and_then(Self::as_literal), None | Some(Datum::Int(0))),
                 name => !OVERFLOWING_FUNCTIONS.contains(&name) && !LIKE_OPERATORS.contains(&name),
             },
             Self::Call { function: Function::Cast(cast), .. } => {

@@ -27,7 +27,8 @@ const TRANSFORMATIONS: [&str; 15] = [
     "SELECT 9 AS c0, 'z' AS c1 UNION ALL (#)",
     "SELECT unnest(ARRAY[{i}, {i}]) AS c0, c1 FROM (#) AS s",
     "SELECT generate_series(c0 % 3, 0, -1) AS c0, unnest(ARRAY[{t}, c1]) AS c1 FROM (#) AS s",
-    "SELECT e AS c0, c1 FROM (#) AS s, generate_series(c0 % 3, 0, -1) AS e",
+    // `OFFSET` keeps PostgreSQL from inlining a constant `c0`, after which it may swap the loops.
+    "SELECT e AS c0, c1 FROM (SELECT * FROM (#) AS s OFFSET 0) AS s, generate_series(c0 % 3, 0, -1) AS e",
     "SELECT e AS c0, c1 FROM (#) AS s LEFT JOIN LATERAL generate_series(c0 % 3, 1, -1) AS e ON true",
     "SELECT row_number() OVER () AS c0, lag(c1) OVER () AS c1 FROM (#) AS s",
     "SELECT max(c0) OVER w AS c0, string_agg(c1, '-') OVER w AS c1 FROM (#) AS s WINDOW w AS (ROWS 2 PRECEDING)",
