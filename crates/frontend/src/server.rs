@@ -52,7 +52,7 @@ pub struct Frontend {
 /// Starts serving SQL on the current runtime, and returns once the listener is bound.
 pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<FrontendHandle> {
     PROCESS_MEMORY.set_limit_bytes(config.max_memory_bytes);
-    let security = Security::load(&config, &node.control.get_metadata().catalog)?;
+    let security = Security::load(&config, &node.control.get_metadata().catalog, node.deployment_identity)?;
     let node_runtime = Handle::current();
     let worker_count = node_runtime.metrics().num_workers();
     let handshake_runtime = OwnedRuntime::start_pool("handshake", worker_count, HANDSHAKE_PRIORITY)?;

@@ -182,3 +182,13 @@ fn a_finished_fetch_portal_can_be_executed_again() {
         client.exchange_messages(&[parse, bind, execute.clone(), execute, encode_message(b'S', &[])].concat());
     assert_eq!(responses[3..], [r"C FETCH 1\x00", r"C FETCH 0\x00", "Z T"]);
 }
+
+#[test]
+fn fetching_the_current_row_again_is_refused() {
+    let cluster = TestCluster::start_small();
+    let mut client = connect_raw(&cluster);
+    let responses =
+        client.exchange_messages(&encode_query("BEGIN; DECLARE c CURSOR FOR VALUES (1); FETCH 0 c; FETCH 1 c"));
+    assert_eq!(responses.last().unwrap(), "Z T");
+    assert_eq!(client.exchange_messages(&encode_query("MOVE 0 c")), ["E C0A000", "Z E"]);
+}

@@ -6,12 +6,14 @@
 
 pub mod access;
 pub mod redaction;
+mod saslprep;
 pub mod scram;
 pub mod tls;
 
 use anyhow::{Context, ensure};
 use scram::Verifier;
 use tidemark_repr::{SqlError, SqlResult};
+use tidemark_rpc::DeploymentIdentity;
 use tidemark_sql::catalog::{Catalog, CatalogOp, DEFAULT_ROLE};
 use tokio_rustls::TlsAcceptor;
 
@@ -25,12 +27,13 @@ pub struct Security {
     pub requires_tls: bool,
     /// The verifier of `--superuser-password-file`.
     superuser_verifier: Option<Verifier>,
-    decoy_secret: [u8; 32],
+    /// Like the salt of a real role, that of a decoy must be the same on every frontend and after a restart.
+    decoy_secret: [u8; 8],
 }
 
 impl Security {
     /// Loads the credentials of `config`, and refuses a public listener without them.
-    pub fn load(config: &Config, catalog: &Catalog) -> anyhow::Result<Self> {
+    pub fn load(config: &Config, catalog: &Catalog, deployment: DeploymentIdentity) -> anyhow::Result<Self> {
         let tls_paths = config.sql_tls_certificate.as_ref().zip(config.sql_tls_key.as_ref());
         let tls_acceptor = tls_paths.map(|(certificate, key)| tls::load_acceptor(certificate, key)).transpose()?;
         let superuser_verifier = config.superuser_password_file.as_deref().map(load_verifier).transpose()?;
@@ -43,7 +46,7 @@ impl Security {
             "--sql-listen {address} is not a loopback address, so it requires --sql-tls-certificate, \
              --sql-tls-key and --superuser-password-file"
         );
-        Ok(Self { tls_acceptor, requires_tls, superuser_verifier, decoy_secret: rand::random() })
+        Ok(Self { tls_acceptor, requires_tls, superuser_verifier, decoy_secret: deployment.0.to_be_bytes() })
     }
 
     /// Returns the verifier that `user` must satisfy, or `None` if it needs no password.
@@ -96,7 +99,11 @@ mod tests {
 
     fn load_security(arguments: &[&str]) -> anyhow::Result<Security> {
         let command = Config::augment_args(clap::Command::new("frontend").no_binary_name(true));
-        Security::load(&Config::from_arg_matches(&command.try_get_matches_from(arguments)?)?, &Catalog::default())
+        Security::load(
+            &Config::from_arg_matches(&command.try_get_matches_from(arguments)?)?,
+            &Catalog::default(),
+            DeploymentIdentity(1),
+        )
     }
 
     #[test]

@@ -14,6 +14,13 @@ pub fn redact_error(
     user: &RoleIdentity,
     required: &RequiredPrivileges,
 ) -> SqlError {
+    // The detail of these errors is the whole row, with the stored values of the columns that an upsert omits.
+    if matches!(error.state, SqlState::CHECK_VIOLATION | SqlState::NOT_NULL_VIOLATION) {
+        let select_privileges = required.iter().map(|(id, _)| (*id, Privilege::Select)).collect();
+        if catalog.check_required_privileges(user, &select_privileges).is_err() {
+            return SqlError::new(error.state, &error.message);
+        }
+    }
     if !can_quote_inputs(error.state) {
         return error;
     }

@@ -10,6 +10,7 @@ use ring::{digest, hmac, pbkdf2};
 use subtle::ConstantTimeEq;
 use tidemark_repr::{SqlError, SqlResult};
 
+use super::saslprep::normalize_password;
 use crate::protocol::build_violation;
 
 /// The SASL mechanism's name.
@@ -67,8 +68,7 @@ impl Verifier {
     }
 
     fn derive(password: &str, salt: &[u8], iteration_count: NonZeroU32) -> Self {
-        // As in PostgreSQL, a password that SASLprep rejects is used as it is.
-        let password = stringprep::saslprep(password).unwrap_or(password.into());
+        let password = normalize_password(password);
         let mut salted_password = Digest::default();
         pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, iteration_count, salt, password.as_bytes(), &mut salted_password);
         Self {

@@ -59,6 +59,8 @@ pub struct RowSource {
     /// Whether the statement has already had its effect, so that a cancel request or a timeout must
     /// not fail it: a write may have committed, and `FETCH` has taken the rows from its cursor.
     pub has_taken_effect: bool,
+    /// Whether the last `FETCH` from a query stopped on a row, rather than past the end.
+    pub has_current_row: bool,
 }
 
 impl RowSource {
@@ -71,6 +73,7 @@ impl RowSource {
             subscription: None,
             tag,
             has_taken_effect: false,
+            has_current_row: false,
         }
     }
 
@@ -253,6 +256,10 @@ impl Session {
                 return Err(SqlError::unsupported("FETCH from a portal that has not been executed"));
             }
         };
+        if row_count == 0 && source.has_current_row {
+            return Err(SqlError::unsupported("fetching the current row again with a count of 0"));
+        }
+        source.has_current_row = source.subscription.is_none() && (1..=source.rows.len()).contains(&row_count);
         while let Some((subscription, rows)) = source.get_live_subscription()
             && rows.len() < row_count.min(MAX_FETCH_BACKLOG_ROWS)
         {

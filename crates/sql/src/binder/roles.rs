@@ -78,6 +78,9 @@ impl Binder<'_> {
         let mut changes = Changes::default();
         for target in self.resolve_grant_targets(objects)? {
             self.count_copies(grantees.len())?;
+            if !is_granted {
+                self.check_owner_not_revoked(&target, grantees)?;
+            }
             changes.operations.extend(grantees.iter().map(|grantee| CatalogOp::SetPrivileges {
                 target: target.clone(),
                 grantee: grantee.clone(),
@@ -86,6 +89,21 @@ impl Binder<'_> {
             }));
         }
         Ok(changes)
+    }
+
+    /// An owner always has every privilege, so a `REVOKE` from it would silently have no effect. A superuser
+    /// keeps its access in PostgreSQL too.
+    fn check_owner_not_revoked(&self, target: &GrantTarget, grantees: &[String]) -> SqlResult<()> {
+        let catalog = self.catalog.read_all();
+        let (name, owner) = match target {
+            GrantTarget::Item(id) => catalog.require_item(*id).map(|item| (&item.name.item, &item.owner))?,
+            GrantTarget::Schema(name) => (name, &catalog.require_schema(name)?.owner),
+        };
+        if grantees.contains(owner) && !catalog.is_superuser(owner) {
+            let error = SqlError::unsupported(format_args!("REVOKE on \"{name}\" from its owner \"{owner}\""));
+            return Err(error.with_hint("Name only the objects that the role does not own."));
+        }
+        Ok(())
     }
 
     fn resolve_grant_targets(&self, objects: &GrantObjects) -> SqlResult<Vec<GrantTarget>> {

@@ -37,7 +37,8 @@ type BuildRows = fn(&Catalog, &mut Rows<'_>);
 struct Definition {
     /// `schema.name`.
     name: &'static str,
-    /// `name type` pairs, separated by commas. A first column called `oid` is a unique key.
+    /// `name type` pairs, separated by commas. A first column called `oid` is a unique key. Add columns only at the end,
+    /// because a view that was stored without an environment knows only how many there were.
     columns: &'static str,
     /// `None` if the frontend supplies the rows.
     build_rows: Option<BuildRows>,

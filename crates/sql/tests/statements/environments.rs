@@ -53,3 +53,15 @@ fn the_environment_is_recovered_from_the_stored_plan() {
         }
     }
 }
+
+#[test]
+fn a_view_keeps_its_columns_when_a_system_relation_gains_one() {
+    let mut session = Session::new();
+    // This is the environment of a view from a build whose `pg_tables` had only these columns.
+    let definition =
+        "CREATE VIEW v WITH (INPUT pg_catalog.pg_tables (tablename, hasindexes)) AS SELECT * FROM pg_tables;
+        CREATE VIEW expected AS SELECT tablename, hasindexes FROM pg_tables";
+    session.execute(definition).unwrap();
+    let [actual, expected] = ["TABLE v", "TABLE expected"].map(|sql| format!("{:?}", session.bind_statement(sql).plan));
+    assert_eq!(actual, expected);
+}

@@ -91,3 +91,46 @@ async fn a_user_name_adds_no_line_to_the_log() {
     let line = line.await;
     assert!(line.contains("first half"), "{line}");
 }
+
+/// Returns the salt that a frontend sends to a client that names `user`.
+async fn fetch_salt(cluster: &TestCluster, frontend_index: usize, user: &str) -> String {
+    let client_first = b"n,,n=,r=nonce";
+    let response = [b"SCRAM-SHA-256\0", &(client_first.len() as u32).to_be_bytes()[..], client_first].concat();
+    let request = [encode_startup(user), b"p".to_vec(), encode_frame(&response)].concat();
+    let mut stream = connect_and_send(cluster, frontend_index, &request).await;
+    stream.shutdown().await.unwrap();
+    let mut output = Vec::new();
+    stream.read_to_end(&mut output).await.unwrap();
+    let output = String::from_utf8_lossy(&output);
+    output.split(',').find_map(|field| field.strip_prefix("s=")).unwrap_or_else(|| panic!("{output:?}")).to_owned()
+}
+
+#[tokio::test]
+async fn the_salt_of_a_missing_role_is_as_stable_as_that_of_a_real_one() {
+    let password_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&password_file, "secret").unwrap();
+    let password_flag = format!("--set=frontend.superuser-password-file={}", password_file.path().display());
+    let mut cluster = TestCluster::start(&["--coordinators=1", "--frontends=2", &password_flag]);
+    let salt = fetch_salt(&cluster, 0, "missing").await;
+    assert_ne!(fetch_salt(&cluster, 0, "other").await, salt);
+    assert_eq!(fetch_salt(&cluster, 1, "missing").await, salt);
+    cluster.crash_and_restart();
+    assert_eq!(fetch_salt(&cluster, 0, "missing").await, salt);
+}
+
+#[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn psql_proves_passwords_that_normalization_changes() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    query_rows(&superuser, "CREATE USER feed").await;
+    let url = cluster.get_url(0).replace("postgres@", "feed@");
+    for password in
+        ["a\u{2150}", "a\u{340}", "a\u{2135}", "\u{ad}", "\u{5d0}\u{2122}\u{5d0}", "\u{2168}\u{a0}\u{200b}x"]
+    {
+        query_rows(&superuser, &format!("ALTER ROLE feed PASSWORD '{password}'")).await;
+        let output =
+            Command::new("psql").args([&url, "-XAtwc", "SELECT 1"]).env("PGPASSWORD", password).output().unwrap();
+        assert_eq!(output.stdout, b"1\n", "{password:?}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+}

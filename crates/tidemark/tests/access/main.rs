@@ -30,9 +30,12 @@ async fn assert_denied(client: &Client, statements: &[&str]) {
 }
 
 /// Runs `statements` through the simple protocol, and asserts that each gives the same rows or SQLSTATE on both servers.
+/// Exactly those that end with `-- fails` must fail.
 async fn assert_same_results(tidemark: &Client, postgres: &Client, statements: &[&str]) {
     for sql in statements {
-        assert_eq!(fetch_result(tidemark, sql).await, fetch_result(postgres, sql).await, "{sql}");
+        let expected = fetch_result(postgres, sql).await;
+        assert_eq!(expected.is_err(), sql.ends_with("-- fails"), "{sql}: {expected:?}");
+        assert_eq!(fetch_result(tidemark, sql).await, expected, "{sql}");
     }
 }
 

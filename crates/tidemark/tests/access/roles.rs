@@ -1,8 +1,9 @@
 //! The identity of a role, and what it sees of other roles.
 
+use futures::SinkExt;
 use tidemark_conformance::ScratchPostgres;
 
-use crate::common::{TestCluster, query_integer, query_rows};
+use crate::common::{TestCluster, query_error, query_integer, query_rows};
 use crate::{assert_denied, assert_same_results, connect_as, connect_to};
 
 #[tokio::test]
@@ -128,4 +129,32 @@ async fn the_search_path_skips_schemas_without_usage() {
     ];
     let reference = connect_to(&postgres.get_url().replace("user=postgres", "user=guest")).await;
     assert_same_results(&connect_as(&cluster, "guest").await, &reference, &statements).await;
+}
+
+#[tokio::test]
+async fn a_revoke_from_the_owner_is_refused_instead_of_ignored() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    query_rows(&superuser, "CREATE USER feed; GRANT CREATE ON SCHEMA public TO feed").await;
+    query_rows(&connect_as(&cluster, "feed").await, "CREATE TABLE rates (id int)").await;
+    assert_eq!(query_error(&superuser, "REVOKE DELETE ON rates FROM feed").await.0, "0A000");
+    query_rows(&superuser, "REVOKE ALL ON SCHEMA public FROM postgres").await;
+}
+
+#[tokio::test]
+async fn a_constraint_violation_shows_the_row_only_to_roles_that_may_read_the_table() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let schema = "CREATE USER feed; CREATE TABLE rates (id int PRIMARY KEY, price int CHECK (price > 0), memo text);
+        INSERT INTO rates VALUES (1, 1, 'confidential')";
+    query_rows(&superuser, schema).await;
+    let feed = connect_as(&cluster, "feed").await;
+    for (privileges, is_row_expected) in [("INSERT, UPDATE, DELETE", false), ("SELECT", true)] {
+        query_rows(&superuser, &format!("GRANT {privileges} ON rates TO feed")).await;
+        let mut sink = Box::pin(feed.copy_in("COPY rates (id, price) FROM STDIN WITH (CHANGES)").await.unwrap());
+        sink.send(&b"U\t1\t0\n"[..]).await.unwrap();
+        let error = sink.as_mut().finish().await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "23514");
+        assert_eq!(format!("{error:?}").contains("confidential"), is_row_expected, "{error:?}");
+    }
 }
