@@ -103,14 +103,28 @@ impl Binder<'_> {
 
     /// Returns the definition of the plain view `item` for this session.
     pub(super) fn rebind_view(&mut self, item: &Item) -> SqlResult<View> {
-        // Inputs come first, so a chain of views of any length nests only one binder.
-        for view in self.catalog.list_plain_views(item) {
+        if !self.stored.views.contains_key(&item.id) {
+            self.rebind_view_and_inputs(item)?;
+        }
+        Ok(self.stored.views[&item.id].clone())
+    }
+
+    /// Inputs are bound first, so a chain of views of any length nests only one binder.
+    fn rebind_view_and_inputs(&mut self, root: &Item) -> SqlResult<()> {
+        let views = Vec::from_iter(self.catalog.list_plain_views(root));
+        let mut last_readers = BTreeMap::new();
+        for view in &views {
+            last_readers.extend(view.dependencies.iter().map(|input| (*input, view.id)));
+        }
+        for view in views {
             if !self.stored.views.contains_key(&view.id) {
                 let definition = self.rebind_view_query(view)?;
                 self.stored.views.insert(view.id, definition);
             }
+            // Each plan contains those of its inputs, so keeping all would take quadratic memory.
+            self.stored.views.retain(|id, _| last_readers.get(id) != Some(&view.id));
         }
-        Ok(self.stored.views[&item.id].clone())
+        Ok(())
     }
 
     /// Binds the query of the plain or materialized view `item`.
