@@ -64,13 +64,30 @@ struct Aliases(BTreeMap<ColumnId, ColumnId>);
 impl Aliases {
     fn new(node: &Node) -> Self {
         let mut aliases = Self(BTreeMap::new());
-        node.visit(&mut |node| {
-            let Node::Unary { operator: Operator::Map(list), .. } = node else { return };
-            for (id, source) in list.iter().filter_map(|(id, value)| Some((*id, value.as_column()?))) {
-                aliases.0.insert(id, aliases.get_source(source));
-            }
-        });
+        aliases.add_node(node);
         aliases
+    }
+
+    fn add_node(&mut self, node: &Node) {
+        match node {
+            Node::Unary { input, operator: Operator::Map(list) } => {
+                self.add_node(input);
+                // An outer join can make the copy of a free column NULL without its source.
+                let input_columns = ColumnSet::from_iter(input.list_columns());
+                for (id, value) in list {
+                    if let Some(source) = value.as_column().filter(|source| input_columns.contains(source)) {
+                        self.0.insert(*id, self.get_source(source));
+                    }
+                }
+            }
+            Node::Unary { input, .. } => self.add_node(input),
+            Node::Join { left, right, .. } => {
+                self.add_node(left);
+                self.add_node(right);
+            }
+            // The union of grouping sets keeps the identifiers of its keys, but makes each NULL on its own.
+            Node::Leaf { .. } | Node::Union { .. } | Node::Recursive(_) => {}
+        }
     }
 
     fn get_source(&self, id: ColumnId) -> ColumnId {

@@ -32,6 +32,8 @@ SELECT array_agg(x) FROM (SELECT x FROM (VALUES (5), (2), (9), (1)) v(x) OFFSET 
 SELECT array_agg(n) FROM (SELECT route FROM stops ORDER BY route LIMIT 3) s, generate_series(route, 0, -1) n;
 SELECT array_agg(path) FROM (SELECT string_agg(route::text, '') OVER (ORDER BY route ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) path FROM stops) s;
 SELECT array_agg(DISTINCT city::char(5) ORDER BY city::char(5) DESC) FROM stops;
+SELECT seq, (SELECT seq WHERE route = 2) FROM stops ORDER BY 2, 1 DESC;
+SELECT a, b FROM (SELECT route a, route b FROM stops) s GROUP BY a, ROLLUP (b) ORDER BY a, b;
 INSERT INTO stops VALUES (0, 1, 'Wien', '{q,c}'), (5, 2, 'Graz', '{}');
 DELETE FROM stops WHERE seq = 2;
 -- views: off
