@@ -18,7 +18,7 @@ const MAX_SAMPLE_COMBINATIONS: usize = 400;
 /// Session zones with transitions at midnight, of half an hour and of a whole day. Their rules have not
 /// changed for years, so the version of the reference server's zone database does not matter.
 const ZONE_NAMES: [&str; 6] =
-    ["America/New_York", "UTC", "America/Sao_Paulo", "Australia/Lord_Howe", "Pacific/Apia", "Asia/Kolkata"];
+    ["America/New_York", "UTC", "America/Santiago", "Australia/Lord_Howe", "Pacific/Apia", "Asia/Kolkata"];
 
 const TYPES: &str = "unknown bool int2 int4 int8 float4 float8 numeric oid text varchar char(5) name date time \
     timestamp timestamptz interval uuid bytea json jsonb text[] int4[] numeric[]";

@@ -2,12 +2,12 @@
 //!
 //! `recorded.tsv` holds a sample of PostgreSQL's answers, so the default tests need no server. The
 //! ignored test starts a temporary server and runs every generated case. It fails on each difference
-//! that [`differences`] does not explain. `docs/functions.md` has the command and its variables.
+//! that neither [`number_differences`] nor [`text_differences`] explains. `docs/functions.md` has the command.
 
 mod case;
-mod differences;
 mod generate;
 mod grammar;
+mod number_differences;
 mod number_values;
 mod reference;
 mod text_differences;
@@ -36,7 +36,8 @@ fn assert_answers_match(cases: &[Case], expected_answers: &[String]) {
         let reason = if actual.text == *expected {
             Some("identical")
         } else {
-            differences::explain_difference(case, &actual, expected)
+            number_differences::explain_number_difference(case, &actual, expected)
+                .or_else(|| text_differences::explain_text_difference(case, &actual, expected))
         };
         *counts_by_reason.entry(reason.unwrap_or("unexplained")).or_default() += 1;
         if reason.is_none() {

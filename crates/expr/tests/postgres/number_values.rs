@@ -68,7 +68,7 @@ pub const GRAMMAR: Rules = &[
     ("unit", "«interval unit»;second;hour;day;week;month;quarter;year;epoch;julian;j;mm;timezone_h;millisecondz"),
     ("offset", "+«d»;-«hour»;+«hour»:«minute»;-«hour»«minute»;+«d»«minute»;+«hour»:«minute»:«minute»;-«d»:«d»«d»"),
     ("abbreviation", "Z;UTC;GMT;EST;EDT;pdt;CET;CEST;EET;MET;WET;MSK;MSD;IST;SGT;KST;HKT;NZDT;ACDT;SAST;NST;VET;ART;CLT;YEKT;LHDT;NPT"),
-    ("zone name", "Europe/Berlin;Europe/London;Europe/Moscow;America/New_York;America/Sao_Paulo;Australia/Lord_Howe;Pacific/Apia;Asia/Kathmandu;Etc/GMT+5;Japan"),
+    ("zone name", "Europe/Berlin;Europe/London;Europe/Moscow;America/New_York;America/Santiago;Australia/Lord_Howe;Pacific/Apia;Asia/Kathmandu;Etc/GMT+5;Japan"),
     ("zone", "«offset»;«abbreviation»;«zone name»;«zone name»;UTC«offset»;<+03>«offset»;«d»;«d»«d»"),
     ("number input", "«numeric»;«int8»; «int4» ;+«digits»;«digits».;.«digits»;«digits»E+«d»;«digits»x;--«d»"),
     ("int2 input", "«number input»"),

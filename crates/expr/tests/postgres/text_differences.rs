@@ -3,7 +3,13 @@
 use crate::case::{Answer, Case};
 
 /// Parts of the messages of the rare forms that are refused with 0A000.
-const REFUSALS: &[&str] = &["a back reference", "the collating element", "regular expression option", "an array with"];
+const REFUSALS: &[&str] = &[
+    "a multidimensional array",
+    "a back reference",
+    "the collating element",
+    "regular expression option",
+    "an array with",
+];
 
 /// Returns the documented reason for which `actual` is not PostgreSQL's answer `expected`.
 pub fn explain_text_difference(case: &Case, actual: &Answer, expected: &str) -> Option<&'static str> {
@@ -13,7 +19,7 @@ pub fn explain_text_difference(case: &Case, actual: &Answer, expected: &str) -> 
     let has_type = |name| case.arguments.iter().any(|(type_name, _)| type_name == name);
     let has_text = |part| case.arguments.iter().any(|(_, text)| text.contains(part));
     let is_ascii = case.arguments.iter().all(|(_, text)| text.is_ascii());
-    let is_ordering = matches!(case.name.as_str(), "min" | "max" | "mode" | "greatest" | "least");
+    let is_ordering = matches!(case.name.as_str(), "min" | "max" | "mode" | "percentile_disc" | "greatest" | "least");
     let depends_on_locale = case.name.starts_with("regexp_") || case.name.contains('~') || case.name == "substring";
     match (expected, actual.text.as_str()) {
         ("error 42804" | "error 42725", _) if has_type("unknown") && is_polymorphic(&case.name) => {
