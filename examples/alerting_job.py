@@ -55,7 +55,10 @@ def follow_changes(subscriber: Connection, writer: Connection) -> Iterator[list[
     if checkpoint is None:
         subscriber.execute(f"{declare} WITH (PROGRESS)")
     else:
-        subscriber.execute(f"{declare} WITH (SNAPSHOT = false, PROGRESS) AS OF %s", [checkpoint - 1])
+        # The checkpoint is a row of this deployment. One that came with a backup precedes the restore and is refused.
+        # A job that stores its checkpoint elsewhere must store the deployment's identity with it.
+        options = "SNAPSHOT = false, PROGRESS, DEPLOYMENT = current_setting('deployment_identity')"
+        subscriber.execute(f"{declare} WITH ({options}) AS OF %s", [checkpoint - 1])
     # The first progress row precedes the snapshot, so it is no resume point.
     subscriber.execute("FETCH 1 changes")
     alerts: list[Alert] = []

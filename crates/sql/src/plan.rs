@@ -264,6 +264,8 @@ pub struct SubscribePlan {
     pub with_snapshot: bool,
     /// The `PROGRESS` option.
     pub with_progress: bool,
+    /// The `DEPLOYMENT` option: a `text` that reads no column.
+    pub deployment: Option<ScalarExpr>,
     /// The `AS OF` time: a `bigint` that reads no column.
     pub as_of: Option<ScalarExpr>,
     /// The exclusive `UP TO` time: a `bigint` that reads no column.

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use tidemark_expr::{Context, ContextValue, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_rpc::DeploymentIdentity;
 
 use super::Session;
 use crate::settings::{Values, format_boolean};
@@ -19,6 +20,7 @@ pub struct SessionContext<'a> {
     pub statement_start_us: i64,
     pub is_read_only: bool,
     pub last_commit_timestamp: Option<Timestamp>,
+    pub deployment_identity: DeploymentIdentity,
 }
 
 /// Returns the [`SessionContext`] of a session. Unlike a method, it leaves the connection unborrowed.
@@ -32,6 +34,7 @@ macro_rules! borrow_context {
             statement_start_us: $session.statement_start_us,
             is_read_only: $session.is_read_only(),
             last_commit_timestamp: $session.timeline.last_commit_timestamp,
+            deployment_identity: $session.frontend.node.deployment_identity,
         }
     };
 }
@@ -42,6 +45,7 @@ impl<'a> SessionContext<'a> {
     pub fn get_setting(&self, name: &str) -> SqlResult<Cow<'a, str>> {
         Ok(match name.to_ascii_lowercase().as_str() {
             "transaction_read_only" => format_boolean(self.is_read_only).into(),
+            "deployment_identity" => self.deployment_identity.to_string().into(),
             "last_commit_timestamp" => self.last_commit_timestamp.unwrap_or(0).to_string().into(),
             _ => self.settings.get_text(name)?.into(),
         })

@@ -21,7 +21,7 @@ use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
-use crate::subscribe::{Subscription, SubscriptionRequest};
+use crate::subscribe::{Subscription, SubscriptionRequest, check_position};
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
 /// Estimates the size of a result from its row count.
@@ -174,6 +174,11 @@ impl Session {
     ) -> SqlResult<Box<Subscription>> {
         let as_of = self.evaluate_timestamp(plan.as_of.as_ref(), parameters, "AS OF")?;
         let up_to = self.evaluate_timestamp(plan.up_to.as_ref(), parameters, "UP TO")?;
+        // This check precedes the wait for `as_of`, which another deployment's timestamp can make long.
+        let deployment = plan.deployment.as_ref().map(|name| self.evaluate_constant(name, parameters)).transpose()?;
+        let deployment = deployment.as_ref().and_then(|row| row.get_datum(0).as_text());
+        let current_catalog = self.ask_oracle().await?.catalog;
+        check_position(plan, deployment, self.frontend.node.deployment_identity, &current_catalog)?;
         let (StatementSnapshot { timestamp, catalog }, hold) = self.select_historical_snapshot(prepared, as_of).await?;
         let read_timestamp = self.ask_oracle().await?.timestamp;
         // A subscription can outlive any snapshot hold that is reasonable.

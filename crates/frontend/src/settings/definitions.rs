@@ -81,6 +81,7 @@ pub const DEFINITIONS: &[Definition] = {
         Definition::new("default_tablespace", "", Fixed(&[""]), "There are no tablespaces."),
         Definition::new("default_transaction_isolation", "serializable", Fixed(LEVELS), "A standard isolation level. It never weakens transaction_isolation."),
         Definition::new("default_transaction_read_only", "off", Typed(apply_default_read_only), "Whether new transactions are read-only: on or off.").mark_reported(),
+        Definition::new("deployment_identity", "", ReadOnly, "The random identity of the deployment, which a resumed subscription names."),
         Definition::new("extra_float_digits", "1", Fixed(&["1", "2", "3"]), "Floats are written with the shortest exact digits, as with 1, 2 or 3."),
         Definition::new("idle_in_transaction_session_timeout", "1min", Typed(apply_idle_timeout), "Closes a session that is idle in a transaction for this duration, such as 30s. 0 disables it."),
         Definition::new("in_hot_standby", "off", ReadOnly, "Every frontend accepts writes.").mark_reported(),

@@ -9,6 +9,7 @@ mod envelope;
 mod evaluation;
 mod failures;
 mod multiset;
+mod position;
 mod sequencer;
 mod upsert;
 
@@ -26,6 +27,7 @@ use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
+pub use self::position::check_position;
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;

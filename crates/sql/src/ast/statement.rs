@@ -98,6 +98,7 @@ pub(crate) struct Subscribe {
     pub upsert_key: Option<Vec<String>>,
     pub with_snapshot: bool,
     pub with_progress: bool,
+    pub deployment: Option<Expr>,
     pub as_of: Option<Expr>,
     pub up_to: Option<Expr>,
 }

@@ -211,11 +211,14 @@ impl Binder<'_> {
             None => Column::new("mz_diff", ScalarType::Int8),
         });
         columns.extend(to_result_columns(&relation_columns));
+        let to_text = |binder: &mut Self, value| binder.coerce_argument(value, ScalarType::Text, "DEPLOYMENT");
+        let deployment = subscribe.deployment.as_ref().map(|name| self.bind_constant(name, "DEPLOYMENT", to_text));
         let plan = SubscribePlan {
             relation,
             upsert_key_count: subscribe.upsert_key.as_ref().map(Vec::len),
             with_snapshot: subscribe.with_snapshot,
             with_progress: subscribe.with_progress,
+            deployment: deployment.transpose()?,
             as_of: self.bind_timestamp(subscribe.as_of.as_ref(), "AS OF")?,
             up_to: self.bind_timestamp(subscribe.up_to.as_ref(), "UP TO")?,
         };

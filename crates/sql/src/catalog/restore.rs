@@ -39,6 +39,11 @@ impl Catalog {
         RestoreStep::Start(source.into())
     }
 
+    /// Returns whether a backup was ever restored into this catalog.
+    pub fn is_restored(&self) -> bool {
+        self.restores.count > 0
+    }
+
     /// Fails with 55000 between the first and the last step of a restore.
     pub fn check_no_restore(&self) -> SqlResult<()> {
         let Some(backup_timestamp) = self.restores.incomplete_backup else { return Ok(()) };

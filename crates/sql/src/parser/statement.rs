@@ -92,8 +92,15 @@ impl Parser<'_> {
             "(" => *self.parse_subquery()?,
             _ => Query::new_scan(self.parse_object_name()?, Vec::new()),
         };
-        let mut subscribe =
-            Subscribe { query, upsert_key: None, with_snapshot: true, with_progress: false, as_of: None, up_to: None };
+        let mut subscribe = Subscribe {
+            query,
+            upsert_key: None,
+            with_snapshot: true,
+            with_progress: false,
+            deployment: None,
+            as_of: None,
+            up_to: None,
+        };
         if self.accept("envelope") {
             if !self.accept("upsert") {
                 return Err(self.build_unsupported_error("ENVELOPE"));
@@ -104,19 +111,26 @@ impl Parser<'_> {
         }
         self.refuse_keywords("SUBSCRIBE ...", &["within"])?;
         if self.accept("with") {
-            for (name, value) in self.parse_parenthesized_list(Self::parse_option)? {
-                match name.as_str() {
-                    "snapshot" => subscribe.with_snapshot = value.to_bool(&name)?,
-                    "progress" => subscribe.with_progress = value.to_bool(&name)?,
-                    _ => {
-                        return Err(SqlError::new(SqlState::SYNTAX_ERROR, format!("option \"{name}\" not recognized")));
-                    }
-                }
-            }
+            self.parse_parenthesized_list(|parser| parser.parse_subscribe_option(&mut subscribe))?;
         }
         subscribe.as_of = self.parse_as_of()?;
         subscribe.up_to = self.parse_after(&["up", "to"], Self::parse_expression)?;
         Ok(StatementKind::Subscribe(Box::new(subscribe)))
+    }
+
+    fn parse_subscribe_option(&mut self, subscribe: &mut Subscribe) -> SqlResult<()> {
+        if self.accept("deployment") {
+            self.accept("=");
+            subscribe.deployment = Some(self.parse_expression()?);
+            return Ok(());
+        }
+        let (name, value) = self.parse_option()?;
+        match name.as_str() {
+            "snapshot" => subscribe.with_snapshot = value.to_bool(&name)?,
+            "progress" => subscribe.with_progress = value.to_bool(&name)?,
+            _ => return Err(SqlError::new(SqlState::SYNTAX_ERROR, format!("option \"{name}\" not recognized"))),
+        }
+        Ok(())
     }
 
     fn parse_explain(&mut self) -> SqlResult<StatementKind> {
