@@ -23,7 +23,7 @@ async fn start_cluster() -> (TestCluster, Client, Node) {
         "CREATE MATERIALIZED VIEW joined_rates IN CLUSTER cluster_0 AS
             SELECT dock, max(rate) FROM scans LEFT JOIN rates USING (id) GROUP BY 1",
         "CREATE MATERIALIZED VIEW dock_rates IN CLUSTER cluster_0 AS SELECT dock, max(rate)
-            FROM scans LEFT JOIN (SELECT id, 100 / width AS rate FROM docks) d ON d.id = dock GROUP BY 1",
+            FROM scans LEFT JOIN (SELECT id, max(100 / width) rate FROM docks GROUP BY id) d ON d.id = dock GROUP BY 1",
         "CREATE MATERIALIZED VIEW loads IN CLUSTER cluster_0 AS SELECT dock, sum(weight) FROM scans GROUP BY 1",
         "SELECT FROM stacked_rates, group_rates, joined_rates, dock_rates, loads",
     ];
