@@ -97,6 +97,7 @@ impl<S: ReadSource> WrittenViewSource<'_, S> {
         let Some((item, definition)) = item.zip(item.and_then(|item| item.as_table())) else {
             return Err(SqlError::internal(format!("collection {table} is not a table")));
         };
+        self.transaction.resolve_kept_columns(item, context, self.stored).await?;
         let Some(versions) = self.transaction.get_writes().list_own_versions(table, MAX_KEYS_PER_PEEK) else {
             return Ok(None);
         };

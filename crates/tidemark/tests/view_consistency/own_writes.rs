@@ -1,5 +1,7 @@
 //! A materialized view reflects the writes of the transaction that reads it.
 
+use futures::SinkExt;
+
 use crate::common::{TestCluster, query_error, query_rows};
 use crate::{query_sorted_rows, run_statements, start_with_statements};
 
@@ -131,6 +133,21 @@ async fn a_write_that_fails_one_key_fails_the_lookups_of_other_keys() {
             query_rows(&client, "ROLLBACK").await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_lookup_reflects_an_upsert_that_omits_the_key_of_the_view() {
+    let (_cluster, client) = start_with_statements(&[
+        SCANS,
+        "INSERT INTO scans VALUES (1, 7, 5)",
+        "CREATE MATERIALIZED VIEW rates AS SELECT dock, 100 / sum(weight) AS rate FROM scans GROUP BY dock",
+        "BEGIN",
+    ])
+    .await;
+    let mut sink = std::pin::pin!(client.copy_in("COPY scans (id, weight) FROM STDIN WITH (CHANGES)").await.unwrap());
+    sink.send(&b"U\t1\t4\n"[..]).await.unwrap();
+    sink.finish().await.unwrap();
+    assert_eq!(query_rows(&client, "SELECT rate FROM rates WHERE dock = 7").await, ["25"]);
 }
 
 #[tokio::test]
