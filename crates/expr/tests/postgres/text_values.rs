@@ -81,7 +81,7 @@ pub const GRAMMAR: Rules = &[
     ("regex prefix", "(?i);(?n);(?x);(?q);(?w);***:;***="),
     ("regex token", r"(;);[;];{1;};?;*;|;\;\p;-;#;^;«character»;«regex piece»"),
     ("regex", "«regex piece*»;«regex piece*»;«regex piece»«regex piece*»;^«regex piece*»;«regex piece*»$;«regex piece»|«regex piece*»;\
-        «regex prefix»«regex piece*»;«regex token*»"),
+        «leaf piece*»(«leaf piece*»)«leaf piece»(«leaf piece»(«leaf piece»));«regex prefix»«regex piece*»;«regex token*»"),
     ("flags", ";;i;g;gi;n;p;w;x;q;s"),
     ("replacement", r"<\1|\2|\3|\4>;<\&>;«character*»"),
     ("similar token", r##"%;_;[;];^;(;);|;.;$;\";#";[:alpha:];«character»"##),

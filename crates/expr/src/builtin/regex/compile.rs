@@ -36,7 +36,7 @@ pub(super) enum NodeKind {
 pub(super) struct Attributes {
     greediness: Option<Greediness>,
     /// Whether it has both greedy and lazy parts.
-    is_mixed: bool,
+    pub is_mixed: bool,
     pub has_captures: bool,
 }
 

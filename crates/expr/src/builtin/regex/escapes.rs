@@ -113,15 +113,17 @@ impl Parser<'_> {
         }
         let is_negated = self.consume_prefix("^");
         // The first member can be `]` or `-`.
-        let mut class = self.parse_range()?;
+        let mut ranges = self.parse_range()?.ranges().to_vec();
+        self.add_size(ranges.len())?;
         while !self.consume_prefix("]") {
             if self.is_at_range_operator() {
                 return Err(report_invalid_range());
             }
-            self.add_size(1)?;
-            class.union(&self.parse_range()?);
+            let member = self.parse_range()?;
+            self.add_size(member.ranges().len())?;
+            ranges.extend(member.iter());
         }
-        self.add_size(class.ranges().len())?;
+        let class = ClassUnicode::new(ranges);
         Ok(Ast::Class(Arc::new(if is_negated { self.negate_class(class) } else { class })))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Their semantics differ from those of Perl and of the available libraries. A pattern as a whole is greedy or not,
 //! which selects the longest or the shortest match at the leftmost position. Only then is that match divided among
-//! the capture groups. `regex-automata` therefore only finds where a match can start.
+//! the capture groups. `regex-automata` therefore only finds where a match can start, except for simple patterns.
 
 mod captures;
 mod classes;
@@ -103,6 +103,13 @@ impl Regex {
 
     /// Returns the first match that starts at or after the byte index `start`.
     pub fn find_match<'a>(&self, text: &'a str, start: usize) -> Option<Match<'a>> {
+        if let Some(prefilter) = &self.prefilter
+            && prefilter.is_exact
+            && prefilter.is_flat
+            && !self.root.attributes.is_mixed
+        {
+            return prefilter.find_match(text, start);
+        }
         let range = self.find_range(text, start, self.root.is_lazy())?;
         let mut groups = vec![None; self.group_count + 1];
         groups[0] = Some(&text[range.clone()]);

@@ -1,11 +1,17 @@
 //! A fast search for the start of a match, with the literal searches and lazy DFAs of `regex-automata`.
 //!
 //! It ignores lookaround and word constraints, so it matches a superset of what the pattern matches.
+//!
+//! It gives the whole answer for a flat pattern: one without alternatives whose quantifiers apply to single characters
+//! and have the same greediness. For two matches of such a pattern from one start, the later of each pair of
+//! corresponding boundaries forms a match too, and so does the earlier. One match is therefore the longest (or the
+//! shortest) at every boundary, and the rules of both Perl and PostgreSQL select it.
 
 use regex_automata::{Input, meta};
-use regex_syntax::hir::{Class, Hir, Look, Repetition};
+use regex_syntax::hir::{Capture, Class, Hir, Look, Repetition};
 
-use super::syntax::{Assertion, Ast};
+use super::Match;
+use super::syntax::{Assertion, Ast, Greediness};
 
 /// Bounds the memory of each cached pattern.
 const MAX_COMPILED_BYTES: usize = 2 << 20;
@@ -14,20 +20,30 @@ pub(super) struct Prefilter {
     regex: meta::Regex,
     /// Whether it ignores nothing.
     pub is_exact: bool,
+    /// Whether the pattern has no alternatives and no quantified groups.
+    pub is_flat: bool,
 }
 
 impl Prefilter {
     /// Returns `None` if the automaton, which reads bytes, would be too large.
     pub fn build(ast: &Ast) -> Option<Self> {
-        let mut translator = Translator { is_exact: true, remaining_bytes: MAX_COMPILED_BYTES };
+        let mut translator = Translator { is_exact: true, is_flat: true, remaining_bytes: MAX_COMPILED_BYTES };
         let hir = translator.translate_ast(ast)?;
         let config = meta::Config::new().nfa_size_limit(Some(MAX_COMPILED_BYTES));
         let regex = meta::Builder::new().configure(config).build_from_hir(&hir).ok()?;
-        Some(Self { regex, is_exact: translator.is_exact })
+        Some(Self { regex, is_exact: translator.is_exact, is_flat: translator.is_flat })
     }
 
     pub fn is_match(&self, text: &str) -> bool {
         self.regex.is_match(text)
+    }
+
+    /// Returns the first match from `start` on by Perl's rules.
+    pub fn find_match<'a>(&self, text: &'a str, start: usize) -> Option<Match<'a>> {
+        let mut captures = self.regex.create_captures();
+        self.regex.search_captures(&Input::new(text).range(start..), &mut captures);
+        let range = captures.get_match()?.range();
+        Some(Match { range, groups: captures.iter().map(|span| text.get(span?.range())).collect() })
     }
 
     /// Returns the first position from `start` on at which a match can start.
@@ -38,6 +54,7 @@ impl Prefilter {
 
 struct Translator {
     is_exact: bool,
+    is_flat: bool,
     /// Bounds the copies of classes, which the syntax tree shares.
     remaining_bytes: usize,
 }
@@ -57,14 +74,19 @@ impl Translator {
                 self.is_exact = false;
                 Hir::empty()
             }
-            Ast::Capture { body, .. } => self.translate_ast(body)?,
+            Ast::Capture { index, body } => {
+                Hir::capture(Capture { index: *index as u32, name: None, sub: Box::new(self.translate_ast(body)?) })
+            }
             Ast::Alternation(branches) => {
+                self.is_flat = false;
                 Hir::alternation(branches.iter().map(|branch| self.translate_ast(branch)).collect::<Option<_>>()?)
             }
             Ast::Sequence(pieces) => {
                 let pieces = pieces.iter().map(|(atom, quantifier)| {
+                    self.is_flat &= matches!(atom, Ast::Class(_)) || (quantifier.min, quantifier.max) == (1, Some(1));
+                    let greedy = quantifier.greediness != Some(Greediness::Lazy);
                     let sub = Box::new(self.translate_ast(atom)?);
-                    Some(Hir::repetition(Repetition { min: quantifier.min, max: quantifier.max, greedy: false, sub }))
+                    Some(Hir::repetition(Repetition { min: quantifier.min, max: quantifier.max, greedy, sub }))
                 });
                 Hir::concat(pieces.collect::<Option<_>>()?)
             }

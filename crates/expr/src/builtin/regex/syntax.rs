@@ -229,6 +229,10 @@ impl<'a> Parser<'a> {
             ["?:", "?=", "?!", "?<=", "?<!"].into_iter().find(|marker| self.rest.starts_with(marker)).unwrap_or("");
         self.consume_prefix(marker);
         let is_lookaround = marker.ends_with(['=', '!']);
+        // Each level would multiply the time of a search by the length of the text.
+        if is_lookaround && outer.is_in_lookaround {
+            return Err(SqlError::unsupported("nested lookaround in a regular expression"));
+        }
         let is_capturing = marker.is_empty() && !outer.is_in_lookaround;
         self.group_count += usize::from(is_capturing);
         let index = self.group_count;
