@@ -5,11 +5,11 @@
 
 use std::collections::HashSet;
 
-use tidemark_expr::{Comparison, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr};
+use tidemark_expr::{Comparison, Function, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr};
 use tidemark_sql::Catalog;
 
 use super::properties::Analyzer;
-use crate::scalar::{Constraint, count_nodes, normalize_conjuncts, reads_only, remap_columns};
+use crate::scalar::{Constraint, count_nodes, is_constant, normalize_conjuncts, reads_only, remap_columns};
 
 /// A predicate is not moved below a `Map` if inlining the mapped expressions makes it larger than this.
 const MAX_INLINED_NODE_COUNT: usize = 256;
@@ -40,11 +40,22 @@ impl<'a> Pushdown<'a> {
             }
             RelationExpr::BinaryJoin { .. } => self.push_into_outer_join(plan, predicates),
             RelationExpr::Barrier { input } => self.push_through_barrier(*input, predicates, Self::push_predicates),
-            // As in PostgreSQL, `EXCEPT` hides the rows that it removes.
-            RelationExpr::Threshold { .. } => self.push_through_barrier(plan, predicates, Self::push_into_operator),
+            RelationExpr::Threshold { .. } => self.push_into_threshold(plan, predicates),
             other => self.push_into_operator(other, predicates),
         };
         plan.filter(volatile)
+    }
+
+    /// As in PostgreSQL, `EXCEPT` hides the rows that it removes.
+    fn push_into_threshold(&mut self, plan: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
+        // A cast or a function can tell `1.0` from `1.00`, and would keep only one of two rows that cancel.
+        let is_conversion = |node: &ScalarExpr| {
+            matches!(node, ScalarExpr::Call { function: Function::Cast(_) | Function::Builtin(_), .. })
+        };
+        let (remaining, comparisons) = predicates
+            .into_iter()
+            .partition(|predicate| predicate.contains(|node| is_conversion(node) && !is_constant(node)));
+        self.push_through_barrier(plan, comparisons, Self::push_into_operator).filter(remaining)
     }
 
     fn push_into_operator(&mut self, mut plan: RelationExpr, mut predicates: Vec<ScalarExpr>) -> RelationExpr {

@@ -18,6 +18,7 @@ SELECT * FROM kinds k LEFT JOIN s ON s.id = k.kind AND weight::int > 1;
 WITH s AS (SELECT id, weight FROM r JOIN kinds USING (kind) WHERE is_numeric)
 SELECT * FROM s WHERE weight::int > 1 UNION ALL SELECT * FROM s WHERE weight::int = 1;
 SELECT k.kind, r.id FROM kinds k LEFT JOIN r ON r.weight::int = k.kind AND r.id = 2 AND r.kind = 1;
+SELECT * FROM (SELECT id * 1.0 n FROM r EXCEPT SELECT 1.00) s WHERE n::text = '1.0';
 INSERT INTO r VALUES (5, 2, 'n/a'), (6, 1, '7');
 DELETE FROM r WHERE id = 1;
 -- views: off
