@@ -20,17 +20,17 @@ The first run had 31,307 unexplained differences in 333,295 cases. Many were one
 
 The date and interval parsers collected fields in any order and guessed their meaning at the end. PostgreSQL decides the meaning of
 each token from the fields before it, and reads intervals from right to left. No set of patches makes the first into the second, so I
-rewrote both, and the template functions likewise. Dates in ISO form are read by position first, which more than pays for the general
-path in `COPY`:
+rewrote both, and the template functions likewise. Dates in ISO form are read by position first, which makes them faster
+than before. Other dates, and times, are slower:
 
-| Input (ns, release build, least of 90 batches) | Before | After |
+| Input (ns, release build, least of 240 batches) | Before | After |
 |---|--:|--:|
-| 2024-03-09 | 83 | 20 |
-| 2024-03-09 10:11:12.345+00 | 131 | 66 |
-| 2024-03-09 10:11:12 in New York | 201 | 124 |
-| 3/9/2024 10:11 | 147 | 131 |
-| 10:11:12 | 88 | 113 |
-| 1 day 02:00 | 347 | 236 |
+| 2024-03-09 | 42 | 18 |
+| 2024-03-09 10:11:12.345+00 | 141 | 75 |
+| 2024-03-09 10:11:12 in New York | 206 | 122 |
+| 3/9/2024 10:11 | 86 | 140 |
+| 10:11:12 | 48 | 93 |
+| 1 day 02:00 | 197 | 156 |
 
 ## What is not copied
 

@@ -21,19 +21,19 @@ new tag, and every value that fitted before has the same bytes.
 
 ## Cost
 
-Nanoseconds per call, release build, the least of 90 batches on a busy machine, on `1234.56` and `7.5`. Single runs varied
+Nanoseconds per call, release build, the least of 240 batches on a busy machine, on `1234.56` and `7.5`. Single runs varied
 by a factor of up to 1.8.
 
 | Operation | Before | After |
 |---|--:|--:|
-| Parse as numeric(10,2) | 51 | 54 |
-| Add | 24 | 34 |
-| Multiply | 28 | 26 |
-| Divide | 103 | 100 |
-| Compare | 20 | 21 |
-| Encode a key | 37 | 38 |
-| Decode a row of four columns | 26 | 26 |
-| Update a sum | 7 | 7 |
+| Parse as numeric(10,2) | 51 | 49 |
+| Add | 24 | 28 |
+| Multiply | 24 | 20 |
+| Divide | 83 | 73 |
+| Compare | 19 | 19 |
+| Encode a key | 36 | 32 |
+| Decode a row of four columns | 20 | 17 |
+| Update a sum | 6 | 6 |
 
 ## Wrong guesses
 

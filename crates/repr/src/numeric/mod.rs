@@ -206,7 +206,7 @@ impl<'a> Numeric<'a> {
     }
 
     /// Returns both coefficients at the greater scale, and that scale, if they fit and neither value is NaN.
-    #[inline]
+    #[inline(always)]
     fn align_narrow(self, other: Self) -> Option<(i128, i128, u8)> {
         let ((left, left_scale), (right, right_scale)) = (self.to_finite_parts()?, other.to_finite_parts()?);
         Some(match left_scale.cmp(&right_scale) {

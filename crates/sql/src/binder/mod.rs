@@ -305,5 +305,8 @@ fn build_syntax_error(message: impl Into<String>) -> SqlError {
 fn has_one_representation(scalar_type: ScalarType) -> bool {
     use ScalarType::*;
     let element_type = scalar_type.get_element_type().unwrap_or(scalar_type);
-    !matches!(element_type, Numeric(None) | Float4 | Float8 | Interval | Json | Jsonb | Char(None) | Record)
+    !matches!(
+        element_type,
+        Numeric(None) | Float4 | Float8 | Interval | QualifiedInterval(_) | Json | Jsonb | Char(None) | Record
+    )
 }

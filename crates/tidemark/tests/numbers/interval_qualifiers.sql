@@ -17,6 +17,8 @@ SELECT sum(days), avg(shift), max(lap), array_agg(days ORDER BY id), jsonb_agg(t
 SELECT id FROM terms WHERE days = '5 days' OR days > '1000000';
 SELECT days FROM terms UNION ALL SELECT shift FROM terms;
 SELECT coalesce(days, '5') AS a, CASE WHEN id = 1 THEN days ELSE '7' END AS b, lag(days, 1, '36 hours') OVER (ORDER BY id) FROM terms;
+SELECT id, (SELECT max(t.days::text || u.id) FROM terms u) FROM terms t;
+INSERT INTO terms (id, days) VALUES (5, '1 month');
 INSERT INTO terms (id, days, shift, lap) VALUES (1, '5', '90', '1.26');
 INSERT INTO terms VALUES (2, '30', '8:30:59', '1:02', '1 year 3 days'), (3, NULL, interval '1 day 00:00:59', '-0.05', '1-6');
 INSERT INTO terms (id, days) SELECT 4, '6';
