@@ -301,6 +301,11 @@ impl ScalarType {
         matches!(self, Self::RegClass | Self::RegNamespace | Self::RegProc)
     }
 
+    /// Returns whether this is an object name or an array of them.
+    pub fn has_object_names(self) -> bool {
+        self.get_printable_type() != self
+    }
+
     /// Returns the type to which a value is cast so that printing it does not need the catalog.
     pub fn get_printable_type(self) -> Self {
         match self.get_element_type() {

@@ -115,6 +115,13 @@ impl Binder<'_> {
         }))
     }
 
+    /// Returns the array of `value` and its object names, of which the client's format selects one for output.
+    pub(super) fn pair_with_names(&mut self, value: Typed) -> SqlResult<ScalarExpr> {
+        let names = self.coerce_value(value.clone(), value.scalar_type.get_printable_type(), CastContext::Explicit)?;
+        let pair = ScalarExpr::new_call(tidemark_expr::Function::MakeArray, vec![value.expression.clone(), names]);
+        Ok(ScalarExpr::new_if(ScalarExpr::new_is_null(value.expression), ScalarExpr::new_null(), pair))
+    }
+
     fn bind_setting(&mut self, name: &Typed, missing_ok: Option<&Typed>) -> SqlResult<Typed> {
         let missing_ok = missing_ok.cloned().unwrap_or_else(|| Typed::new_bool(ScalarExpr::new_literal(false)));
         let name = self.coerce_argument(name.clone(), ScalarType::Text, "current_setting")?;

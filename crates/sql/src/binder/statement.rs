@@ -140,7 +140,7 @@ impl Binder<'_> {
             columns[*index].scalar_type =
                 if *effect == Effect::SetConfig { ScalarType::Text } else { ScalarType::Bool };
         }
-        if columns.iter().any(|column| column.scalar_type.is_object_name()) {
+        if columns.iter().any(|column| column.scalar_type.has_object_names()) {
             bound = self.convert_object_names(bound)?;
         }
         let (relation, finishing) = self.finish_result(bound)?;
@@ -165,12 +165,12 @@ impl Binder<'_> {
         ))
     }
 
-    /// Replaces the object identifier in each `regclass` or similar result column with the name of the object.
+    /// Pairs the object identifier in each `regclass` or similar result column with the name of the object.
     fn convert_object_names(&mut self, mut bound: BoundQuery) -> SqlResult<BoundQuery> {
         let (names, frame) = self.bind_in_frame(Frame::new(Scope::default(), Clause::new("SELECT")), |binder| {
             let mut names = Vec::new();
-            for column in bound.columns.iter_mut().filter(|column| column.scalar_type.is_object_name()) {
-                let name = binder.coerce_value(column.to_value(), ScalarType::Text, CastContext::Explicit)?;
+            for column in bound.columns.iter_mut().filter(|column| column.scalar_type.has_object_names()) {
+                let name = binder.pair_with_names(column.to_value())?;
                 column.id = binder.allocate_column(true);
                 names.push((column.id, name));
             }

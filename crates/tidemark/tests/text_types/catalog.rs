@@ -1,5 +1,7 @@
 //! What the catalog says about types and collations.
 
+use futures::TryStreamExt;
+
 use crate::Servers;
 use crate::common::{TestCluster, query_error, query_rows};
 
@@ -29,4 +31,18 @@ async fn a_collation_is_refused_where_it_would_change_the_result() {
     }
     let query = r#"SELECT (upper('é') COLLATE "C"), 'a' COLLATE "C" < upper('b'), 'é' ~ '\w' COLLATE "default""#;
     assert_eq!(query_rows(&client, query).await, ["É|f|t"]);
+}
+
+#[tokio::test]
+async fn an_object_is_a_name_in_the_text_format_and_an_oid_in_the_binary_format() {
+    let servers = Servers::start().await;
+    for format in ["text", "binary"] {
+        let query = "SELECT 'int4in'::regproc, NULL::regclass, ARRAY['pg_catalog'::regnamespace, NULL]";
+        let mut outputs = Vec::new();
+        for client in [&servers.tidemark, &servers.postgres] {
+            let stream = client.copy_out(&format!("COPY ({query}) TO STDOUT (FORMAT {format})")).await.unwrap();
+            outputs.push(stream.try_collect::<Vec<_>>().await.unwrap().concat().escape_ascii().to_string());
+        }
+        assert_eq!(outputs[0], outputs[1]);
+    }
 }
