@@ -71,6 +71,7 @@ impl Session {
                 let query = &request.compiled.as_select()?.query;
                 if !query.get_collections().is_empty() {
                     pending_ddl_check.clone()?;
+                    self.transaction.has_read |= scope != ReadScope::Historical;
                 }
                 Ok((query, &**request.parameters))
             })

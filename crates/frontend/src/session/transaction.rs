@@ -67,6 +67,8 @@ pub struct TransactionState {
     pub inputs: BTreeSet<CollectionId>,
     /// The reads and writes of rows so far.
     pub work: Option<Box<Transaction>>,
+    /// Whether a statement has read rows at the snapshot. `ROLLBACK TO` keeps it, because the client has seen the result.
+    pub has_read: bool,
     /// Whether a statement that writes rows has run.
     pub has_written: bool,
     pub pending_ddl: Option<PendingDdl>,
@@ -166,7 +168,7 @@ impl Session {
         let (work, pending_ddl) = (self.transaction.work.take(), self.transaction.pending_ddl.take());
         // The hold lasts until the logs have validated the reads.
         let snapshot = self.transaction.snapshot.take();
-        self.transaction.has_written = false;
+        (self.transaction.has_read, self.transaction.has_written) = (false, false);
         self.connection.get_handle().activity.lock().held_timestamp = None;
         if let Some(ddl) = pending_ddl {
             return self.commit_ddl(ddl.operations).await;
@@ -215,6 +217,8 @@ impl Session {
         match plan.operations.as_slice() {
             [] => {}
             operations if is_implicit => self.commit_ddl(operations.to_vec()).await?,
+            // No log validates the reads of a DDL commit, so a table that was seen empty could be dropped with a new row.
+            _ if self.transaction.has_read => return Err(build_mixed_transaction_error()),
             operations => self.buffer_ddl(&catalog, operations)?,
         }
         for notice in &plan.notices {

@@ -167,7 +167,10 @@ impl Session {
         let snapshot = self.ensure_snapshot().await?;
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
         let system_rows = match &compiled.action {
-            Action::Mutate { mutation, .. } => self.load_system_rows(mutation.get_query(), &snapshot.catalog).await?,
+            Action::Mutate { mutation, .. } => {
+                self.transaction.has_read |= !mutation.get_query().get_collections().is_empty();
+                self.load_system_rows(mutation.get_query(), &snapshot.catalog).await?
+            }
             _ => Vec::new(),
         };
         self.ensure_work();

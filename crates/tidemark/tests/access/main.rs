@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod connections;
+mod ddl_transactions;
 mod roles;
 mod settings;
 mod stored_definitions;
