@@ -8,6 +8,7 @@ pub(crate) mod array;
 pub(crate) mod datetime;
 mod extract;
 mod formatting;
+mod identifier;
 pub(crate) mod json;
 pub(crate) mod json_conversion;
 mod jsonb;
@@ -39,6 +40,7 @@ fn list_definitions() -> impl Iterator<Item = &'static Definition> {
         datetime::TABLE,
         extract::TABLE,
         formatting::TABLE,
+        identifier::TABLE,
         jsonb::TABLE,
         math::TABLE,
         pattern::TABLE,

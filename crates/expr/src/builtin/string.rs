@@ -90,12 +90,6 @@ pub(super) const TABLE: &[Definition] = &[
     define("to_hex(int4) -> text", |call| call.store_text(&format!("{:x}", call.get_int(0)? as i32))),
     define("to_hex(int8) -> text", |call| call.store_text(&format!("{:x}", call.get_int(0)?))),
     define("quote_ident(text) -> text", |call| call.store_text(&quote_identifier(call.get_text(0)?))),
-    define("parse_ident(text) -> text[]", |call| {
-        let text = call.get_text(0)?;
-        let names = split_qualified_name(text)
-            .ok_or_else(|| report_invalid_parameter(format!("string is not a valid identifier: \"{text}\"")))?;
-        Ok(call.arena.store_array(names.iter().map(|name| Datum::Text(name))))
-    }),
     define("quote_literal(any) -> text", quote_argument),
     define_nullable("quote_nullable(any) -> text", quote_argument),
     define("md5(text) -> text", |call| call.store_text(&encode_hex(&Md5::digest(call.get_text(0)?)))),
@@ -137,35 +131,6 @@ pub fn quote_identifier(name: &str) -> String {
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !RESTRICTED_KEYWORDS.split(' ').any(|keyword| keyword == name);
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
-}
-
-fn split_qualified_name(mut text: &str) -> Option<Vec<String>> {
-    let mut names = Vec::new();
-    loop {
-        let (name, rest) = split_identifier(text.trim_ascii_start()).filter(|(name, _)| !name.is_empty())?;
-        names.push(name);
-        match rest.trim_ascii_start() {
-            "" => return Some(names),
-            rest => text = rest.strip_prefix('.')?,
-        }
-    }
-}
-
-/// Returns the name that the identifier at the start of `text` stands for, and the text after it.
-fn split_identifier(text: &str) -> Option<(String, &str)> {
-    if !text.starts_with('"') {
-        let rest = text
-            .trim_start_matches(|next: char| next.is_ascii_alphanumeric() || matches!(next, '_' | '$' | '\u{80}'..));
-        let is_valid = !text.starts_with(|first: char| first.is_ascii_digit() || first == '$');
-        return is_valid.then(|| (text[..text.len() - rest.len()].to_ascii_lowercase(), rest));
-    }
-    let (mut parts, mut rest) = (Vec::new(), text);
-    while let Some(quoted) = rest.strip_prefix('"') {
-        let (part, tail) = quoted.split_once('"')?;
-        parts.push(part);
-        rest = tail;
-    }
-    Some((parts.join("\""), rest))
 }
 
 pub(super) fn quote_literal(text: Option<&str>) -> String {

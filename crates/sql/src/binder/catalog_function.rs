@@ -52,7 +52,7 @@ const REGPROC_NAME: &str = "coalesce((SELECT proname::text FROM pg_catalog.pg_pr
 const ELEMENT_NAMES: &str = "CASE WHEN $1 IS NOT NULL THEN \
      ARRAY(SELECT element::text FROM unnest($1) WITH ORDINALITY AS elements (element, number) ORDER BY number) END";
 const REGCLASS_OID: &str = "(SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n \
-     ON n.oid = c.relnamespace WHERE parse_ident($1) IN (ARRAY[n.nspname, c.relname]::text[], \
+     ON n.oid = c.relnamespace WHERE parse_object_name($1) IN (ARRAY[n.nspname, c.relname]::text[], \
      CASE WHEN n.nspname = ANY (current_schemas(true)) THEN ARRAY[c.relname]::text[] END) \
      ORDER BY array_position(current_schemas(true), n.nspname) LIMIT 1)::regclass";
 

@@ -5,5 +5,5 @@ SELECT decode('\x61', 'escape');
 SELECT to_regtype('23');
 SELECT initcap('a1b_c'), substring('abc', '2', '1'), substring('foobar' FROM '%#"o_b#"%' FOR '#');
 CREATE TABLE "Dock.s" (id int);
-SELECT name, to_regclass(name)::text FROM (VALUES (' Script . "Dock.s"'), ('"Dock".s')) AS names (name);
+SELECT name, to_regclass(name)::text FROM (VALUES (' Script . "Dock.s"'), ('"Dock".s'), ('dock-7')) AS names (name);
 SELECT 'char'::regtype::text, '"char"[]'::regtype::text, 'float(3)'::regtype::text, ((ARRAY[1, 2, 3])[2:3])[1];
