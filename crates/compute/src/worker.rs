@@ -125,8 +125,8 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
             }
             changed = published_watch.changed() => {
                 changed.context("the feed of published timestamps has ended")?;
-                let timestamp = published_watch.borrow_and_update().timestamp;
-                worker.reporter.update_frontiers(|frontiers| frontiers.record_publication(timestamp));
+                let pace = control.get_pace();
+                worker.reporter.update_frontiers(|frontiers| frontiers.classify_partitions(&pace));
             }
         }
     }

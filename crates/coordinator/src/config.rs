@@ -12,15 +12,15 @@ pub struct Config {
     /// Run without waiting for unreachable coordinators. If this disk is not current, data can be lost.
     #[arg(long)]
     pub force_coordinator_rejoin: bool,
-    /// The interval between cuts.
+    /// The least interval between cuts. It grows with the round trip and the number of compute workers.
     #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
     pub tick: Duration,
     /// The interval between cuts after a second without writes, if it is longer than --tick.
     #[arg(long, default_value = "40ms", value_parser = humantime::parse_duration)]
     pub idle_tick: Duration,
-    /// How long a cut waits for healthy views before it is published; 0ms publishes at once.
-    #[arg(long, default_value = "25ms", value_parser = humantime::parse_duration)]
-    pub pace_limit: Duration,
+    /// The longest time that a cut waits for healthy views; 0ms publishes at once [default: until they lag].
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub pace_limit: Option<Duration>,
     /// The silence after which a node is down and its views move.
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     pub node_timeout: Duration,

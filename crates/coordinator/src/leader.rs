@@ -9,11 +9,14 @@ use std::sync::Arc;
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Timestamp};
 use tidemark_rpc::control::{ClusterDescription, FeedEvent, MetadataChange, NodeDescription, NodeReport, Report};
 use tidemark_rpc::{CommitDecision, Cut, LogAdvance, LogDescriptor, Metadata, Role};
-use tidemark_timeline::{CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, OracleValue, Pacer};
+use tidemark_timeline::{
+    CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, OracleValue, Pacer, compute_cut_interval_ms,
+};
 
 use crate::config::{Config, to_millis};
 use crate::cut_builder::CutBuilder;
 use crate::history::HistoryPolicy;
+use crate::lanes::assign_lanes;
 use crate::log_leaders::{LogLeaders, Observations};
 use crate::metadata_draft::{ChangeRequest, MetadataDraft};
 use crate::node_monitor::NodeMonitor;
@@ -24,8 +27,6 @@ use crate::state::{Command, State};
 const MAINTENANCE_INTERVAL_MS: u64 = 100;
 /// Placement is reviewed this often, besides after every metadata change.
 const PLACEMENT_INTERVAL_MS: u64 = 500;
-/// A longer time between two cuts is a stall of the leader, and does not count as the nodes' silence.
-const MAX_COUNTED_GAP_MS: u64 = 100;
 /// Each millisecond between two summaries allows this many entries, which bounds their bandwidth.
 const SUMMARY_ENTRIES_PER_MS: u64 = 10;
 /// Further requests are dropped, and retried by their senders.
@@ -62,8 +63,8 @@ impl Leader {
             config: config.clone(),
             clock: CutClock::new(state.last_cut, now_ms),
             schedule: CutSchedule::new(to_millis(config.tick), to_millis(config.idle_tick)),
-            pacer: Pacer::new(to_millis(config.pace_limit)),
-            frontiers: FrontierMerger::new(to_millis(config.pace_limit)),
+            pacer: Pacer::new(config.pace_limit.map(to_millis)),
+            frontiers: FrontierMerger::default(),
             cut_builder: CutBuilder::new(state),
             monitor: NodeMonitor::default(),
             log_leaders: LogLeaders::default(),
@@ -90,12 +91,17 @@ impl Leader {
             let is_new = self.monitor.track_node(node, self.active_ms);
             if is_new && matches!(node.role, Role::Compute | Role::Ingest) {
                 self.cut_builder.discard_heads(node.id);
-                self.frontiers.add_worker(node.id, node.role == Role::Compute);
+                self.frontiers.add_worker(node.id);
             }
         }
         for (node, _) in self.monitor.nodes.extract_if(.., |node, _| metadata.get_node(*node).is_none()) {
             self.frontiers.remove_worker(node);
         }
+        let views = metadata.placements.iter().map(|(&collection, nodes)| {
+            let replicas = nodes.iter().map(|node| (*node, metadata.get_lane(*node).unwrap_or_default()));
+            (PartitionId { collection, index: 0 }, replicas.collect())
+        });
+        self.frontiers.set_partitions(views.collect());
     }
 
     pub(crate) fn record_report(&mut self, NodeReport { node, sequence, report }: NodeReport, now_ms: u64) {
@@ -147,7 +153,9 @@ impl Leader {
 
     /// Builds the command that follows `state`. It must be committed before the next one is built.
     pub(crate) fn build_command(&mut self, state: &State, wall_clock_ms: u64, now_ms: u64) -> Command {
-        self.active_ms += (now_ms - std::mem::replace(&mut self.last_cut_ms, now_ms)).min(MAX_COUNTED_GAP_MS);
+        // A stall of the leader does not count as the nodes' silence.
+        let stall_timeout_ms = self.pacer.get_pace(now_ms).get_stall_timeout_ms();
+        self.active_ms += (now_ms - std::mem::replace(&mut self.last_cut_ms, now_ms)).min(stall_timeout_ms);
         self.last_cut =
             self.clock.choose_timestamp(state.last_cut, wall_clock_ms.max(self.config.min_timestamp), now_ms);
         let interval_ms = to_millis(self.config.tick.max(self.config.idle_tick));
@@ -188,6 +196,7 @@ impl Leader {
     }
 
     fn review_placement(&mut self, draft: &mut MetadataDraft) {
+        draft.push_changes(assign_lanes(draft.get_metadata()));
         let health = ReportedHealth { leader: self, metadata: draft.get_metadata() };
         let views = placement::place_views(draft.get_metadata(), &health);
         let logs = placement::place_logs(draft.get_metadata(), self.config.log_replicas.into(), &health);
@@ -200,11 +209,26 @@ impl Leader {
 
     /// Notes that `command` is applied to `state`, and returns what to broadcast.
     pub(crate) fn record_commit(&mut self, command: Command, state: &State, now_ms: u64) -> Vec<FeedEvent> {
-        self.pacer.record_cut(command.cut.get_oracle_value(), now_ms);
         if command.update.is_some() {
             self.track_nodes(&state.metadata);
         }
-        command.update.map(FeedEvent::Update).into_iter().chain([FeedEvent::Cut(command.cut)]).collect()
+        let (median_upper, interval_ms) = (self.frontiers.get_median_upper(), self.schedule.get_tick_ms());
+        self.pacer.record_cut(command.cut.get_oracle_value(), median_upper, interval_ms, now_ms);
+        let pace = self.classify_workers(now_ms);
+        command.update.map(FeedEvent::Update).into_iter().chain([FeedEvent::Cut(command.cut), pace]).collect()
+    }
+
+    /// Applies the health rule, and returns the event with which the workers do the same.
+    fn classify_workers(&mut self, now_ms: u64) -> FeedEvent {
+        let pace = self.pacer.get_pace(now_ms);
+        self.frontiers.classify_workers(&pace, self.published);
+        FeedEvent::Pace(pace)
+    }
+
+    /// Adapts the interval between cuts to the median round trip between the coordinators.
+    pub(crate) fn record_round_trip(&mut self, round_trip_us: u64) {
+        let worker_count = self.frontiers.get_paced_worker_count();
+        self.schedule.set_tick_ms(compute_cut_interval_ms(to_millis(self.config.tick), round_trip_us, worker_count));
     }
 
     /// Returns the latest cut that pacing allows to be published now.
@@ -221,8 +245,7 @@ impl Leader {
     pub(crate) fn record_publication(&mut self, value: OracleValue, state: &State, now_ms: u64) -> Vec<FeedEvent> {
         self.published = self.published.max(value.timestamp);
         self.schedule.record_publication(value.timestamp);
-        self.frontiers.record_publication(self.published);
-        let mut events = Vec::new();
+        let mut events = vec![self.classify_workers(now_ms)];
         if now_ms >= self.next_summary_ms.unwrap_or(self.next_compaction_ms) {
             let summary = Arc::new(self.frontiers.build_summary());
             let entry_count = (summary.exceptions.len() + summary.lagging_nodes.len()) as u64;

@@ -7,6 +7,7 @@
 mod config;
 mod cut_builder;
 mod history;
+mod lanes;
 mod leader;
 mod log_leaders;
 mod machine;

@@ -93,6 +93,7 @@ impl MetadataDraft {
         });
         self.try_push_change(MetadataChange::SetNode(NodeDescriptor {
             id: NodeId(id),
+            lane: existing.as_ref().and_then(|node| node.lane),
             name,
             role,
             address,

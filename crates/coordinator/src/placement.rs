@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 use tidemark_repr::{ClusterId, CollectionId, LogId, NodeId};
 use tidemark_rpc::control::MetadataChange;
 use tidemark_rpc::{LogDescriptor, Metadata, NodeDescriptor, NodeStatus, Role};
+use tidemark_timeline::Lane;
 
+/// A view joins one of its inputs on a worker that has up to this many more views, which saves a hop per cut.
+const MAX_CHAIN_IMBALANCE: usize = 1;
 /// The number of views that move at once to even out one cluster.
 const MAX_CONCURRENT_MOVES: usize = 4;
 
@@ -30,6 +33,16 @@ fn is_up(metadata: &Metadata, node: NodeId) -> bool {
     metadata.get_node(node).is_some_and(|node| node.status == NodeStatus::Up)
 }
 
+/// Returns whether another of `replicas` is in the lane of `node`.
+fn shares_lane(metadata: &Metadata, replicas: &[NodeId], node: NodeId) -> bool {
+    replicas.iter().any(|replica| *replica != node && metadata.get_lane(*replica) == metadata.get_lane(node))
+}
+
+/// Returns whether `nodes` include both lanes.
+fn spans_lanes(metadata: &Metadata, nodes: &[NodeId]) -> bool {
+    Lane::ALL.iter().all(|lane| nodes.iter().any(|node| metadata.get_lane(*node) == Some(*lane)))
+}
+
 /// The number of replicas on each worker.
 struct Loads<'a> {
     metadata: &'a Metadata,
@@ -47,12 +60,26 @@ impl<'a> Loads<'a> {
         self.counts.get(&node).copied().unwrap_or(0)
     }
 
-    /// Chooses the least loaded of `candidates` outside `replicas`, on another host if possible.
+    /// Chooses the least loaded of `candidates` outside `replicas`, in another lane and on another host if possible.
     fn add_replica(&mut self, candidates: &[NodeId], replicas: &[NodeId]) -> Option<NodeId> {
-        let get_host = |node: NodeId| Some(self.metadata.get_node(node)?.address.rsplit_once(':')?.0);
-        let shares_host = |node| replicas.iter().any(|replica| get_host(*replica) == get_host(node));
-        let free = candidates.iter().copied().filter(|node| !replicas.contains(node));
-        let node = free.min_by_key(|node| (shares_host(*node), self.get_load(*node)))?;
+        self.add_replica_near(candidates, replicas, &[])
+    }
+
+    /// Like [`Self::add_replica`], but prefers `input_nodes` among similarly loaded ones.
+    fn add_replica_near(
+        &mut self,
+        candidates: &[NodeId],
+        replicas: &[NodeId],
+        input_nodes: &[NodeId],
+    ) -> Option<NodeId> {
+        let get_host = |node: NodeId| Some(self.metadata.get_node(node)?.get_host());
+        let rank_node = |node: &NodeId| {
+            let shares_host = replicas.iter().any(|replica| get_host(*replica) == get_host(*node));
+            let is_remote = !input_nodes.contains(node);
+            let load = self.get_load(*node) + usize::from(is_remote) * MAX_CHAIN_IMBALANCE;
+            (shares_lane(self.metadata, replicas, *node), shares_host, load, is_remote)
+        };
+        let node = candidates.iter().copied().filter(|node| !replicas.contains(node)).min_by_key(rank_node)?;
         *self.counts.entry(node).or_default() += 1;
         Some(node)
     }
@@ -73,10 +100,12 @@ pub(crate) fn place_views(metadata: &Metadata, health: &impl WorkerHealth) -> Ve
         let Some(cluster) = metadata.catalog.get_cluster(cluster) else { continue };
         let workers = list_cluster_workers(metadata, &cluster.name);
         let replica_count = (cluster.replication_factor as usize).min(workers.len().max(1));
+        let has_lanes = replica_count > 1 && spans_lanes(metadata, &workers);
         let mut is_settled = true;
         for &view in &views {
             let current = metadata.placements.get(&view).map_or(&[][..], Vec::as_slice);
-            if current.len() == replica_count && current.iter().all(|node| workers.contains(node)) {
+            let lacks_lane = has_lanes && !spans_lanes(metadata, current);
+            if current.len() == replica_count && !lacks_lane && current.iter().all(|node| workers.contains(node)) {
                 continue;
             }
             is_settled = false;
@@ -85,7 +114,18 @@ pub(crate) fn place_views(metadata: &Metadata, health: &impl WorkerHealth) -> Ve
                 changes.push(MetadataChange::SetPlacement(view, replicas));
             }
         }
-        if is_settled {
+        if is_settled && has_lanes {
+            for lane in Lane::ALL {
+                let members: Vec<_> =
+                    workers.iter().copied().filter(|node| metadata.get_lane(*node) == Some(lane)).collect();
+                let moves = rebalance_views(&views, &members, &mut loads);
+                // Moves in both lanes could name the same view.
+                if !moves.is_empty() {
+                    changes.extend(moves);
+                    break;
+                }
+            }
+        } else if is_settled {
             changes.extend(rebalance_views(&views, &workers, &mut loads));
         }
     }
@@ -109,15 +149,21 @@ fn place_view(
     health: &impl WorkerHealth,
 ) -> Vec<NodeId> {
     let (mut kept, mut leaving): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|node| workers.contains(node));
-    while kept.len() < replica_count {
-        let Some(node) = loads.add_replica(workers, &kept) else { return current.to_vec() };
+    let metadata = loads.metadata;
+    let inputs = metadata.catalog.get_item(view).into_iter().flat_map(|item| &item.dependencies);
+    let input_nodes: Vec<NodeId> =
+        inputs.filter_map(|input| metadata.placements.get(input)).flatten().copied().collect();
+    let has_lanes = replica_count > 1 && spans_lanes(metadata, workers);
+    while kept.len() < replica_count || has_lanes && !spans_lanes(metadata, &kept) {
+        let Some(node) = loads.add_replica_near(workers, &kept, &input_nodes) else { return current.to_vec() };
         kept.push(node);
     }
     if kept.iter().all(|node| current.contains(node) && health.has_caught_up(view, *node)) {
         leaving.clear();
         while kept.len() > replica_count {
             // Among equally loaded workers the oldest replica leaves, which completes a move.
-            let index = (0..kept.len()).rev().max_by_key(|index| loads.get_load(kept[*index])).unwrap_or(0);
+            let rank_surplus = |node: NodeId| (shares_lane(metadata, &kept, node), loads.get_load(node));
+            let index = (0..kept.len()).rev().max_by_key(|index| rank_surplus(kept[*index])).unwrap_or(0);
             loads.counts.entry(kept.remove(index)).and_modify(|count| *count -= 1);
         }
     }

@@ -163,6 +163,7 @@ impl LeaderTerm {
             let value = *released.borrow_and_update();
             let value = coordinator.oracle.advance(value).await;
             self.update_leader(|leader, now_ms| {
+                leader.record_round_trip(coordinator.oracle.get_round_trip_us());
                 self.broadcast_events(leader.record_publication(value, &coordinator.state.read(), now_ms), None);
             });
             self.progress.send_replace(Some(value));

@@ -40,8 +40,12 @@ impl Harness {
     fn commit_cut(&mut self) -> std::sync::Arc<Cut> {
         self.now_ms += 10;
         let metadata = self.state.metadata.clone();
-        let frontiers =
-            FrontierReport { metadata_version: metadata.version, upper: Timestamp::MAX, exceptions: Vec::new() };
+        let frontiers = FrontierReport {
+            metadata_version: metadata.version,
+            upper: Timestamp::MAX,
+            median_upper: Timestamp::MAX,
+            exceptions: Vec::new(),
+        };
         for node in metadata.nodes.keys().filter(|node| !self.silent.contains(node)).copied().collect::<Vec<_>>() {
             self.send_report(node, Report::Frontiers(frontiers.clone()));
         }

@@ -1,12 +1,14 @@
 //! What this node knows about the deployment, and the errors that name parts of it.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Timestamp};
 use tidemark_rpc::control::{Metadata, NodeStatus};
 use tidemark_rpc::{Network, NodeContext};
 use tidemark_sql::catalog::Catalog;
-use tidemark_timeline::{Compaction, FrontierSummary, OracleValue};
+use tidemark_timeline::{Compaction, FallbackBudget, FrontierSummary, Lane, OracleValue, Pace};
 use tokio::sync::watch;
 
 use crate::host::Refusal;
@@ -26,6 +28,38 @@ pub struct ClusterView {
     pub compaction: watch::Receiver<Arc<Compaction>>,
     /// The replicas that are hydrating or lagging.
     pub summary: watch::Receiver<Arc<FrontierSummary>>,
+    /// What lags, and the timeouts.
+    pub pace: watch::Receiver<Pace>,
+    /// The budget of the fallbacks of this view's clients.
+    pub fallbacks: Arc<Fallbacks>,
+}
+
+/// A [`FallbackBudget`] with its clock.
+pub struct Fallbacks {
+    budget: Mutex<FallbackBudget>,
+    started_at: Instant,
+}
+
+impl Default for Fallbacks {
+    fn default() -> Self {
+        Self { budget: Mutex::default(), started_at: Instant::now() }
+    }
+}
+
+/// What the choice of a replica depends on.
+pub(crate) struct Routing {
+    pub metadata: Arc<Metadata>,
+    pub summary: Arc<FrontierSummary>,
+    pub pace: Pace,
+    /// The lane to prefer.
+    pub lane: Option<Lane>,
+}
+
+impl Routing {
+    pub fn are_all_replicas_lagging(&self, partition: PartitionId) -> bool {
+        let is_lagging = |node: &NodeId| self.summary.get_lagging_upper(partition, *node).is_some();
+        !self.summary.is_empty() && self.metadata.get_replicas(partition).iter().all(is_lagging)
+    }
 }
 
 impl From<&NodeContext> for ClusterView {
@@ -37,6 +71,8 @@ impl From<&NodeContext> for ClusterView {
             published: context.control.watch_published(),
             compaction: context.control.watch_compaction(),
             summary: context.control.watch_summary(),
+            pace: context.control.watch_pace(),
+            fallbacks: Arc::default(),
         }
     }
 }
@@ -46,8 +82,20 @@ impl ClusterView {
         self.metadata.borrow().clone()
     }
 
-    pub(crate) fn get_summary(&self) -> Arc<FrontierSummary> {
-        self.summary.borrow().clone()
+    pub(crate) fn get_pace(&self) -> Pace {
+        *self.pace.borrow()
+    }
+
+    /// Returns the routing that prefers the published lane.
+    pub(crate) fn load_routing(&self) -> Routing {
+        let (summary, pace) = (self.summary.borrow().clone(), self.get_pace());
+        Routing { metadata: self.get_metadata(), summary, pace, lane: Some(pace.lane) }
+    }
+
+    pub(crate) fn try_spend_fallback(&self) -> bool {
+        let is_allowed = self.fallbacks.budget.lock().try_spend(self.fallbacks.started_at.elapsed().as_micros() as u64);
+        metrics::counter!("tidemark_denied_fallbacks_total").increment(u64::from(!is_allowed));
+        is_allowed
     }
 
     pub(crate) fn get_published_timestamp(&self) -> Timestamp {

@@ -19,10 +19,10 @@ mod peek;
 mod stream;
 
 pub use cache::{CacheConfig, PartitionCache};
-pub use cluster::ClusterView;
+pub use cluster::{ClusterView, Fallbacks};
 pub use host::{HostConfig, HostedPartition, PartitionHost};
 pub use introspection::{IntrospectionClient, PartitionStatus};
-pub use peek::{Peek, PeekCall, PeekClient, PeekPlan, Reducer, Reduction, evaluate_peek};
+pub use peek::{Peek, PeekCall, PeekClient, PeekPlan, Prefetch, Reducer, Reduction, evaluate_peek};
 pub use stream::{
     SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, StreamSource, StreamStart, UpdateStream,
 };

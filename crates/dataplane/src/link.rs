@@ -9,10 +9,9 @@ use parking_lot::{Mutex, RwLock};
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_rpc::control::{Metadata, NodeDescriptor};
 use tidemark_rpc::{Frame, Message, Network, RpcError, Sender, Service};
-use tidemark_timeline::FrontierSummary;
 use tokio::runtime::Handle;
 
-use crate::cluster::{ClusterView, is_node_down};
+use crate::cluster::{ClusterView, Routing, is_node_down};
 
 /// A failed link is replaced no sooner than this after it was created.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -89,9 +88,14 @@ impl<R: Route> Link<R> {
 
     /// Makes other replicas preferred for a while, and until the next response.
     pub fn apply_penalty(&self) {
+        self.apply_timed_penalty();
+        self.is_unresponsive.store(true, Ordering::Relaxed);
+    }
+
+    /// Makes other replicas preferred for a while.
+    pub fn apply_timed_penalty(&self) {
         let end = self.created_at.elapsed() + PENALTY_DURATION;
         self.penalty_end_ms.store(end.as_millis() as u64, Ordering::Relaxed);
-        self.is_unresponsive.store(true, Ordering::Relaxed);
     }
 
     fn is_suspect(&self) -> bool {
@@ -146,10 +150,29 @@ impl<R: Route> Link<R> {
 pub(crate) struct ReplicaRank {
     is_down: bool,
     /// How far the replica is known to be from completing the timestamp.
-    pub lag_ms: u64,
+    lag_ms: u64,
     is_suspect: bool,
+    is_in_other_lane: bool,
     /// Spreads clients and partitions over equally good replicas.
     rotation: usize,
+}
+
+impl ReplicaRank {
+    fn is_healthy(&self) -> bool {
+        !self.is_down && self.lag_ms == 0 && !self.is_suspect
+    }
+
+    /// Returns whether the replica is healthy and in another lane than `best`.
+    pub fn is_alternative_to(&self, best: &Self) -> bool {
+        self.is_healthy() && self.is_in_other_lane != best.is_in_other_lane
+    }
+
+    /// Returns whether a stream that makes progress on `current` should move to this replica.
+    pub fn is_clearly_better(&self, current: &Self) -> bool {
+        // Two replicas that lag alike must not take turns.
+        let lags_less = !self.is_down && !self.is_suspect && self.lag_ms < current.lag_ms / 2;
+        lags_less || self.is_healthy() && current.is_in_other_lane && !self.is_in_other_lane
+    }
 }
 
 /// The links of one service.
@@ -214,8 +237,7 @@ impl<R: Route> LinkPool<R> {
     /// Ranks each replica of `partition` for a read at `timestamp`.
     pub fn rank_replicas<'a>(
         &'a self,
-        metadata: &'a Metadata,
-        summary: &'a FrontierSummary,
+        Routing { metadata, summary, lane, .. }: &'a Routing,
         partition: PartitionId,
         timestamp: Timestamp,
     ) -> impl Iterator<Item = (ReplicaRank, NodeId)> + 'a {
@@ -229,6 +251,7 @@ impl<R: Route> LinkPool<R> {
                 is_down: is_node_down(metadata, node),
                 lag_ms: timestamp.saturating_add(1).saturating_sub(upper),
                 is_suspect: self.get_link(metadata, node).is_none_or(|link| link.is_suspect()),
+                is_in_other_lane: lane.is_some() && metadata.get_lane(node) != *lane,
                 rotation: (position + offset) % replicas.len(),
             };
             (rank, node)

@@ -32,7 +32,7 @@ pub struct Frontend {
     pub handshake_runtime: OwnedRuntime,
     pub background_runtime: OwnedRuntime,
     pub cache: PartitionCache,
-    _cache_runtime: OwnedRuntime,
+    _read_runtime: OwnedRuntime,
     pub security: Security,
     pub sessions: Arc<SessionRegistry>,
     pub statements: StatementCache,
@@ -66,10 +66,12 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         let _context = background_runtime.handle.enter();
         StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY)
     };
-    let cache_runtime = OwnedRuntime::start_pool("cache", worker_count, ThreadPriority::Interactive)?;
-    let cache = {
-        let _context = cache_runtime.handle.enter();
-        PartitionCache::start(&node, config.cache)
+    let read_runtime = OwnedRuntime::start_pool("read", worker_count, ThreadPriority::Interactive)?;
+    let (cache, reads, peeks) = {
+        let _context = read_runtime.handle.enter();
+        let reads = ReadCoordinator::start(&node.network, &node.control);
+        let peeks = PeekClient::with_rounds(&node, Some(reads.get_oracle().clone()));
+        (PartitionCache::start(&node, config.cache), reads, peeks)
     };
     let frontend = Arc::new(Frontend {
         node_runtime,
@@ -79,10 +81,10 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         sessions: SessionRegistry::start(&node),
         statements: StatementCache::default(),
         encodings: EncodingCache::default(),
-        reads: ReadCoordinator::start(&node.network, &node.control),
-        source: ClusterSource::new(PeekClient::new(&node), cache.clone(), node.control.clone()),
+        reads,
+        source: ClusterSource::new(peeks, cache.clone(), node.control.clone()),
         cache,
-        _cache_runtime: cache_runtime,
+        _read_runtime: read_runtime,
         streams,
         workers: IntrospectionClient::new(&node),
         writes: WriteClient::new(node.network.clone(), node.control.clone()),
@@ -93,7 +95,7 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
     });
     tracing::info!(address = %listener.local_addr()?, "serving SQL");
     let thread_count = frontend.config.session_threads.map_or(worker_count, usize::from);
-    let threads = (0..thread_count).map(|_| SessionThread::start(&frontend).map(Arc::new));
+    let threads = (0..thread_count).map(|_| SessionThread::start().map(Arc::new));
     let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;
     let accept_loop = accept_clients(frontend.clone(), threads, listener);
     let listener_task = frontend.handshake_runtime.handle.spawn(accept_loop).abort_handle();

@@ -6,10 +6,9 @@
 //! | The node's runtime | Writes, DDL, introspection and large requests |
 //! | The handshake runtime, at a lower priority | Handshakes, and a session's first request, which often prepares many statements |
 //! | The background runtime, at a lower priority | Subscriptions, large results and closing sessions |
-//! | The cache runtime | The changes of cached partitions, which must be applied before they are published |
+//! | The read runtime | The replies of the oracle and the workers, and the changes of cached partitions |
 //!
-//! A session thread has its own connections to the oracle and the workers, so a short read stays on
-//! one core from its request to its response. Nothing may compute for long there: before other work,
+//! Nothing may compute for long on a session thread: before other work,
 //! a session [moves](move_task) its task, and it returns when its transaction ends. Its socket is
 //! registered with its thread after the first request and stays there, which is valid because every poll replaces the waker.
 //! `journal/session-threads.md` has the measurements.
@@ -19,14 +18,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
-use tidemark_dataplane::PeekClient;
-use tidemark_query::ClusterSource;
 use tidemark_repr::panic_scope::contain_panics;
-use tidemark_rpc::{ReadCoordinator, ThreadPriority};
+use tidemark_rpc::ThreadPriority;
 use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
-
-use crate::server::Frontend;
 
 /// The binder's nesting limit is sized for this stack.
 const THREAD_STACK_BYTES: usize = 32 << 20;
@@ -64,30 +59,17 @@ impl OwnedRuntime {
     }
 }
 
-/// A single-threaded runtime with the connections that its sessions read through.
+/// A single-threaded runtime for sessions.
 pub struct SessionThread {
-    pub reads: ReadCoordinator,
-    pub source: ClusterSource,
     pub runtime: OwnedRuntime,
 }
 
 impl SessionThread {
     /// Starts the thread.
-    pub fn start(frontend: &Frontend) -> std::io::Result<Self> {
+    pub fn start() -> std::io::Result<Self> {
         let runtime = OwnedRuntime::start(Builder::new_current_thread(), "session")?;
-        let handle = runtime.handle.clone();
-        let _context = handle.enter();
-        tokio::spawn(async { ThreadPriority::Interactive.apply_to_current_thread() });
-        Ok(Self {
-            reads: frontend.reads.clone_with_own_oracle(&frontend.node.network),
-            source: frontend.source.clone_with_peek_client(PeekClient::new(&frontend.node)),
-            runtime,
-        })
-    }
-
-    /// Returns whether the caller runs on this thread.
-    pub fn is_current(&self) -> bool {
-        Handle::current().id() == self.runtime.handle.id()
+        runtime.handle.spawn(async { ThreadPriority::Interactive.apply_to_current_thread() });
+        Ok(Self { runtime })
     }
 }
 

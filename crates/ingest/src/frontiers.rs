@@ -60,12 +60,12 @@ impl FrontierReporter {
         });
     }
 
-    /// Marks the logs that miss publications as lagging. It runs as long as the node does.
+    /// Applies the health rule after each publication. It runs as long as the node does.
     pub async fn follow_publications(&self) {
         let mut published = self.control.watch_published();
         while published.changed().await.is_ok() {
-            let timestamp = published.borrow_and_update().timestamp;
-            self.update_state(|state| state.frontiers.record_publication(timestamp));
+            let pace = self.control.get_pace();
+            self.update_state(|state| state.frontiers.classify_partitions(&pace));
         }
     }
 

@@ -16,7 +16,7 @@ mod transaction;
 mod view_definition;
 mod written_views;
 
-pub use cluster::ClusterSource;
+pub use cluster::{ClusterSource, SessionPrefetch};
 pub use explain::explain_plan;
 pub use optimizer::{can_operator_fail, find_unique_key, optimize};
 pub use prepared::PreparedQuery;

@@ -337,6 +337,32 @@ impl Partition {
         Ok(is_complete.then(|| rows.finish()))
     }
 
+    /// Returns a time up to which `selection` and the errors are as at `timestamp`, which must be below the upper.
+    pub fn find_unchanged_upper(&self, timestamp: Timestamp, selection: &Selection) -> Timestamp {
+        // The upper is read first, so every change below it is in the state.
+        let upper = self.get_upper();
+        if self.get_written_timestamp() <= timestamp && timestamp >= self.as_of {
+            return upper;
+        }
+        let state = self.state.read();
+        let next_change = match selection {
+            Selection::Keys { columns, keys }
+                if **columns == *self.key_columns
+                    && !columns.is_empty()
+                    && state.errors.is_empty()
+                    && timestamp >= state.retention.index_since =>
+            {
+                let slots = keys.iter().flat_map(|key| state.table.iter_slots(key));
+                slots.filter_map(|slot| state.table.find_next_change(slot, timestamp)).min()
+            }
+            _ if timestamp >= state.retention.since => {
+                state.changelog.iter_between(timestamp, upper).next().map(|logged| logged.batch.timestamp)
+            }
+            _ => Some(timestamp + 1),
+        };
+        next_change.map_or(upper, |change| change.min(upper))
+    }
+
     /// Starts reading `selection` at `timestamp`, which stays readable until the scan is dropped.
     pub fn scan(self: &Arc<Self>, timestamp: Timestamp, selection: Selection) -> Result<Scan, ReadError> {
         Scan::start(self.clone(), timestamp, selection)

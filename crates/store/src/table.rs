@@ -118,6 +118,14 @@ impl Table {
         version.filter(|(_, count)| *count != 0)
     }
 
+    /// Returns the first time after `timestamp` at which the entry of `slot` changed. `timestamp` must be at
+    /// least the index's since.
+    pub fn find_next_change(&self, slot: Slot, timestamp: Timestamp) -> Option<Timestamp> {
+        let entry = Some(&self.entries[slot]).filter(|entry| entry.begin > timestamp)?;
+        let changes = self.undo_log.iter_chain(entry.previous).map(|(record, _)| record.end);
+        changes.take_while(|change| *change > timestamp).last()
+    }
+
     fn find_old_version(&self, slot: Slot, timestamp: Timestamp) -> Option<(&RowRef, Diff)> {
         // The chain of a hot key is long, so a time that is older than most of it tries the pins first.
         let find_pinned = || self.pinned.find_version(slot, timestamp).map(|version| (version.row, version.count));

@@ -95,7 +95,7 @@ async fn run_worker(options: Options, control: ControlClient, advances: Advances
         let (upper, metadata_version) = (cut.get_upper(), cut.metadata_version);
         frontiers.set_metadata_version(metadata_version);
         partitions.clone().for_each(|partition| frontiers.advance_partition(partition, upper));
-        frontiers.record_publication(control.get_published().timestamp);
+        frontiers.classify_partitions(&control.get_pace());
         let report = frontiers.take_report().map(|report| match options.mode {
             Mode::PerView => {
                 let uppers =

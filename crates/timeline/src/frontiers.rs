@@ -3,17 +3,18 @@
 //! A report has one upper for all healthy partitions of a worker, plus its exceptions, so its size
 //! and the work to merge it do not grow with healthy views. A report is the worker's whole state:
 //! losing one is repaired by the next. A silent worker is never assumed to have advanced.
+//!
+//! A lane has passed a cut when one healthy replica of every view has: its own, or else another. So an unreplicated
+//! view is part of both lanes, and publication continues when each lane has a dead worker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
 
-/// A worker is excluded from pacing after missing this many consecutive publications.
-pub(crate) const MAX_MISSED_PUBLICATIONS: u32 = 3;
+use crate::health::Health;
+use crate::{Lane, Pace};
 
-/// A partition that is at most this far behind the published timestamp has caught up.
-pub(crate) const RECOVERY_LAG_MS: u64 = 20;
 /// The most exceptions that a summary lists one by one.
 const MAX_SUMMARY_EXCEPTIONS: usize = 8192;
 
@@ -35,7 +36,9 @@ pub struct FrontierReport {
     pub metadata_version: u64,
     /// The least upper of the partitions that are no exception; `Timestamp::MAX` if there is none.
     pub upper: Timestamp,
-    /// The hydrating and lagging partitions.
+    /// The median of those uppers.
+    pub median_upper: Timestamp,
+    /// The hydrating and lagging partitions, in ascending order.
     pub exceptions: Vec<FrontierException>,
 }
 
@@ -72,72 +75,122 @@ impl FrontierSummary {
 #[derive(Debug)]
 struct WorkerState {
     report: FrontierReport,
-    is_paced: bool,
-    missed_count: u32,
+    health: Health,
 }
 
 impl WorkerState {
     fn is_lagging(&self) -> bool {
-        self.missed_count >= MAX_MISSED_PUBLICATIONS
+        self.health != Health::Healthy
+    }
+
+    fn has_healthy_replica(&self, partition: PartitionId) -> bool {
+        let exception = self.report.exceptions.binary_search_by_key(&partition, |exception| exception.partition);
+        !self.is_lagging() && exception.is_err()
     }
 }
 
+/// A partition that pacing waits for, with its replicas and their lanes.
+pub type PacedPartition = (PartitionId, Vec<(NodeId, Lane)>);
+
 /// The leader's view of all workers' frontiers.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct FrontierMerger {
-    /// A lagging worker within this distance of the published timestamp could keep the pace again.
-    recovery_lag_ms: u64,
     workers: BTreeMap<NodeId, WorkerState>,
+    partitions: Vec<PacedPartition>,
+    /// The workers of `partitions`.
+    paced_workers: BTreeSet<NodeId>,
+    /// The workers that each lane waits for.
+    lane_workers: [BTreeSet<NodeId>; 2],
+    /// Whether a placement or the health of a replica has changed since `lane_workers` was built.
+    are_lanes_outdated: bool,
     published: Timestamp,
 }
 
 impl FrontierMerger {
-    /// Creates a merger for a leader that waits at most `pace_limit_ms` for healthy workers.
-    pub fn new(pace_limit_ms: u64) -> Self {
-        Self { recovery_lag_ms: RECOVERY_LAG_MS.max(pace_limit_ms * 4 / 5), workers: BTreeMap::new(), published: 0 }
-    }
-
-    /// Adds a worker that has not reported yet, as lagging. Only paced workers delay publication.
-    pub fn add_worker(&mut self, node: NodeId, is_paced: bool) {
-        let report = FrontierReport { metadata_version: 0, upper: 0, exceptions: Vec::new() };
-        self.workers.insert(node, WorkerState { report, is_paced, missed_count: MAX_MISSED_PUBLICATIONS });
+    /// Adds a worker that has not reported yet, as lagging.
+    pub fn add_worker(&mut self, node: NodeId) {
+        let report = FrontierReport { metadata_version: 0, upper: 0, median_upper: 0, exceptions: Vec::new() };
+        self.workers.insert(node, WorkerState { report, health: Health::NEW });
+        self.are_lanes_outdated = true;
     }
 
     /// Forgets a worker.
     pub fn remove_worker(&mut self, node: NodeId) {
         self.workers.remove(&node);
+        self.are_lanes_outdated = true;
+    }
+
+    /// Replaces the partitions that pacing waits for.
+    pub fn set_partitions(&mut self, partitions: Vec<PacedPartition>) {
+        self.paced_workers = partitions.iter().flat_map(|(_, replicas)| replicas).map(|(node, _)| *node).collect();
+        self.partitions = partitions;
+        self.are_lanes_outdated = true;
+    }
+
+    /// Returns the number of workers that have such a partition.
+    pub fn get_paced_worker_count(&self) -> usize {
+        self.paced_workers.len()
     }
 
     /// Replaces the frontiers of `node`.
     pub fn record_report(&mut self, node: NodeId, report: FrontierReport) {
-        self.record_upper(node, report.upper);
         if let Some(worker) = self.workers.get_mut(&node) {
+            let get_partition = |exception: &FrontierException| exception.partition;
+            let previous = worker.report.exceptions.iter().map(get_partition);
+            self.are_lanes_outdated |= previous.ne(report.exceptions.iter().map(get_partition));
             worker.report = report;
         }
     }
 
     /// Replaces the upper of the healthy partitions of `node`, and keeps its exceptions.
     pub fn record_upper(&mut self, node: NodeId, upper: Timestamp) {
-        if let Some(worker) = self.workers.get_mut(&node) {
-            if upper.saturating_add(self.recovery_lag_ms) > self.published {
-                worker.missed_count = 0;
-            }
-            worker.report.upper = upper;
+        if let Some(WorkerState { report, .. }) = self.workers.get_mut(&node) {
+            (report.upper, report.median_upper) = (upper, upper.max(report.median_upper));
         }
     }
 
-    /// Counts a miss for each worker that has not passed the newly published `timestamp`.
-    pub fn record_publication(&mut self, timestamp: Timestamp) {
-        self.published = timestamp;
-        for worker in self.workers.values_mut().filter(|worker| worker.report.upper <= timestamp) {
-            worker.missed_count = worker.missed_count.saturating_add(1);
+    /// Applies the health rule to every worker, and determines the workers that each lane waits for.
+    pub fn classify_workers(&mut self, pace: &Pace, published: Timestamp) {
+        self.published = published;
+        for worker in self.workers.values_mut() {
+            let health = worker.health.classify(worker.report.upper, pace);
+            self.are_lanes_outdated |= worker.is_lagging() == (health == Health::Healthy);
+            worker.health = health;
+        }
+        if self.are_lanes_outdated {
+            self.lane_workers = Lane::ALL.map(|lane| self.list_lane_workers(lane));
+            self.are_lanes_outdated = false;
         }
     }
 
-    /// Returns the least upper of the partitions that pacing waits for.
-    pub fn get_paced_upper(&self) -> Timestamp {
-        let paced = self.workers.values().filter(|worker| worker.is_paced && !worker.is_lagging());
-        paced.map(|worker| worker.report.upper).min().unwrap_or(Timestamp::MAX)
+    fn list_lane_workers(&self, lane: Lane) -> BTreeSet<NodeId> {
+        let choose_replica = |(partition, replicas): &PacedPartition| {
+            let is_healthy =
+                |node: NodeId| self.workers.get(&node).is_some_and(|worker| worker.has_healthy_replica(*partition));
+            // The lanes start at different replicas, in case that both are in one lane.
+            let candidates = replicas.iter().cycle().skip(lane as usize).take(replicas.len());
+            let healthy = candidates.filter(|(node, _)| is_healthy(*node));
+            healthy.min_by_key(|(_, own_lane)| *own_lane != lane).map(|(node, _)| *node)
+        };
+        self.partitions.iter().filter_map(choose_replica).collect()
+    }
+
+    /// Returns the upper of the lane that is further ahead, and that lane.
+    pub fn get_paced_upper(&self) -> (Timestamp, Lane) {
+        let [first, second] = Lane::ALL.map(|lane| {
+            let reports = self.lane_workers[lane as usize].iter().filter_map(|node| self.get_report(*node));
+            (reports.map(|report| report.upper).min().unwrap_or(Timestamp::MAX), lane)
+        });
+        first.max(second)
+    }
+
+    /// Returns the median of the workers' median uppers. Of two middle values it is the greater.
+    pub fn get_median_upper(&self) -> Timestamp {
+        let reports = self.paced_workers.iter().filter_map(|node| self.get_report(*node));
+        let mut uppers: Vec<_> =
+            reports.map(|report| report.median_upper).filter(|upper| *upper < Timestamp::MAX).collect();
+        uppers.sort_unstable();
+        uppers.get(uppers.len() / 2).copied().unwrap_or(Timestamp::MAX)
     }
 
     /// Returns the last report of `node`.
@@ -168,28 +221,65 @@ impl FrontierMerger {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_repr::CollectionId;
+
     use super::*;
 
-    fn build_report(upper: Timestamp) -> FrontierReport {
-        FrontierReport { metadata_version: 1, upper, exceptions: Vec::new() }
+    const VIEW: PartitionId = PartitionId { collection: CollectionId(0), index: 0 };
+
+    /// Places one view on each list of workers. Even workers are in the first lane.
+    fn build_merger(placements: &[&[u32]]) -> FrontierMerger {
+        let mut merger = FrontierMerger::default();
+        let build_partition = |(id, nodes): (u32, &&[u32])| {
+            let replicas = nodes.iter().map(|node| (NodeId(*node), Lane::ALL[*node as usize % 2]));
+            (PartitionId { collection: CollectionId(id), index: 0 }, replicas.collect())
+        };
+        merger.set_partitions((0..).zip(placements).map(build_partition).collect());
+        (0..4).for_each(|node| merger.add_worker(NodeId(node)));
+        report_uppers(&mut merger, 101, [102; 4]);
+        merger
+    }
+
+    fn report_uppers(merger: &mut FrontierMerger, latest: Timestamp, uppers: [Timestamp; 4]) -> (Timestamp, Lane) {
+        (0..).zip(uppers).for_each(|(node, upper)| merger.record_upper(NodeId(node), upper));
+        merger.classify_workers(&Pace::new_for_test(latest), latest);
+        merger.get_paced_upper()
     }
 
     #[test]
-    fn a_silent_worker_stops_pacing_and_keeps_its_last_upper() {
-        let mut merger = FrontierMerger::new(25);
-        for node in [NodeId(1), NodeId(2)] {
-            merger.add_worker(node, true);
-            merger.record_report(node, build_report(102));
-        }
-        for cut in [110, 120, 130] {
-            merger.record_report(NodeId(1), build_report(cut + 2));
-            assert_eq!(merger.get_paced_upper(), 102);
-            merger.record_publication(cut + 1);
-        }
-        assert_eq!(merger.get_paced_upper(), 132);
-        assert_eq!(merger.build_summary().lagging_nodes, BTreeMap::from([(NodeId(2), 102)]));
-        merger.record_report(NodeId(2), build_report(122));
-        assert_eq!(merger.get_paced_upper(), 122);
+    fn the_faster_lane_sets_the_pace_before_anything_lags() {
+        let mut merger = build_merger(&[&[0, 1], &[3, 2]]);
+        assert_eq!(report_uppers(&mut merger, 121, [122, 102, 122, 122]), (122, Lane::First));
+        assert_eq!(report_uppers(&mut merger, 141, [142, 132, 122, 142]), (132, Lane::Second));
         assert!(merger.build_summary().is_empty());
+    }
+
+    #[test]
+    fn an_unreplicated_view_is_in_both_lanes() {
+        let mut merger = build_merger(&[&[0, 1], &[2]]);
+        assert_eq!(report_uppers(&mut merger, 121, [122, 122, 112, 122]).0, 112);
+    }
+
+    #[test]
+    fn lanes_cross_around_silent_workers_which_keep_their_last_uppers() {
+        let mut merger = build_merger(&[&[0, 1], &[2, 3]]);
+        assert_eq!(report_uppers(&mut merger, 141, [102, 142, 132, 102]).0, 102);
+        assert_eq!(report_uppers(&mut merger, 151, [102, 152, 142, 102]).0, 142);
+        assert_eq!(merger.build_summary().lagging_nodes, BTreeMap::from([(NodeId(0), 102), (NodeId(3), 102)]));
+        report_uppers(&mut merger, 341, [342; 4]);
+        assert_eq!(merger.build_summary().lagging_nodes.len(), 2);
+        report_uppers(&mut merger, 351, [352; 4]);
+        assert!(merger.build_summary().is_empty());
+    }
+
+    #[test]
+    fn a_lane_waits_for_the_other_replica_of_its_exception() {
+        let mut merger = build_merger(&[&[0, 1]]);
+        let exceptions = vec![FrontierException { partition: VIEW, upper: 0, is_hydrated: false }];
+        merger.record_report(
+            NodeId(0),
+            FrontierReport { metadata_version: 1, upper: 102, median_upper: 102, exceptions },
+        );
+        assert_eq!(report_uppers(&mut merger, 121, [122, 112, 122, 122]).0, 112);
     }
 }

@@ -1,8 +1,11 @@
 //! The timestamp oracle: a max-register replicated on the coordinators.
 //!
 //! Invariant: once a round has returned `v`, every round that starts later returns at least `v`.
-//! A round returns `v` only when a majority of registers hold at least `v`, and it takes the maximum
-//! of a majority, which intersects that one. A restarted register forgets its value, so it stays
+//! A round returns `v` when a majority of registers has replied at least `v`, and a majority at most `v`. The second
+//! majority of a later round intersects the first. Two equal replies of three suffice, and so does the median of all
+//! three, so a write-back decides a round only while a register is slow.
+//!
+//! A restarted register forgets its value, so it stays
 //! silent until it is set to the latest committed cut, which is at least anything it acknowledged.
 
 use serde::{Deserialize, Serialize};
@@ -54,37 +57,46 @@ pub enum QuorumStep {
 /// let mut round = QuorumRound::new(3);
 /// assert_eq!(round.record_reply(0, value(11)), QuorumStep::Wait);
 /// assert_eq!(round.record_reply(2, value(21)), QuorumStep::WriteBack(value(21)));
-/// assert_eq!(round.record_reply(1, value(21)), QuorumStep::Done(value(21)));
+/// assert_eq!(round.record_reply(1, value(15)), QuorumStep::Done(value(15)));
 /// ```
 #[derive(Clone, Debug)]
 pub struct QuorumRound {
-    replies: Vec<Option<OracleValue>>,
-    target: Option<OracleValue>,
+    /// The least and the greatest reply of each register.
+    replies: Vec<Option<(OracleValue, OracleValue)>>,
+    has_written_back: bool,
 }
 
 impl QuorumRound {
     /// Starts a round over `register_count` registers.
     pub fn new(register_count: usize) -> Self {
-        Self { replies: vec![None; register_count], target: None }
+        Self { replies: vec![None; register_count], has_written_back: false }
     }
 
     /// Records that register `index` held `value`.
     pub fn record_reply(&mut self, index: usize, value: OracleValue) -> QuorumStep {
-        self.replies[index] = self.replies[index].max(Some(value));
-        let majority = self.replies.len() / 2 + 1;
-        let values = self.replies.iter().flatten().copied();
-        if values.clone().count() < majority {
+        let (least, greatest) = self.replies[index].unwrap_or((value, value));
+        self.replies[index] = Some((least.min(value), greatest.max(value)));
+        let (replies, majority) = (self.replies.iter().flatten(), self.replies.len() / 2 + 1);
+        let is_fresh = |value: &OracleValue| replies.clone().filter(|(least, _)| least <= value).count() >= majority;
+        let Some(result) = replies.clone().map(|(least, _)| *least).filter(is_fresh).min() else {
             return QuorumStep::Wait;
+        };
+        if planted::is_active("minimum-of-majority") {
+            return QuorumStep::Done(replies.map(|(least, _)| *least).fold(result, Ord::min));
         }
-        let is_first_majority = self.target.is_none();
-        let target = *self.target.get_or_insert(values.clone().fold(value, Ord::max));
-        let holder_count = values.filter(|held| *held >= target).count();
+        let holder_count = replies.filter(|(_, greatest)| *greatest >= result).count();
         if holder_count >= majority || planted::is_active("missing-write-back") {
-            QuorumStep::Done(target)
-        } else if is_first_majority {
-            QuorumStep::WriteBack(target)
-        } else {
+            QuorumStep::Done(result)
+        } else if self.has_written_back {
             QuorumStep::Wait
+        } else {
+            self.has_written_back = true;
+            QuorumStep::WriteBack(result)
         }
+    }
+
+    /// Lists the registers that have replied.
+    pub fn list_responders(&self) -> impl Iterator<Item = usize> {
+        (0..self.replies.len()).filter(|index| self.replies[*index].is_some())
     }
 }

@@ -4,46 +4,100 @@ use std::collections::VecDeque;
 
 use tidemark_repr::Timestamp;
 
-use crate::{CutClock, OracleValue};
+use crate::{CutClock, Lane, OracleValue, Pace};
 
 /// After overlapping writes, cuts keep to the tick for this long.
 const BUSY_PERIOD_MS: u64 = 200;
 /// After this long without work, cuts keep to the idle tick.
 const IDLE_DELAY_MS: u64 = 1000;
+/// No view is healthy with a greater delay. That covers a view without peers, and exceeds a lane's delay in a burst.
+const MAX_LAG_BOUND_MS: u64 = 1000;
+/// The lag bound is this multiple of the median view's delay: a chain of four views, each twice as slow as that one.
+const OUTLIER_FACTOR: u64 = 8;
+/// A log replica spends about 25 microseconds per cut on each worker that follows it. This keeps that to a tenth.
+const INTERVAL_PER_WORKER_US: u64 = 250;
 
-/// Holds committed cuts back until the healthy views have passed them, or until the pace limit.
+/// Holds committed cuts back until one lane has passed them, or until they are older than the lag bound.
 ///
-/// The queue is bounded because every entry leaves after `pace_limit_ms`.
+/// The bound follows the delay of the median view. If all views are slow, writers therefore wait and readers do not,
+/// and a view that is much slower than its peers delays writers once.
 #[derive(Debug)]
 pub struct Pacer {
-    pace_limit_ms: u64,
-    /// Committed cuts, each with the time by which it is released.
-    pending: VecDeque<(OracleValue, u64)>,
+    pace_limit_ms: Option<u64>,
+    lag_bound_ms: u64,
+    /// The cuts within the greatest lag bound and the one before them, each with the time of its commit.
+    cuts: VecDeque<(OracleValue, u64)>,
+    released: Timestamp,
+    interval_ms: u64,
+    lane: Lane,
 }
 
 impl Pacer {
-    /// Creates a pacer. A limit of 0 releases every cut at once: the eager oracle.
-    pub fn new(pace_limit_ms: u64) -> Self {
-        Self { pace_limit_ms, pending: VecDeque::new() }
+    /// Creates a pacer that holds no cut for longer than `pace_limit_ms`, if that is given.
+    pub fn new(pace_limit_ms: Option<u64>) -> Self {
+        let Pace { interval_ms, lane, .. } = Pace::default();
+        Self { pace_limit_ms, lag_bound_ms: MAX_LAG_BOUND_MS, cuts: VecDeque::new(), released: 0, interval_ms, lane }
     }
 
-    /// Adds a committed cut.
-    pub fn record_cut(&mut self, value: OracleValue, now_ms: u64) {
-        self.pending.push_back((value, now_ms + self.pace_limit_ms));
+    /// Adds a committed cut. `median_upper` is the upper of the median view.
+    pub fn record_cut(&mut self, value: OracleValue, median_upper: Timestamp, interval_ms: u64, now_ms: u64) {
+        let passed = self.cuts.iter().rfind(|(cut, _)| cut.timestamp < median_upper);
+        let delay_ms = passed.map_or(MAX_LAG_BOUND_MS, |(_, committed_ms)| now_ms - committed_ms);
+        self.lag_bound_ms = MAX_LAG_BOUND_MS.min(OUTLIER_FACTOR * delay_ms).max(OUTLIER_FACTOR * interval_ms);
+        self.interval_ms = interval_ms;
+        self.cuts.push_back((value, now_ms));
+        let oldest = self.find_cut_of_age(MAX_LAG_BOUND_MS.max(self.lag_bound_ms), now_ms).min(self.released);
+        self.cuts.retain(|(cut, _)| cut.timestamp >= oldest);
     }
 
-    /// Removes the cuts that are below `paced_upper` or overdue, and returns the last of them.
-    pub fn release_cuts(&mut self, paced_upper: Timestamp, now_ms: u64) -> Option<OracleValue> {
-        let ready_count = self
-            .pending
-            .partition_point(|(value, deadline_ms)| value.timestamp < paced_upper || *deadline_ms <= now_ms);
-        self.pending.drain(..ready_count).next_back().map(|(value, _)| value)
+    /// Returns the time that the latest cut of at least `age_ms` closes, or 0.
+    fn find_cut_of_age(&self, age_ms: u64, now_ms: u64) -> Timestamp {
+        let count = self.cuts.partition_point(|(_, committed_ms)| committed_ms + age_ms <= now_ms);
+        self.cuts.range(..count).next_back().map_or(0, |(cut, _)| cut.timestamp)
+    }
+
+    fn get_max_wait_ms(&self) -> u64 {
+        self.lag_bound_ms.min(self.pace_limit_ms.unwrap_or(u64::MAX))
+    }
+
+    fn list_pending_cuts(&self) -> impl Iterator<Item = (OracleValue, u64)> {
+        let released_count = self.cuts.partition_point(|(cut, _)| cut.timestamp <= self.released);
+        self.cuts.range(released_count..).map(|(cut, committed_ms)| (*cut, committed_ms + self.get_max_wait_ms()))
+    }
+
+    /// Releases the cuts that are overdue or below the `upper` of `lane`, and returns the last of them.
+    pub fn release_cuts(&mut self, (upper, lane): (Timestamp, Lane), now_ms: u64) -> Option<OracleValue> {
+        let ready =
+            self.list_pending_cuts().take_while(|(cut, deadline_ms)| cut.timestamp < upper || *deadline_ms <= now_ms);
+        let (value, _) = ready.last()?;
+        (self.released, self.lane) = (value.timestamp, lane);
+        Some(value)
     }
 
     /// Returns when the oldest pending cut becomes overdue.
     pub fn get_deadline_ms(&self) -> Option<u64> {
-        self.pending.front().map(|(_, deadline_ms)| *deadline_ms)
+        self.list_pending_cuts().next().map(|(_, deadline_ms)| deadline_ms)
     }
+
+    /// Returns the pace to broadcast.
+    pub fn get_pace(&self, now_ms: u64) -> Pace {
+        Pace {
+            latest: self.find_cut_of_age(0, now_ms),
+            overdue: self.find_cut_of_age(self.lag_bound_ms, now_ms),
+            expected: self.find_cut_of_age(self.lag_bound_ms / 2, now_ms),
+            interval_ms: self.interval_ms,
+            lane: self.lane,
+        }
+    }
+}
+
+/// Returns the interval between cuts for a median round trip of `round_trip_us` and `worker_count` workers with views.
+///
+/// It does not depend on how long cuts take to complete. A step's time grows with its size, so that would diverge.
+pub fn compute_cut_interval_ms(min_interval_ms: u64, round_trip_us: u64, worker_count: usize) -> u64 {
+    let interval_us = (2 * round_trip_us).max(worker_count as u64 * INTERVAL_PER_WORKER_US);
+    // A longer interval would leave a healthy chain of views no room below the greatest lag bound.
+    (interval_us / 1000).min(MAX_LAG_BOUND_MS / OUTLIER_FACTOR).max(min_interval_ms)
 }
 
 /// Cuts once per tick, and earlier for a write that waits on an otherwise idle system.
@@ -65,7 +119,6 @@ pub struct CutSchedule {
 impl CutSchedule {
     /// Creates a schedule whose first cut is due at once.
     pub fn new(tick_ms: u64, idle_tick_ms: u64) -> Self {
-        let idle_tick_ms = idle_tick_ms.max(tick_ms);
         Self {
             tick_ms,
             idle_tick_ms,
@@ -75,6 +128,16 @@ impl CutSchedule {
             has_pending_work: true,
             unpublished_write: None,
         }
+    }
+
+    /// Returns the interval between cuts under load.
+    pub fn get_tick_ms(&self) -> u64 {
+        self.tick_ms
+    }
+
+    /// Changes the interval between cuts under load.
+    pub fn set_tick_ms(&mut self, tick_ms: u64) {
+        self.tick_ms = tick_ms;
     }
 
     /// Notes that a write or a metadata change waits for the next cut.
@@ -106,7 +169,7 @@ impl CutSchedule {
         let tick_ms = self.last_cut_ms + self.tick_ms;
         if !self.has_pending_work {
             let is_idle = self.last_cut_ms >= self.last_work_ms + IDLE_DELAY_MS;
-            return if is_idle { self.last_cut_ms + self.idle_tick_ms } else { tick_ms };
+            return if is_idle { tick_ms.max(self.last_cut_ms + self.idle_tick_ms) } else { tick_ms };
         }
         (self.last_cut_ms + CutClock::MIN_STEP_MS).max(self.busy_until_ms).min(tick_ms)
     }
@@ -121,15 +184,40 @@ mod tests {
     }
 
     #[test]
-    fn a_cut_is_released_when_views_pass_it_or_at_the_limit() {
-        let mut pacer = Pacer::new(25);
-        pacer.record_cut(build_value(101), 0);
-        pacer.record_cut(build_value(111), 10);
-        assert_eq!(pacer.release_cuts(101, 12), None);
-        assert_eq!(pacer.release_cuts(102, 13), Some(build_value(101)));
-        assert_eq!(pacer.get_deadline_ms(), Some(35));
-        assert_eq!(pacer.release_cuts(102, 34), None);
-        assert_eq!(pacer.release_cuts(102, 35), Some(build_value(111)));
+    fn a_cut_is_released_when_a_lane_passes_it_or_at_the_limit() {
+        let mut pacer = Pacer::new(Some(25));
+        pacer.record_cut(build_value(101), 0, 10, 0);
+        pacer.record_cut(build_value(111), 0, 10, 10);
+        assert_eq!(pacer.release_cuts((101, Lane::First), 12), None);
+        assert_eq!(pacer.release_cuts((102, Lane::Second), 13), Some(build_value(101)));
+        assert_eq!((pacer.get_deadline_ms(), pacer.get_pace(13).lane), (Some(35), Lane::Second));
+        assert_eq!(pacer.release_cuts((102, Lane::Second), 34), None);
+        assert_eq!(pacer.release_cuts((102, Lane::Second), 35), Some(build_value(111)));
+    }
+
+    /// Cuts every 10 ms for 5 s while one view never advances, and returns how long the last released cut was held.
+    fn measure_wait_ms(median_delay_ms: u64) -> u64 {
+        let (mut pacer, mut wait_ms) = (Pacer::new(None), 0);
+        for now_ms in (10_000..15_000).step_by(10) {
+            pacer.record_cut(build_value(now_ms), now_ms - median_delay_ms + 1, 10, now_ms);
+            wait_ms = pacer.release_cuts((0, Lane::First), now_ms).map_or(wait_ms, |cut| now_ms - cut.timestamp);
+            assert!(pacer.cuts.len() <= 102 && pacer.get_pace(now_ms).overdue == pacer.released);
+        }
+        wait_ms
+    }
+
+    #[test]
+    fn the_lag_bound_follows_the_median_view() {
+        assert_eq!([0, 10, 50, 300, 4_000].map(measure_wait_ms), [80, 80, 400, 1_000, 1_000]);
+    }
+
+    #[test]
+    fn the_interval_grows_with_the_round_trip_and_the_workers() {
+        let cases = [(200, 12), (3_000, 80), (30_000, 12), (200, 5_000)];
+        assert_eq!(
+            cases.map(|(round_trip_us, count)| compute_cut_interval_ms(10, round_trip_us, count)),
+            [10, 20, 60, 125]
+        );
     }
 
     #[test]

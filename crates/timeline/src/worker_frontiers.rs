@@ -1,29 +1,19 @@
 //! A worker's own frontiers, and the marking of its lagging partitions.
 //!
-//! A healthy partition that misses consecutive publications becomes an exception, which pacing
-//! ignores. It becomes healthy again after it has stayed close to the published timestamp.
+//! A partition that lags by the [health rule](crate::Pace) is an exception, which pacing ignores.
 
 use std::collections::BTreeMap;
 
 use tidemark_repr::{PartitionId, Timestamp};
 
-use crate::frontiers::{MAX_MISSED_PUBLICATIONS, RECOVERY_LAG_MS};
-use crate::{FrontierException, FrontierReport};
-
-/// The number of consecutive publications that an exception must keep up with.
-const RECOVERY_PUBLICATIONS: u32 = 20;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Health {
-    Hydrating,
-    Lagging { timely_count: u32 },
-    Healthy { missed_count: u32 },
-}
+use crate::health::Health;
+use crate::{FrontierException, FrontierReport, Pace};
 
 #[derive(Debug)]
 struct PartitionState {
     upper: Timestamp,
     health: Health,
+    is_hydrated: bool,
 }
 
 /// Tracks the uppers of one worker's partitions and says when a report is due.
@@ -33,7 +23,6 @@ pub struct WorkerFrontiers {
     /// The number of healthy partitions at each upper.
     healthy_counts: BTreeMap<Timestamp, usize>,
     metadata_version: u64,
-    published: Timestamp,
     reported_upper: Option<Timestamp>,
     have_exceptions_changed: bool,
 }
@@ -48,7 +37,7 @@ impl WorkerFrontiers {
     /// Adds `partition`, or resets it, as hydrating. Its inputs are held at `upper - 1`.
     pub fn insert_partition(&mut self, partition: PartitionId, upper: Timestamp) {
         self.remove_partition(partition);
-        self.partitions.insert(partition, PartitionState { upper, health: Health::Hydrating });
+        self.partitions.insert(partition, PartitionState { upper, health: Health::NEW, is_hydrated: false });
     }
 
     /// Removes `partition`.
@@ -66,26 +55,19 @@ impl WorkerFrontiers {
         };
         state.uncount(&mut self.healthy_counts);
         state.upper = upper;
-        if state.health == Health::Hydrating {
-            state.health = Health::Lagging { timely_count: RECOVERY_PUBLICATIONS - 1 };
-            self.have_exceptions_changed = true;
-        }
+        self.have_exceptions_changed |= !state.is_hydrated;
+        state.is_hydrated = true;
         state.count(&mut self.healthy_counts);
     }
 
-    /// Compares every partition with a newly published `timestamp`.
-    pub fn record_publication(&mut self, timestamp: Timestamp) {
-        if timestamp <= self.published {
-            return;
-        }
-        self.published = timestamp;
-        // When no healthy partition has passed, the worker lags as a whole, which its one upper tells.
-        let is_worker_behind = self.healthy_counts.range(timestamp + 1..).next().is_none();
+    /// Applies the health rule to every partition.
+    pub fn classify_partitions(&mut self, pace: &Pace) {
+        // When no healthy partition keeps up, the worker lags as a whole, which its one upper tells.
+        let is_worker_behind = self.healthy_counts.range(pace.expected + 1..).next().is_none();
         for state in self.partitions.values_mut() {
-            let health =
-                if is_worker_behind && state.is_healthy() { state.health } else { state.get_next_health(timestamp) };
-            let is_exception = |health| !matches!(health, Health::Healthy { .. });
-            self.have_exceptions_changed |= is_exception(health) || is_exception(state.health);
+            let is_unchanged = !state.is_hydrated || is_worker_behind && state.is_healthy();
+            let health = if is_unchanged { state.health } else { state.health.classify(state.upper, pace) };
+            self.have_exceptions_changed |= health != Health::Healthy || !state.is_healthy();
             if health != state.health {
                 state.uncount(&mut self.healthy_counts);
                 state.health = health;
@@ -105,15 +87,26 @@ impl WorkerFrontiers {
         let exceptions = exceptions.map(|(&partition, state)| FrontierException {
             partition,
             upper: state.upper,
-            is_hydrated: state.health != Health::Hydrating,
+            is_hydrated: state.is_hydrated,
         });
-        Some(FrontierReport { metadata_version: self.metadata_version, upper, exceptions: exceptions.collect() })
+        Some(FrontierReport {
+            metadata_version: self.metadata_version,
+            upper,
+            median_upper: self.find_median_upper(),
+            exceptions: exceptions.collect(),
+        })
+    }
+
+    fn find_median_upper(&self) -> Timestamp {
+        let healthy_count: usize = self.healthy_counts.values().sum();
+        let mut uppers = self.healthy_counts.iter().flat_map(|(upper, count)| std::iter::repeat_n(*upper, *count));
+        uppers.nth(healthy_count / 2).unwrap_or(Timestamp::MAX)
     }
 }
 
 impl PartitionState {
     fn is_healthy(&self) -> bool {
-        matches!(self.health, Health::Healthy { .. })
+        self.health == Health::Healthy
     }
 
     fn count(&self, healthy_counts: &mut BTreeMap<Timestamp, usize>) {
@@ -128,22 +121,6 @@ impl PartitionState {
             if *count == 0 {
                 healthy_counts.remove(&self.upper);
             }
-        }
-    }
-
-    fn get_next_health(&self, published: Timestamp) -> Health {
-        let is_close = self.upper.saturating_add(RECOVERY_LAG_MS) > published;
-        match self.health {
-            Health::Hydrating => Health::Hydrating,
-            Health::Healthy { .. } if self.upper > published => Health::Healthy { missed_count: 0 },
-            Health::Healthy { missed_count } if missed_count + 1 < MAX_MISSED_PUBLICATIONS => {
-                Health::Healthy { missed_count: missed_count + 1 }
-            }
-            Health::Lagging { timely_count } if is_close => match timely_count + 1 {
-                RECOVERY_PUBLICATIONS => Health::Healthy { missed_count: 0 },
-                timely_count => Health::Lagging { timely_count },
-            },
-            Health::Healthy { .. } | Health::Lagging { .. } => Health::Lagging { timely_count: 0 },
         }
     }
 }
@@ -162,7 +139,7 @@ mod tests {
             frontiers.insert_partition(partition, 0);
             frontiers.advance_partition(partition, 102);
         }
-        (101..1000).step_by(10).for_each(|published| frontiers.record_publication(published));
+        (101..1000).step_by(10).for_each(|published| frontiers.classify_partitions(&Pace::new_for_test(published)));
         assert_eq!(frontiers.take_report().map(|report| (report.upper, report.exceptions)), Some((102, Vec::new())));
     }
 
@@ -177,16 +154,16 @@ mod tests {
             for &partition in advancing {
                 frontiers.advance_partition(partition, cut + 2);
             }
-            frontiers.record_publication(cut + 1);
+            frontiers.classify_partitions(&Pace::new_for_test(cut + 1));
             frontiers.take_report().map(|report| (report.upper, report.exceptions.len()))
         };
         assert_eq!(run_cut(100, &[fast, slow]), Some((102, 0)));
         assert_eq!(run_cut(110, &[fast]), None);
-        assert_eq!(run_cut(120, &[fast]), None);
-        assert_eq!(run_cut(130, &[fast]), Some((132, 1)));
-        for cut in (140..330).step_by(10) {
+        assert_eq!(run_cut(140, &[fast]), None);
+        assert_eq!(run_cut(150, &[fast]), Some((152, 1)));
+        for cut in (160..350).step_by(10) {
             assert_eq!(run_cut(cut, &[fast, slow]), Some((cut + 2, 1)));
         }
-        assert_eq!(run_cut(330, &[fast, slow]), Some((332, 0)));
+        assert_eq!(run_cut(350, &[fast, slow]), Some((352, 0)));
     }
 }

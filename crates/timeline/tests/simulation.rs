@@ -51,10 +51,11 @@ struct Leader {
 
 impl Leader {
     fn new(last_cut: Timestamp, now_ms: u64) -> Self {
-        let mut merger = FrontierMerger::new(25);
-        merger.add_worker(WORKER, true);
+        let mut merger = FrontierMerger::default();
+        merger.add_worker(WORKER);
+        merger.set_partitions(VIEWS.map(|view| (view, vec![(WORKER, Lane::First)])).into());
         let leases = LeaseTable::new(5000, (1..CLIENT_COUNT as u32).map(NodeId), now_ms);
-        Self { clock: CutClock::new(last_cut, now_ms), pacer: Pacer::new(25), merger, leases }
+        Self { clock: CutClock::new(last_cut, now_ms), pacer: Pacer::new(None), merger, leases }
     }
 }
 
@@ -139,7 +140,12 @@ impl Simulation {
             self.leader.clock.choose_timestamp(self.last_cut, self.now_ms + self.wall_clock_offset_ms, self.now_ms);
         ensure(timestamp > self.last_cut + 1, "a cut reopened a closed time")?;
         self.last_cut = timestamp;
-        self.leader.pacer.record_cut(self.get_committed_value(), self.now_ms);
+        self.leader.pacer.record_cut(
+            self.get_committed_value(),
+            self.leader.merger.get_median_upper(),
+            10,
+            self.now_ms,
+        );
         if let Some(value) = self.leader.pacer.release_cuts(self.leader.merger.get_paced_upper(), self.now_ms) {
             self.clients[0].highest = self.clients[0].highest.max(value);
         }
@@ -176,7 +182,7 @@ impl Simulation {
     fn advance_view(&mut self, view: PartitionId) {
         self.uppers.insert(view, self.last_cut + 2);
         self.worker.advance_partition(view, self.last_cut + 2);
-        self.worker.record_publication(self.clients[0].published);
+        self.worker.classify_partitions(&self.leader.pacer.get_pace(self.now_ms));
         self.messages.extend(self.worker.take_report().map(Message::Frontiers));
     }
 
@@ -243,7 +249,7 @@ impl Simulation {
         (client.round, client.published) = (None, result.timestamp);
         self.returned = self.returned.max(result);
         if index == 0 {
-            self.leader.merger.record_publication(result.timestamp);
+            self.leader.merger.classify_workers(&self.leader.pacer.get_pace(self.now_ms), result.timestamp);
         } else if self.random.random_ratio(1, 8) {
             client.transaction = Some(client.holds.hold_snapshot(result.timestamp));
         }

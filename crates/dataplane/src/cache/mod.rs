@@ -94,6 +94,17 @@ impl PartitionCache {
         store.is_hydrated().then(|| store.get_upper())
     }
 
+    /// Returns a test for whether a partition has a copy that has passed `timestamp`.
+    pub fn build_readable_test(&self, timestamp: Timestamp) -> impl Fn(PartitionId) -> bool + use<> {
+        let entries = self.entries.load();
+        move |partition| {
+            entries
+                .get(&partition)
+                .and_then(|entry| entry.store.as_ref())
+                .is_some_and(|store| store.get_upper() > timestamp)
+        }
+    }
+
     /// Returns the answer of each of `peeks` that a copy can give at `timestamp` without waiting.
     pub fn answer_peeks(&self, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Option<RowBatch>> {
         let entries = self.entries.load();
@@ -111,17 +122,9 @@ impl PartitionCache {
 impl Entry {
     fn answer_peek(&self, timestamp: Timestamp, peek: &Peek) -> Option<RowBatch> {
         match (&peek.selection, peek.plan.as_deref()) {
-            (Selection::Keys { columns, keys }, plan)
-                if keys.len() <= MAX_ROW_COUNT && **columns == *self.key_columns =>
-            {
+            (Selection::Keys { columns, keys }, _) if keys.len() <= MAX_ROW_COUNT && **columns == *self.key_columns => {
                 self.usage.lookup_count.fetch_add(1, Ordering::Relaxed);
-                let store = self.store.as_ref()?;
-                // A lookup has a plan if it needs the default of an added column, for example.
-                if plan.is_some() {
-                    return read_bounded(store, timestamp, peek, MAX_ROW_COUNT);
-                }
-                let rows = store.try_lookup(timestamp, &peek.selection, MAX_ROW_COUNT).ok()??;
-                (rows.get_byte_size() <= peek.max_bytes).then_some(rows)
+                read_bounded(self.store.as_ref()?, timestamp, peek, MAX_ROW_COUNT)
             }
             (Selection::Range(range), Some(PeekPlan { reduction: Reduction::Limit(..=MAX_ROW_COUNT), .. }))
                 if self.key_columns.starts_with(&range.columns) =>

@@ -1,8 +1,9 @@
 //! The reader's side of peeks: routing, retries and hedging.
 //!
-//! A call sends one request per worker. A peek that is refused or loses its connection goes to the next
-//! replica at once; one that stays unanswered is also sent there after a delay, and the first answer
-//! wins. The caller's future does this work, so a call that succeeds at once involves no other task.
+//! A call sends one request per worker. A lookup goes to the lane that was published, which waits for the timestamp
+//! if need be, and to the other lane, which answers only if it can. The first answer wins, so a slow machine delays no
+//! lookup. A peek that is refused or loses its connection goes to the next replica at once. One that stays unanswered
+//! is also sent there after a delay, within a budget. The caller's future does this work.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -12,21 +13,19 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
 use tidemark_rpc::Service;
-use tidemark_rpc::control::Metadata;
+use tidemark_rpc::control::{Metadata, OracleClient};
 use tidemark_store::Selection;
-use tidemark_timeline::FrontierSummary;
+use tidemark_timeline::Pace;
 use tokio::time::Instant;
 
-use super::mailbox::{Delivery, Event, Mailbox, PeekRoute};
-use super::{Peek, PeekList, PeekRequest, Reduction};
+use super::mailbox::{Delivery, Event, Mailbox, PeekRoute, Recipient};
+use super::prefetch::Replies;
+use super::{Peek, PeekList, PeekRequest, Prefetch, ReadMode, Reduction};
 use crate::ClusterView;
-use crate::cluster::{build_compacted_error, build_dropped_error, find_final_refusal};
+use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_final_refusal};
 use crate::host::Refusal;
 use crate::link::{Link, LinkPool, Route};
 
-const LOOKUP_HEDGE_DELAY: Duration = Duration::from_millis(20);
-/// Counted from a scan's latest report of progress.
-const SCAN_HEDGE_DELAY: Duration = Duration::from_millis(120);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(160);
 /// Peeks that may return more rows use separate connections, so that lookups never queue behind them.
@@ -37,28 +36,88 @@ struct ClientState {
     lookup_links: LinkPool<PeekRoute>,
     scan_links: LinkPool<PeekRoute>,
     next_request_id: AtomicU64,
+    /// The client whose rounds take the lookups along.
+    rounds: Option<OracleClient>,
 }
 
 impl ClientState {
     fn get_pool(&self, is_scan: bool) -> &LinkPool<PeekRoute> {
         if is_scan { &self.scan_links } else { &self.lookup_links }
     }
+
+    /// Assigns each of `peeks` that has a replica to its best one, and each lookup also to one in the other lane.
+    fn assign_peeks(&self, routing: &Routing, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Assignment> {
+        let mut assignments = Vec::new();
+        for (index, peek) in (0..).zip(peeks) {
+            let is_scan = peek.is_scan();
+            let replicas =
+                self.get_pool(is_scan).rank_replicas(routing, peek.partition, peek.get_earliest_time(timestamp));
+            let mut replicas: SmallVec<[_; 3]> = replicas.collect();
+            replicas.sort_unstable();
+            let Some(((best_rank, node), others)) = replicas.split_first() else { continue };
+            assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: true }, index);
+            if let Some((_, node)) = others.iter().find(|(rank, _)| !is_scan && rank.is_alternative_to(best_rank)) {
+                assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: false }, index);
+            }
+        }
+        assignments
+    }
+
+    /// Sends `assignments` of `peeks`. Primary requests have `mode`, and no other request waits.
+    fn send_requests(
+        &self,
+        metadata: &Metadata,
+        (peeks, timestamp, mode): (&Arc<Vec<Peek>>, Timestamp, ReadMode),
+        assignments: Vec<Assignment>,
+        recipient: Arc<dyn Recipient>,
+    ) -> Vec<Request> {
+        let first_id = self.next_request_id.fetch_add(assignments.len() as u64, Ordering::Relaxed);
+        let mut requests = Vec::with_capacity(assignments.len());
+        let has_assignments = !assignments.is_empty();
+        let send_messages = || {
+            for (id, (Target { node, is_scan, is_primary }, indexes)) in (first_id..).zip(assignments) {
+                let Some(link) = self.get_pool(is_scan).get_link(metadata, node) else { continue };
+                let route = PeekRoute { recipient: recipient.clone(), is_primary, open_count: indexes.len() };
+                let peeks = PeekList::Selected { peeks: peeks.clone(), indexes: indexes.clone() };
+                let mode = if mode == ReadMode::Wait && !is_primary { ReadMode::Try } else { mode };
+                if let Err(route) = link.open_route(id, route, &PeekRequest::Read { id, timestamp, mode, peeks }) {
+                    route.report_disconnect(id);
+                }
+                requests.push(Request { id, link, indexes, is_primary, is_hedged: false });
+            }
+        };
+        match self.rounds.as_ref().filter(|_| has_assignments) {
+            // The request for a prefetch's timestamp follows, and starts the round.
+            Some(rounds) if mode == ReadMode::Prefetch => rounds.queue_for_next_round(send_messages),
+            Some(rounds) => {
+                rounds.queue_for_next_round(send_messages);
+                rounds.start_due_round();
+            }
+            None => send_messages(),
+        }
+        requests
+    }
 }
 
-/// Reads partitions wherever they are. Clones share the connections, and the requests of concurrent
-/// calls to one worker leave in one system call.
+/// Reads partitions wherever they are. Clones share the connections.
 #[derive(Clone)]
 pub struct PeekClient(Arc<ClientState>);
 
 impl PeekClient {
-    /// Creates a client whose connections run on the current runtime.
+    /// Creates a client whose connections run on the current runtime, and which sends each request at once.
     pub fn new(cluster: impl Into<ClusterView>) -> Self {
+        Self::with_rounds(cluster, None)
+    }
+
+    /// Creates a client whose requests leave with the rounds of an oracle client, in one message per worker.
+    pub fn with_rounds(cluster: impl Into<ClusterView>, rounds: Option<OracleClient>) -> Self {
         let cluster = cluster.into();
         Self(Arc::new(ClientState {
             lookup_links: LinkPool::new(&cluster, Service::Peek),
             scan_links: LinkPool::new(&cluster, Service::Scan),
             next_request_id: AtomicU64::new(0),
             cluster,
+            rounds,
         }))
     }
 
@@ -71,9 +130,29 @@ impl PeekClient {
             peeks: Arc::new(peeks),
             requests: Vec::new(),
             retries: Vec::new(),
+            pace: self.0.cluster.get_pace(),
             started_at: None,
             deadline: Instant::now(),
         }
+    }
+
+    /// Sends the lookups among `peeks` for a timestamp that is not known yet, but is at least `lower`.
+    pub fn prefetch_peeks(&self, lower: Timestamp, mut peeks: Vec<Peek>) -> Option<Prefetch> {
+        let routing = self.0.cluster.load_routing();
+        peeks.retain(|peek| !peek.is_scan() && !routing.are_all_replicas_lagging(peek.partition));
+        let peeks = Arc::new(peeks);
+        let assignments = self.0.assign_peeks(&routing, lower, &peeks);
+        let replies = Arc::new(Replies::new(peeks.len(), assignments.iter().flat_map(|(_, indexes)| indexes).copied()));
+        let requests =
+            self.0.send_requests(&routing.metadata, (&peeks, lower, ReadMode::Prefetch), assignments, replies.clone());
+        // A second request costs a round trip, and the interval is at least two.
+        let deadline = Instant::now() + Duration::from_millis(routing.pace.interval_ms);
+        (!requests.is_empty()).then_some(Prefetch { peeks, replies, requests, deadline })
+    }
+
+    /// Takes one token of the node's budget for fallbacks, and returns whether there was one.
+    pub fn try_spend_fallback(&self) -> bool {
+        self.0.cluster.try_spend_fallback()
     }
 }
 
@@ -86,23 +165,39 @@ impl Peek {
         }
     }
 
-    fn get_hedge_delay(&self) -> Duration {
-        if self.is_scan() { SCAN_HEDGE_DELAY } else { LOOKUP_HEDGE_DELAY }
+    /// A scan's delay counts from its latest report of progress.
+    fn get_hedge_delay(&self, pace: &Pace) -> Duration {
+        Duration::from_millis(if self.is_scan() { pace.get_stall_timeout_ms() } else { pace.get_hedge_delay_ms() })
     }
 }
 
 /// One request of a call.
-struct Request {
-    id: u64,
-    link: Arc<Link<PeekRoute>>,
+pub(super) struct Request {
+    pub id: u64,
+    pub link: Arc<Link<PeekRoute>>,
     /// The peeks that this request has neither refused nor lost.
     indexes: SmallVec<[u32; 8]>,
+    is_primary: bool,
     /// Whether some of them were also sent to another replica later.
     is_hedged: bool,
 }
 
-/// The peeks for one worker and service.
-type Assignment = (NodeId, bool, SmallVec<[u32; 8]>);
+impl Request {
+    /// Returns whether the worker answers the peek `index` once it can.
+    fn is_waiting_for(&self, index: u32) -> bool {
+        self.is_primary && self.indexes.contains(&index)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Target {
+    node: NodeId,
+    is_scan: bool,
+    is_primary: bool,
+}
+
+/// The peeks of one request.
+type Assignment = (Target, SmallVec<[u32; 8]>);
 
 /// The state of a peek whose first request did not answer it promptly.
 #[derive(Clone)]
@@ -122,6 +217,7 @@ pub struct PeekCall {
     requests: Vec<Request>,
     /// One per peek, or empty until the first refusal or delay.
     retries: Vec<Retry>,
+    pace: Pace,
     started_at: Option<Instant>,
     /// When the next peek is due for a hedge or a retry.
     deadline: Instant,
@@ -142,10 +238,11 @@ impl PeekCall {
         }
     }
 
-    /// Like [`PeekCall::wait`], but returns `None` whenever the call handles a timer or a refusal 20 ms
-    /// or more after its start. The call then stays usable.
+    /// Like [`PeekCall::wait`], but returns `None` whenever the call handles a timer or a refusal later than
+    /// the hedge delay after its start. The call then stays usable.
     pub async fn wait_until_delayed(&mut self) -> Option<SqlResult<Vec<RowBatch>>> {
         let started_at = self.started_at.unwrap_or_else(|| self.send_first_requests());
+        let delayed_at = started_at + Duration::from_millis(self.pace.get_hedge_delay_ms());
         loop {
             let delivery = poll_fn(|context| self.mailbox.poll_delivery(context));
             let events = match tokio::time::timeout_at(self.deadline, delivery).await {
@@ -159,10 +256,10 @@ impl PeekCall {
             if let Err(error) = self.retry_peeks(events) {
                 return Some(Err(error));
             }
-            if started_at.elapsed() >= LOOKUP_HEDGE_DELAY {
+            if Instant::now() >= delayed_at {
                 return None;
             }
-            self.deadline = self.deadline.min(started_at + LOOKUP_HEDGE_DELAY);
+            self.deadline = self.deadline.min(delayed_at);
         }
     }
 
@@ -171,7 +268,7 @@ impl PeekCall {
         let metadata = self.client.cluster.get_metadata();
         let describe_peek = |index: u32| {
             let partition = self.peeks[index as usize].partition;
-            let request = self.requests.iter().find(|request| request.indexes.contains(&index));
+            let request = self.requests.iter().find(|request| request.is_waiting_for(index));
             (partition, request.map(|request| request.link.node).or(metadata.get_replicas(partition).first().copied()))
         };
         self.mailbox.list_missing_indexes().into_iter().map(describe_peek).collect()
@@ -179,54 +276,20 @@ impl PeekCall {
 
     /// Returns the start time of the call.
     fn send_first_requests(&mut self) -> Instant {
-        let metadata = self.client.cluster.get_metadata();
-        let mut summary = None;
-        let mut assignments = Vec::new();
-        let started_at = Instant::now();
+        let (routing, started_at) = (self.client.cluster.load_routing(), Instant::now());
+        let assignments = self.client.assign_peeks(&routing, self.timestamp, &self.peeks);
+        let primaries = assignments.iter().filter(|(target, _)| target.is_primary);
+        let is_assigned = primaries.map(|(_, indexes)| indexes.len()).sum::<usize>() == self.peeks.len();
         self.started_at = Some(started_at);
-        self.deadline = started_at + LOOKUP_HEDGE_DELAY;
-        for (index, peek) in (0..).zip(self.peeks.iter()) {
-            let node = match metadata.get_replicas(peek.partition) {
-                [only] => Some(*only),
-                _ => {
-                    let summary = summary.get_or_insert_with(|| self.client.cluster.get_summary());
-                    self.choose_replica(&metadata, summary, peek, |_| true)
-                }
-            };
-            match node {
-                Some(node) => assign_peek(&mut assignments, node, peek, index),
-                None => self.deadline = started_at,
-            }
-        }
-        self.send_requests(&metadata, assignments);
+        self.deadline =
+            started_at + Duration::from_millis(if is_assigned { self.pace.get_hedge_delay_ms() } else { 0 });
+        self.send_requests(&routing.metadata, assignments);
         started_at
     }
 
-    fn choose_replica(
-        &self,
-        metadata: &Metadata,
-        summary: &FrontierSummary,
-        peek: &Peek,
-        is_eligible: impl Fn(NodeId) -> bool,
-    ) -> Option<NodeId> {
-        let pool = self.client.get_pool(peek.is_scan());
-        let replicas = pool.rank_replicas(metadata, summary, peek.partition, peek.get_earliest_time(self.timestamp));
-        replicas.filter(|(_, node)| is_eligible(*node)).min().map(|(_, node)| node)
-    }
-
     fn send_requests(&mut self, metadata: &Metadata, assignments: Vec<Assignment>) {
-        let first_id = self.client.next_request_id.fetch_add(assignments.len() as u64, Ordering::Relaxed);
-        self.requests.reserve(assignments.len());
-        for (id, (node, is_scan, indexes)) in (first_id..).zip(assignments) {
-            let Some(link) = self.client.get_pool(is_scan).get_link(metadata, node) else { continue };
-            let route = PeekRoute { mailbox: self.mailbox.clone(), open_count: indexes.len() };
-            let peeks = PeekList::Selected { peeks: self.peeks.clone(), indexes: indexes.clone() };
-            if let Err(route) = link.open_route(id, route, &PeekRequest::Read { id, timestamp: self.timestamp, peeks })
-            {
-                route.report_disconnect(id);
-            }
-            self.requests.push(Request { id, link, indexes, is_hedged: false });
-        }
+        let read = (&self.peeks, self.timestamp, ReadMode::Wait);
+        self.requests.extend(self.client.send_requests(metadata, read, assignments, self.mailbox.clone()));
     }
 
     fn retry_peeks(&mut self, events: Vec<Event>) -> SqlResult<()> {
@@ -235,32 +298,36 @@ impl PeekCall {
             self.create_retries(now);
         }
         events.into_iter().for_each(|event| self.apply_event(event, now));
-        let (metadata, summary) = (self.client.cluster.get_metadata(), self.client.cluster.get_summary());
+        let routing = self.client.cluster.load_routing();
         let mut assignments = Vec::new();
         self.deadline = now + MAX_RETRY_DELAY;
         for index in self.mailbox.list_missing_indexes() {
             if self.retries[index as usize].due_at <= now
-                && let Some(node) = self.plan_retry(&metadata, &summary, index, now)?
+                && let Some(node) = self.plan_retry(&routing, index, now)?
             {
-                assign_peek(&mut assignments, node, &self.peeks[index as usize], index);
+                let is_scan = self.peeks[index as usize].is_scan();
+                assign_peek(&mut assignments, Target { node, is_scan, is_primary: true }, index);
             }
             self.deadline = self.deadline.min(self.retries[index as usize].due_at);
         }
-        self.send_requests(&metadata, assignments);
+        self.send_requests(&routing.metadata, assignments);
         Ok(())
     }
 
     fn create_retries(&mut self, now: Instant) {
         self.retries = vec![Retry { due_at: now, delay: MIN_RETRY_DELAY, refusals: SmallVec::new() }; self.peeks.len()];
-        for &index in self.requests.iter().flat_map(|request| &request.indexes) {
-            let hedge_delay = self.peeks[index as usize].get_hedge_delay();
+        for &index in self.requests.iter().filter(|request| request.is_primary).flat_map(|request| &request.indexes) {
+            let hedge_delay = self.peeks[index as usize].get_hedge_delay(&self.pace);
             self.retries[index as usize].due_at = self.started_at.unwrap_or(now) + hedge_delay;
         }
     }
 
     fn apply_event(&mut self, event: Event, now: Instant) {
         let (request_id, refused_index, refusal) = match event {
-            Event::Running { index } => return self.retries[index as usize].due_at = now + SCAN_HEDGE_DELAY,
+            Event::Running { index } => {
+                return self.retries[index as usize].due_at =
+                    now + Duration::from_millis(self.pace.get_stall_timeout_ms());
+            }
             Event::Refused { request_id, index, refusal } => (request_id, Some(index), refusal),
             Event::Disconnected { request_id } => (request_id, None, Refusal::Unavailable),
         };
@@ -278,19 +345,17 @@ impl PeekCall {
     }
 
     /// Returns the replica to which the peek `index` should be sent now, and schedules its next retry.
-    fn plan_retry(
-        &mut self,
-        metadata: &Metadata,
-        summary: &FrontierSummary,
-        index: u32,
-        now: Instant,
-    ) -> SqlResult<Option<NodeId>> {
+    fn plan_retry(&mut self, routing: &Routing, index: u32, now: Instant) -> SqlResult<Option<NodeId>> {
         let (peek, retry) = (&self.peeks[index as usize], &self.retries[index as usize]);
         let is_waiting =
-            |node| self.requests.iter().any(|request| request.link.node == node && request.indexes.contains(&index));
+            |node| self.requests.iter().any(|request| request.link.node == node && request.is_waiting_for(index));
         let find_refusal = |node| retry.refusals.iter().find(|(refuser, _)| *refuser == node);
-        let node =
-            self.choose_replica(metadata, summary, peek, |node| !is_waiting(node) && find_refusal(node).is_none());
+        let (metadata, pool) = (&routing.metadata, self.client.get_pool(peek.is_scan()));
+        let replicas = pool.rank_replicas(routing, peek.partition, peek.get_earliest_time(self.timestamp));
+        let node = replicas
+            .filter(|(_, node)| !is_waiting(*node) && find_refusal(*node).is_none())
+            .min()
+            .map(|(_, node)| node);
         if node.is_none() {
             let collection = peek.partition.collection;
             if metadata.catalog.get_item(collection).is_none() {
@@ -309,11 +374,13 @@ impl PeekCall {
             Some(Refusal::Failed(error)) => return Err(error.clone()),
             Some(Refusal::Unavailable) | None => {}
         }
+        let is_hedge = self.requests.iter().any(|request| request.is_waiting_for(index));
+        let node = node.filter(|_| !is_hedge || self.client.cluster.try_spend_fallback());
         let retry = &mut self.retries[index as usize];
         if node.is_some() {
             metrics::counter!("tidemark_peek_retries_total").increment(1);
-            retry.due_at = now + peek.get_hedge_delay();
-            self.requests.iter_mut().for_each(|request| request.is_hedged |= request.indexes.contains(&index));
+            retry.due_at = now + peek.get_hedge_delay(&self.pace);
+            self.requests.iter_mut().for_each(|request| request.is_hedged |= request.is_waiting_for(index));
         } else {
             retry.refusals.clear();
             retry.due_at = now + retry.delay;
@@ -327,16 +394,18 @@ impl PeekCall {
             if has_succeeded && request.is_hedged {
                 request.link.apply_penalty();
             }
-            request.link.send(&PeekRequest::Cancel { id: request.id });
+            // A request that the other lane has just overtaken is about to be answered.
+            if request.is_primary && !(has_succeeded && self.retries.is_empty()) {
+                request.link.send(&PeekRequest::Cancel { id: request.id });
+            }
         }
     }
 }
 
-fn assign_peek(assignments: &mut Vec<Assignment>, node: NodeId, peek: &Peek, index: u32) {
-    let is_scan = peek.is_scan();
-    match assignments.iter_mut().find(|assignment| (assignment.0, assignment.1) == (node, is_scan)) {
-        Some((_, _, indexes)) => indexes.push(index),
-        None => assignments.push((node, is_scan, smallvec::smallvec![index])),
+fn assign_peek(assignments: &mut Vec<Assignment>, target: Target, index: u32) {
+    match assignments.iter_mut().find(|(assigned, _)| *assigned == target) {
+        Some((_, indexes)) => indexes.push(index),
+        None => assignments.push((target, smallvec::smallvec![index])),
     }
 }
 

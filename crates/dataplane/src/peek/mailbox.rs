@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{RowBatch, SqlError, SqlResult};
 
-use super::{Outcome, PeekRequest, PeekResponse};
+use super::{Outcome, Outcomes, PeekRequest, PeekResponse};
 use crate::host::Refusal;
 use crate::link::{Link, Route};
 
@@ -63,6 +63,7 @@ impl Contents {
             }
             Outcome::Failed(error) => self.error = Some(error),
             Outcome::Refused(refusal) => self.events.push(Event::Refused { request_id, index, refusal }),
+            Outcome::Versions(_) => self.error = Some(SqlError::internal("a worker answered a peek like a prefetch")),
             Outcome::Running => self.events.push(Event::Running { index }),
         }
     }
@@ -116,9 +117,33 @@ impl Mailbox {
     }
 }
 
+/// What receives the responses to the requests of one call.
+pub(super) trait Recipient: Send + Sync {
+    fn record_outcomes(&self, request_id: u64, outcomes: Outcomes, is_primary: bool);
+
+    /// Records that a primary request will get no further outcome.
+    fn record_disconnect(&self, request_id: u64);
+}
+
+impl Recipient for Mailbox {
+    fn record_outcomes(&self, request_id: u64, outcomes: Outcomes, is_primary: bool) {
+        let outcomes = outcomes.into_iter().filter(|(_, outcome)| is_primary || matches!(outcome, Outcome::Rows(_)));
+        self.update(|contents| {
+            outcomes.for_each(|(index, outcome)| contents.record_outcome(request_id, index, outcome))
+        });
+    }
+
+    fn record_disconnect(&self, request_id: u64) {
+        self.update(|contents| contents.events.push(Event::Disconnected { request_id }));
+    }
+}
+
 /// One request in flight.
+#[derive(Clone)]
 pub(super) struct PeekRoute {
-    pub mailbox: Arc<Mailbox>,
+    pub recipient: Arc<dyn Recipient>,
+    /// False for the copy of a request that goes to the other lane. Only its answers count.
+    pub is_primary: bool,
     /// The peeks of the request that have no final outcome yet.
     pub open_count: usize,
 }
@@ -130,21 +155,21 @@ impl Route for PeekRoute {
     fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = PeekResponse>) {
         for PeekResponse { id, outcomes } in responses {
             let final_count = outcomes.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Running)).count();
-            let mailbox = link.routes.lock().as_mut().and_then(|routes| {
+            let route = link.routes.lock().as_mut().and_then(|routes| {
                 let route = routes.get_mut(&id)?;
                 route.open_count = route.open_count.saturating_sub(final_count);
-                if route.open_count > 0 { Some(route.mailbox.clone()) } else { Some(routes.remove(&id)?.mailbox) }
+                if route.open_count > 0 { Some(route.clone()) } else { routes.remove(&id) }
             });
-            if let Some(mailbox) = mailbox {
-                mailbox.update(|contents| {
-                    outcomes.into_iter().for_each(|(index, outcome)| contents.record_outcome(id, index, outcome));
-                });
+            if let Some(route) = route {
+                route.recipient.record_outcomes(id, outcomes, route.is_primary);
             }
         }
     }
 
     fn report_disconnect(self, request_id: u64) {
-        self.mailbox.update(|contents| contents.events.push(Event::Disconnected { request_id }));
+        if self.is_primary {
+            self.recipient.record_disconnect(request_id);
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod client;
 mod evaluate;
 mod mailbox;
+mod prefetch;
 mod server;
 
 use std::sync::Arc;
@@ -11,16 +12,18 @@ use serde::{Deserialize, Serialize};
 use tidemark_expr::{AggregateExpr, ColumnOrder, Mfp, ScalarExpr};
 use tidemark_repr::{PartitionId, RowBatch, SqlError, SqlResult, Timestamp};
 use tidemark_store::Selection;
+use tidemark_timeline::Versions;
 
 pub use client::{PeekCall, PeekClient};
 pub use evaluate::Reducer;
+pub use prefetch::Prefetch;
 pub use server::evaluate_peek;
 pub(crate) use server::{read_bounded, serve_connection};
 
 use crate::host::Refusal;
 
 /// A read of one partition. Its result is a batch of `(row, multiplicity)`, not consolidated.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Peek {
     /// The partition.
     pub partition: PartitionId,
@@ -37,7 +40,7 @@ pub struct Peek {
 }
 
 /// A computation that is pushed to the data. Its parameters and context values must be bound.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PeekPlan {
     /// Applied to each selected row.
     pub mfp: Mfp,
@@ -46,7 +49,7 @@ pub struct PeekPlan {
 }
 
 /// How a worker reduces the rows of one partition. The caller combines the partitions.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Reduction {
     /// All rows.
     #[default]
@@ -97,11 +100,23 @@ impl Serialize for PeekList {
     }
 }
 
+/// What a worker does with the timestamp of a request.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ReadMode {
+    /// It answers at that time, however long that takes.
+    Wait,
+    /// It answers at once or refuses, because another replica has the same peeks.
+    Try,
+    /// Like `Try`, but it answers for an interval that starts at that time.
+    Prefetch,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeekRequest {
     Read {
         id: u64,
         timestamp: Timestamp,
+        mode: ReadMode,
         peeks: PeekList,
     },
     /// Always answered, with no outcomes, which shows that the worker responds again.
@@ -114,12 +129,15 @@ pub(crate) enum PeekRequest {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PeekResponse {
     id: u64,
-    outcomes: Vec<(u32, Outcome)>,
+    outcomes: Outcomes,
 }
+
+type Outcomes = Vec<(u32, Outcome)>;
 
 #[derive(Serialize, Deserialize)]
 enum Outcome {
     Rows(RowBatch),
+    Versions(Versions<RowBatch>),
     /// An error that every replica would return, or a limit.
     Failed(SqlError),
     Refused(Refusal),

@@ -12,10 +12,11 @@ use hashbrown::HashMap;
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_rpc::{Connection, Sender};
 use tidemark_store::{Partition, Scan, Selection};
+use tidemark_timeline::Versions;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::evaluate::{PlanEvaluator, check_size};
-use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, Reduction};
+use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
 use crate::host::{HostState, Refusal, Replica, Urgency, is_old_read};
 
 /// The most index entries that one peek reads at a time, and on a network thread.
@@ -27,6 +28,12 @@ const INTERACTIVE_SLICE_COUNT: usize = 2;
 const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(25);
 /// No request is read while the client leaves this much of its responses unread.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The oracle's answer is rarely more than two cuts after the published timestamp that a frontend knows.
+const MAX_VERSION_COUNT: usize = 3;
+/// A prefetch gets no further version once it has this many bytes, because most versions are never used.
+const MAX_VERSION_BYTES: usize = 1 << 10;
+/// A larger result is not prefetched. That bounds the memory of a frontend, which accounts only for peeks.
+const MAX_PREFETCHED_BYTES: usize = 64 << 10;
 
 pub(crate) async fn serve_connection(
     host: Arc<HostState>,
@@ -43,11 +50,21 @@ pub(crate) async fn serve_connection(
             }
         }
         match request {
-            PeekRequest::Read { id, timestamp, peeks: PeekList::Decoded(peeks) } => {
+            PeekRequest::Read { id, timestamp, mode: ReadMode::Wait, peeks: PeekList::Decoded(peeks) } => {
                 let responder = Responder { sender: &sender, id };
                 if let Some(task) = serve_request(&host, responder, timestamp, peeks) {
                     deferred_requests.insert(id, tasks.spawn(task));
                 }
+            }
+            PeekRequest::Read { id, timestamp, mode, peeks: PeekList::Decoded(peeks) } => {
+                let replicas = host.replicas.load();
+                let try_peek = |peek: &Peek| match (mode, &replicas.get(&peek.partition)?.store) {
+                    (ReadMode::Prefetch, store) => read_versions(store, timestamp, peek).map(Outcome::Versions),
+                    (_, store) => read_bounded(store, timestamp, peek, CHUNK_ENTRY_COUNT).map(Outcome::Rows),
+                };
+                let answer_peek =
+                    |(index, peek)| (index, try_peek(&peek).unwrap_or(Outcome::Refused(Refusal::Unavailable)));
+                Responder { sender: &sender, id }.send_outcomes(peeks.into_iter().map(answer_peek).collect());
             }
             PeekRequest::Read { .. } => unreachable!("deserialization yields `PeekList::Decoded`"),
             PeekRequest::Cancel { id } => {
@@ -192,12 +209,32 @@ pub(crate) fn read_bounded(
     peek: &Peek,
     entry_limit: usize,
 ) -> Option<RowBatch> {
+    if let (Selection::Keys { .. }, None) = (&peek.selection, &peek.plan) {
+        let rows = store.try_lookup(timestamp, &peek.selection, entry_limit).ok()??;
+        return (rows.get_byte_size() <= peek.max_bytes).then_some(rows);
+    }
     let mut job = ScanJob::new(store.scan(timestamp, peek.selection.clone()).ok()?, peek.plan.clone(), peek.max_bytes);
     if job.scan.is_sequential() && store.get_stats().row_count > entry_limit {
         return None;
     }
     while !job.scan.needs_long_undo() && job.entry_count <= entry_limit && job.run_step() {}
     job.result?.ok()
+}
+
+/// Answers `peek` for an interval that starts at `lower`, if that takes little work.
+fn read_versions(store: &Arc<Partition>, lower: Timestamp, peek: &Peek) -> Option<Versions<RowBatch>> {
+    let (mut versions, mut byte_count) = (Versions::new(lower), 0);
+    for _ in 0..MAX_VERSION_COUNT {
+        let timestamp = versions.get_upper();
+        if timestamp >= store.get_upper() || byte_count >= MAX_VERSION_BYTES {
+            break;
+        }
+        let rows = read_bounded(store, timestamp, peek, CHUNK_ENTRY_COUNT);
+        let Some(rows) = rows.filter(|rows| rows.get_byte_size() <= MAX_PREFETCHED_BYTES) else { break };
+        byte_count += rows.get_byte_size();
+        versions.push_result(rows, store.find_unchanged_upper(timestamp, &peek.selection));
+    }
+    (versions.get_upper() > lower).then_some(versions)
 }
 
 async fn finish_peek(

@@ -9,16 +9,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_repr::Timestamp;
 use tidemark_rpc::Service;
-use tokio::time::MissedTickBehavior;
 
-use super::consumer::{CheckContext, Consumer, ConsumerState, WaitingReader};
+use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError, StreamSource, StreamStart};
 use crate::ClusterView;
 use crate::link::LinkPool;
 
-/// How often lost streams are reopened and stalls are counted.
-const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// One check in this many returns streams to their own lane. A stream gains nothing from returning sooner.
+const REVIEW_PERIOD: u64 = 100;
 
 /// What a client asks of the workers that serve its streams.
 #[derive(Clone, Copy, Debug)]
@@ -45,13 +44,16 @@ struct ClientState {
 }
 
 impl ClientState {
-    fn check_consumers(&self, consumers: &[Arc<Consumer>]) {
+    fn check_consumers(&self, consumers: &[Arc<Consumer>], is_review: bool) {
+        let mut routing = self.cluster.load_routing();
+        routing.lane = routing.metadata.get_lane(self.cluster.node_id);
         let context = CheckContext {
             options: self.options,
             links: &self.links,
             next_stream_id: &self.next_stream_id,
-            metadata: self.cluster.get_metadata(),
-            summary: self.cluster.get_summary(),
+            cluster: &self.cluster,
+            routing,
+            is_review,
             published: self.cluster.get_published_timestamp(),
         };
         for consumer in consumers {
@@ -61,19 +63,20 @@ impl ClientState {
     }
 }
 
+/// Reopens lost streams and counts stalls.
 async fn supervise_streams(client: Weak<ClientState>) {
-    let mut interval = tokio::time::interval(CHECK_INTERVAL);
-    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut consumers = Vec::new();
-    while let Some(client) = client.upgrade() {
+    for check_number in 1u64.. {
+        let Some(client) = client.upgrade() else { return };
         client
             .consumers
             .lock()
             .retain(|consumer| consumer.upgrade().map(|consumer| consumers.push(consumer)).is_some());
-        client.check_consumers(&consumers);
+        client.check_consumers(&consumers, check_number.is_multiple_of(REVIEW_PERIOD));
         consumers.clear();
+        let stall_timeout = Duration::from_millis(client.cluster.get_pace().get_stall_timeout_ms());
         drop(client);
-        interval.tick().await;
+        tokio::time::sleep(stall_timeout / MIN_STALL_CHECKS).await;
     }
 }
 
@@ -122,7 +125,7 @@ impl StreamClient {
         limit_bytes: usize,
     ) -> UpdateStream {
         let consumer = Arc::new(Mutex::new(ConsumerState::new(sources, start, limit_bytes)));
-        self.0.check_consumers(std::slice::from_ref(&consumer));
+        self.0.check_consumers(std::slice::from_ref(&consumer), false);
         self.0.consumers.lock().push(Arc::downgrade(&consumer));
         UpdateStream { consumer, _client: self.0.clone() }
     }

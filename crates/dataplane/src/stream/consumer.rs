@@ -8,35 +8,33 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{NodeId, Timestamp, UpdateBatch, prefetch_value};
-use tidemark_rpc::control::Metadata;
-use tidemark_timeline::FrontierSummary;
 
 use super::merger::Merger;
 use super::route::StreamRoute;
 use super::{
     StreamAdvance, StreamError, StreamOptions, StreamRequest, StreamSource, StreamStart, measure_credit_bytes,
 };
-use crate::cluster::find_final_refusal;
+use crate::cluster::{ClusterView, Routing, find_final_refusal};
 use crate::host::Refusal;
 use crate::link::{Link, LinkPool};
 
 /// The most bytes of one source that are in flight or buffered, apart from one message and a snapshot.
 const WINDOW_BYTES: i64 = 1 << 20;
-/// A source that is behind the published timestamp and silent for this many checks is switched.
-/// Counting checks instead of time keeps a pause of this process from being blamed on the worker.
-const MIN_STALL_CHECKS: u32 = 5;
+/// The number of checks within the stall timeout. Counting checks instead of time keeps a pause of this process from
+/// being blamed on the worker.
+pub(super) const MIN_STALL_CHECKS: u32 = 5;
 /// The limit doubles with each switch that brings no progress, up to this.
 const MAX_STALL_CHECKS: u32 = 40;
-/// A replica that makes progress is left only for one that is known to be this much less behind.
-const SWITCH_LAG_MS: u64 = 200;
 
 /// What the checks of all consumers share in one round.
 pub(super) struct CheckContext<'a> {
     pub options: StreamOptions,
     pub links: &'a LinkPool<StreamRoute>,
     pub next_stream_id: &'a AtomicU64,
-    pub metadata: Arc<Metadata>,
-    pub summary: Arc<FrontierSummary>,
+    pub cluster: &'a ClusterView,
+    pub routing: Routing,
+    /// Whether sources that make progress are compared with their other replicas too.
+    pub is_review: bool,
     pub published: Timestamp,
 }
 
@@ -244,7 +242,10 @@ impl ConsumerState {
     /// wake once `consumer`, which must contain `self`, is unlocked.
     pub fn check_sources(&mut self, consumer: &Arc<Consumer>, context: &CheckContext<'_>) -> Option<Waker> {
         // No source is behind the delivered upper, so none is stalled.
-        if !self.may_lack_attempt && self.merger.get_delivered_upper() > context.published {
+        if !self.may_lack_attempt
+            && !context.is_review
+            && self.merger.get_delivered_upper() > context.routing.pace.latest
+        {
             return None;
         }
         for index in 0..self.sources.len() {
@@ -268,11 +269,11 @@ impl ConsumerState {
     fn choose_replica(&mut self, index: usize, context: &CheckContext<'_>) -> Option<NodeId> {
         let Source { description: StreamSource { partition, .. }, refusals, .. } = &self.sources[index];
         let collection = partition.collection;
-        if context.metadata.catalog.get_item(collection).is_none() {
+        if context.routing.metadata.catalog.get_item(collection).is_none() {
             self.failure = Some(StreamError::Dropped { collection });
             return None;
         }
-        if let Some(refusal) = find_final_refusal(&context.metadata, *partition, refusals) {
+        if let Some(refusal) = find_final_refusal(&context.routing.metadata, *partition, refusals) {
             let timestamp = self.merger.get_resume_point(index).get_since();
             self.failure = match refusal {
                 &Refusal::Compacted { since } => Some(StreamError::Compacted { collection, timestamp, since }),
@@ -281,43 +282,46 @@ impl ConsumerState {
             };
             return None;
         }
-        let replicas = context.links.rank_replicas(&context.metadata, &context.summary, *partition, context.published);
+        let replicas = context.links.rank_replicas(&context.routing, *partition, context.published);
         // `refusals` has the latest last, so the replicas take turns.
         let find_refusal = |node| refusals.iter().position(|(refuser, _)| *refuser == node);
         replicas.min_by_key(|(rank, node)| (find_refusal(*node), *rank)).map(|(_, node)| node)
     }
 
-    /// Counts this check, and returns a replica to switch to if the current one is stalled or slow.
+    /// Counts this check, and returns a replica to switch to if the current one is silent, lags or is in the other lane.
     fn find_better_replica(&mut self, index: usize, context: &CheckContext<'_>) -> Option<NodeId> {
         let (frontier, is_in_snapshot) = (self.merger.get_frontier(index), self.merger.has_partial_snapshot(index));
-        let source = &mut self.sources[index];
+        let (source, routing) = (&mut self.sources[index], &context.routing);
         let attempt = source.attempt.as_mut()?;
         let response_count = attempt.link.get_response_count();
         let is_link_active = std::mem::replace(&mut attempt.link_response_count, response_count) != response_count;
-        // A snapshot waits its turn for a scan thread, and is too costly to abandon on a live worker.
-        if frontier > context.published || attempt.credit_bytes <= 0 || is_in_snapshot && is_link_active {
-            attempt.silent_check_count = 0;
-            return None;
-        }
-        attempt.silent_check_count += 1;
+        // A worker that sends anything is alive, and reports by itself which of its partitions lag.
+        let is_silent = !is_link_active && frontier <= routing.pace.latest && attempt.credit_bytes > 0;
+        attempt.silent_check_count = if is_silent { attempt.silent_check_count + 1 } else { 0 };
+        // A partial snapshot is too costly to abandon early.
         let is_stalled =
             attempt.silent_check_count >= if is_in_snapshot { MAX_STALL_CHECKS } else { source.stall_check_limit };
-        if !is_stalled && (is_in_snapshot || context.published - frontier < SWITCH_LAG_MS) {
+        let is_reviewed = !is_in_snapshot && (context.is_review || frontier <= routing.pace.overdue);
+        if !is_stalled && !is_reviewed {
             return None;
         }
         let (current, partition) = (attempt.link.node, source.description.partition);
-        let get_upper = |node| context.summary.get_lagging_upper(partition, node).unwrap_or(context.published + 1);
-        let required_upper = if is_stalled { frontier + 1 } else { get_upper(current) + SWITCH_LAG_MS };
-        let is_placed = context.metadata.get_replicas(partition).contains(&current);
-        let replicas = context.links.rank_replicas(&context.metadata, &context.summary, partition, context.published);
+        let replicas: SmallVec<[_; 3]> = context.links.rank_replicas(routing, partition, context.published).collect();
+        let current_rank = replicas.iter().find(|(_, node)| *node == current).map(|(rank, _)| *rank);
+        let is_ahead = |node| routing.summary.get_lagging_upper(partition, node).is_none_or(|upper| upper > frontier);
+        let candidates = replicas.into_iter().filter(|(rank, node)| {
+            let is_better = current_rank.is_none_or(|current_rank| rank.is_clearly_better(&current_rank));
+            *node != current && (is_better || is_stalled && is_ahead(*node))
+        });
         let has_stalled = |node| source.refusals.iter().any(|(refuser, _)| *refuser == node);
-        let candidates =
-            replicas.filter(|(_, node)| *node != current && (!is_placed || get_upper(*node) >= required_upper));
         let better = candidates.min_by_key(|(rank, node)| (has_stalled(*node), *rank)).map(|(_, node)| node);
-        if better.is_some() || context.metadata.catalog.get_item(partition.collection).is_none() {
+        let better = better.filter(|_| context.cluster.try_spend_fallback());
+        if better.is_some() || routing.metadata.catalog.get_item(partition.collection).is_none() {
             metrics::counter!("tidemark_stream_switches_total").increment(1);
-            attempt.link.apply_penalty();
-            source.stall_check_limit = MAX_STALL_CHECKS.min(2 * source.stall_check_limit);
+            if is_stalled {
+                attempt.link.apply_timed_penalty();
+                source.stall_check_limit = MAX_STALL_CHECKS.min(2 * source.stall_check_limit);
+            }
             let id = attempt.id;
             self.record_refusal(index, id, Refusal::Unavailable);
         }
@@ -325,7 +329,7 @@ impl ConsumerState {
     }
 
     fn open_source(&mut self, consumer: &Arc<Consumer>, index: usize, node: NodeId, context: &CheckContext<'_>) {
-        let Some(link) = context.links.get_link(&context.metadata, node) else { return };
+        let Some(link) = context.links.get_link(&context.routing.metadata, node) else { return };
         let (id, credit_bytes) = (context.next_stream_id.fetch_add(1, Ordering::Relaxed), self.get_free_bytes(index));
         self.merger.discard_partial_snapshot(index);
         let (source, start) = (self.sources[index].description.clone(), self.merger.get_resume_point(index));

@@ -42,6 +42,7 @@ pub struct Deployment {
     pub client_view: ClusterView,
     metadata: watch::Sender<Arc<Metadata>>,
     published: watch::Sender<OracleValue>,
+    pace: watch::Sender<tidemark_timeline::Pace>,
     compaction: watch::Sender<Arc<Compaction>>,
     pub summary: watch::Sender<Arc<FrontierSummary>>,
 }
@@ -54,7 +55,10 @@ impl Deployment {
     pub async fn start() -> Self {
         let (metadata, published, compaction, summary) =
             (watch::Sender::default(), watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
+        let pace = watch::Sender::default();
         let client_view = ClusterView {
+            pace: pace.subscribe(),
+            fallbacks: Arc::default(),
             node_id: NodeId(0),
             network: bind_network().await,
             metadata: metadata.subscribe(),
@@ -62,7 +66,7 @@ impl Deployment {
             compaction: compaction.subscribe(),
             summary: summary.subscribe(),
         };
-        let deployment = Self { client_view, metadata, published, compaction, summary };
+        let deployment = Self { client_view, metadata, published, compaction, summary, pace };
         deployment.apply_operation(CatalogOp::CreateCluster {
             name: "main".into(),
             replication_factor: 2,
@@ -113,6 +117,7 @@ impl Deployment {
             has_stored_identity: true,
             status: NodeStatus::Up,
             is_draining: false,
+            lane: None,
         }));
         Worker { host, runtime, _stop: stop }
     }
@@ -162,6 +167,7 @@ impl Deployment {
 
     pub fn publish_timestamp(&self, timestamp: Timestamp) {
         self.published.send_modify(|published| published.timestamp = timestamp);
+        self.pace.send_modify(|pace| (pace.latest, pace.overdue) = (timestamp, timestamp.saturating_sub(100)));
     }
 
     pub fn allow_compaction(&self, since: Timestamp, index_since: Timestamp, snapshots: Vec<Timestamp>) {

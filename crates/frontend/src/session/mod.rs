@@ -48,6 +48,7 @@ pub struct Session {
     statements: PreparedStatements,
     portals: Portals,
     /// The queries that have been received and not yet run.
+    prefetch: tidemark_query::SessionPrefetch,
     pending_reads: Vec<PendingRead>,
     /// Whether messages are ignored until `Sync`, after an error in the extended protocol.
     is_skipping: bool,
@@ -73,6 +74,7 @@ impl Session {
             transaction: TransactionState::default(),
             statements: PreparedStatements::default(),
             portals: Portals::default(),
+            prefetch: Default::default(),
             pending_reads: Vec::new(),
             is_skipping: false,
             statement_start_us: 0,

@@ -8,13 +8,16 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use tidemark_query::WaitReport;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, SqlError, SqlResult};
 
 use super::Session;
+use super::context::borrow_context;
 use super::portal::{Portal, PortalState};
 use super::prepare::Prepared;
-use super::query::{QueryRequest, ReadScope};
+use super::query::{QueryRequest, ReadScope, build_statement_context};
+use super::snapshot::StatementSnapshot;
 use crate::protocol::{CommandTag, Formats, RowEncoding};
 use crate::statement::Compiled;
 
@@ -44,7 +47,7 @@ impl Session {
         portal.state = PortalState::Finished(Some(CommandTag::Counted("SELECT")));
         self.pending_reads.push(PendingRead {
             prepared: portal.prepared.clone(),
-            recompiled: None,
+            recompiled: portal.prepared.get_replacement(),
             parameters: std::mem::take(&mut portal.parameters),
             formats: std::mem::take(&mut portal.formats),
             output_offset: self.connection.output.get_byte_size(),
@@ -80,6 +83,7 @@ impl Session {
         let base_offset = reads[0].output_offset;
         let later_output = self.connection.output.split_off(base_offset);
         let scope = if is_final { ReadScope::FinalStatements } else { ReadScope::Transaction };
+        self.send_prefetch(reads, is_final);
         let mut retries = self.count_snapshot_retries();
         let (results, failure, catalog) = loop {
             let plans = reads.iter().map(|read| read.prepared.compiled.as_ref());
@@ -107,6 +111,24 @@ impl Session {
         let end = failure.as_ref().map_or(later_output.len(), |(index, _)| reads[*index].output_offset - base_offset);
         self.connection.output.write_encoded(&later_output[copied_size..end]);
         failure.map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Sends the peeks of `reads` ahead if they are about to wait for the oracle.
+    fn send_prefetch(&mut self, reads: &[PendingRead], is_final: bool) {
+        let needs_oracle = self.transaction.snapshot.is_none() && self.find_oracle_answer().is_none();
+        if !needs_oracle || reads.iter().all(|read| !read.get_plan().needs_timestamp()) {
+            return;
+        }
+        let control = &self.frontend.node.control;
+        let guess = StatementSnapshot {
+            timestamp: control.get_published().timestamp,
+            catalog: control.get_metadata().catalog.clone(),
+        };
+        let (values, report) = (borrow_context!(self, guess.timestamp), WaitReport::default());
+        let context = build_statement_context(&self.frontend, &guess, &[], &values, &[], &report);
+        let queries: Vec<_> =
+            reads.iter().map(|read| Ok((&read.get_plan().as_select()?.query, &*read.parameters))).collect();
+        self.prefetch.send_peeks(&self.frontend.source, &queries, &context, is_final);
     }
 
     /// Makes every plan valid for `catalog`. It stops at the first that fails, and returns its index and error.

@@ -28,6 +28,11 @@ impl Prepared {
     pub fn new(parsed: Option<Arc<Parsed>>, compiled: Arc<Compiled>) -> Arc<Self> {
         Arc::new(Self { parsed, compiled, replacement: Mutex::default() })
     }
+
+    /// Returns the latest plan, if it is not the first.
+    pub fn get_replacement(&self) -> Option<Arc<Compiled>> {
+        self.replacement.lock().clone()
+    }
 }
 
 /// The prepared statements of a session. The unnamed statement has the empty name.

@@ -77,7 +77,7 @@ impl Session {
             })
             .collect();
         let context = build_statement_context(&self.frontend, snapshot, &[], &values, system_rows, &report);
-        let source = if self.thread.is_current() { &self.thread.source } else { &self.frontend.source };
+        let source = &self.prefetch.wrap_source(&self.frontend.source);
         let is_last_use = scope == ReadScope::FinalStatements && self.transaction.work.is_none();
         let inputs = queries.iter().flatten().flat_map(|(query, _)| query.get_collections()).copied();
         let holds = narrow_holds(&self.frontend, self.transaction.snapshot.as_mut(), &mut self.timeline, inputs);

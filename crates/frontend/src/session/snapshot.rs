@@ -136,7 +136,7 @@ impl Session {
         }
     }
 
-    fn find_oracle_answer(&self) -> Option<&ReadSnapshot> {
+    pub(super) fn find_oracle_answer(&self) -> Option<&ReadSnapshot> {
         let (receive_count, answer) = self.timeline.oracle_answer.as_ref()?;
         (*receive_count == self.connection.get_receive_count()).then_some(answer)
     }
@@ -147,7 +147,7 @@ impl Session {
             return Ok(answer.clone());
         }
         let receive_count = self.connection.get_receive_count();
-        let answer = self.connection.wait_for(self.thread.reads.acquire_read_snapshot()).await;
+        let answer = self.connection.wait_for(self.frontend.reads.acquire_read_snapshot()).await;
         let answer = answer
             .map_err(|error| error.with_detail("The statement was waiting for a majority of the coordinators."))?;
         self.timeline.oracle_answer = Some((receive_count, answer.clone()));

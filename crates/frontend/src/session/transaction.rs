@@ -149,6 +149,7 @@ impl Session {
         if transaction.snapshot.is_some() {
             self.connection.get_handle().activity.lock().held_timestamp = None;
         }
+        self.prefetch.finish_transaction();
         self.timeline.record_inputs(transaction.inputs);
         self.settings.finish_transaction(is_committed);
         self.portals.clear();

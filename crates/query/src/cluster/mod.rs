@@ -9,19 +9,18 @@
 //!    that no other row of the view fails.
 //! 4. Otherwise the peek stays parked on the worker until the view catches up or the statement ends.
 //!
-//! Step 3 always races a peek, so it can only shorten a wait. It starts at once for a view that the
-//! frontier summary lists as far behind or that has just lost such a race, and after the peek client's hedge
-//! delay for any other, because a summary reports a paused worker only after some missed publications. Every
-//! step gives the same answer, so a wrong or stale summary costs only time.
+//! Step 3 always races a peek, so it can only shorten a wait, and it draws on the node's budget for fallbacks. It
+//! starts at once for a view that the frontier summary lists as behind, and after the peek client's hedge delay for
+//! any other. Every step gives the same answer, so a wrong or stale summary costs only time.
 
 mod changes;
-mod delays;
 mod error_check;
+mod prefetch;
 mod recompute;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
@@ -34,17 +33,13 @@ use tidemark_timeline::FrontierSummary;
 use tokio::sync::broadcast;
 
 use self::changes::ChangeTracker;
-use self::delays::RecentDelays;
+pub use self::prefetch::SessionPrefetch;
 use self::recompute::{LookupPlan, Recomputer};
 use crate::source::require_result;
 use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 
-/// A view that is closer to the timestamp is about to catch up. Recomputing it at once would only add load
-/// to a system that is probably short of CPU.
-const MIN_RECOMPUTED_LAG_MS: u64 = 100;
-/// A delayed call checks this many times whether step 1 has come to apply, at doubling intervals.
+/// A delayed call checks this many times whether step 1 or 3 has come to apply, at doubling intervals.
 const MAX_CHECK_COUNT: u32 = 8;
-const FIRST_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// Bounds the cache of base tables. A full one is cleared.
 const MAX_CACHED_VIEW_COUNT: usize = 16_384;
 /// A wait report names at most this many collections.
@@ -64,14 +59,15 @@ struct SourceState {
     /// The base tables of views that have lagged, or `None` for those with a temporal filter.
     base_tables: Mutex<HashMap<CollectionId, Option<Arc<[CollectionId]>>>>,
     recomputer: Recomputer,
-    delays: RecentDelays,
+    /// The rounds of peeks that a prefetch has missed in part, and answered whole.
+    prefetch_counts: [metrics::Counter; 2],
 }
 
 /// The replicas that the frontier summary lists as behind.
 struct LaggingReplicas {
     summary: Arc<FrontierSummary>,
     metadata: Arc<Metadata>,
-    /// [`MIN_RECOMPUTED_LAG_MS`] before the published timestamp.
+    /// A view that has passed this time is about to catch up, so recomputing it would only add load.
     recent_time: Timestamp,
 }
 
@@ -122,16 +118,19 @@ impl ClusterSource {
     /// Creates the source, and starts a task on the current runtime that follows the cuts.
     pub fn new(peeks: PeekClient, cache: PartitionCache, control: ControlClient) -> Self {
         let cuts = control.subscribe_cuts();
-        let (changes, base_tables, delays) = Default::default();
-        let state =
-            Arc::new(SourceState { cache, control, changes, base_tables, recomputer: Recomputer::new(), delays });
+        let prefetch_counts =
+            ["miss", "hit"].map(|outcome| metrics::counter!("tidemark_prefetched_reads_total", "outcome" => outcome));
+        let (changes, base_tables) = Default::default();
+        let state = Arc::new(SourceState {
+            cache,
+            control,
+            changes,
+            base_tables,
+            recomputer: Recomputer::new(),
+            prefetch_counts,
+        });
         tokio::spawn(follow_cuts(Arc::downgrade(&state), cuts));
         Self { peeks, state }
-    }
-
-    /// Returns a source that sends its peeks through `peeks`, and shares the cuts and recomputations of this one.
-    pub fn clone_with_peek_client(&self, peeks: PeekClient) -> Self {
-        Self { peeks, state: self.state.clone() }
     }
 
     fn send_peeks<'a>(&'a self, context: &'a StatementContext<'a>, peeks: Vec<Peek>) -> ReportingCall<'a> {
@@ -159,6 +158,7 @@ impl ClusterSource {
         for (index, keyed) in rebuild_peeks()?.into_iter().enumerate() {
             let is_suspect = suspects.contains(&keyed.peek.partition);
             let plan = is_suspect.then(|| self.state.recomputer.find_plan(context, &keyed)).flatten();
+            let plan = plan.filter(|_| self.peeks.try_spend_fallback());
             if plan.is_some() || unchanged.contains(&keyed.peek.partition) {
                 answers.push(self.answer_lagging_peek(context, keyed, plan));
                 indexes.push(index);
@@ -216,16 +216,16 @@ impl ClusterSource {
                 !marked.contains(partition) && read.is_some_and(|read| read.unchanged_since.is_some())
             };
             let unchanged: Vec<PartitionId> = pending.iter().copied().filter(is_unchanged).collect();
-            let suspects = if attempt == 0 { &pending[..] } else { &[] };
-            if let Some(round) = self.restart_round(context, suspects, &unchanged, rebuild_peeks) {
+            if let Some(round) = self.restart_round(context, &pending, &unchanged, rebuild_peeks) {
                 // The calls of `round` write the wait report.
                 call.is_finished = true;
                 return tokio::select! {
                     result = call.wait() => result,
-                    result = round => result.inspect(|_| self.state.delays.record_delay(suspects, Instant::now())),
+                    result = round => result,
                 };
             }
-            if let Ok(result) = tokio::time::timeout(FIRST_CHECK_INTERVAL * (1 << attempt), call.wait()).await {
+            let interval = Duration::from_millis(self.state.control.get_pace().get_hedge_delay_ms() << attempt);
+            if let Ok(result) = tokio::time::timeout(interval, call.wait()).await {
                 return result;
             }
         }
@@ -241,6 +241,19 @@ impl ReadSource for ClusterSource {
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
         let cached = self.state.cache.answer_peeks(context.timestamp, &peeks);
+        self.fetch_missing_answers(context, peeks, cached, rebuild_peeks).await
+    }
+}
+
+impl ClusterSource {
+    /// Asks the workers for those of `peeks` that have no answer in `cached`, and returns all answers.
+    async fn fetch_missing_answers(
+        &self,
+        context: &StatementContext<'_>,
+        peeks: Vec<Peek>,
+        cached: Vec<Option<RowBatch>>,
+        rebuild_peeks: RebuildPeeks<'_>,
+    ) -> SqlResult<Vec<RowBatch>> {
         let mut fetched = Vec::new().into_iter();
         if cached.iter().any(Option::is_none) {
             let rebuild_misses = || Some(select_misses(rebuild_peeks()?, &cached));
@@ -248,22 +261,14 @@ impl ReadSource for ClusterSource {
         }
         cached.into_iter().map(|answer| require_result(answer.or_else(|| fetched.next()))).collect()
     }
-}
 
-/// Returns the `peeks` that have no answer in `cached`.
-fn select_misses<T>(peeks: Vec<T>, cached: &[Option<RowBatch>]) -> Vec<T> {
-    peeks.into_iter().zip(cached).filter(|(_, answer)| answer.is_none()).map(|(peek, _)| peek).collect()
-}
-
-impl ClusterSource {
     async fn peek_workers(
         &self,
         context: &StatementContext<'_>,
         mut peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        let mut suspects = self.state.delays.list_delayed(peeks.iter().map(|peek| peek.partition), Instant::now);
-        let mut marked = Vec::new();
+        let (mut suspects, mut marked) = (Vec::new(), Vec::new());
         if let Some(lagging) = self.state.load_lagging_replicas() {
             for peek in &mut peeks {
                 let Some(read) = self.state.plan_read(&lagging, context, peek.partition) else { continue };
@@ -284,6 +289,11 @@ impl ClusterSource {
     }
 }
 
+/// Returns the `peeks` that have no answer in `cached`.
+fn select_misses<T>(peeks: Vec<T>, cached: &[Option<RowBatch>]) -> Vec<T> {
+    peeks.into_iter().zip(cached).filter(|(_, answer)| answer.is_none()).map(|(peek, _)| peek).collect()
+}
+
 async fn follow_cuts(state: Weak<SourceState>, mut cuts: broadcast::Receiver<Arc<Cut>>) {
     loop {
         match (cuts.recv().await, state.upgrade()) {
@@ -298,7 +308,7 @@ impl SourceState {
     /// Returns what is known about lagging replicas, or `None` if there are none.
     fn load_lagging_replicas(&self) -> Option<LaggingReplicas> {
         let summary = Some(self.control.get_summary()).filter(|summary| !summary.is_empty())?;
-        let recent_time = self.control.get_published().timestamp.saturating_sub(MIN_RECOMPUTED_LAG_MS);
+        let recent_time = self.control.get_pace().expected;
         Some(LaggingReplicas { summary, metadata: self.control.get_metadata(), recent_time })
     }
 

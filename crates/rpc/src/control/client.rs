@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tidemark_repr::{LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::catalog::CatalogOp;
-use tidemark_timeline::{Compaction, FrontierReport, FrontierSummary, OracleValue};
+use tidemark_timeline::{Compaction, FrontierReport, FrontierSummary, OracleValue, Pace};
 use tokio::sync::{broadcast, watch};
 
 use super::feed::Feed;
@@ -188,6 +188,16 @@ impl ControlClient {
     /// Watches [`ControlClient::get_summary`].
     pub fn watch_summary(&self) -> watch::Receiver<Arc<FrontierSummary>> {
         self.get_feed().summary.subscribe()
+    }
+
+    /// Returns the leader's latest thresholds for lag, and the interval between cuts.
+    pub fn get_pace(&self) -> Pace {
+        *self.get_feed().pace.borrow()
+    }
+
+    /// Watches [`ControlClient::get_pace`].
+    pub fn watch_pace(&self) -> watch::Receiver<Pace> {
+        self.get_feed().pace.subscribe()
     }
 
     /// Receives the cuts from now on, ascending. Some may be missing; see [`Cut::previous`].

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_repr::{NodeId, Timestamp};
-use tidemark_timeline::{Compaction, FrontierSummary, OracleValue};
+use tidemark_timeline::{Compaction, FrontierSummary, OracleValue, Pace};
 use tokio::sync::{SetOnce, broadcast, watch};
 
 use super::{Cut, FeedEvent, FeedHub, FeedMessage, Lineage, LostCuts, Metadata};
@@ -20,6 +20,7 @@ struct FeedCursor {
     last_cut: Timestamp,
     compaction: (u64, u64),
     summary: (u64, u64),
+    pace: (u64, u64),
 }
 
 /// The metadata is older than a received message requires.
@@ -37,6 +38,7 @@ pub(super) struct Feed {
     pub(super) published: watch::Sender<OracleValue>,
     pub(super) compaction: watch::Sender<Arc<Compaction>>,
     pub(super) summary: watch::Sender<Arc<FrontierSummary>>,
+    pub(super) pace: watch::Sender<Pace>,
     pub(super) cuts: broadcast::Sender<Arc<Cut>>,
     /// Forwards the applied messages to the nodes that use this one as their relay.
     pub(super) hub: FeedHub,
@@ -53,6 +55,7 @@ impl Feed {
             published: watch::Sender::default(),
             compaction: watch::Sender::default(),
             summary: watch::Sender::default(),
+            pace: watch::Sender::default(),
             cuts: broadcast::Sender::new(CUT_QUEUE_LENGTH),
             hub: FeedHub::default(),
         }
@@ -89,6 +92,10 @@ impl Feed {
             FeedEvent::Compaction(compaction) if order > cursor.compaction => {
                 cursor.compaction = order;
                 self.compaction.send_replace(compaction.clone());
+            }
+            FeedEvent::Pace(pace) if order > cursor.pace => {
+                cursor.pace = order;
+                self.pace.send_replace(*pace);
             }
             FeedEvent::Summary(summary) if order > cursor.summary => {
                 cursor.summary = order;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, LogId, NodeId, SqlResult, Timestamp};
 use tidemark_sql::catalog::CatalogOp;
-use tidemark_timeline::{Compaction, FrontierReport, FrontierSummary, HoldSummary, OracleValue};
+use tidemark_timeline::{Compaction, FrontierReport, FrontierSummary, HoldSummary, OracleValue, Pace};
 
 use super::{
     CommitDecision, CommitOutcome, Cut, CutHistory, Lineage, LogHead, LogStatus, Metadata, MetadataUpdate, Role,
@@ -25,6 +25,8 @@ pub enum FeedEvent {
     Cut(Arc<Cut>),
     /// A majority of the oracle's registers hold this value.
     Published(OracleValue),
+    /// What lags, and the timeouts.
+    Pace(Pace),
     /// How far workers may compact.
     Compaction(Arc<Compaction>),
     /// The replicas that are not healthy.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Timestamp};
 use tidemark_sql::catalog::{Catalog, CatalogOp};
+use tidemark_timeline::Lane;
 
 /// The job of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,12 +61,20 @@ pub struct NodeDescriptor {
     pub status: NodeStatus,
     /// Whether its logs and views are being moved away.
     pub is_draining: bool,
+    /// A worker's lane, once it has been assigned.
+    #[serde(default)]
+    pub lane: Option<Lane>,
     /// False if the node last registered under a release whose data directories have no deployment identity.
     #[serde(default)]
     pub has_stored_identity: bool,
 }
 
 impl NodeDescriptor {
+    /// Returns the host of the node's address.
+    pub fn get_host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+
     /// Returns the status as `tidemark.nodes` shows it: `up`, `down` or `draining`.
     pub fn get_status_name(&self) -> &'static str {
         match self.status {
@@ -187,6 +196,11 @@ impl Metadata {
     /// Returns the node `id`.
     pub fn get_node(&self, id: NodeId) -> Option<&NodeDescriptor> {
         self.nodes.get(&id).map(Arc::as_ref)
+    }
+
+    /// Returns the lane of the node `id`, if it is a worker with one.
+    pub fn get_lane(&self, id: NodeId) -> Option<Lane> {
+        self.get_node(id)?.lane
     }
 
     /// Returns the node called `name`.

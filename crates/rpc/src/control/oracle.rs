@@ -1,37 +1,18 @@
-//! The client of the timestamp oracle.
-//!
-//! A round serves only callers that arrived before it was sent, so no answer is older than its request.
-//! Rounds overlap, so that a caller waits for one round trip and not for two, and a completed round also
-//! answers the callers of earlier ones. Every request carries the highest value that this client knows,
-//! which makes a publication and a read the same operation.
-//!
-//! A task of its own starts each round, after the other ready tasks have run, so that all their callers share it.
-//!
-//! A round asks every register, which hides a slow one. When callers queue up, processor time matters more,
-//! and most rounds ask only the majority that answered first.
+//! The client of the timestamp oracle: the connections and timers of [`OracleRounds`].
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use tidemark_timeline::{OracleValue, QuorumRound, QuorumStep};
+use tidemark_timeline::{OracleRounds, OracleValue, RoundAction};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use super::RegisterDescription;
-use crate::{Network, RpcError, Sender, Service, batch_writes};
+use crate::{DeferredWrites, Network, RpcError, Sender, Service, batch_writes};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
-/// A round that is incomplete after one to two of these intervals is sent again.
-const RESEND_INTERVAL: Duration = Duration::from_millis(10);
-/// More rounds would shorten the wait a little, and cost six packets each.
-const MAX_ROUNDS_IN_FLIGHT: usize = 2;
-/// A round with this many callers asks only the preferred registers.
-const MIN_BUSY_CALLER_COUNT: usize = 2;
-/// One round in this many asks every register regardless, so that the preference stays current.
-const FULL_ROUND_PERIOD: u64 = 32;
 /// A register with this many unsent bytes is skipped.
 const MAX_BACKLOG_BYTES: usize = 1 << 16;
 
@@ -47,156 +28,72 @@ pub struct OracleMessage {
 /// A register's reply. The description is omitted while it stays the same.
 pub type OracleReply = (OracleMessage, Option<RegisterDescription>);
 
-struct Round {
-    number: u64,
-    started_at: Instant,
-    quorum: QuorumRound,
-    /// The registers that have replied.
-    responders: SmallVec<[usize; 4]>,
-    callers: Vec<oneshot::Sender<OracleValue>>,
-}
-
-impl Round {
-    /// Forgets the replies so far. The resend of a stalled round asks for new ones.
-    fn discard_replies(&mut self, register_count: usize) {
-        self.quorum = QuorumRound::new(register_count);
-        self.responders.clear();
-    }
-}
+type Caller = oneshot::Sender<OracleValue>;
 
 struct OracleState {
     registers: Vec<Option<Sender<OracleMessage>>>,
     /// The description that holds for each register's replies in the rounds in flight.
     descriptions: Vec<RegisterDescription>,
-    /// The registers that completed the latest round, or none after a failure.
-    preferred: SmallVec<[usize; 4]>,
-    /// The highest value seen. It names a committed cut.
-    highest: OracleValue,
-    round_number: u64,
-    /// The rounds in flight, oldest first.
-    rounds: VecDeque<Round>,
-    /// The duration of the latest completed round. The rounds in flight start half of it apart.
-    round_trip: Duration,
-    waiting: Vec<oneshot::Sender<OracleValue>>,
+    rounds: OracleRounds<Caller>,
+    /// Whether the timer's task knows that something waits for the next round.
+    is_timer_set: bool,
 }
 
 impl OracleState {
-    fn new(register_count: usize) -> Self {
-        Self {
-            registers: vec![None; register_count],
-            descriptions: (0..register_count)
-                .map(|index| RegisterDescription { index, incarnations: vec![None; register_count] })
-                .collect(),
-            preferred: SmallVec::new(),
-            highest: OracleValue::default(),
-            round_number: 0,
-            rounds: VecDeque::new(),
-            round_trip: Duration::ZERO,
-            waiting: Vec::new(),
-        }
-    }
-
-    /// Returns the registers that the next round asks, or `None` for all.
-    fn select_registers(&self) -> Option<SmallVec<[usize; 4]>> {
-        let is_busy =
-            self.waiting.len() >= MIN_BUSY_CALLER_COUNT && !self.round_number.is_multiple_of(FULL_ROUND_PERIOD);
-        (is_busy && !self.preferred.is_empty()).then(|| self.preferred.clone())
-    }
-
-    fn is_round_due(&self) -> bool {
-        let is_spaced = || self.rounds.back().is_none_or(|latest| latest.started_at.elapsed() >= self.round_trip / 2);
-        !self.waiting.is_empty() && self.rounds.len() < MAX_ROUNDS_IN_FLIGHT && is_spaced()
-    }
-
-    fn start_round(&mut self) {
-        if self.is_round_due() {
-            self.round_number += 1;
-            let selected = self.select_registers();
-            self.rounds.push_back(Round {
-                number: self.round_number,
-                started_at: Instant::now(),
-                quorum: QuorumRound::new(self.registers.len()),
-                responders: SmallVec::new(),
-                callers: std::mem::take(&mut self.waiting),
-            });
-            self.send_requests(self.round_number, selected.as_deref());
-        }
-    }
-
-    fn send_requests(&self, round: u64, selected: Option<&[usize]>) {
-        let request = OracleMessage { round, value: self.highest };
-        for (index, register) in self.registers.iter().enumerate() {
-            if selected.is_none_or(|selected| selected.contains(&index))
-                && let Some(register) = register
-                && register.get_queued_bytes() < MAX_BACKLOG_BYTES
-            {
-                register.send(&request).ok();
+    fn perform_action(&self, action: Option<RoundAction<Caller>>) {
+        match action {
+            Some(RoundAction::SendRequests { round, value }) => {
+                let registers = self.registers.iter().flatten();
+                for register in registers.filter(|register| register.get_queued_bytes() < MAX_BACKLOG_BYTES) {
+                    register.send(&OracleMessage { round, value }).ok();
+                }
             }
-        }
-    }
-
-    fn record_description(&mut self, description: RegisterDescription) {
-        let index = description.index;
-        if description != self.descriptions[index] {
-            self.descriptions[index] = description;
-            for round in self.rounds.iter_mut().filter(|round| round.responders.contains(&index)) {
-                round.discard_replies(self.registers.len());
-            }
-        }
-    }
-
-    fn record_reply(&mut self, index: usize, reply: OracleMessage) {
-        self.highest = self.highest.max(reply.value);
-        let Some(position) = self.rounds.iter().position(|round| round.number == reply.round) else { return };
-        let round = &mut self.rounds[position];
-        if !round.responders.iter().all(|other| self.descriptions[*other].agrees_with(&self.descriptions[index])) {
-            round.discard_replies(self.registers.len());
-        }
-        if !round.responders.contains(&index) {
-            round.responders.push(index);
-        }
-        match round.quorum.record_reply(index, reply.value) {
-            QuorumStep::Wait => {}
-            QuorumStep::WriteBack(_) => self.send_requests(reply.round, None),
-            QuorumStep::Done(value) => {
-                self.round_trip = round.started_at.elapsed();
-                self.preferred = std::mem::take(&mut round.responders);
-                for caller in self.rounds.drain(..=position).flat_map(|round| round.callers) {
+            Some(RoundAction::Answer(value, callers)) => {
+                for caller in callers {
                     caller.send(value).ok();
                 }
             }
+            None => {}
         }
     }
 
-    /// Repeats the latest round if the oldest is overdue, and forgets cancelled callers.
-    fn resend_stalled_round(&mut self) {
-        if self.rounds.front().is_some_and(|oldest| oldest.started_at.elapsed() >= RESEND_INTERVAL) {
-            self.rounds.iter_mut().for_each(|round| round.callers.retain(|caller| !caller.is_closed()));
-            self.waiting.retain(|caller| !caller.is_closed());
-            self.send_requests(self.round_number, None);
+    fn record_reply(&mut self, index: usize, (reply, description): OracleReply, now_us: u64) {
+        if let Some(description) = description.filter(|description| *description != self.descriptions[index]) {
+            self.descriptions[index] = description;
+            self.rounds.discard_replies(index);
         }
+        let is_compatible = |other: usize| self.descriptions[other].agrees_with(&self.descriptions[index]);
+        let action = self.rounds.record_reply((reply.round, index), reply.value, is_compatible, now_us);
+        self.perform_action(action);
     }
+}
 
-    fn record_disconnect(&mut self, index: usize) {
-        if self.registers[index].take().is_some() {
-            self.preferred.clear();
-            self.send_requests(self.round_number, None);
-        }
-    }
+struct ClientState {
+    oracle: Mutex<OracleState>,
+    /// The connections whose messages wait for the next round.
+    deferred_writes: DeferredWrites,
+    has_deadline: Notify,
+    started_at: Instant,
 }
 
 /// Reads and advances the oracle. It needs a majority of the coordinators, but no leader.
 #[derive(Clone)]
-pub struct OracleClient {
-    state: Arc<Mutex<OracleState>>,
-    round_due: Arc<Notify>,
-}
+pub struct OracleClient(Arc<ClientState>);
 
 impl OracleClient {
     /// Connects to the registers in the background, until the current runtime stops.
     pub fn start(network: &Network, coordinator_addresses: &[String]) -> Self {
-        let state = Arc::new(Mutex::new(OracleState::new(coordinator_addresses.len())));
-        let client = Self { state, round_due: Arc::default() };
+        let count = coordinator_addresses.len();
+        let oracle = Mutex::new(OracleState {
+            registers: vec![None; count],
+            descriptions: (0..count)
+                .map(|index| RegisterDescription { index, incarnations: vec![None; count] })
+                .collect(),
+            rounds: OracleRounds::new(count),
+            is_timer_set: false,
+        });
+        let (deferred_writes, has_deadline) = Default::default();
+        let client = Self(Arc::new(ClientState { oracle, deferred_writes, has_deadline, started_at: Instant::now() }));
         for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
             let (client, network) = (client.clone(), network.clone());
             tokio::spawn(async move {
@@ -204,13 +101,13 @@ impl OracleClient {
                     if let Err(error) = client.receive_replies(&network, index, &address).await {
                         tracing::debug!(%error, "oracle connection ended");
                     }
-                    client.state.lock().record_disconnect(index);
+                    client.0.oracle.lock().registers[index] = None;
                     tokio::time::sleep(RECONNECT_INTERVAL).await;
                 }
             });
         }
-        tokio::spawn(client.clone().start_rounds());
-        tokio::spawn(client.clone().resend_stalled_rounds());
+        tokio::spawn(client.clone().start_delayed_rounds());
+        tokio::spawn(client.clone().resend_overdue_rounds());
         client
     }
 
@@ -218,120 +115,90 @@ impl OracleClient {
     /// that a majority holds and that is at least every value returned anywhere before this call.
     pub async fn advance(&self, committed: OracleValue) -> OracleValue {
         let (caller, result) = oneshot::channel();
-        self.update_state(|state| {
-            state.highest = state.highest.max(committed);
-            state.waiting.push(caller);
-        });
+        self.0.oracle.lock().rounds.add_caller(caller, committed);
+        // The other ready tasks of this thread join the round.
+        tokio::task::yield_now().await;
+        self.start_due_round();
         result.await.expect("the oracle state outlives its callers")
     }
 
-    fn update_state(&self, update: impl FnOnce(&mut OracleState)) {
-        let mut state = self.state.lock();
-        update(&mut state);
-        if state.is_round_due() {
-            self.round_due.notify_one();
+    /// Queues the messages that `send_messages` sends, and writes them with the next round. The caller must then call
+    /// [`OracleClient::advance`] or [`OracleClient::start_due_round`].
+    pub fn queue_for_next_round(&self, send_messages: impl FnOnce()) {
+        self.0.deferred_writes.defer_writes(send_messages);
+        self.0.oracle.lock().rounds.record_waiting_peeks();
+    }
+
+    /// Returns an estimate of the median round trip to a majority of the registers.
+    pub fn get_round_trip_us(&self) -> u64 {
+        self.0.oracle.lock().rounds.get_round_trip_us()
+    }
+
+    fn get_now_us(&self) -> u64 {
+        self.0.started_at.elapsed().as_micros() as u64
+    }
+
+    /// Starts a round on the calling thread if one is due, and otherwise makes sure that the timer will.
+    pub fn start_due_round(&self) {
+        let has_started = batch_writes(|| {
+            let mut oracle = self.0.oracle.lock();
+            let Some(deadline_us) = oracle.rounds.get_start_deadline_us() else { return false };
+            let now_us = self.get_now_us();
+            if deadline_us <= now_us {
+                let action = oracle.rounds.start_round(now_us);
+                oracle.perform_action(action);
+            } else if !oracle.is_timer_set {
+                oracle.is_timer_set = true;
+                self.0.has_deadline.notify_one();
+            }
+            deadline_us <= now_us
+        });
+        if has_started {
+            self.0.deferred_writes.flush();
         }
     }
 
-    async fn start_rounds(self) {
+    async fn start_delayed_rounds(self) {
         loop {
-            self.round_due.notified().await;
-            // The runtime polls its sockets once more, so that the requests which arrived meanwhile join too.
-            tokio::task::yield_now().await;
-            batch_writes(|| self.state.lock().start_round());
+            self.0.has_deadline.notified().await;
+            let deadline_us = self.0.oracle.lock().rounds.get_start_deadline_us();
+            tokio::time::sleep_until(self.0.started_at + Duration::from_micros(deadline_us.unwrap_or(0))).await;
+            self.0.oracle.lock().is_timer_set = false;
+            self.start_due_round();
         }
     }
 
     async fn receive_replies(&self, network: &Network, index: usize, address: &str) -> Result<(), RpcError> {
         let (sender, mut receiver) = network.connect(address, Service::Oracle).await?;
-        self.state.lock().registers[index] = Some(sender);
+        let register_count = self.0.oracle.lock().registers.len();
+        self.0.oracle.lock().registers[index] = Some(sender);
         loop {
-            let (reply, description): OracleReply = receiver.receive().await?;
-            if let Some(description) = description {
-                let mut state = self.state.lock();
-                if (description.index, description.incarnations.len()) != (index, state.registers.len()) {
-                    tracing::error!(address, index, "the list of coordinators differs from that of this coordinator");
-                    return Err(RpcError::Disconnected(format!("{address} serves another register")));
-                }
-                state.record_description(description);
+            let reply: OracleReply = receiver.receive().await?;
+            if reply
+                .1
+                .as_ref()
+                .is_some_and(|register| (register.index, register.incarnations.len()) != (index, register_count))
+            {
+                tracing::error!(address, index, "the list of coordinators differs from that of this coordinator");
+                return Err(RpcError::Disconnected(format!("{address} serves another register")));
             }
-            self.update_state(|state| state.record_reply(index, reply));
+            batch_writes(|| self.0.oracle.lock().record_reply(index, reply, self.get_now_us()));
+            self.start_due_round();
         }
     }
 
-    /// Repeats a request that a connection lost or a recovering register ignored.
-    async fn resend_stalled_rounds(self) {
+    async fn resend_overdue_rounds(self) {
         loop {
-            tokio::time::sleep(RESEND_INTERVAL).await;
-            self.state.lock().resend_stalled_round();
+            let interval_us = {
+                let mut oracle = self.0.oracle.lock();
+                let action = oracle.rounds.resend_overdue_round(|caller| !caller.is_closed(), self.get_now_us());
+                oracle.perform_action(action);
+                oracle.rounds.get_resend_interval_us()
+            };
+            metrics::gauge!("tidemark_oracle_round_trip_seconds").set(self.get_round_trip_us() as f64 / 1e6);
+            // A caller that was cancelled may have left its messages queued.
+            self.start_due_round();
+            tokio::time::sleep(Duration::from_micros(interval_us)).await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn build_reply(round: u64, timestamp: u64) -> OracleMessage {
-        OracleMessage { round, value: OracleValue { timestamp, metadata_version: 1 } }
-    }
-
-    #[test]
-    fn a_round_answers_earlier_callers_and_never_later_ones() {
-        let mut state = OracleState::new(3);
-        let add_caller = |state: &mut OracleState| {
-            let (caller, result) = oneshot::channel();
-            state.waiting.push(caller);
-            state.round_trip = Duration::ZERO;
-            state.start_round();
-            result
-        };
-        let [mut first, mut second] = [(); 2].map(|()| add_caller(&mut state));
-        (0..2).for_each(|register| state.record_reply(register, build_reply(1, 10)));
-        assert_eq!(first.try_recv().unwrap().timestamp, 10);
-        assert!(second.try_recv().is_err());
-
-        let mut third = add_caller(&mut state);
-        state.record_reply(0, build_reply(3, 30));
-        state.record_reply(1, build_reply(3, 20));
-        assert!(second.try_recv().is_err(), "30 is not on a majority yet");
-        state.record_reply(1, build_reply(3, 30));
-        assert_eq!([second.try_recv(), third.try_recv()].map(|value| value.unwrap().timestamp), [30, 30]);
-    }
-
-    #[test]
-    fn a_superseded_register_is_part_of_no_majority() {
-        let describe = |index, number_of_register_1| {
-            let incarnations = [1, number_of_register_1, 1].map(|number| Some(crate::Incarnation { number, nonce: 0 }));
-            RegisterDescription { index, incarnations: incarnations.into() }
-        };
-        let mut state = OracleState::new(3);
-        [describe(0, 2), describe(1, 1), describe(2, 2)].into_iter().for_each(|next| state.record_description(next));
-        let (caller, mut result) = oneshot::channel();
-        state.waiting.push(caller);
-        state.start_round();
-        [0, 1].into_iter().for_each(|register| state.record_reply(register, build_reply(1, 10)));
-        assert!(result.try_recv().is_err());
-
-        // The connection now leads to the successor, which has not replied.
-        state.record_description(describe(1, 2));
-        state.record_reply(0, build_reply(1, 10));
-        assert!(result.try_recv().is_err());
-        state.record_reply(1, build_reply(1, 10));
-        assert_eq!(result.try_recv().unwrap().timestamp, 10);
-    }
-
-    #[test]
-    fn only_a_busy_round_asks_just_the_registers_that_answered_first() {
-        let mut state = OracleState::new(3);
-        state.waiting.extend([oneshot::channel().0, oneshot::channel().0]);
-        state.start_round();
-        [2, 0, 1].into_iter().for_each(|register| state.record_reply(register, build_reply(1, 10)));
-        state.waiting.push(oneshot::channel().0);
-        assert_eq!(state.select_registers(), None);
-        state.waiting.push(oneshot::channel().0);
-        assert_eq!(state.select_registers().as_deref(), Some(&[2, 0][..]));
-        state.round_number = FULL_ROUND_PERIOD;
-        assert_eq!(state.select_registers(), None);
     }
 }

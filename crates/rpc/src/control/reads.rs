@@ -72,10 +72,9 @@ impl ReadCoordinator {
         coordinator
     }
 
-    /// Returns a coordinator that shares the holds, and asks the oracle over connections of its own,
-    /// which run on the current runtime.
-    pub fn clone_with_own_oracle(&self, network: &Network) -> Self {
-        Self { oracle: OracleClient::start(network, self.control.get_coordinator_addresses()), ..self.clone() }
+    /// Returns the client whose rounds serve the reads.
+    pub fn get_oracle(&self) -> &OracleClient {
+        &self.oracle
     }
 
     /// Returns the oracle's read timestamp, as strict reads require: it reflects every write that was

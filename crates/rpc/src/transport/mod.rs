@@ -68,15 +68,6 @@ pub enum Service {
     Identity,
 }
 
-impl Service {
-    /// Returns whether the dialing side holds small writes back while earlier ones are unacknowledged
-    /// (Nagle's algorithm), which limits a busy connection to one packet per round trip. The serving
-    /// side then answers every read at once, so that no request waits for a delayed acknowledgment.
-    fn coalesces_requests(self) -> bool {
-        self == Self::Peek
-    }
-}
-
 /// A failure of a connection or of a request.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RpcError {

@@ -167,7 +167,7 @@ impl Network {
     async fn dial(&self, address: &str, service: Service) -> anyhow::Result<Socket> {
         let config = &self.0.config;
         let stream = connect_to_any(tokio::net::lookup_host(address).await?, config.listen_address.ip()).await?;
-        stream.set_nodelay(!service.coalesces_requests())?;
+        stream.set_nodelay(true)?;
         let mut socket = match &config.credentials {
             Some(credentials) => {
                 let server_name = NodeCredentials::SERVER_NAME.try_into()?;
@@ -265,8 +265,6 @@ pub struct Listener<Out, In> {
 impl<Out: Message, In: Message> Listener<Out, In> {
     /// Waits for a connection. Returns `None` once the network is dropped. Cancel safe.
     pub async fn accept(&mut self) -> Option<Connection<Out, In>> {
-        let (sender, mut receiver) = self.sockets.recv().await?.into_connection(self.service);
-        receiver.answers_every_read = self.service.coalesces_requests();
-        Some((sender, receiver))
+        Some(self.sockets.recv().await?.into_connection(self.service))
     }
 }

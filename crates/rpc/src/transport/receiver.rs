@@ -28,10 +28,6 @@ pub struct Receiver<T> {
     outbox: Arc<Outbox>,
     closed: Pin<Box<dyn Future<Output = ()> + Send + Sync>>,
     failure: Option<RpcError>,
-    /// Whether a read from the socket that leads to no message is answered with an empty frame.
-    pub(super) answers_every_read: bool,
-    /// The outbox's frame count at the latest read, if that read may still need its answer.
-    frame_count_at_read: Option<u64>,
     silence_check: Interval,
     silent_check_count: u32,
     message_type: PhantomData<fn() -> T>,
@@ -53,8 +49,6 @@ impl<T: DeserializeOwned> Receiver<T> {
             outbox,
             closed: Box::pin(async move { watched.wait_until_closed().await }),
             failure: None,
-            answers_every_read: false,
-            frame_count_at_read: None,
             silence_check,
             silent_check_count: 0,
             message_type: PhantomData,
@@ -67,9 +61,6 @@ impl<T: DeserializeOwned> Receiver<T> {
             if let Some(message) = self.try_receive()? {
                 return Ok(message);
             }
-            if let Some(frame_count) = self.frame_count_at_read.take() {
-                self.outbox.send_empty_frame_if_silent(frame_count);
-            }
             self.buffer.reserve(READ_BUFFER_BYTES);
             let cause = tokio::select! {
                 biased;
@@ -77,7 +68,6 @@ impl<T: DeserializeOwned> Receiver<T> {
                     Ok(0) => "closed by the peer".to_owned(),
                     Ok(byte_count) => {
                         self.received_bytes.increment(byte_count as u64);
-                        self.frame_count_at_read = self.answers_every_read.then(|| self.outbox.get_frame_count());
                         self.silent_check_count = 0;
                         continue;
                     }

@@ -53,8 +53,6 @@ struct Queue {
     /// `None` while someone writes, and after the connection has ended.
     writer: Option<Writer>,
     writing_bytes: usize,
-    /// The number of messages that were ever queued.
-    frame_count: u64,
     write_delay: Duration,
     /// Whether the task has been told of `buffer`, or is writing and will see it.
     is_task_notified: bool,
@@ -131,19 +129,6 @@ impl Outbox {
         let notified = self.has_closed.notified();
         if !self.queue.lock().is_closed {
             notified.await;
-        }
-    }
-
-    pub(super) fn get_frame_count(&self) -> u64 {
-        self.queue.lock().frame_count
-    }
-
-    /// Sends an empty frame unless a message was queued since the count was `frame_count`.
-    pub(super) fn send_empty_frame_if_silent(&self, frame_count: u64) {
-        let mut queue = self.queue.lock();
-        if queue.frame_count == frame_count && queue.buffer.is_empty() && !queue.is_closed {
-            queue.buffer.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
-            self.has_data.notify_one();
         }
     }
 
@@ -372,7 +357,6 @@ impl<T: Serialize> Sender<T> {
             return Err(RpcError::NotSent("the connection is closed".into()));
         }
         append(&mut queue.buffer)?;
-        queue.frame_count += 1;
         let queued_bytes = queue.buffer.len();
         if queued_bytes > MAX_FRAME_BYTES {
             queue.buffer = Vec::new();
