@@ -33,10 +33,15 @@ pub(crate) struct BoundQuery {
 }
 
 impl ClockPlan {
-    /// Returns `None` if the unoptimized `relation` at most passes the value of `mz_now()` on.
-    pub fn new(relation: &RelationExpr, catalog: &Catalog) -> Option<Arc<Self>> {
+    /// Returns `None` if the unoptimized `relation`, sorted by `order`, at most passes the value of `mz_now()` on.
+    pub fn new(relation: &RelationExpr, order: &[ColumnOrder], catalog: &Catalog) -> Option<Arc<Self>> {
         let mut analysis = Analysis::default();
-        analysis.find_clock_columns(relation);
+        let columns = analysis.find_clock_columns(relation);
+        let bound_queries = OnceLock::new();
+        if order.iter().any(|item| columns.contains(&item.column)) {
+            analysis.has_opaque_use = true;
+            bound_queries.get_or_init(|| analysis.check_uses().map(|()| Vec::new()));
+        }
         let reads_temporal_view = relation.list_collections().into_iter().any(|id| catalog.is_temporal(id));
         if !reads_temporal_view && analysis.inputs.is_empty() && !analysis.has_opaque_use {
             return None;
@@ -50,7 +55,7 @@ impl ClockPlan {
                 });
             }
         });
-        Some(Arc::new(Self { relation: relation.clone(), context_values, bound_queries: OnceLock::new() }))
+        Some(Arc::new(Self { relation: relation.clone(), context_values, bound_queries }))
     }
 
     /// Returns one query for each comparison.
@@ -142,6 +147,7 @@ impl<'a> Analysis<'a> {
         }
         let comparison_count = self.inputs.len();
         let mut columns = self.find_input_columns(plan);
+        self.has_opaque_use |= compares_columns(plan, &columns);
         for (index, scalar) in plan.list_scalars().into_iter().enumerate() {
             let mut comparisons = Vec::new();
             if self.inspect_scalar(scalar, &columns, &mut comparisons) {
@@ -202,10 +208,17 @@ impl<'a> Analysis<'a> {
             ScalarExpr::Column(column) => columns.contains(column),
             _ => *scalar == ScalarExpr::Context(ContextValue::MzNow),
         };
-        scalar.visit_children(|child| is_derived |= self.inspect_scalar(child, columns, found));
+        scalar.visit_children(|child| {
+            let known_count = found.len();
+            is_derived |= self.inspect_scalar(child, columns, found);
+            for comparison in found[known_count..].iter_mut().filter(|comparison| comparison.bound.can_fail()) {
+                comparison.bound = guard_bound(comparison.bound.take(), scalar, child);
+            }
+        });
         if let ScalarExpr::Call { function, .. } = scalar {
-            use Function::{All, Any, Compare, IsNotDistinct};
-            self.has_opaque_use |= is_derived && matches!(function, Compare(_) | IsNotDistinct | Any(_) | All(_));
+            use Function::{All, Any, Compare, IsNotDistinct, NullIf};
+            self.has_opaque_use |=
+                is_derived && matches!(function, Compare(_) | IsNotDistinct | NullIf | Any(_) | All(_));
         }
         is_derived
     }
@@ -230,10 +243,41 @@ impl<'a> Analysis<'a> {
     }
 }
 
+/// Returns whether `scalar` has the same result whenever it is evaluated for a row.
+fn is_stable(scalar: &ScalarExpr) -> bool {
+    !uses_mz_now(scalar) && !scalar.is_volatile()
+}
+
+/// Makes `bound`, which is part of `child`, NULL for the rows for which `parent` ignores the errors of `child`.
+fn guard_bound(bound: ScalarExpr, parent: &ScalarExpr, child: &ScalarExpr) -> ScalarExpr {
+    let list_stable = |operands: &[ScalarExpr]| operands.iter().filter(|operand| is_stable(operand)).cloned().collect();
+    let is_ignored = match parent {
+        ScalarExpr::If { condition, then, .. } if is_stable(condition) && std::ptr::eq(&**then, child) => {
+            return ScalarExpr::new_if((**condition).clone(), bound, ScalarExpr::new_null());
+        }
+        ScalarExpr::If { condition, .. } if is_stable(condition) => (**condition).clone(),
+        ScalarExpr::And(operands) => ScalarExpr::new_not(ScalarExpr::And(list_stable(operands))),
+        ScalarExpr::Or(operands) => ScalarExpr::Or(list_stable(operands)),
+        _ => return bound,
+    };
+    ScalarExpr::new_if(is_ignored, ScalarExpr::new_null(), bound)
+}
+
+/// Returns whether `operator` orders or matches rows by one of `columns`.
+fn compares_columns(operator: &RelationExpr, columns: &ClockColumns) -> bool {
+    match operator {
+        RelationExpr::TopK { group_key: key, order, .. } | RelationExpr::Window { partition_key: key, order, .. } => {
+            key.iter().chain(order.iter().map(|item| &item.column)).any(|column| columns.contains(column))
+        }
+        RelationExpr::Threshold { .. } => !columns.is_empty(),
+        _ => false,
+    }
+}
+
 /// Returns a superset of the rows for which the scalar at `index` of `operator` affects the result.
 fn build_scalar_input(operator: &RelationExpr, index: usize) -> Option<RelationExpr> {
     let list_stable = |predicates: &[ScalarExpr]| -> Vec<ScalarExpr> {
-        predicates.iter().filter(|predicate| !uses_mz_now(predicate) && !predicate.is_volatile()).cloned().collect()
+        predicates.iter().filter(|predicate| is_stable(predicate)).cloned().collect()
     };
     Some(match (operator, operator.list_inputs().as_slice()) {
         (RelationExpr::Values { .. }, _) => RelationExpr::new_unit(),

@@ -39,7 +39,7 @@ impl PreparedQuery {
             });
         }
         let relation = relation.project(columns);
-        let clock_plan = ClockPlan::new(&relation, catalog);
+        let clock_plan = ClockPlan::new(&relation, &finishing.order, catalog);
         Ok(Self { clock_plan, ..Self::from_optimized(optimize(relation, catalog), finishing, catalog)? })
     }
 

@@ -93,3 +93,23 @@ async fn the_value_of_the_clock_may_be_stored_but_not_hidden_in_a_condition() {
         assert_eq!(query_error(&client, &format!("DELETE FROM notes WHERE {condition}")).await.0, "0A000");
     }
 }
+
+#[tokio::test]
+async fn an_order_by_the_clock_is_refused_and_a_guarded_bound_raises_no_error() {
+    let (_cluster, client) = start_cluster().await;
+    query_rows(&client, "INSERT INTO auctions VALUES (0, 0)").await;
+    let format_transaction =
+        |read| format!("BEGIN; SELECT id FROM auctions {read}; INSERT INTO notes VALUES (1); COMMIT");
+    for guarded in
+        ["WHERE CASE WHEN id <> 0 THEN mz_now() < closes_at / id END", "WHERE id = 0 OR mz_now() < closes_at / id"]
+    {
+        query_rows(&client, &format_transaction(guarded)).await;
+    }
+    for opaque in [
+        "ORDER BY abs(closes_at - mz_now()::bigint) LIMIT 1",
+        "EXCEPT ALL SELECT sign(mz_now()::bigint - closes_at) FROM auctions",
+    ] {
+        assert_eq!(query_error(&client, &format_transaction(opaque)).await.0, "0A000");
+        query_rows(&client, "ROLLBACK").await;
+    }
+}
