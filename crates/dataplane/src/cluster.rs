@@ -47,6 +47,7 @@ impl Default for Fallbacks {
 }
 
 /// What the choice of a replica depends on.
+#[derive(Clone)]
 pub(crate) struct Routing {
     pub metadata: Arc<Metadata>,
     pub summary: Arc<FrontierSummary>,

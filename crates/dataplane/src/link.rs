@@ -98,7 +98,7 @@ impl<R: Route> Link<R> {
         self.penalty_end_ms.store(end.as_millis() as u64, Ordering::Relaxed);
     }
 
-    fn is_suspect(&self) -> bool {
+    pub fn is_suspect(&self) -> bool {
         let penalty_end_ms = self.penalty_end_ms.load(Ordering::Relaxed);
         if penalty_end_ms != 0 && self.created_at.elapsed() >= Duration::from_millis(penalty_end_ms) {
             self.penalty_end_ms.store(0, Ordering::Relaxed);

@@ -7,97 +7,27 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
-use tidemark_rpc::Service;
-use tidemark_rpc::control::{Metadata, OracleClient};
+use tidemark_rpc::control::OracleClient;
 use tidemark_store::Selection;
 use tidemark_timeline::Pace;
 use tokio::time::Instant;
 
-use super::mailbox::{Delivery, Event, Mailbox, PeekRoute, Recipient};
+use super::mailbox::{Delivery, Event, Mailbox};
 use super::prefetch::Replies;
-use super::{Peek, PeekList, PeekRequest, Prefetch, ReadMode, Reduction};
+use super::requests::{Assignment, ClientState, Request, Target, assign_peek};
+use super::{Peek, PeekRequest, Prefetch, ReadMode, Reduction};
 use crate::ClusterView;
 use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_final_refusal};
 use crate::host::Refusal;
-use crate::link::{Link, LinkPool, Route};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(160);
 /// Peeks that may return more rows use separate connections, so that lookups never queue behind them.
 const MAX_LOOKUP_ROW_COUNT: usize = 1024;
-
-struct ClientState {
-    cluster: ClusterView,
-    lookup_links: LinkPool<PeekRoute>,
-    scan_links: LinkPool<PeekRoute>,
-    next_request_id: AtomicU64,
-    /// The client whose rounds take the lookups along.
-    rounds: Option<OracleClient>,
-}
-
-impl ClientState {
-    fn get_pool(&self, is_scan: bool) -> &LinkPool<PeekRoute> {
-        if is_scan { &self.scan_links } else { &self.lookup_links }
-    }
-
-    /// Assigns each of `peeks` that has a replica to its best one, and each lookup also to one in the other lane.
-    fn assign_peeks(&self, routing: &Routing, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Assignment> {
-        let mut assignments = Vec::new();
-        for (index, peek) in (0..).zip(peeks) {
-            let is_scan = peek.is_scan();
-            let replicas =
-                self.get_pool(is_scan).rank_replicas(routing, peek.partition, peek.get_earliest_time(timestamp));
-            let mut replicas: SmallVec<[_; 3]> = replicas.collect();
-            replicas.sort_unstable();
-            let Some(((best_rank, node), others)) = replicas.split_first() else { continue };
-            assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: true }, index);
-            if let Some((_, node)) = others.iter().find(|(rank, _)| !is_scan && rank.is_alternative_to(best_rank)) {
-                assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: false }, index);
-            }
-        }
-        assignments
-    }
-
-    /// Sends `assignments` of `peeks`. Primary requests have `mode`, and no other request waits.
-    fn send_requests(
-        &self,
-        metadata: &Metadata,
-        (peeks, timestamp, mode): (&Arc<Vec<Peek>>, Timestamp, ReadMode),
-        assignments: Vec<Assignment>,
-        recipient: Arc<dyn Recipient>,
-    ) -> Vec<Request> {
-        let first_id = self.next_request_id.fetch_add(assignments.len() as u64, Ordering::Relaxed);
-        let mut requests = Vec::with_capacity(assignments.len());
-        let has_assignments = !assignments.is_empty();
-        let send_messages = || {
-            for (id, (Target { node, is_scan, is_primary }, indexes)) in (first_id..).zip(assignments) {
-                let Some(link) = self.get_pool(is_scan).get_link(metadata, node) else { continue };
-                let route = PeekRoute { recipient: recipient.clone(), is_primary, open_count: indexes.len() };
-                let peeks = PeekList::Selected { peeks: peeks.clone(), indexes: indexes.clone() };
-                let mode = if mode == ReadMode::Wait && !is_primary { ReadMode::Try } else { mode };
-                if let Err(route) = link.open_route(id, route, &PeekRequest::Read { id, timestamp, mode, peeks }) {
-                    route.report_disconnect(id);
-                }
-                requests.push(Request { id, link, indexes, is_primary, is_hedged: false });
-            }
-        };
-        match self.rounds.as_ref().filter(|_| has_assignments) {
-            // The request for a prefetch's timestamp follows, and starts the round.
-            Some(rounds) if mode == ReadMode::Prefetch => rounds.queue_for_next_round(send_messages),
-            Some(rounds) => {
-                rounds.queue_for_next_round(send_messages);
-                rounds.start_due_round();
-            }
-            None => send_messages(),
-        }
-        requests
-    }
-}
 
 /// Reads partitions wherever they are. Clones share the connections.
 #[derive(Clone)]
@@ -111,14 +41,7 @@ impl PeekClient {
 
     /// Creates a client whose requests leave with the rounds of an oracle client, in one message per worker.
     pub fn with_rounds(cluster: impl Into<ClusterView>, rounds: Option<OracleClient>) -> Self {
-        let cluster = cluster.into();
-        Self(Arc::new(ClientState {
-            lookup_links: LinkPool::new(&cluster, Service::Peek),
-            scan_links: LinkPool::new(&cluster, Service::Scan),
-            next_request_id: AtomicU64::new(0),
-            cluster,
-            rounds,
-        }))
+        Self(Arc::new(ClientState::new(cluster.into(), rounds)))
     }
 
     /// Prepares `peeks` at `timestamp`. They are sent when [`PeekCall::wait`] is first polled.
@@ -144,7 +67,7 @@ impl PeekClient {
         let assignments = self.0.assign_peeks(&routing, lower, &peeks);
         let replies = Arc::new(Replies::new(peeks.len(), assignments.iter().flat_map(|(_, indexes)| indexes).copied()));
         let requests =
-            self.0.send_requests(&routing.metadata, (&peeks, lower, ReadMode::Prefetch), assignments, replies.clone());
+            self.0.send_requests(&routing, (&peeks, lower, ReadMode::Prefetch), assignments, replies.clone());
         // A second request costs a round trip, and the interval is at least two.
         let deadline = Instant::now() + Duration::from_millis(routing.pace.interval_ms);
         (!requests.is_empty()).then_some(Prefetch { peeks, replies, requests, deadline })
@@ -157,7 +80,7 @@ impl PeekClient {
 }
 
 impl Peek {
-    fn is_scan(&self) -> bool {
+    pub(super) fn is_scan(&self) -> bool {
         match (&self.selection, self.plan.as_ref().map(|plan| &plan.reduction)) {
             (Selection::Keys { keys, .. }, _) => keys.len() > MAX_LOOKUP_ROW_COUNT,
             (Selection::Range(_), Some(Reduction::Limit(limit))) => *limit > MAX_LOOKUP_ROW_COUNT,
@@ -170,34 +93,6 @@ impl Peek {
         Duration::from_millis(if self.is_scan() { pace.get_stall_timeout_ms() } else { pace.get_hedge_delay_ms() })
     }
 }
-
-/// One request of a call.
-pub(super) struct Request {
-    pub id: u64,
-    pub link: Arc<Link<PeekRoute>>,
-    /// The peeks that this request has neither refused nor lost.
-    indexes: SmallVec<[u32; 8]>,
-    is_primary: bool,
-    /// Whether some of them were also sent to another replica later.
-    is_hedged: bool,
-}
-
-impl Request {
-    /// Returns whether the worker answers the peek `index` once it can.
-    fn is_waiting_for(&self, index: u32) -> bool {
-        self.is_primary && self.indexes.contains(&index)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Target {
-    node: NodeId,
-    is_scan: bool,
-    is_primary: bool,
-}
-
-/// The peeks of one request.
-type Assignment = (Target, SmallVec<[u32; 8]>);
 
 /// The state of a peek whose first request did not answer it promptly.
 #[derive(Clone)]
@@ -283,13 +178,13 @@ impl PeekCall {
         self.started_at = Some(started_at);
         self.deadline =
             started_at + Duration::from_millis(if is_assigned { self.pace.get_hedge_delay_ms() } else { 0 });
-        self.send_requests(&routing.metadata, assignments);
+        self.send_requests(&routing, assignments);
         started_at
     }
 
-    fn send_requests(&mut self, metadata: &Metadata, assignments: Vec<Assignment>) {
+    fn send_requests(&mut self, routing: &Routing, assignments: Vec<Assignment>) {
         let read = (&self.peeks, self.timestamp, ReadMode::Wait);
-        self.requests.extend(self.client.send_requests(metadata, read, assignments, self.mailbox.clone()));
+        self.requests.extend(self.client.send_requests(routing, read, assignments, self.mailbox.clone()));
     }
 
     fn retry_peeks(&mut self, events: Vec<Event>) -> SqlResult<()> {
@@ -310,7 +205,7 @@ impl PeekCall {
             }
             self.deadline = self.deadline.min(self.retries[index as usize].due_at);
         }
-        self.send_requests(&routing.metadata, assignments);
+        self.send_requests(&routing, assignments);
         Ok(())
     }
 
@@ -399,13 +294,6 @@ impl PeekCall {
                 request.link.send(&PeekRequest::Cancel { id: request.id });
             }
         }
-    }
-}
-
-fn assign_peek(assignments: &mut Vec<Assignment>, target: Target, index: u32) {
-    match assignments.iter_mut().find(|(assigned, _)| *assigned == target) {
-        Some((_, indexes)) => indexes.push(index),
-        None => assignments.push((target, smallvec::smallvec![index])),
     }
 }
 

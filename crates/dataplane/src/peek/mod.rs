@@ -2,8 +2,10 @@
 
 mod client;
 mod evaluate;
+mod gateway;
 mod mailbox;
 mod prefetch;
+mod requests;
 mod server;
 
 use std::sync::Arc;
@@ -115,14 +117,14 @@ pub(crate) enum ReadMode {
 pub(crate) enum PeekRequest {
     Read {
         id: u64,
+        /// The worker that answers. Unless the mode is `Wait`, the receiver may be its gateway.
+        node: tidemark_repr::NodeId,
         timestamp: Timestamp,
         mode: ReadMode,
         peeks: PeekList,
     },
     /// Always answered, with no outcomes, which shows that the worker responds again.
-    Cancel {
-        id: u64,
-    },
+    Cancel { id: u64 },
 }
 
 /// Outcomes for some peeks of the request `id`. Each peek gets one final outcome.

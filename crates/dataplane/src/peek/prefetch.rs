@@ -12,8 +12,8 @@ use tidemark_repr::{RowBatch, Timestamp};
 use tidemark_timeline::Versions;
 use tokio::time::Instant;
 
-use super::client::Request;
 use super::mailbox::Recipient;
+use super::requests::Request;
 use super::{Outcome, Outcomes, Peek};
 
 #[derive(Default)]

@@ -10,14 +10,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hashbrown::HashMap;
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
-use tidemark_rpc::{Connection, Sender};
+use tidemark_rpc::{Connection, Sender, Service, batch_writes};
 use tidemark_store::{Partition, Scan, Selection};
 use tidemark_timeline::Versions;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::evaluate::{PlanEvaluator, check_size};
+use super::gateway::ResponseBatch;
 use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
 use crate::host::{HostState, Refusal, Replica, Urgency, is_old_read};
+use crate::link::LinkPool;
 
 /// The most index entries that one peek reads at a time, and on a network thread.
 const CHUNK_ENTRY_COUNT: usize = 512;
@@ -39,24 +41,57 @@ pub(crate) async fn serve_connection(
     host: Arc<HostState>,
     (sender, mut receiver): Connection<PeekResponse, PeekRequest>,
 ) {
-    let mut tasks = JoinSet::new();
-    let mut deferred_requests: HashMap<u64, AbortHandle> = HashMap::new();
-    while let Ok(request) = receiver.receive().await {
-        while let Some(result) = tasks.try_join_next() {
+    let neighbours = LinkPool::new(&host.cluster, Service::Peek);
+    let mut server = Server { host, sender, neighbours, tasks: JoinSet::new(), deferred_requests: HashMap::new() };
+    while let Ok(first) = receiver.receive().await {
+        server.remove_finished_tasks();
+        // An error is final, so the next call of `receive` returns it.
+        let buffered = std::iter::from_fn(|| receiver.try_receive().ok().flatten());
+        batch_writes(|| {
+            let batch = ResponseBatch::new(server.sender.clone());
+            std::iter::once(first).chain(buffered).for_each(|request| server.handle_request(request, &batch));
+        });
+        if server.sender.get_queued_bytes() > MAX_QUEUED_BYTES {
+            server.sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
+        }
+    }
+}
+
+/// The state of one connection.
+struct Server {
+    host: Arc<HostState>,
+    sender: Sender<PeekResponse>,
+    /// The workers for which this one is the client's gateway.
+    neighbours: LinkPool<Arc<ResponseBatch>>,
+    tasks: JoinSet<u64>,
+    deferred_requests: HashMap<u64, AbortHandle>,
+}
+
+impl Server {
+    fn remove_finished_tasks(&mut self) {
+        while let Some(result) = self.tasks.try_join_next() {
             match result {
-                Ok(id) => drop(deferred_requests.remove(&id)),
-                Err(error) if error.is_panic() => return sender.close(),
+                Ok(id) => drop(self.deferred_requests.remove(&id)),
+                Err(error) if error.is_panic() => self.sender.close(),
                 Err(_) => {}
             }
         }
+    }
+
+    fn handle_request(&mut self, request: PeekRequest, batch: &Arc<ResponseBatch>) {
+        let Self { host, sender, .. } = self;
         match request {
-            PeekRequest::Read { id, timestamp, mode: ReadMode::Wait, peeks: PeekList::Decoded(peeks) } => {
-                let responder = Responder { sender: &sender, id };
-                if let Some(task) = serve_request(&host, responder, timestamp, peeks) {
-                    deferred_requests.insert(id, tasks.spawn(task));
+            PeekRequest::Read { id, timestamp, mode: ReadMode::Wait, peeks: PeekList::Decoded(peeks), .. } => {
+                if let Some(task) = serve_request(host, Responder { sender, id }, timestamp, peeks) {
+                    self.deferred_requests.insert(id, self.tasks.spawn(task));
                 }
             }
-            PeekRequest::Read { id, timestamp, mode, peeks: PeekList::Decoded(peeks) } => {
+            PeekRequest::Read { id, node, .. } if node != host.cluster.node_id => {
+                if let Some(link) = self.neighbours.get_link(&host.cluster.get_metadata(), node) {
+                    link.open_route(id, batch.clone(), &request).ok();
+                }
+            }
+            PeekRequest::Read { id, timestamp, mode, peeks: PeekList::Decoded(peeks), .. } => {
                 let replicas = host.replicas.load();
                 let try_peek = |peek: &Peek| match (mode, &replicas.get(&peek.partition)?.store) {
                     (ReadMode::Prefetch, store) => read_versions(store, timestamp, peek).map(Outcome::Versions),
@@ -64,16 +99,13 @@ pub(crate) async fn serve_connection(
                 };
                 let answer_peek =
                     |(index, peek)| (index, try_peek(&peek).unwrap_or(Outcome::Refused(Refusal::Unavailable)));
-                Responder { sender: &sender, id }.send_outcomes(peeks.into_iter().map(answer_peek).collect());
+                batch.push_response(PeekResponse { id, outcomes: peeks.into_iter().map(answer_peek).collect() });
             }
             PeekRequest::Read { .. } => unreachable!("deserialization yields `PeekList::Decoded`"),
             PeekRequest::Cancel { id } => {
-                deferred_requests.remove(&id).inspect(AbortHandle::abort);
-                Responder { sender: &sender, id }.send_outcomes(Vec::new());
+                self.deferred_requests.remove(&id).inspect(AbortHandle::abort);
+                Responder { sender, id }.send_outcomes(Vec::new());
             }
-        }
-        if sender.get_queued_bytes() > MAX_QUEUED_BYTES {
-            sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
         }
     }
 }

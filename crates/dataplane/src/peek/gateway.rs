@@ -1,0 +1,72 @@
+//! One message per machine: a worker that passes requests on to the other workers of its machine.
+//!
+//! A round of lookups reaches nearly every worker, and a packet between machines costs far more than one within a
+//! machine. So a frontend sends the requests that cannot wait to one worker of each machine, and gets all responses in
+//! one packet. Those requests are optional, so a gateway that fails costs the frontend only a direct request.
+
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use parking_lot::Mutex;
+use tidemark_repr::NodeId;
+use tidemark_rpc::{NodeStatus, Role, Sender, batch_writes};
+
+use super::{PeekRequest, PeekResponse};
+use crate::cluster::Routing;
+use crate::link::{Link, Route};
+
+/// Returns the gateway of each live worker on another machine than `client`. Different clients use different ones.
+pub(super) fn choose_gateways(routing: &Routing, client: NodeId) -> HashMap<NodeId, NodeId> {
+    let own_host = routing.metadata.get_node(client).map(|node| node.get_host());
+    let mut machines = HashMap::<&str, Vec<NodeId>>::new();
+    for worker in routing.metadata.list_nodes(Role::Compute) {
+        let is_live = worker.status == NodeStatus::Up && !routing.summary.lagging_nodes.contains_key(&worker.id);
+        if is_live && Some(worker.get_host()) != own_host {
+            machines.entry(worker.get_host()).or_default().push(worker.id);
+        }
+    }
+    let list_pairs = |workers: Vec<NodeId>| {
+        let gateway = workers[client.0 as usize % workers.len()];
+        workers.into_iter().map(move |worker| (worker, gateway))
+    };
+    machines.into_values().flat_map(list_pairs).collect()
+}
+
+/// The responses to the requests of one packet. They are sent together when the last reference is dropped.
+pub(super) struct ResponseBatch {
+    sender: Sender<PeekResponse>,
+    responses: Mutex<Vec<PeekResponse>>,
+}
+
+impl ResponseBatch {
+    pub fn new(sender: Sender<PeekResponse>) -> Arc<Self> {
+        Arc::new(Self { sender, responses: Mutex::default() })
+    }
+
+    pub fn push_response(&self, response: PeekResponse) {
+        self.responses.lock().push(response);
+    }
+}
+
+impl Drop for ResponseBatch {
+    fn drop(&mut self) {
+        batch_writes(|| self.responses.get_mut().iter().try_for_each(|response| self.sender.send(response))).ok();
+    }
+}
+
+/// A request that was passed on. It gets exactly one response, unless its link fails.
+impl Route for Arc<ResponseBatch> {
+    type Request = PeekRequest;
+    type Response = PeekResponse;
+
+    fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = PeekResponse>) {
+        for response in responses {
+            let batch = link.routes.lock().as_mut().and_then(|routes| routes.remove(&response.id));
+            if let Some(batch) = batch {
+                batch.push_response(response);
+            }
+        }
+    }
+
+    fn report_disconnect(self, _: u64) {}
+}

@@ -1,0 +1,150 @@
+//! The choice of replicas for peeks, and the sending of their requests.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwapOption;
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+use tidemark_repr::{NodeId, Timestamp};
+use tidemark_rpc::Service;
+use tidemark_rpc::control::OracleClient;
+
+use super::gateway::choose_gateways;
+use super::mailbox::{PeekRoute, Recipient};
+use super::{Peek, PeekList, PeekRequest, ReadMode};
+use crate::cluster::{ClusterView, Routing};
+use crate::link::{Link, LinkPool, Route};
+
+/// One request of a call.
+pub(super) struct Request {
+    pub id: u64,
+    pub link: Arc<Link<PeekRoute>>,
+    /// The peeks that this request has neither refused nor lost.
+    pub indexes: SmallVec<[u32; 8]>,
+    pub is_primary: bool,
+    /// Whether some of them were also sent to another replica later.
+    pub is_hedged: bool,
+}
+
+impl Request {
+    /// Returns whether the worker answers the peek `index` once it can.
+    pub fn is_waiting_for(&self, index: u32) -> bool {
+        self.is_primary && self.indexes.contains(&index)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Target {
+    pub node: NodeId,
+    pub is_scan: bool,
+    pub is_primary: bool,
+}
+
+/// The peeks of one request.
+pub(super) type Assignment = (Target, SmallVec<[u32; 8]>);
+
+pub(super) fn assign_peek(assignments: &mut Vec<Assignment>, target: Target, index: u32) {
+    match assignments.iter_mut().find(|(assigned, _)| *assigned == target) {
+        Some((_, indexes)) => indexes.push(index),
+        None => assignments.push((target, smallvec::smallvec![index])),
+    }
+}
+
+/// The connections of a [`PeekClient`](super::PeekClient).
+pub(super) struct ClientState {
+    pub cluster: ClusterView,
+    lookup_links: LinkPool<PeekRoute>,
+    scan_links: LinkPool<PeekRoute>,
+    next_request_id: AtomicU64,
+    /// The client whose rounds take the lookups along.
+    rounds: Option<OracleClient>,
+    gateways: ArcSwapOption<Gateways>,
+}
+
+/// The gateway of each worker, with the routing that they were chosen for.
+type Gateways = (Routing, HashMap<NodeId, NodeId>);
+
+impl ClientState {
+    pub fn new(cluster: ClusterView, rounds: Option<OracleClient>) -> Self {
+        Self {
+            lookup_links: LinkPool::new(&cluster, Service::Peek),
+            scan_links: LinkPool::new(&cluster, Service::Scan),
+            next_request_id: AtomicU64::new(0),
+            gateways: ArcSwapOption::empty(),
+            cluster,
+            rounds,
+        }
+    }
+
+    fn load_gateways(&self, routing: &Routing) -> Arc<Gateways> {
+        let is_current = |known: &Routing| {
+            Arc::ptr_eq(&known.metadata, &routing.metadata) && Arc::ptr_eq(&known.summary, &routing.summary)
+        };
+        self.gateways.load_full().filter(|gateways| is_current(&gateways.0)).unwrap_or_else(|| {
+            let gateways = Arc::new((routing.clone(), choose_gateways(routing, self.cluster.node_id)));
+            self.gateways.store(Some(gateways.clone()));
+            gateways
+        })
+    }
+
+    pub fn get_pool(&self, is_scan: bool) -> &LinkPool<PeekRoute> {
+        if is_scan { &self.scan_links } else { &self.lookup_links }
+    }
+
+    /// Assigns each of `peeks` that has a replica to its best one, and each lookup also to one in the other lane.
+    pub fn assign_peeks(&self, routing: &Routing, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Assignment> {
+        let mut assignments = Vec::new();
+        for (index, peek) in (0..).zip(peeks) {
+            let is_scan = peek.is_scan();
+            let replicas =
+                self.get_pool(is_scan).rank_replicas(routing, peek.partition, peek.get_earliest_time(timestamp));
+            let mut replicas: SmallVec<[_; 3]> = replicas.collect();
+            replicas.sort_unstable();
+            let Some(((best_rank, node), others)) = replicas.split_first() else { continue };
+            assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: true }, index);
+            if let Some((_, node)) = others.iter().find(|(rank, _)| !is_scan && rank.is_alternative_to(best_rank)) {
+                assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: false }, index);
+            }
+        }
+        assignments
+    }
+
+    /// Sends `assignments` of `peeks`. Primary requests have `mode`, and no other request waits.
+    pub fn send_requests(
+        &self,
+        routing: &Routing,
+        (peeks, timestamp, mode): (&Arc<Vec<Peek>>, Timestamp, ReadMode),
+        assignments: Vec<Assignment>,
+        recipient: Arc<dyn Recipient>,
+    ) -> Vec<Request> {
+        let first_id = self.next_request_id.fetch_add(assignments.len() as u64, Ordering::Relaxed);
+        let mut requests = Vec::with_capacity(assignments.len());
+        let (has_assignments, gateways) = (!assignments.is_empty(), self.load_gateways(routing));
+        let send_messages = || {
+            for (id, (Target { node, is_scan, is_primary }, indexes)) in (first_id..).zip(assignments) {
+                let mode = if mode == ReadMode::Wait && !is_primary { ReadMode::Try } else { mode };
+                let get_link = |node: NodeId| self.get_pool(is_scan).get_link(&routing.metadata, node);
+                let gateway = gateways.1.get(&node).copied().filter(|_| mode != ReadMode::Wait).and_then(get_link);
+                let Some(link) = gateway.filter(|link| !link.is_suspect()).or_else(|| get_link(node)) else { continue };
+                let route = PeekRoute { recipient: recipient.clone(), is_primary, open_count: indexes.len() };
+                let peeks = PeekList::Selected { peeks: peeks.clone(), indexes: indexes.clone() };
+                if let Err(route) = link.open_route(id, route, &PeekRequest::Read { id, node, timestamp, mode, peeks })
+                {
+                    route.report_disconnect(id);
+                }
+                requests.push(Request { id, link, indexes, is_primary, is_hedged: false });
+            }
+        };
+        match self.rounds.as_ref().filter(|_| has_assignments) {
+            // The request for a prefetch's timestamp follows, and starts the round.
+            Some(rounds) if mode == ReadMode::Prefetch => rounds.queue_for_next_round(send_messages),
+            Some(rounds) => {
+                rounds.queue_for_next_round(send_messages);
+                rounds.start_due_round();
+            }
+            None => send_messages(),
+        }
+        requests
+    }
+}
