@@ -175,7 +175,7 @@ fn place_view(
 fn rebalance_views(views: &[CollectionId], workers: &[NodeId], loads: &mut Loads) -> Vec<MetadataChange> {
     let by_load = || workers.iter().map(|node| (loads.get_load(*node), *node));
     let (Some((low, target)), Some((high, source))) = (by_load().min(), by_load().max()) else { return Vec::new() };
-    if high - low < 2 + high / 8 {
+    if high - low < 2 + MAX_CHAIN_IMBALANCE.max(high / 8) {
         return Vec::new();
     }
     let placements = views.iter().rev().filter_map(|view| Some((*view, loads.metadata.placements.get(view)?)));

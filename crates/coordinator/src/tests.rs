@@ -308,3 +308,33 @@ fn a_command_that_breaks_an_invariant_of_cuts_is_refused() {
     let commit_expired = |cut: &mut Cut| cut.logs[0].commits.push(TransactionId { deadline: cut.previous, nonce: 1 });
     assert!(get_error(commit_expired).unwrap().contains("already decided"));
 }
+
+#[test]
+fn each_lane_has_its_own_machines_and_one_replica_of_every_view() {
+    let mut harness = Harness::new();
+    for (host, port) in [("a", 1), ("a", 2), ("b", 1), ("b", 2)] {
+        let (name, cluster) = (format!("{host}:{port}"), Some(("main".to_owned(), 2)));
+        let registration =
+            Registration { address: name.clone(), name, role: Role::Compute, coordinator_index: None, cluster };
+        harness.submit_request(ChangeRequest::Register(registration));
+    }
+    harness.execute_ddl("CREATE MATERIALIZED VIEW base AS SELECT 1 AS a");
+    harness.execute_ddl("CREATE MATERIALIZED VIEW derived AS SELECT a FROM base");
+    harness.execute_ddl("CREATE MATERIALIZED VIEW unrelated AS SELECT 1 AS a");
+    let list_placements = |harness: &Harness| -> Vec<String> {
+        let metadata = &harness.state.metadata;
+        let list_names =
+            |nodes: &Vec<NodeId>| BTreeSet::from_iter(nodes.iter().map(|node| metadata.nodes[node].name.as_str()));
+        metadata.placements.values().map(|nodes| Vec::from_iter(list_names(nodes)).join(" ")).collect()
+    };
+    assert_eq!(list_placements(&harness), ["a:1 b:1", "a:1 b:1", "a:2 b:2"]);
+
+    harness.silent.extend(["b:1", "b:2"].map(|name| harness.state.metadata.find_node(name).unwrap().id));
+    harness.run_for(3000);
+    assert_eq!(list_placements(&harness), ["a:1 a:2"; 3]);
+    harness.silent.clear();
+    harness.run_for(3000);
+    assert!(
+        list_placements(&harness).iter().all(|names| names.len() == 7 && names.starts_with('a') && names.contains('b'))
+    );
+}

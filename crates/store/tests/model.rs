@@ -278,6 +278,14 @@ impl Simulation {
             assert_eq!(expected_errors, []);
             selection.assert_result(&unpack_rows(&rows).collect::<Vec<_>>(), &expected);
         }
+        let unchanged_upper = self.partition.find_unchanged_upper(timestamp, &selection.to_selection());
+        assert!(timestamp < unchanged_upper && unchanged_upper <= self.upper);
+        for later in timestamp + 1..unchanged_upper {
+            assert!(
+                self.get_contents(later).iter().filter(|(values, _)| selection.matches_values(values)).eq(&expected)
+            );
+            assert!(self.errors.iter().all(|error| error.0 != later));
+        }
         let scan = scan.unwrap();
         assert_eq!(scan.get_errors(), expected_errors);
         self.scans.push(RunningScan { scan, selection, expected, actual: Vec::new() });

@@ -149,6 +149,11 @@ impl Deployment {
         partition
     }
 
+    pub fn assign_lane(&self, node: u32, lane: tidemark_timeline::Lane) {
+        let node = self.metadata.borrow().get_node(NodeId(node)).unwrap().clone();
+        self.apply_change(MetadataChange::SetNode(NodeDescriptor { lane: Some(lane), ..node }));
+    }
+
     pub fn place_view(&self, partition: PartitionId, nodes: &[u32]) {
         self.apply_change(MetadataChange::SetPlacement(
             partition.collection,

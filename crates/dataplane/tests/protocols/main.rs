@@ -1,6 +1,7 @@
 //! Hosts and clients over real sockets, with the coordinator's feed replaced by channels.
 
 mod fixture;
+mod lanes;
 mod peeks;
 mod retention;
 mod streams;

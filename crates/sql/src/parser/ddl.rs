@@ -63,7 +63,7 @@ impl Parser<'_> {
             ObjectType::Cluster => {
                 let name = self.parse_identifier()?;
                 self.accept("with");
-                let replication_factor = if self.is_at_statement_end() { 1 } else { self.parse_cluster_options()? };
+                let replication_factor = if self.is_at_statement_end() { 2 } else { self.parse_cluster_options()? };
                 Ok(Ddl::CreateCluster { name, replication_factor, if_not_exists })
             }
             ObjectType::Role => {

@@ -53,7 +53,7 @@ pub struct NodeOptions {
     #[arg(long, default_value = "main")]
     pub cluster: String,
     /// The replication factor of a cluster that this worker creates.
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 2)]
     pub replication_factor: u32,
     /// The number of network threads [default: 1 for a coordinator, else the number of cores].
     #[arg(long)]
