@@ -48,9 +48,9 @@ define_parameters! {
     /// The number of live rows in the feed tables.
     rows: u64 = [100_000, 4_000_000, 20_000_000],
     /// The number of partitions of each feed table.
-    partitions: u64 = [2, 4, 40],
+    partitions: u64 = [2, 4, 12],
     /// The number of writing connections. Each owns a set of keys in one partition.
-    writers: u64 = [4, 48, 240],
+    writers: u64 = [4, 48, 900],
     /// The row changes in one transaction.
     batch_changes: u64 = [100, 500, 1000],
     /// The mean row changes per second. The rate doubles for one second in every twenty.

@@ -43,9 +43,6 @@ pub struct RunOptions {
     /// The number of driver processes that share the load.
     #[arg(long, default_value_t = 1)]
     pub process_count: usize,
-    /// Give all reads to this many of the first processes, and all subscribers to the others. Every process writes.
-    #[arg(long)]
-    pub reader_process_count: Option<usize>,
     /// The Unix time in seconds at which all processes start the load [default: once connected].
     #[arg(long)]
     pub start_at: Option<u64>,
@@ -55,18 +52,9 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
-    /// Lists the indexes below `count` that belong to this process, if `processes` share them.
-    fn list_share(&self, count: usize, processes: Range<usize>) -> impl Iterator<Item = usize> + use<> {
-        let first = if processes.contains(&self.process_index) { self.process_index - processes.start } else { count };
-        (first..count).step_by(processes.len())
-    }
-
-    fn list_reader_processes(&self) -> Range<usize> {
-        0..self.reader_process_count.unwrap_or(self.process_count)
-    }
-
-    fn list_subscriber_processes(&self) -> Range<usize> {
-        self.reader_process_count.unwrap_or(0)..self.process_count
+    /// Lists the indexes below `count` that belong to this process.
+    fn list_share(&self, count: usize) -> impl Iterator<Item = usize> + use<> {
+        (self.process_index..count).step_by(self.process_count)
     }
 }
 
@@ -146,10 +134,6 @@ pub async fn run_workload(
     processes: &[MonitoredProcess],
 ) -> anyhow::Result<RunRecord> {
     anyhow::ensure!(options.process_index < options.process_count, "--process-index must be below --process-count");
-    anyhow::ensure!(
-        options.reader_process_count.is_none_or(|count| (1..options.process_count).contains(&count)),
-        "--reader-process-count must be at least 1 and below --process-count"
-    );
     let views = list_views(profile);
     let dashboards = list_dashboards(profile.seed, &views);
     let workload = Arc::new(Workload {
@@ -164,7 +148,7 @@ pub async fn run_workload(
         Some(Scenario::Reconnect) => SessionRuntimes::start_per_core()?,
         _ => SessionRuntimes::share_current(),
     };
-    let own_sessions = options.list_share(profile.sessions, options.list_reader_processes());
+    let own_sessions = options.list_share(profile.sessions);
     let sessions = futures::stream::iter(own_sessions.enumerate()).map(|(rank, index)| {
         let workload = workload.clone();
         let session = async move { readers::Session::open(&workload, index, rank).await };
@@ -190,17 +174,14 @@ pub async fn run_workload(
     });
 
     let mut readers = JoinSet::new();
-    if options.list_reader_processes().contains(&options.process_index) {
-        readers::spawn_readers(&run, options, sessions, &mut readers);
-    }
+    readers::spawn_readers(&run, options, sessions, &mut readers);
     // Generating batches and parsing streams must not delay the readers' sends and receives.
     let bulk_runtime = BulkRuntime::start()?;
     let bulk_context = bulk_runtime.enter();
-    let own_writers =
-        options.list_share(profile.writers as usize, 0..options.process_count).map(|writer| writer as u64);
+    let own_writers = options.list_share(profile.writers as usize).map(|writer| writer as u64);
     let writers: JoinSet<_> =
         own_writers.map(|id| writers::run_writer(run.clone(), id, offsets.get(&id).copied().unwrap_or(0))).collect();
-    let own_subscribers = options.list_share(profile.subscribers, options.list_subscriber_processes()).enumerate();
+    let own_subscribers = options.list_share(profile.subscribers).enumerate();
     let subscribers: JoinSet<_> =
         own_subscribers.map(|(rank, index)| subscribers::run_subscriber(run.clone(), index, rank)).collect();
 

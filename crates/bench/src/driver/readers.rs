@@ -206,7 +206,7 @@ pub(super) fn spawn_readers(run: &Arc<Run>, options: &RunOptions, sessions: Vec<
         let runtime = session.runtime.clone();
         tasks.spawn_on(session.serve_requests(run.clone(), receiver.clone()), &runtime);
     }
-    for index in options.list_share(run.workload.profile.analysts, options.list_reader_processes()) {
+    for index in options.list_share(run.workload.profile.analysts) {
         tasks.spawn(run_analyst(run.clone(), index));
     }
     let (run, options) = (run.clone(), options.clone());
@@ -220,7 +220,7 @@ pub(super) fn spawn_readers(run: &Arc<Run>, options: &RunOptions, sessions: Vec<
 fn schedule_requests(run: &Run, options: &RunOptions, sender: &async_channel::Sender<Request>) {
     let profile = &run.workload.profile;
     let mut random = SmallRng::seed_from_u64(hash_values(&[profile.seed, options.process_index as u64, 3]));
-    let read_rate = profile.reads_per_second as f64 / options.list_reader_processes().len() as f64;
+    let read_rate = profile.reads_per_second as f64 / options.process_count as f64;
     let total_rate = read_rate + NOISE_FLOOR_PER_SECOND;
     let mut scheduled_at = run.started_at;
     while scheduled_at < run.measured.end {
