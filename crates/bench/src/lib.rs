@@ -15,7 +15,7 @@ mod verify;
 mod wire;
 
 pub use driver::{RunOptions, Scenario, run_workload};
-pub use profile::{Profile, ProfileName, WorkloadOptions};
+pub use profile::{Mix, Profile, ProfileName, WorkloadOptions};
 pub use record::RunRecord;
 pub use report::Report;
 pub use resources::{MonitoredProcess, measure_fsync_ms};

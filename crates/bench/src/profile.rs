@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::freight::operations::list_family_members;
+
 /// A named set of parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum ProfileName {
@@ -13,11 +15,25 @@ pub enum ProfileName {
     Hiloft,
 }
 
+/// The set of views and reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Mix {
+    /// Filtered rollups of at most 5,000 rows each.
+    #[default]
+    Rollups,
+    /// Also rollups of whole feeds, temporal filters, lists, and views with a row per shipment.
+    Operations,
+}
+
 macro_rules! define_parameters {
     ($(#[doc = $doc:literal] $name:ident: $type:ty = [$demo:expr, $host:expr, $hiloft:expr],)*) => {
         /// Every parameter of a workload.
         #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
         pub struct Profile {
+            /// The set of views and reads. [`crate::RunRecord::save`] encodes it outside the profile.
+            #[serde(skip)]
+            pub mix: Mix,
             $(#[doc = $doc] pub $name: $type,)*
         }
 
@@ -27,12 +43,15 @@ macro_rules! define_parameters {
             /// The defaults of the workload parameters.
             #[arg(long, value_enum, default_value = "demo")]
             pub profile: ProfileName,
+            /// The set of views and reads. A run needs the mix that was installed.
+            #[arg(long, value_enum, default_value_t)]
+            pub mix: Mix,
             $(#[doc = $doc] #[arg(long)] pub $name: Option<$type>,)*
         }
 
         impl WorkloadOptions {
             fn merge(&self) -> Profile {
-                Profile { $($name: self.$name.unwrap_or([$demo, $host, $hiloft][self.profile as usize]),)* }
+                Profile { mix: self.mix, $($name: self.$name.unwrap_or([$demo, $host, $hiloft][self.profile as usize]),)* }
             }
         }
     };
@@ -78,7 +97,11 @@ impl WorkloadOptions {
     pub fn resolve(&self) -> anyhow::Result<Profile> {
         let profile = self.merge();
         let Profile { views, rows, partitions, writers, batch_changes, sessions, seconds, .. } = profile;
-        anyhow::ensure!(views >= 10, "--views {views} is below the minimum of 10");
+        let min_view_count = match profile.mix {
+            Mix::Rollups => 10,
+            Mix::Operations => 10 + list_family_members(views).count(),
+        };
+        anyhow::ensure!(views >= min_view_count, "--views {views} is below the minimum of {min_view_count}");
         anyhow::ensure!((1..=64).contains(&partitions), "--partitions {partitions} is not between 1 and 64");
         anyhow::ensure!(
             writers >= 1 && rows >= 40 * writers,
@@ -94,12 +117,11 @@ impl WorkloadOptions {
     }
 }
 
-impl Profile {
-    /// Returns the seconds after the start at which `change_count` changes have been scheduled.
-    pub(crate) fn get_change_time(&self, change_count: u64) -> f64 {
-        // A cycle of 20 s holds 21 units of work: the second from 10 s to 11 s holds two.
-        let units = change_count as f64 * 21.0 / (self.changes_per_second as f64 * 20.0);
-        let (cycles, rest) = ((units / 21.0).floor(), units % 21.0);
-        cycles * 20.0 + rest - (rest - 10.0).clamp(0.0, 2.0) / 2.0
-    }
+/// Returns the profile that `flags` select.
+#[cfg(test)]
+pub(crate) fn parse_profile(flags: &str) -> Profile {
+    use clap::{Args, FromArgMatches};
+    let command = WorkloadOptions::augment_args(clap::Command::new("bench").no_binary_name(true));
+    let matches = command.try_get_matches_from(flags.split_whitespace()).unwrap();
+    WorkloadOptions::from_arg_matches(&matches).unwrap().resolve().unwrap()
 }

@@ -8,10 +8,11 @@ use anyhow::Context;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use crate::Profile;
 use crate::freight::hash_values;
-use crate::freight::reads::Statement;
+use crate::freight::reads::{ReadKeys, Statement};
+use crate::freight::schedule::Schedule;
 use crate::resources::RoleUsage;
+use crate::{Mix, Profile};
 
 /// The recorded latency of an error, a timeout or a skipped request.
 pub(crate) const INFINITE_US: u64 = 3_600_000_000;
@@ -84,7 +85,7 @@ impl Digest {
 pub(crate) struct ReadSample {
     pub(crate) timestamp: u64,
     pub(crate) statement: Statement,
-    pub(crate) key: u16,
+    pub(crate) keys: ReadKeys,
     pub(crate) digest: Digest,
 }
 
@@ -131,6 +132,15 @@ impl MessageCounts {
     }
 }
 
+/// The observations that only `--mix operations` has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct OperationsRecord {
+    /// The schedules of each writer in this run and all earlier ones, oldest first.
+    pub(crate) schedules: BTreeMap<u64, Vec<Schedule>>,
+    /// The streams that follow one key, each with that key.
+    pub(crate) keyed_streams: Vec<(u16, StreamHistory)>,
+}
+
 /// The observations of one or several driver processes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunRecord {
@@ -152,6 +162,9 @@ pub struct RunRecord {
     pub(crate) memory_mib: BTreeMap<String, Vec<u64>>,
     /// What a scenario observed.
     pub(crate) notes: MessageCounts,
+    /// [`RunRecord::save`] encodes it separately.
+    #[serde(skip)]
+    pub(crate) operations: OperationsRecord,
 }
 
 impl RunRecord {
@@ -171,6 +184,7 @@ impl RunRecord {
             usage: BTreeMap::new(),
             memory_mib: BTreeMap::new(),
             notes: MessageCounts::default(),
+            operations: OperationsRecord::default(),
         }
     }
 
@@ -206,18 +220,54 @@ impl RunRecord {
         self.writers.extend(other.writers);
         self.samples.extend(other.samples);
         self.streams.extend(other.streams);
+        self.operations.schedules.extend(other.operations.schedules);
+        self.operations.keyed_streams.extend(other.operations.keyed_streams);
         other.usage.into_iter().for_each(|(role, usage)| self.usage.entry(role).or_default().add_usage(usage));
         Ok(())
     }
 
-    /// Writes the record to `path`.
+    /// Writes the record to `path`. A second section follows only with `--mix operations`, so builds without that
+    /// mix can exchange records of `--mix rollups` with this one.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        std::fs::write(path, postcard::to_stdvec(self)?).with_context(|| format!("cannot write {}", path.display()))
+        let mut bytes = postcard::to_stdvec(self)?;
+        if self.profile.mix == Mix::Operations {
+            bytes.extend(postcard::to_stdvec(&self.operations)?);
+        }
+        std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Reads a record that [`RunRecord::save`] wrote.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        postcard::from_bytes(&bytes).with_context(|| format!("{} is no run record", path.display()))
+        let format_error = || format!("{} is no run record", path.display());
+        let (mut record, remainder) = postcard::take_from_bytes::<Self>(&bytes).with_context(format_error)?;
+        if !remainder.is_empty() {
+            record.profile.mix = Mix::Operations;
+            record.operations = postcard::from_bytes(remainder).with_context(format_error)?;
+        }
+        Ok(record)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::profile::parse_profile;
+
+    #[test]
+    fn keys_without_a_shipment_are_encoded_as_the_dimension_id() {
+        let keys = ReadKeys { dimension_id: 4999, shipment_id: 0 };
+        assert_eq!(postcard::to_stdvec(&keys).unwrap(), postcard::to_stdvec(&4999u16).unwrap());
+    }
+
+    #[test]
+    fn saved_records_keep_their_mix() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let [mut rollups, operations] = ["", "--mix=operations"].map(|flags| {
+            RunRecord::new(&parse_profile(flags)).save(file.path()).unwrap();
+            RunRecord::load(file.path()).unwrap()
+        });
+        assert_eq!((rollups.profile.mix, operations.profile.mix), (Mix::Rollups, Mix::Operations));
+        assert!(rollups.merge(operations).is_err());
     }
 }

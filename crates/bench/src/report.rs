@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::record::{INFINITE_US, Latencies, Measure, MessageCounts};
 use crate::resources::RoleUsage;
 use crate::verify::{Verification, verify_run};
-use crate::{Profile, RunRecord};
+use crate::{Mix, Profile, RunRecord};
 
 /// Each measure with its label and its p99 target in milliseconds.
 const ROWS: [(Measure, &str, Option<f64>); 15] = [
@@ -55,6 +55,7 @@ impl Quantiles {
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     profile: Profile,
+    mix: Mix,
     reads_per_second: f64,
     changes_per_second: f64,
     resume_count: u64,
@@ -77,6 +78,7 @@ impl Report {
         }
         Ok(Self {
             profile: record.profile.clone(),
+            mix: record.profile.mix,
             reads_per_second: record.read_count as f64 / record.profile.seconds as f64,
             changes_per_second: record.change_count as f64 / record.profile.seconds as f64,
             resume_count: record.resume_count,

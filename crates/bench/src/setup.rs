@@ -6,10 +6,11 @@ use anyhow::Context;
 use tokio::task::JoinSet;
 
 use crate::freight::changes::{Change, Generator};
+use crate::freight::schedule::INITIAL_EVENT_MS;
 use crate::freight::schema::{DIMENSIONS, FEEDS, list_table_definitions};
-use crate::freight::views::{format_definition, get_cluster_index, list_views};
+use crate::freight::views::{ViewQuery, format_definition, get_cluster_index, list_views};
 use crate::wire::Connection;
-use crate::{Profile, Target};
+use crate::{Mix, Profile, Target};
 
 const LOAD_BATCH_ROWS: usize = 5000;
 const LOAD_CONNECTIONS: u64 = 16;
@@ -17,11 +18,17 @@ const LOAD_CONNECTIONS: u64 = 16;
 /// Installs the workload of `profile` in an empty database, and waits until every view answers.
 pub async fn install_workload(target: &Target, profile: &Profile) -> anyhow::Result<()> {
     let mut connection = target.connect(0).await?;
-    for definition in list_table_definitions(profile.partitions) {
+    for definition in list_table_definitions(profile) {
         connection.query_rows(&definition).await?;
     }
     // Each writer's next batch, so that a later run continues the same stream.
     connection.query_rows("CREATE TABLE feed_offsets (writer int PRIMARY KEY, next_batch bigint NOT NULL)").await?;
+    if profile.mix == Mix::Operations {
+        // The schedules of all runs, from which a later run derives the `event_ms` of their rows.
+        let definition = "CREATE TABLE feed_schedules (writer int, first_batch bigint, start_ms bigint NOT NULL, \
+                          changes_per_second bigint NOT NULL, PRIMARY KEY (writer, first_batch))";
+        connection.query_rows(definition).await?;
+    }
     let generator = Arc::new(Generator::new(profile));
     for (index, dimension) in DIMENSIONS.iter().enumerate() {
         let mut data = Vec::new();
@@ -41,6 +48,9 @@ pub async fn install_workload(target: &Target, profile: &Profile) -> anyhow::Res
         connection
             .query_rows(&format!("CREATE MATERIALIZED VIEW {} IN CLUSTER {cluster} AS {definition}", view.name))
             .await?;
+        if matches!(view.query, ViewQuery::List { .. }) {
+            connection.query_rows(&format!("CREATE INDEX ON {} ({})", view.name, DIMENSIONS[view.key].column)).await?;
+        }
     }
     connection.query_rows("SET statement_timeout = '10min'").await?;
     for view in &views {
@@ -71,7 +81,9 @@ async fn load_feeds(target: Target, generator: Arc<Generator>, index: u64) -> an
             let rows: Vec<Change> = generator.list_initial_rows(writer, feed).collect();
             for chunk in rows.chunks(LOAD_BATCH_ROWS) {
                 let mut data = Vec::new();
-                chunk.iter().for_each(|change| generator.write_change(writer, feed, *change, &mut data));
+                chunk
+                    .iter()
+                    .for_each(|change| generator.write_change(writer, feed, *change, INITIAL_EVENT_MS, &mut data));
                 copy_changes(&mut connection, definition.table, &data).await?;
             }
         }

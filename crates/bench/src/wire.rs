@@ -163,15 +163,25 @@ impl Connection {
         Ok(frontend::parse(name, sql, [], &mut self.output)?)
     }
 
-    pub(crate) fn queue_execute(&mut self, name: &str, parameter: Option<u16>) -> anyhow::Result<()> {
-        let write_value = |value: u16, output: &mut BytesMut| {
+    pub(crate) fn queue_execute(
+        &mut self,
+        name: &str,
+        parameters: impl IntoIterator<Item = u64>,
+    ) -> anyhow::Result<()> {
+        let write_value = |value: u64, output: &mut BytesMut| {
             output.put_slice(itoa::Buffer::new().format(value).as_bytes());
             Ok(IsNull::No)
         };
-        if frontend::bind("", name, [], parameter, write_value, [], &mut self.output).is_err() {
+        if frontend::bind("", name, [], parameters, write_value, [], &mut self.output).is_err() {
             bail!("cannot encode the parameters of statement {name}");
         }
         Ok(frontend::execute("", 0, &mut self.output)?)
+    }
+
+    /// Queues `sql` as the unnamed statement, which unlike a simple query can be part of a pipeline.
+    pub(crate) fn queue_unprepared(&mut self, sql: &str) -> anyhow::Result<()> {
+        self.queue_prepare("", sql)?;
+        self.queue_execute("", [])
     }
 
     pub(crate) fn copy_queued_messages(&self) -> Bytes {

@@ -22,11 +22,12 @@ use self::sampler::TimestampSampler;
 pub use self::scenarios::Scenario;
 use self::threads::{BulkRuntime, SessionRuntimes};
 use crate::freight::changes::Generator;
-use crate::freight::reads::{Dashboard, list_dashboards};
+use crate::freight::mix_bits;
+use crate::freight::reads::{Dashboard, ReadKeys, list_dashboards};
 use crate::freight::views::{View, list_views};
 use crate::record::Measure;
 use crate::resources::{MonitoredProcess, measure_usage};
-use crate::{Profile, RunRecord, Target};
+use crate::{Mix, Profile, RunRecord, Target};
 
 /// A request without an answer after this long has failed.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -73,6 +74,8 @@ struct Run {
     scenario: Option<Scenario>,
     processes: Vec<MonitoredProcess>,
     started_at: Instant,
+    /// `started_at` as a Unix time.
+    start_ms: u64,
     measured: Range<Instant>,
     record: Mutex<RunRecord>,
     sampler: TimestampSampler,
@@ -115,6 +118,16 @@ impl Run {
         self.workload.generator.choose_read_key(dimension, self.current_batch.load(Ordering::Relaxed), random)
     }
 
+    /// Draws the keys of one refresh of `dashboard` as the current writes do.
+    fn choose_keys(&self, dashboard: &Dashboard, random: u64) -> ReadKeys {
+        let mut keys = ReadKeys { dimension_id: self.choose_key(dashboard.key, random), shipment_id: 0 };
+        if !dashboard.shipment_views.is_empty() {
+            let batch = self.current_batch.load(Ordering::Relaxed);
+            keys.shipment_id = self.workload.generator.choose_shipment_id(batch, mix_bits(random));
+        }
+        keys
+    }
+
     fn is_over(&self) -> bool {
         Instant::now() >= self.measured.end
     }
@@ -135,7 +148,7 @@ pub async fn run_workload(
 ) -> anyhow::Result<RunRecord> {
     anyhow::ensure!(options.process_index < options.process_count, "--process-index must be below --process-count");
     let views = list_views(profile);
-    let dashboards = list_dashboards(profile.seed, &views);
+    let dashboards = list_dashboards(profile, &views);
     let workload = Arc::new(Workload {
         target: target.clone(),
         profile: profile.clone(),
@@ -143,7 +156,7 @@ pub async fn run_workload(
         views,
         dashboards,
     });
-    let offsets = writers::read_offsets(&workload).await?;
+    let positions = writers::read_positions(&workload).await?;
     let session_runtimes = match options.scenario {
         Some(Scenario::Reconnect) => SessionRuntimes::start_per_core()?,
         _ => SessionRuntimes::share_current(),
@@ -161,16 +174,22 @@ pub async fn run_workload(
     let started_at =
         Instant::now() + delay.context("--start-at passed before the sessions were connected")?.unwrap_or_default();
     let measured_from = started_at + Duration::from_secs(profile.warmup_seconds);
+    let initial_batch = match profile.mix {
+        Mix::Rollups => 0,
+        // Earlier runs have deleted the shipments of batch 0, and a run without writes never advances it.
+        Mix::Operations => positions.get(&0).map_or(0, |position| position.next_batch),
+    };
     let run = Arc::new(Run {
         workload,
         scenario: options.scenario,
         processes: processes.to_vec(),
         started_at,
+        start_ms: start_time.unwrap_or_else(SystemTime::now).duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64,
         measured: measured_from..measured_from + Duration::from_secs(profile.seconds),
         record: Mutex::new(RunRecord::new(profile)),
         sampler: TimestampSampler::new(profile.check_interval_ms),
         observed_timestamp: AtomicU64::new(0),
-        current_batch: AtomicU64::new(0),
+        current_batch: AtomicU64::new(initial_batch),
     });
 
     let mut readers = JoinSet::new();
@@ -179,8 +198,9 @@ pub async fn run_workload(
     let bulk_runtime = BulkRuntime::start()?;
     let bulk_context = bulk_runtime.enter();
     let own_writers = options.list_share(profile.writers as usize).map(|writer| writer as u64);
-    let writers: JoinSet<_> =
-        own_writers.map(|id| writers::run_writer(run.clone(), id, offsets.get(&id).copied().unwrap_or(0))).collect();
+    let writers: JoinSet<_> = own_writers
+        .map(|id| writers::run_writer(run.clone(), id, positions.get(&id).cloned().unwrap_or_default()))
+        .collect();
     let own_subscribers = options.list_share(profile.subscribers).enumerate();
     let subscribers: JoinSet<_> =
         own_subscribers.map(|(rank, index)| subscribers::run_subscriber(run.clone(), index, rank)).collect();
@@ -203,7 +223,7 @@ pub async fn run_workload(
     }
     let mut record = run.record.lock().clone();
     record.usage = usage;
-    writers::save_offsets(&run.workload, &record).await?;
+    writers::save_positions(&run.workload, &record).await?;
     Ok(record)
 }
 

@@ -14,8 +14,9 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::{RECONNECT_DELAY, REQUEST_TIMEOUT, Run, RunOptions, Workload, limit_duration};
+use crate::Mix;
 use crate::freight::hash_values;
-use crate::freight::reads::Statement;
+use crate::freight::reads::{ReadKeys, Statement};
 use crate::record::{Digest, Measure, ReadSample};
 use crate::wire::{Connection, TextRow, parse_number};
 
@@ -23,6 +24,16 @@ use crate::wire::{Connection, TextRow, parse_number};
 const MAX_QUEUED_REQUESTS: usize = 1 << 16;
 /// `SELECT 1` is sent this often, besides the profile's reads.
 const NOISE_FLOOR_PER_SECOND: f64 = 50.0;
+/// With `--mix operations`, one read transaction in this many uses no prepared statement.
+const UNPREPARED_PERIOD: u32 = 5;
+
+/// One statement of a request.
+#[derive(Clone, Copy)]
+enum Step {
+    /// A statement without parameters, which is prepared under its own text.
+    Command(&'static str),
+    Read(Statement, ReadKeys),
+}
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -67,8 +78,8 @@ impl Session {
         for dashboard in dashboards {
             let views = &workload.dashboards[dashboard].views;
             let others = [Statement::Joined(dashboard), Statement::Range(views[0]), Statement::Top(views[1])];
-            names
-                .extend(views.iter().map(|view| Statement::Lookup(*view)).chain(others).map(|s| (s, format!("{s:?}"))));
+            let statements = workload.dashboards[dashboard].list_statements().into_iter().chain(others);
+            names.extend(statements.map(|statement| (statement, format!("{statement:?}"))));
         }
         let mut connection = workload.target.connect(frontend).await?;
         for (statement, name) in &names {
@@ -128,6 +139,20 @@ impl Session {
         }
     }
 
+    fn queue_step(&mut self, workload: &Workload, step: Step, is_prepared: bool) -> anyhow::Result<()> {
+        let Workload { views, dashboards, .. } = workload;
+        match step {
+            Step::Command(sql) if is_prepared => self.connection.queue_execute(sql, []),
+            Step::Command(sql) => self.connection.queue_unprepared(sql),
+            Step::Read(statement, keys) if is_prepared => {
+                self.connection.queue_execute(&self.names[&statement], statement.list_parameters(keys, dashboards))
+            }
+            Step::Read(statement, keys) => {
+                self.connection.queue_unprepared(&statement.format_literal_sql(keys, views, dashboards))
+            }
+        }
+    }
+
     async fn execute_request(
         &mut self,
         run: &Run,
@@ -135,38 +160,41 @@ impl Session {
     ) -> anyhow::Result<()> {
         let dashboard_index = self.dashboards[self.random.random_range(0..self.dashboards.len())];
         let dashboard = &run.workload.dashboards[dashboard_index];
-        let key = run.choose_key(dashboard.key, self.random.random());
+        let keys = run.choose_keys(dashboard, self.random.random());
         let statements: Vec<Statement> = match (measure, self.random.random_range(0..20)) {
             (Measure::NoiseFloor, _) => Vec::new(),
             (Measure::Joined, _) => vec![Statement::Joined(dashboard_index)],
             (Measure::SingleView, 0) => vec![Statement::Range(dashboard.views[0])],
             (Measure::SingleView, 1) => vec![Statement::Top(dashboard.views[1])],
             (Measure::SingleView, _) => {
-                dashboard.views.choose(&mut self.random).map(|v| Statement::Lookup(*v)).into_iter().collect()
+                dashboard.list_statements().choose(&mut self.random).copied().into_iter().collect()
             }
-            _ => dashboard.views.iter().map(|view| Statement::Lookup(*view)).collect(),
+            _ => dashboard.list_statements(),
         };
-        let mut steps: Vec<(&str, Option<u16>)> =
-            statements.iter().map(|s| (self.names[s].as_str(), s.has_parameter().then_some(key))).collect();
+        let is_prepared = match (run.workload.profile.mix, measure) {
+            (Mix::Rollups, _) | (_, Measure::NoiseFloor) => true,
+            (Mix::Operations, _) => !self.random.random_ratio(1, UNPREPARED_PERIOD),
+        };
+        let mut steps: Vec<Step> = statements.iter().map(|statement| Step::Read(*statement, keys)).collect();
         let is_transaction = matches!(measure, Measure::Pipelined | Measure::RoundTripStatement);
         if is_transaction {
-            steps.insert(0, ("BEGIN READ ONLY", None));
-            steps.push(("COMMIT", None));
+            steps.insert(0, Step::Command("BEGIN READ ONLY"));
+            steps.push(Step::Command("COMMIT"));
         } else if measure == Measure::NoiseFloor {
-            steps.push(("SELECT 1", None));
+            steps.push(Step::Command("SELECT 1"));
         }
         let floor = run.get_observed_timestamp();
         let mut answers = vec![Answer::default(); steps.len()];
         let steps_per_round_trip = if measure == Measure::RoundTripStatement { 1 } else { steps.len() };
         for (steps, answers) in steps.chunks(steps_per_round_trip).zip(answers.chunks_mut(steps_per_round_trip)) {
-            steps.iter().try_for_each(|(name, key)| self.connection.queue_execute(name, *key))?;
+            steps.iter().try_for_each(|step| self.queue_step(&run.workload, *step, is_prepared))?;
             self.connection.queue_sync();
             self.connection.read_response(|index, row| answers[index].add_row(&row)).await?;
             let now = Instant::now();
             run.record_latency(measure, std::mem::replace(&mut scheduled_at, now), Some(now));
         }
         if measure != Measure::NoiseFloor {
-            check_answers(run, &statements, &answers[usize::from(is_transaction)..], key, floor);
+            check_answers(run, &statements, &answers[usize::from(is_transaction)..], keys, floor);
             run.record.lock().read_count += u64::from(run.measured.contains(&scheduled_at));
         }
         Ok(())
@@ -174,7 +202,7 @@ impl Session {
 }
 
 /// Checks the timestamps of one transaction, and keeps its results if they are to be recomputed.
-pub(super) fn check_answers(run: &Run, statements: &[Statement], answers: &[Answer], key: u16, floor: u64) {
+pub(super) fn check_answers(run: &Run, statements: &[Statement], answers: &[Answer], keys: ReadKeys, floor: u64) {
     let mut timestamps = answers.iter().filter_map(|answer| answer.timestamp);
     let Some(timestamp) = timestamps.next() else {
         if let [statement @ (Statement::Joined(_) | Statement::Aggregate(_))] = statements {
@@ -193,7 +221,7 @@ pub(super) fn check_answers(run: &Run, statements: &[Statement], answers: &[Answ
         let samples = statements.iter().zip(answers).map(|(&statement, answer)| ReadSample {
             timestamp,
             statement,
-            key,
+            keys,
             digest: answer.digest,
         });
         run.record.lock().samples.extend(samples);
@@ -254,7 +282,7 @@ async fn run_analyst(run: Arc<Run>, index: usize) {
             let result = limit_duration(connection.read_response(|_, row| answer.add_row(&row))).await;
             run.record_latency(Measure::Analyst, started_at, result.is_ok().then(Instant::now));
             result?;
-            check_answers(&run, &[statement], &[answer], 0, floor);
+            check_answers(&run, &[statement], &[answer], ReadKeys::default(), floor);
             if workload.profile.analyst_pause_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(workload.profile.analyst_pause_ms)).await;
             }

@@ -8,7 +8,11 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::{RECONNECT_DELAY, Run};
-use crate::freight::hash_values;
+use crate::Mix;
+use crate::freight::operations::Family;
+use crate::freight::reads::format_subscription_source;
+use crate::freight::views::{View, select_views};
+use crate::freight::{hash_values, mix_bits};
 use crate::record::{Digest, Measure, StreamHistory};
 use crate::wire::{ServerError, parse_number};
 
@@ -26,6 +30,8 @@ pub(super) type Arrivals = Vec<(u64, Instant)>;
 
 pub(super) struct Subscriber {
     run: Arc<Run>,
+    /// The key that the subscriber follows, or `None` for the whole view.
+    key: Option<u16>,
     is_sampled: bool,
     history: StreamHistory,
     arrivals: Arrivals,
@@ -38,9 +44,9 @@ pub(super) struct Subscriber {
 }
 
 impl Subscriber {
-    pub(super) fn new(run: Arc<Run>, view: usize, is_sampled: bool) -> Self {
+    pub(super) fn new(run: Arc<Run>, view: usize, key: Option<u16>, is_sampled: bool) -> Self {
         let history = StreamHistory { view, ..StreamHistory::default() };
-        Self { run, is_sampled, history, arrivals: Vec::new(), sum: 0, pending: Vec::new(), as_of: None }
+        Self { run, key, is_sampled, history, arrivals: Vec::new(), sum: 0, pending: Vec::new(), as_of: None }
     }
 
     fn has_snapshot(&self) -> bool {
@@ -51,7 +57,11 @@ impl Subscriber {
         let view = self.history.view;
         let history = std::mem::replace(&mut self.history, StreamHistory { view, ..StreamHistory::default() });
         if !history.sums.is_empty() {
-            self.run.record.lock().streams.push(history);
+            let mut record = self.run.record.lock();
+            match self.key {
+                None => record.streams.push(history),
+                Some(key) => record.operations.keyed_streams.push((key, history)),
+            }
         }
         (self.sum, self.as_of) = (0, None);
     }
@@ -66,8 +76,8 @@ impl Subscriber {
             self.restart_from_snapshot();
             "(PROGRESS)".into()
         };
-        let name = &self.run.workload.views[self.history.view].name;
-        connection.queue_query(&format!("COPY (SUBSCRIBE {name} WITH {options}) TO STDOUT"))?;
+        let source = format_subscription_source(&self.run.workload.views[self.history.view], self.key);
+        connection.queue_query(&format!("COPY (SUBSCRIBE {source} WITH {options}) TO STDOUT"))?;
         connection.flush().await?;
         let mut is_first_row = true;
         loop {
@@ -127,13 +137,31 @@ impl Subscriber {
     }
 }
 
+/// Returns the view of the subscriber `index`, and whether it follows only one key.
+fn choose_subscription(mix: Mix, views: &[View], index: usize) -> (usize, bool) {
+    let (ordinal, is_keyed) = match mix {
+        Mix::Rollups => (index, false),
+        // A hash selects one of each pair, because an even --process-count gives a process indexes of one parity.
+        Mix::Operations => (index / 2, mix_bits(index as u64 / 2) % 2 == index as u64 % 2),
+    };
+    let candidates = if is_keyed {
+        select_views(views, |view| view.family.is_some_and(|family| family != Family::Shipment))
+    } else {
+        select_views(views, View::is_rollup)
+    };
+    // Each stride is coprime with the number of subscribed views of every profile.
+    let stride = if is_keyed { 3 } else { 7 };
+    let subscribed_count = SUBSCRIBED_VIEWS.min(candidates.len());
+    (candidates[ordinal * stride % subscribed_count * candidates.len() / subscribed_count], is_keyed)
+}
+
 /// Follows one view until the run ends. `rank` counts the subscribers of this process.
 pub(super) async fn run_subscriber(run: Arc<Run>, index: usize, rank: usize) -> Option<Arrivals> {
-    let (profile, view_count) = (&run.workload.profile, run.workload.views.len());
-    let subscribed_count = SUBSCRIBED_VIEWS.min(view_count);
-    let view = index * 7 % subscribed_count * view_count / subscribed_count;
+    let (profile, views) = (&run.workload.profile, &run.workload.views);
+    let (view, is_keyed) = choose_subscription(profile.mix, views, index);
     let mut random = SmallRng::seed_from_u64(hash_values(&[profile.seed, index as u64, 4]));
-    let mut subscriber = Subscriber::new(run.clone(), view, rank < SAMPLED_SUBSCRIBERS);
+    let key = is_keyed.then(|| run.choose_key(views[view].key, random.random()));
+    let mut subscriber = Subscriber::new(run.clone(), view, key, rank < SAMPLED_SUBSCRIBERS);
     let end = run.measured.end + DRAIN_TIME;
     tokio::time::sleep_until(run.started_at.into()).await;
     for frontend in (rank..).take_while(|_| Instant::now() < end) {
@@ -157,5 +185,23 @@ pub(super) fn record_progress_latencies(run: &Run, arrivals: &Arrivals, writes: 
     for (scheduled_at, timestamp) in writes {
         let arrival = arrivals.get(arrivals.partition_point(|(upper, _)| upper <= timestamp));
         run.record_latency(Measure::WriteToProgress, *scheduled_at, arrival.map(|(_, arrived_at)| *arrived_at));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::freight::views::list_views;
+    use crate::profile::parse_profile;
+
+    #[test]
+    fn half_of_the_operations_subscribers_follow_one_key() {
+        let views = list_views(&parse_profile("--profile=host --mix=operations"));
+        let subscriptions = (0..400).map(|index| choose_subscription(Mix::Operations, &views, index));
+        let (keyed, whole): (Vec<_>, Vec<_>) = subscriptions.partition(|(_, is_keyed)| *is_keyed);
+        assert_eq!((keyed.len(), whole.len()), (200, 200));
+        assert_eq!([keyed, whole].map(|subscriptions| BTreeSet::from_iter(subscriptions).len()), [56, 110]);
     }
 }

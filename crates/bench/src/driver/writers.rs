@@ -8,33 +8,73 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 
 use super::{RECONNECT_DELAY, REQUEST_TIMEOUT, Run, Workload, limit_duration};
-use crate::RunRecord;
+use crate::freight::schedule::Schedule;
 use crate::freight::schema::{DIMENSIONS, FEEDS};
 use crate::record::{BatchCommit, Measure, WriterHistory};
-use crate::setup::{copy_changes, format_copy};
+use crate::setup::format_copy;
 use crate::wire::{Connection, ServerError, parse_number};
+use crate::{Mix, RunRecord};
 
-/// Returns the next batch of each writer that an earlier run advanced.
-pub(super) async fn read_offsets(workload: &Workload) -> anyhow::Result<BTreeMap<u64, u64>> {
-    let mut connection = workload.target.connect(0).await?;
-    let rows = connection.query_rows("SELECT writer, next_batch FROM feed_offsets").await;
-    rows.context("the workload is not installed")?.iter().map(|row| Ok((row[0].parse()?, row[1].parse()?))).collect()
+/// What earlier runs wrote as one writer.
+#[derive(Clone, Default)]
+pub(super) struct WriterPosition {
+    pub(super) next_batch: u64,
+    /// Oldest first, and empty with `--mix rollups`.
+    schedules: Vec<Schedule>,
 }
 
-pub(super) async fn save_offsets(workload: &Workload, record: &RunRecord) -> anyhow::Result<()> {
+/// Returns the position of each writer that an earlier run advanced. Fails if another mix is installed.
+pub(super) async fn read_positions(workload: &Workload) -> anyhow::Result<BTreeMap<u64, WriterPosition>> {
+    let mut connection = workload.target.connect(0).await?;
+    let mut positions = BTreeMap::<u64, WriterPosition>::new();
+    let offsets = connection.query_rows("SELECT writer, next_batch FROM feed_offsets").await;
+    for row in offsets.context("the workload is not installed")? {
+        positions.entry(row[0].parse()?).or_default().next_batch = row[1].parse()?;
+    }
+    let sql = "SELECT writer, first_batch, start_ms, changes_per_second FROM feed_schedules ORDER BY first_batch";
+    let schedules = match connection.query_rows(sql).await {
+        Err(error) if error.downcast_ref::<ServerError>().is_some_and(|error| error.state == "42P01") => {
+            anyhow::ensure!(workload.profile.mix == Mix::Rollups, "the installed workload needs --mix rollups");
+            return Ok(positions);
+        }
+        result => result?,
+    };
+    anyhow::ensure!(workload.profile.mix == Mix::Operations, "the installed workload needs --mix operations");
+    for row in schedules {
+        let schedule =
+            Schedule { first_batch: row[1].parse()?, start_ms: row[2].parse()?, changes_per_second: row[3].parse()? };
+        positions.entry(row[0].parse()?).or_default().schedules.push(schedule);
+    }
+    Ok(positions)
+}
+
+pub(super) async fn save_positions(workload: &Workload, record: &RunRecord) -> anyhow::Result<()> {
     let offsets =
         record.writers.iter().map(|(writer, history)| (writer, history.first_batch + history.commits.len() as u64));
     let data: String = offsets.map(|(writer, next_batch)| format!("U\t{writer}\t{next_batch}\n")).collect();
-    copy_changes(&mut workload.target.connect(0).await?, "feed_offsets", data.as_bytes()).await
+    let mut batch = vec![("feed_offsets", data.into_bytes())];
+    if workload.profile.mix == Mix::Operations {
+        let lines = record.operations.schedules.iter().filter_map(|(writer, schedules)| {
+            let Schedule { first_batch, start_ms, changes_per_second } = schedules.last()?;
+            Some(format!("U\t{writer}\t{first_batch}\t{start_ms}\t{changes_per_second}\n"))
+        });
+        batch.push(("feed_schedules", lines.collect::<String>().into_bytes()));
+    }
+    send_batch(&mut workload.target.connect(0).await?, &batch)
+        .await
+        .map(drop)
+        .context("cannot save the writers' positions")
 }
 
 /// One transaction, as the data of each table.
 type Batch = Vec<(&'static str, Vec<u8>)>;
 
-fn build_batch(workload: &Workload, writer: u64, number: u64) -> Batch {
+fn build_batch(workload: &Workload, writer: u64, number: u64, event_ms: u64) -> Batch {
     let generator = &workload.generator;
     let (feed, mut data) = (generator.get_feed(writer, number), Vec::new());
-    generator.list_changes(writer, number).for_each(|change| generator.write_change(writer, feed, change, &mut data));
+    generator
+        .list_changes(writer, number)
+        .for_each(|change| generator.write_change(writer, feed, change, event_ms, &mut data));
     let dimension = generator.find_dimension_change(writer, number).map(|row| {
         let mut data = Vec::new();
         row.write_upsert(&mut data);
@@ -110,23 +150,30 @@ impl Writer {
 }
 
 /// Returns the scheduled time and the commit timestamp of each batch.
-pub(super) async fn run_writer(run: Arc<Run>, id: u64, first_batch: u64) -> Vec<(Instant, u64)> {
+pub(super) async fn run_writer(run: Arc<Run>, id: u64, mut position: WriterPosition) -> Vec<(Instant, u64)> {
     let profile = &run.workload.profile;
+    let first_batch = position.next_batch;
+    let schedule = Schedule { first_batch, start_ms: run.start_ms, changes_per_second: profile.changes_per_second };
+    if profile.mix == Mix::Operations {
+        position.schedules.push(schedule);
+        run.record.lock().operations.schedules.insert(id, position.schedules);
+    }
     let history = WriterHistory { first_batch, ..WriterHistory::default() };
     let frontend = crate::freight::mix_bits(id) as usize >> 8;
     let mut writer = Writer { run: run.clone(), frontend, connection: None, history };
     writer.connect().await.ok();
     let mut writes = Vec::new();
-    for index in (0..).take_while(|_| profile.changes_per_second > 0) {
-        let offset = profile.get_change_time((index * profile.writers + id) * profile.batch_changes);
+    for number in (first_batch..).take_while(|_| profile.changes_per_second > 0) {
+        let offset = schedule.get_offset_seconds(profile, id, number);
         let scheduled_at = run.started_at + Duration::from_secs_f64(offset);
         if scheduled_at >= run.measured.end {
             break;
         }
         let has_time = Instant::now() < run.measured.end + REQUEST_TIMEOUT;
-        let batch = if has_time { build_batch(&run.workload, id, first_batch + index) } else { Batch::new() };
+        let event_ms = schedule.get_event_ms(profile, id, number);
+        let batch = if has_time { build_batch(&run.workload, id, number, event_ms) } else { Batch::new() };
         tokio::time::sleep_until(scheduled_at.into()).await;
-        run.current_batch.store(first_batch + index, Ordering::Relaxed);
+        run.current_batch.store(number, Ordering::Relaxed);
         let timestamp = writer.commit_batch(&batch).await;
         let finished_at = timestamp.map(|_| Instant::now());
         run.record_latency(Measure::WriteAcknowledged, scheduled_at, finished_at);

@@ -9,7 +9,7 @@ use std::io::Write;
 
 use super::schema::*;
 use super::{Zipf, hash_values, mix_bits};
-use crate::Profile;
+use crate::{Mix, Profile};
 
 /// The hottest rows of a window move every this many batches of one feed.
 const HOT_SET_BATCHES: u64 = 8;
@@ -17,6 +17,13 @@ const HOT_SET_BATCHES: u64 = 8;
 const DRIFTS_PER_WINDOW: u64 = 8;
 /// One batch in this many also changes a dimension, in the same transaction.
 const CROSS_LOG_PERIOD: u64 = 100;
+/// With `--mix operations`, one feed row in [`HOT_KEY_PERIOD`] refers to this row of a key dimension.
+pub(crate) const HOT_KEY: u16 = 1;
+const HOT_KEY_PERIOD: u64 = 5;
+/// A row is due less than this long after it was written, so that rows become overdue throughout a run.
+const MAX_DUE_DELAY_MS: u64 = 20_000;
+/// The low bits of a primary key, which are chosen so that it lies in its writer's partition.
+const PARTITION_BIT_COUNT: u32 = 12;
 
 /// The values of a feed row that views read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,12 +35,28 @@ pub(crate) struct FeedRow {
     pub(crate) status: u8,
     pub(crate) amount_cents: u32,
     pub(crate) delay_minutes: Option<i16>,
+    /// This field and the following ones are columns only with `--mix operations`.
+    pub(crate) list_keys: [u16; KEY_DIMENSION_COUNT],
+    pub(crate) event_ms: u64,
+    due_delay_ms: u16,
 }
 
 impl FeedRow {
     /// Returns the sequence of the shipment that this row belongs to, in the same writer.
     pub(crate) fn get_parent_sequence(&self) -> u64 {
         self.sequence & !1
+    }
+
+    pub(crate) fn get_due_ms(&self) -> u64 {
+        self.event_ms + u64::from(self.due_delay_ms)
+    }
+
+    pub(crate) fn get_status_name(&self) -> &'static str {
+        STATUSES[usize::from(self.status)]
+    }
+
+    pub(crate) fn is_delivered(&self) -> bool {
+        self.get_status_name() == "delivered"
     }
 }
 
@@ -93,10 +116,27 @@ impl Generator {
         batch / FEEDS.len() as u64 * (self.profile.batch_changes / 5)
     }
 
+    /// Returns the sequence that `batch` is most likely to update.
+    fn get_hottest_sequence(&self, batch: u64) -> u64 {
+        let hot_period = HOT_SET_BATCHES * FEEDS.len() as u64;
+        self.get_tail(batch - batch % hot_period) + self.window_rows - 1
+    }
+
+    /// Draws a row of the window that starts at `tail`. A rank that has left the window wraps around to its newest rows.
+    fn choose_sequence(&self, hottest: u64, tail: u64, random: u64) -> u64 {
+        let ranked = hottest - self.row_ranks.sample(random);
+        tail + (ranked as i64 - tail as i64).rem_euclid(self.window_rows as i64) as u64
+    }
+
+    /// Draws a shipment as the updates around `batch` do, and returns its primary key.
+    pub(crate) fn choose_shipment_id(&self, batch: u64, random: u64) -> u64 {
+        let sequence = self.choose_sequence(self.get_hottest_sequence(batch), self.get_tail(batch), random);
+        self.get_row_id((random >> 32) % self.profile.writers, sequence)
+    }
+
     pub(crate) fn list_changes(&self, writer: u64, batch: u64) -> impl Iterator<Item = Change> {
         let batch_seed = hash_values(&[self.profile.seed, writer, batch]);
-        let hot_period = HOT_SET_BATCHES * FEEDS.len() as u64;
-        let hottest = self.get_tail(batch - batch % hot_period) + self.window_rows - 1;
+        let hottest = self.get_hottest_sequence(batch);
         let first_tail = self.get_tail(batch);
         (0..self.profile.batch_changes).map(move |index| {
             let version = hash_values(&[batch_seed, index]);
@@ -104,12 +144,7 @@ impl Generator {
             match index % 5 {
                 3 => Change::Delete { sequence: tail },
                 4 => Change::Upsert { sequence: tail + window_rows, version },
-                _ => {
-                    // A rank that has left the window wraps around to its newest rows.
-                    let ranked = hottest - self.row_ranks.sample(mix_bits(version));
-                    let offset = (ranked as i64 - tail as i64).rem_euclid(window_rows as i64);
-                    Change::Upsert { sequence: tail + offset as u64, version }
-                }
+                _ => Change::Upsert { sequence: self.choose_sequence(hottest, tail, mix_bits(version)), version },
             }
         })
     }
@@ -140,6 +175,11 @@ impl Generator {
 
     /// Draws the dimension row that the feed row `sequence` refers to.
     fn choose_reference(&self, dimension: usize, sequence: u64, random: u64) -> u16 {
+        let has_hot_key = self.profile.mix == Mix::Operations && dimension < KEY_DIMENSION_COUNT;
+        // `Zipf::sample` reads only the low 32 bits, so the two draws are independent.
+        if has_hot_key && (random >> 32).is_multiple_of(HOT_KEY_PERIOD) {
+            return HOT_KEY;
+        }
         let drift = sequence * DRIFTS_PER_WINDOW / self.window_rows;
         // The prime stride scatters the ranks over the identifiers.
         ((self.dimension_ranks[dimension].sample(random) + drift * 3) * 7919
@@ -151,8 +191,8 @@ impl Generator {
         self.choose_reference(dimension, self.get_tail(batch) + self.window_rows - 1, random)
     }
 
-    pub(crate) fn build_row(&self, writer: u64, feed: usize, sequence: u64, version: u64) -> FeedRow {
-        let mut row = FeedRow { sequence, ..FeedRow::default() };
+    pub(crate) fn build_row(&self, writer: u64, feed: usize, sequence: u64, version: u64, event_ms: u64) -> FeedRow {
+        let mut row = FeedRow { sequence, event_ms, ..FeedRow::default() };
         row.depot = (hash_values(&[self.profile.seed, writer, row.get_parent_sequence()]) % DEPOT_COUNT as u64) as u16;
         let identity = hash_values(&[self.profile.seed, writer, feed as u64, sequence, 2]);
         row.references = std::array::from_fn(|index| {
@@ -161,35 +201,63 @@ impl Generator {
         row.status = (version % STATUSES.len() as u64) as u8;
         row.amount_cents = (version >> 8) as u32 % 500_000 + 1;
         row.delay_minutes = (version >> 60 != 0).then_some(((version >> 40) as u16 % 600) as i16 - 120);
+        if self.profile.mix == Mix::Operations {
+            row.list_keys = std::array::from_fn(|key| choose_list_key(key, hash_values(&[identity, key as u64])));
+            row.due_delay_ms = (hash_values(&[identity, version]) % MAX_DUE_DELAY_MS) as u16;
+        }
         row
     }
 
     /// Returns the primary key of a row: a number that no other row has and that lies in the writer's partition.
-    fn get_row_id(&self, writer: u64, sequence: u64) -> u64 {
-        let first = (sequence * self.profile.writers + writer) << 12;
+    pub(crate) fn get_row_id(&self, writer: u64, sequence: u64) -> u64 {
+        let first = (sequence * self.profile.writers + writer) << PARTITION_BIT_COUNT;
         let partitions = self.profile.partitions;
-        (first..first + (1 << 12)).find(|id| mix_bits(*id) % partitions == writer % partitions).unwrap_or(first)
+        (first..first + (1 << PARTITION_BIT_COUNT))
+            .find(|id| mix_bits(*id) % partitions == writer % partitions)
+            .unwrap_or(first)
+    }
+
+    /// Returns the writer and the sequence of the row with the primary key `id`.
+    pub(crate) fn split_row_id(&self, id: u64) -> (u64, u64) {
+        let row_number = id >> PARTITION_BIT_COUNT;
+        (row_number % self.profile.writers, row_number / self.profile.writers)
     }
 
     /// Appends `change` as one line of `COPY ... WITH (CHANGES)`.
-    pub(crate) fn write_change(&self, writer: u64, feed: usize, change: Change, output: &mut Vec<u8>) {
+    pub(crate) fn write_change(&self, writer: u64, feed: usize, change: Change, event_ms: u64, output: &mut Vec<u8>) {
         let (sequence, version) = match change {
             Change::Upsert { sequence, version } => (sequence, version),
             Change::Delete { sequence } => return drop(writeln!(output, "D\t{}", self.get_row_id(writer, sequence))),
         };
-        let row = self.build_row(writer, feed, sequence, version);
+        let row = self.build_row(writer, feed, sequence, version, event_ms);
         let (id, parent_id) = (self.get_row_id(writer, sequence), self.get_row_id(writer, row.get_parent_sequence()));
         output.push(b'U');
-        for value in [id, row.depot.into(), parent_id].into_iter().chain(row.references.map(u64::from)) {
-            output.push(b'\t');
-            output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
-        }
-        let (status, cents) = (STATUSES[usize::from(row.status)], row.amount_cents);
+        write_integers([id, row.depot.into(), parent_id].into_iter().chain(row.references.map(u64::from)), output);
+        let (status, cents) = (row.get_status_name(), row.amount_cents);
         write!(output, "\t{status}\t{}.{:02}\t", cents / 100, cents % 100).ok();
         let mut digits = itoa::Buffer::new();
         output.extend_from_slice(row.delay_minutes.map_or("\\N", |delay| digits.format(delay)).as_bytes());
         let remark = ["\\N", "liftgate required", "temperature controlled", "call before delivery"]
             [(version >> 56) as usize % 4];
-        writeln!(output, "\tHLF-{:016X}-FREIGHT\t{remark}", mix_bits(id)).ok();
+        write!(output, "\tHLF-{:016X}-FREIGHT\t{remark}", mix_bits(id)).ok();
+        if self.profile.mix == Mix::Operations {
+            write_integers(row.list_keys.map(u64::from).into_iter().chain([event_ms, row.get_due_ms()]), output);
+        }
+        output.push(b'\n');
+    }
+}
+
+/// Draws a row of `dimension`. The probability falls from 3 times the mean for the first row to 0.6 times for the last.
+fn choose_list_key(dimension: usize, random: u64) -> u16 {
+    let uniform = f64::from(random as u32) / (1u64 << 32) as f64;
+    let quantile = (uniform + 2.0 * uniform * uniform) / 3.0;
+    (quantile * f64::from(DIMENSIONS[dimension].row_count)) as u16
+}
+
+/// Appends a tab before each value.
+fn write_integers(values: impl Iterator<Item = u64>, output: &mut Vec<u8>) {
+    for value in values {
+        output.push(b'\t');
+        output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
     }
 }

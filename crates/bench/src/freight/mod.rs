@@ -1,8 +1,12 @@
 //! The synthetic freight workload: tables, changes, views and dashboards, all derived from a seed.
 
 pub(crate) mod changes;
+pub(crate) mod operations;
 pub(crate) mod reads;
+pub(crate) mod schedule;
 pub(crate) mod schema;
+#[cfg(test)]
+mod tests;
 pub(crate) mod views;
 
 /// The splitmix64 finalizer, which is also the server's documented partitioning function.

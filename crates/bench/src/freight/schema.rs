@@ -1,5 +1,7 @@
 //! The twelve tables.
 
+use crate::{Mix, Profile};
+
 /// A slowly changing table that feed rows refer to.
 pub(crate) struct Dimension {
     pub(crate) table: &'static str,
@@ -21,6 +23,8 @@ pub(crate) const DIMENSIONS: [Dimension; 8] = [
 ];
 /// Views are grouped by one of this many leading dimensions, and dashboards show one of its rows.
 pub(crate) const KEY_DIMENSION_COUNT: usize = 3;
+/// With `--mix operations`, these columns refer to the key dimensions too, with so little skew that lists stay short.
+pub(crate) const LIST_KEY_COLUMNS: [&str; KEY_DIMENSION_COUNT] = ["consignee_id", "final_carrier_id", "final_dock_id"];
 /// The number of dimensions that one feed row refers to.
 pub(crate) const REFERENCE_COUNT: usize = 5;
 
@@ -38,6 +42,10 @@ pub(crate) const FEEDS: [Feed; 4] = [
     Feed { table: "dock_events", amount_column: "load_kg" },
     Feed { table: "carrier_charges", amount_column: "charge" },
 ];
+pub(crate) const SHIPMENT_FEED: usize = 0;
+pub(crate) const SCAN_FEED: usize = 1;
+pub(crate) const DOCK_FEED: usize = 2;
+pub(crate) const CHARGE_FEED: usize = 3;
 pub(crate) const STATUSES: [&str; 6] =
     ["booked", "picked_up", "in_transit", "at_dock", "out_for_delivery", "delivered"];
 /// Views select ranges of depots.
@@ -49,7 +57,13 @@ pub(crate) fn get_referenced_dimension(feed: usize, index: usize) -> usize {
     if index + 1 < REFERENCE_COUNT { index } else { index + feed }
 }
 
-pub(crate) fn list_table_definitions(partition_count: u64) -> Vec<String> {
+pub(crate) fn list_table_definitions(profile: &Profile) -> Vec<String> {
+    let partition_count = profile.partitions;
+    let mut mix_columns = String::new();
+    if profile.mix == Mix::Operations {
+        mix_columns.extend(LIST_KEY_COLUMNS.map(|column| format!(", {column} int NOT NULL")));
+        mix_columns += ", event_ms bigint NOT NULL, due_ms bigint NOT NULL";
+    }
     let dimensions = DIMENSIONS.iter().map(|Dimension { table, .. }| {
         format!("CREATE TABLE {table} (id int PRIMARY KEY, name text NOT NULL, tier int NOT NULL, rate int NOT NULL)")
     });
@@ -60,7 +74,7 @@ pub(crate) fn list_table_definitions(partition_count: u64) -> Vec<String> {
         format!(
             "CREATE TABLE {table} (id bigint PRIMARY KEY, depot int NOT NULL, {parent} bigint NOT NULL, {references}\
              status text NOT NULL, {amount_column} numeric(12, 2) NOT NULL, delay_minutes int, \
-             tracking_code text NOT NULL, remark text) PARTITION BY HASH (id) PARTITIONS {partition_count}"
+             tracking_code text NOT NULL, remark text{mix_columns}) PARTITION BY HASH (id) PARTITIONS {partition_count}"
         )
     });
     dimensions.chain(feeds).collect()

@@ -1,10 +1,11 @@
-//! The materialized views. Each has a dimension key, an integer `units` and a numeric `total`.
+//! The materialized views. Each has an integer `units` and a numeric `total`. A rollup has one row per dimension key.
 
 use std::ops::Range;
 
 use super::hash_values;
+use super::operations::{self, Family, ShipmentQuery};
 use super::schema::*;
-use crate::Profile;
+use crate::{Mix, Profile};
 
 /// The number of views that a change should reach on average, after filters.
 const TARGET_FAN_OUT: f64 = 6.3;
@@ -35,53 +36,99 @@ pub(crate) enum FeedQuery {
     Extremes,
     DistinctRoutes,
     TopRows,
+    /// Joins each event with its shipment, and counts the events whose shipment has `status`.
+    ShipmentJoin {
+        status: u8,
+    },
+    /// The rows that were written in the last `window_ms`.
+    Recent {
+        window_ms: u64,
+    },
+    /// The rows that are past their due time and not delivered.
+    Overdue,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum ViewQuery {
     Feed {
         feed: usize,
-        depots: Range<usize>,
+        /// `None` reads the whole feed.
+        depots: Option<Range<usize>>,
         query: FeedQuery,
     },
     /// Joins two views.
     Balance([usize; 2]),
     /// Adds up two views.
     Combined([usize; 2]),
+    /// The delayed rows of a feed, with the dimension key and their `id`.
+    List {
+        feed: usize,
+        depots: Range<usize>,
+    },
+    Shipment(ShipmentQuery),
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct View {
     pub(crate) name: String,
-    /// The dimension that the view is grouped by.
+    /// The dimension that the view is grouped or indexed by. A shipment view does not use it.
     pub(crate) key: usize,
     pub(crate) query: ViewQuery,
-    depth: usize,
+    /// `None` for the views that both mixes have.
+    pub(crate) family: Option<Family>,
+    pub(super) depth: usize,
 }
 
 impl View {
+    pub(super) fn new(index: usize, key: usize, kind: &str, query: ViewQuery) -> Self {
+        let prefix = match query {
+            ViewQuery::Shipment(_) => "shipment",
+            _ => DIMENSIONS[key].column.trim_end_matches("_id"),
+        };
+        Self { name: format!("{prefix}_{kind}_{index}"), key, query, family: None, depth: 1 }
+    }
+
+    pub(crate) fn is_rollup(&self) -> bool {
+        !matches!(self.query, ViewQuery::List { .. } | ViewQuery::Shipment(_))
+    }
+
     /// Lists each feed that the view reads, with the depots that pass its filter.
     pub(crate) fn list_feed_inputs(&self) -> Vec<(usize, Range<usize>)> {
-        match &self.query {
-            ViewQuery::Feed { feed, depots, query: FeedQuery::LateJoin } => {
-                vec![(0, depots.clone()), (*feed, depots.clone())]
+        let (feeds, depots) = match self.query.clone() {
+            ViewQuery::Feed { feed, depots, query: FeedQuery::LateJoin | FeedQuery::ShipmentJoin { .. } } => {
+                (vec![SHIPMENT_FEED, feed], depots)
             }
-            ViewQuery::Feed { feed, depots, .. } => vec![(*feed, depots.clone())],
-            ViewQuery::Balance(_) | ViewQuery::Combined(_) => Vec::new(),
-        }
+            ViewQuery::Feed { feed, depots, .. } => (vec![feed], depots),
+            ViewQuery::Balance(_) | ViewQuery::Combined(_) => (Vec::new(), None),
+            ViewQuery::List { feed, depots } => (vec![feed], Some(depots)),
+            ViewQuery::Shipment(ShipmentQuery::Status) => (vec![SHIPMENT_FEED], None),
+            ViewQuery::Shipment(ShipmentQuery::Events { feed, .. }) => (vec![feed], None),
+            ViewQuery::Shipment(ShipmentQuery::Joined { feed, .. }) => (vec![SHIPMENT_FEED, feed], None),
+        };
+        feeds.into_iter().map(|feed| (feed, depots.clone().unwrap_or(0..DEPOT_COUNT))).collect()
     }
 }
 
+/// Returns the indexes of the views that satisfy `predicate`.
+pub(crate) fn select_views(views: &[View], predicate: impl Fn(&View) -> bool) -> Vec<usize> {
+    (0..views.len()).filter(|index| predicate(&views[*index])).collect()
+}
+
 /// Lists the views; each follows its inputs. Of twenty, four read views, six join tables, one joins
-/// outer, and three use min and max, `DISTINCT` or top-k.
+/// outer, and three use min and max, `DISTINCT` or top-k. The families of `--mix operations` come last.
 pub(crate) fn list_views(profile: &Profile) -> Vec<View> {
+    let family_members = match profile.mix {
+        Mix::Rollups => Vec::new(),
+        Mix::Operations => operations::list_family_members(profile.views).collect(),
+    };
+    let common_count = profile.views - family_members.len();
     let derived_count = profile.views / 5;
-    let base_count = profile.views - derived_count;
+    let base_count = common_count - derived_count;
     let filtered_inputs = base_count + (0..base_count).filter(|index| matches!(index % 16, 3 | 11)).count();
     let selectivity = TARGET_FAN_OUT * FEEDS.len() as f64 / filtered_inputs as f64;
     let depot_count = ((selectivity * DEPOT_COUNT as f64).ceil() as usize).min(DEPOT_COUNT);
     let mut views: Vec<View> = (0..base_count).map(|index| build_feed_view(profile.seed, index, depot_count)).collect();
-    for index in base_count..profile.views {
+    for index in base_count..common_count {
         let key = index % KEY_DIMENSION_COUNT;
         let peers: Vec<usize> = (0..base_count).filter(|peer| views[*peer].key == key).collect();
         let random = hash_values(&[profile.seed, index as u64]) as usize;
@@ -93,13 +140,21 @@ pub(crate) fn list_views(profile: &Profile) -> Vec<View> {
         } else {
             ("combined", ViewQuery::Combined(inputs))
         };
-        views.push(View { name: format_name(key, kind, index), key, query, depth: views[inputs[0]].depth + 1 });
+        views.push(View { depth: views[inputs[0]].depth + 1, ..View::new(index, key, kind, query) });
+    }
+    for (family, ordinal) in family_members {
+        views.push(operations::build_view(profile, views.len(), family, ordinal, depot_count));
     }
     views
 }
 
-fn format_name(key: usize, kind: &str, index: usize) -> String {
-    format!("{}_{kind}_{index}", DIMENSIONS[key].column.trim_end_matches("_id"))
+pub(super) fn choose_depots(random: usize, depot_count: usize) -> Range<usize> {
+    let first_depot = (random >> 24) % (DEPOT_COUNT - depot_count + 1);
+    first_depot..first_depot + depot_count
+}
+
+pub(super) fn format_depot_range(depots: &Range<usize>) -> String {
+    format!("BETWEEN {} AND {}", depots.start, depots.end - 1)
 }
 
 fn build_feed_view(seed: u64, index: usize, depot_count: usize) -> View {
@@ -121,16 +176,16 @@ fn build_feed_view(seed: u64, index: usize, depot_count: usize) -> View {
         FeedQuery::LateJoin => 1 + index / 8 % (FEEDS.len() - 1),
         _ => (index + index / 16) % FEEDS.len(),
     };
-    let first_depot = (random >> 24) % (DEPOT_COUNT - depot_count + 1);
-    let query = ViewQuery::Feed { feed, depots: first_depot..first_depot + depot_count, query };
-    View { name: format_name(key, kind, index), key, query, depth: 1 }
+    View::new(index, key, kind, ViewQuery::Feed { feed, depots: Some(choose_depots(random, depot_count)), query })
 }
 
 /// Returns the `SELECT` statement that defines `view`.
 pub(crate) fn format_definition(view: &View, views: &[View]) -> String {
     let key = DIMENSIONS[view.key].column;
     match &view.query {
-        ViewQuery::Feed { feed, depots, query } => format_feed_query(key, *feed, depots, *query),
+        ViewQuery::Feed { feed, depots, query } => format_feed_query(key, *feed, depots.as_ref(), *query),
+        ViewQuery::List { feed, depots } => operations::format_list_query(view.key, *feed, depots),
+        ViewQuery::Shipment(query) => operations::format_shipment_query(*query),
         ViewQuery::Balance([left, right]) => format!(
             "SELECT a.{key}, sum(a.units + b.units)::bigint AS units, sum(a.total - b.total) AS total \
              FROM {} a JOIN {} b ON b.{key} = a.{key} GROUP BY a.{key}",
@@ -144,17 +199,17 @@ pub(crate) fn format_definition(view: &View, views: &[View]) -> String {
     }
 }
 
-fn format_feed_query(key: &str, feed: usize, depots: &Range<usize>, query: FeedQuery) -> String {
+fn format_feed_query(key: &str, feed: usize, depots: Option<&Range<usize>>, query: FeedQuery) -> String {
     let Feed { table, amount_column: amount } = FEEDS[feed];
-    let range = format!("BETWEEN {} AND {}", depots.start, depots.end - 1);
+    let range = format_depot_range(depots.unwrap_or(&(0..DEPOT_COUNT)));
     let get_dimension = |reference| &DIMENSIONS[get_referenced_dimension(feed, reference)];
     let format_rollup = |units: &str, total: &str, join: &str, condition: &str| {
-        format!(
-            "SELECT f.{key}, {units} AS units, {total} AS total FROM {table} f{join} \
-             WHERE f.depot {range}{condition} GROUP BY f.{key}"
-        )
+        let is_filtered = depots.is_some() || !condition.is_empty();
+        let filter = if is_filtered { format!(" WHERE f.depot {range}{condition}") } else { String::new() };
+        format!("SELECT f.{key}, {units} AS units, {total} AS total FROM {table} f{join}{filter} GROUP BY f.{key}")
     };
     let sum = format!("sum(f.{amount})");
+    let shipment_join = " JOIN shipments s ON s.id = f.shipment_id";
     match query {
         FeedQuery::Rollup => format_rollup("count(*)", &sum, "", ""),
         FeedQuery::StatusRollup { status } => {
@@ -168,7 +223,7 @@ fn format_feed_query(key: &str, feed: usize, depots: &Range<usize>, query: FeedQ
         }
         FeedQuery::LateJoin => {
             let condition = format!(" AND s.depot {range} AND f.delay_minutes > s.delay_minutes");
-            format_rollup("count(*)", "sum(s.declared_value)", " JOIN shipments s ON s.id = f.shipment_id", &condition)
+            format_rollup("count(*)", "sum(s.declared_value)", shipment_join, &condition)
         }
         FeedQuery::CoverageJoin { reference, tier } => {
             let Dimension { table, column, .. } = get_dimension(reference);
@@ -183,6 +238,16 @@ fn format_feed_query(key: &str, feed: usize, depots: &Range<usize>, query: FeedQ
             format_rollup("coalesce(min(f.delay_minutes), 0)::bigint", &format!("max(f.{amount})"), "", "")
         }
         FeedQuery::DistinctRoutes => format_rollup("count(DISTINCT f.route_id)", &sum, "", ""),
+        FeedQuery::ShipmentJoin { status } => {
+            let units = format!("count(*) FILTER (WHERE s.status = '{}')", STATUSES[usize::from(status)]);
+            format_rollup(&units, &sum, shipment_join, "")
+        }
+        FeedQuery::Recent { window_ms } => {
+            format_rollup("count(*)", &sum, "", &format!(" AND mz_now() < f.event_ms + {window_ms}"))
+        }
+        FeedQuery::Overdue => {
+            format_rollup("count(*)", &sum, "", " AND f.status <> 'delivered' AND mz_now() > f.due_ms")
+        }
         FeedQuery::TopRows => format!(
             "SELECT {key}, count(*) AS units, sum({amount}) AS total FROM (SELECT {key}, {amount}, \
              row_number() OVER (PARTITION BY {key} ORDER BY {amount} DESC, id) AS position \

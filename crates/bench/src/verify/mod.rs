@@ -1,17 +1,23 @@
 //! Compares the sampled reads and streams of a run with a full recomputation.
 
+mod shipments;
+mod snapshot;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod views;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rayon::prelude::*;
 use serde::Serialize;
 
+use self::snapshot::Snapshot;
 use self::tables::Tables;
 use crate::RunRecord;
 use crate::freight::changes::Generator;
-use crate::freight::reads::list_dashboards;
+use crate::freight::reads::{format_subscription_source, list_dashboards};
 use crate::freight::schema::{DEPOT_COUNT, FEEDS};
 use crate::freight::views::{View, list_views};
 use crate::record::{Digest, MessageCounts, ReadSample, StreamHistory, WriterHistory};
@@ -39,7 +45,7 @@ pub(crate) fn verify_run(record: &RunRecord) -> anyhow::Result<Verification> {
         profile.writers
     );
     let (generator, definitions) = (Generator::new(profile), list_views(profile));
-    let dashboards = list_dashboards(profile.seed, &definitions);
+    let dashboards = list_dashboards(profile, &definitions);
     let undetermined: Vec<Range<u64>> = histories.iter().flat_map(|history| list_undetermined_times(history)).collect();
     let mut samples = BTreeMap::<u64, Vec<&ReadSample>>::new();
     record.samples.iter().for_each(|sample| samples.entry(sample.timestamp).or_default().push(sample));
@@ -51,27 +57,27 @@ pub(crate) fn verify_run(record: &RunRecord) -> anyhow::Result<Verification> {
             result.skipped_timestamp_count += 1;
             continue;
         }
-        tables.advance_to(timestamp, &histories);
-        let rows = views::compute_views(&tables, &definitions);
+        tables.advance_to(timestamp, &histories, &record.operations.schedules);
+        let snapshot = Snapshot::compute(&tables, &definitions, timestamp);
         result.timestamp_count += 1;
-        for ReadSample { statement, key, digest, .. } in samples {
-            let expected = views::compute_result(*statement, *key, &tables, &rows, &dashboards);
-            result.statement_count += 1;
-            if Digest::default().extend(&expected) != *digest {
+        result.statement_count += samples.len() as u64;
+        let mismatches = samples.par_iter().filter_map(|ReadSample { statement, keys, digest, .. }| {
+            let expected = snapshot.compute_result(*statement, *keys, &dashboards);
+            (Digest::default().extend(&expected) != *digest).then(|| {
                 let (sql, expected) = (statement.format_sql(&definitions, &dashboards), expected.join(" "));
-                result
-                    .violations
-                    .add_message(format!("{sql:.150} for key {key} at {timestamp}: expected {expected:.100}"), 1);
-            }
+                format!("{sql:.150} for {keys:?} at {timestamp}: expected {expected:.100}")
+            })
+        });
+        for message in mismatches.collect::<Vec<_>>() {
+            result.violations.add_message(message, 1);
         }
-        for stream in &record.streams {
+        let keyed_streams = record.operations.keyed_streams.iter().map(|(key, stream)| (Some(*key), stream));
+        for (key, stream) in record.streams.iter().map(|stream| (None, stream)).chain(keyed_streams) {
             let Some(sum) = find_stream_sum(stream, timestamp) else { continue };
-            let digests = rows[stream.view].iter().map(|row| Digest::default().extend(views::format_row(row)).0);
             result.stream_state_count += 1;
-            if digests.fold(0, u64::wrapping_add) != sum {
-                result
-                    .violations
-                    .add_message(format!("the stream of {} differs from its view", definitions[stream.view].name), 1);
+            if snapshot.compute_stream_sum(stream.view, key) != sum {
+                let source = format_subscription_source(&definitions[stream.view], key);
+                result.violations.add_message(format!("the stream of {source} differs from its view"), 1);
             }
         }
     }

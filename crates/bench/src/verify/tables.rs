@@ -1,8 +1,11 @@
 //! The tables at any time of a run, rebuilt from the seed and the commit timestamps.
 
+use std::collections::BTreeMap;
+
 use rayon::prelude::*;
 
 use crate::freight::changes::{Change, DimensionRow, FeedRow, Generator};
+use crate::freight::schedule::{INITIAL_EVENT_MS, Schedule};
 use crate::freight::schema::{DEPOT_COUNT, DIMENSIONS, FEEDS};
 use crate::record::WriterHistory;
 
@@ -22,6 +25,7 @@ impl WriterState {
         generator: &Generator,
         writer: u64,
         feed: usize,
+        event_ms: u64,
         changes: impl Iterator<Item = Change>,
     ) {
         for change in changes {
@@ -29,7 +33,7 @@ impl WriterState {
             let slot = &mut self.windows[feed][(sequence % generator.window_rows) as usize];
             let row = match change {
                 Change::Upsert { version, .. } => {
-                    Some(*slot.insert(generator.build_row(writer, feed, sequence, version)))
+                    Some(*slot.insert(generator.build_row(writer, feed, sequence, version, event_ms)))
                 }
                 Change::Delete { .. } => slot.take(),
             };
@@ -39,7 +43,7 @@ impl WriterState {
 }
 
 pub(super) struct Tables<'a> {
-    generator: &'a Generator,
+    pub(super) generator: &'a Generator,
     writers: Vec<WriterState>,
     pub(super) dimensions: Vec<Vec<DimensionRow>>,
 }
@@ -54,7 +58,13 @@ impl<'a> Tables<'a> {
             let mut state =
                 WriterState { windows, next_batch: 0, change_counts: vec![Default::default(); DEPOT_COUNT] };
             (0..FEEDS.len()).for_each(|feed| {
-                state.apply_changes(generator, writer, feed, generator.list_initial_rows(writer, feed))
+                state.apply_changes(
+                    generator,
+                    writer,
+                    feed,
+                    INITIAL_EVENT_MS,
+                    generator.list_initial_rows(writer, feed),
+                )
             });
             state.change_counts.fill(Default::default());
             state
@@ -65,8 +75,13 @@ impl<'a> Tables<'a> {
         Self { generator, writers: writers.collect(), dimensions: dimensions.collect() }
     }
 
-    /// Applies every batch that committed at or before `timestamp`.
-    pub(super) fn advance_to(&mut self, timestamp: u64, histories: &[&WriterHistory]) {
+    /// Applies every batch that committed at or before `timestamp`. `schedules` is empty if rows have no `event_ms`.
+    pub(super) fn advance_to(
+        &mut self,
+        timestamp: u64,
+        histories: &[&WriterHistory],
+        schedules: &BTreeMap<u64, Vec<Schedule>>,
+    ) {
         let generator = self.generator;
         let writers = self.writers.par_iter_mut().zip(histories).enumerate();
         let dimension_rows: Vec<DimensionRow> = writers
@@ -76,10 +91,15 @@ impl<'a> Tables<'a> {
                     + history.commits.partition_point(|commit| commit.timestamp <= timestamp) as u64;
                 let batches = std::mem::replace(&mut state.next_batch, end)..end;
                 for batch in batches.clone() {
+                    let schedule = schedules
+                        .get(&writer)
+                        .and_then(|all| all.iter().rfind(|schedule| schedule.first_batch <= batch));
+                    let event_ms = schedule.map(|schedule| schedule.get_event_ms(&generator.profile, writer, batch));
                     state.apply_changes(
                         generator,
                         writer,
                         generator.get_feed(writer, batch),
+                        event_ms.unwrap_or(INITIAL_EVENT_MS),
                         generator.list_changes(writer, batch),
                     );
                 }
@@ -94,20 +114,27 @@ impl<'a> Tables<'a> {
     pub(super) fn group_by_depot(&self) -> RowsByDepot {
         let feeds = (0..FEEDS.len()).into_par_iter().map(|feed| {
             let mut depots = vec![Vec::new(); DEPOT_COUNT];
-            for (writer, state) in self.writers.iter().enumerate() {
-                state.windows[feed]
-                    .iter()
-                    .flatten()
-                    .for_each(|row| depots[usize::from(row.depot)].push((writer as u32, *row)));
-            }
+            self.list_rows(feed).for_each(|(writer, row)| depots[usize::from(row.depot)].push((writer, *row)));
             depots
         });
         feeds.collect()
     }
 
-    pub(super) fn find_shipment(&self, writer: u32, sequence: u64) -> Option<FeedRow> {
-        let window = &self.writers[writer as usize].windows[0];
+    /// Lists the live rows of `feed`, each with its writer.
+    pub(super) fn list_rows(&self, feed: usize) -> impl Iterator<Item = (u32, &FeedRow)> {
+        let writers = self.writers.iter().zip(0..);
+        writers.flat_map(move |(state, writer)| state.windows[feed].iter().flatten().map(move |row| (writer, row)))
+    }
+
+    pub(super) fn find_row(&self, feed: usize, writer: u32, sequence: u64) -> Option<FeedRow> {
+        let window = &self.writers[writer as usize].windows[feed];
         window[sequence as usize % window.len()].filter(|row| row.sequence == sequence)
+    }
+
+    /// Lists the live rows of `feed` that belong to the shipment `sequence` of `writer`.
+    pub(super) fn list_events(&self, feed: usize, writer: u32, sequence: u64) -> impl Iterator<Item = FeedRow> {
+        let candidates = [sequence, sequence + 1].map(|candidate| self.find_row(feed, writer, candidate));
+        candidates.into_iter().flatten().filter(move |event| event.get_parent_sequence() == sequence)
     }
 
     /// Returns the number of replayed changes of `feed` in `depots`.

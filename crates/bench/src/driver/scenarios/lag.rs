@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use super::Scenario;
 use crate::driver::readers::{Answer, check_answers};
 use crate::driver::{Run, limit_duration};
-use crate::freight::reads::Statement;
+use crate::freight::reads::{ReadKeys, Statement};
 use crate::freight::schema::DIMENSIONS;
 use crate::freight::views::ViewQuery;
 use crate::record::Measure;
@@ -66,7 +66,7 @@ pub(super) async fn run_lag(run: Arc<Run>, scenario: Scenario) -> anyhow::Result
     let mut tasks = JoinSet::new();
     for index in 0..2 * READER_COUNT {
         let reader = LagReader { run: run.clone(), statement: Statement::Joined(dashboard), view };
-        tasks.spawn(async move { reader.run.run_until_end(reader.refresh_dashboard(index)).await });
+        tasks.spawn(async move { reader.run.run_until_end(reader.refresh_dashboard(dashboard, index)).await });
     }
     for index in 0..2 * run.workload.profile.sessions {
         let reader = LagReader { run: run.clone(), statement: Statement::Aggregate(view), view };
@@ -121,17 +121,17 @@ impl LagReader {
     }
 
     /// Returns the timestamp of the answer, which must be at least `floor`.
-    async fn read_answer(&self, connection: &mut Connection, key: u16, floor: u64) -> anyhow::Result<u64> {
+    async fn read_answer(&self, connection: &mut Connection, keys: ReadKeys, floor: u64) -> anyhow::Result<u64> {
         let mut answer = Answer::default();
-        connection.queue_execute("read", self.statement.has_parameter().then_some(key))?;
+        connection.queue_execute("read", self.statement.list_parameters(keys, &self.run.workload.dashboards))?;
         connection.queue_sync();
         limit_duration(connection.read_response(|_, row| answer.add_row(&row))).await?;
-        check_answers(&self.run, &[self.statement], &[answer], key, floor);
+        check_answers(&self.run, &[self.statement], &[answer], keys, floor);
         answer.timestamp.context("the statement returned no row")
     }
 
     /// Even readers are strict. Odd ones accept stale answers, and carry their floor across reconnects.
-    async fn refresh_dashboard(&self, index: u32) -> anyhow::Result<()> {
+    async fn refresh_dashboard(&self, dashboard: usize, index: u32) -> anyhow::Result<()> {
         let (run, is_stale) = (&self.run, index % 2 == 1);
         let measure = if is_stale { Measure::LaggingStale } else { Measure::LaggingKeyed };
         let mut random = SmallRng::seed_from_u64(index.into());
@@ -144,10 +144,10 @@ impl LagReader {
             for _ in 0..if is_stale { READS_PER_CONNECTION } else { usize::MAX } {
                 scheduled_at += READ_INTERVAL;
                 tokio::time::sleep_until(scheduled_at.into()).await;
-                let key = run.choose_key(run.workload.views[self.view].key, random.random());
+                let keys = run.choose_keys(&run.workload.dashboards[dashboard], random.random());
                 let (observed, sent_at) = (run.get_observed_timestamp(), Instant::now());
                 let result =
-                    self.read_answer(&mut connection, key, if is_stale { last_timestamp } else { observed }).await;
+                    self.read_answer(&mut connection, keys, if is_stale { last_timestamp } else { observed }).await;
                 run.record_latency(measure, scheduled_at, result.is_ok().then(Instant::now));
                 let Ok(timestamp) = result.inspect_err(|error| run.record_error(error)) else { break };
                 if is_stale {
@@ -169,7 +169,7 @@ impl LagReader {
         for frontend in index.. {
             tokio::time::sleep_until(scheduled_at.into()).await;
             let mut connection = self.connect(frontend, "-c statement_timeout=11500").await?;
-            match self.read_answer(&mut connection, 0, run.get_observed_timestamp()).await {
+            match self.read_answer(&mut connection, ReadKeys::default(), run.get_observed_timestamp()).await {
                 Ok(_) => run.record_latency(Measure::LaggingScan, scheduled_at, Some(Instant::now())),
                 Err(error) => match error.downcast_ref::<ServerError>() {
                     Some(error) if error.state == "57014" && error.message.contains(LAGGING_VIEW) => {

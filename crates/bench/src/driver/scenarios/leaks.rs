@@ -12,7 +12,7 @@ use crate::Target;
 use crate::driver::Run;
 use crate::driver::readers::{Answer, check_answers};
 use crate::driver::subscribers::Subscriber;
-use crate::freight::reads::Statement;
+use crate::freight::reads::{ReadKeys, Statement};
 use crate::wire::Connection;
 
 /// The server's default `idle_in_transaction_session_timeout`.
@@ -48,7 +48,7 @@ async fn read_view(run: &Run, connection: &mut Connection, view: usize) -> anyho
     let (statement, mut answer) = (Statement::Aggregate(view % run.workload.views.len()), Answer::default());
     connection.queue_query(&statement.format_sql(&run.workload.views, &run.workload.dashboards))?;
     connection.read_response(|_, row| answer.add_row(&row)).await?;
-    check_answers(run, &[statement], &[answer], 0, 0);
+    check_answers(run, &[statement], &[answer], ReadKeys::default(), 0);
     answer.timestamp.context("the aggregate returned no row")
 }
 
@@ -121,7 +121,7 @@ async fn check_long_transactions(run: Arc<Run>) -> anyhow::Result<()> {
 /// Follows a view for a while, disconnects for 45 s and resumes. The whole stream is verified.
 async fn check_late_resumes(run: Arc<Run>) -> anyhow::Result<()> {
     let follow_time = Duration::from_secs(10);
-    let mut subscriber = Subscriber::new(run.clone(), 1, true);
+    let mut subscriber = Subscriber::new(run.clone(), 1, None, true);
     for frontend in 0.. {
         if let Ok(result) = tokio::time::timeout(follow_time, subscriber.follow_stream(frontend)).await {
             return result.context("a resume after 45 s failed");
