@@ -100,6 +100,11 @@ pub fn decode_versioned<T: Stored>(bytes: &[u8]) -> io::Result<T> {
     }
 }
 
+/// The `skip_serializing_if` of an optional integer field.
+pub fn is_zero(value: &u64) -> bool {
+    *value == 0
+}
+
 /// A [`LogPosition`] in both formats: the term, the leader and the index.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct StoredPosition(u64, u32, u64);

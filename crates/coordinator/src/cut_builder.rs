@@ -54,20 +54,32 @@ impl CutBuilder {
 
     /// Returns the log advances of the cut at `timestamp`, which must directly follow `state`.
     pub(crate) fn build_advances(&mut self, state: &State, timestamp: Timestamp) -> Vec<LogAdvance> {
+        let catalog = &state.metadata.catalog;
+        let min_catalog_version = catalog.get_last_drop_version();
         let mut advances = BTreeMap::new();
         for (log, (_, head)) in std::mem::take(&mut self.heads) {
             let previous = self.positions.insert(log, head.position);
             let changed = head.tables.iter().filter(|(_, index)| previous.is_none_or(|cut| *index > cut.index));
             let tables: Vec<CollectionId> = changed.map(|(table, _)| *table).collect();
-            advances.insert(log, LogAdvance { log, position: head.position, tables, commits: Vec::new() });
+            advances.insert(
+                log,
+                LogAdvance { log, position: head.position, tables, commits: Vec::new(), min_catalog_version },
+            );
         }
         self.decisions.retain(|id, _| timestamp <= id.deadline && state.find_outcome(*id).is_none());
+        self.decisions.retain(|_, decision| decision.dependencies.check_catalog(catalog).is_ok());
         let positions = &self.positions;
         let is_covered =
             |(log, prepare): &(LogId, LogPosition)| positions.get(log).is_some_and(|cut| cut.index >= prepare.index);
         for (id, decision) in self.decisions.extract_if(.., |_, decision| decision.prepares.iter().all(is_covered)) {
             for (log, _) in decision.prepares {
-                let unchanged = LogAdvance { log, position: positions[&log], tables: Vec::new(), commits: Vec::new() };
+                let unchanged = LogAdvance {
+                    log,
+                    position: positions[&log],
+                    tables: Vec::new(),
+                    commits: Vec::new(),
+                    min_catalog_version,
+                };
                 let advance = advances.entry(log).or_insert(unchanged);
                 advance.commits.push(id);
                 advance.tables.extend(&decision.tables);

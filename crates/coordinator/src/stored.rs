@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_consensus::disk::{Stored, StoredPosition, decode_versioned, encode_versioned};
+use tidemark_consensus::disk::{Stored, StoredPosition, decode_versioned, encode_versioned, is_zero};
 use tidemark_repr::{CollectionId, LogId, Timestamp};
 use tidemark_rpc::{LogAdvance, TransactionId};
 
@@ -39,16 +39,21 @@ struct StoredAdvance {
     /// The deadline and the nonce of each transaction.
     #[serde(rename = "c")]
     commits: Vec<(u64, u128)>,
+    #[serde(rename = "v", default, skip_serializing_if = "is_zero")]
+    min_catalog_version: u64,
 }
 
 /// Joins the encoded `state` and the cuts of `logs`.
 pub(crate) fn encode_snapshot(state: Vec<u8>, logs: &BTreeMap<LogId, LogCuts>) -> std::io::Result<Vec<u8>> {
     let store_advance =
-        |(timestamp, LogAdvance { log: _, position, tables, commits }): &(Timestamp, _)| StoredAdvance {
-            timestamp: *timestamp,
-            position: (*position).into(),
-            tables: tables.iter().map(|table| table.0).collect(),
-            commits: commits.iter().map(|id| (id.deadline, id.nonce)).collect(),
+        |(timestamp, LogAdvance { log: _, position, tables, commits, min_catalog_version }): &(Timestamp, _)| {
+            StoredAdvance {
+                timestamp: *timestamp,
+                position: (*position).into(),
+                tables: tables.iter().map(|table| table.0).collect(),
+                commits: commits.iter().map(|id| (id.deadline, id.nonce)).collect(),
+                min_catalog_version: *min_catalog_version,
+            }
         };
     let store_cuts = |(log, LogCuts { position, advances, compacted_through }): (&LogId, &_)| StoredLogCuts {
         log: log.0,
@@ -67,10 +72,10 @@ pub(crate) fn encode_snapshot(state: Vec<u8>, logs: &BTreeMap<LogId, LogCuts>) -
 /// Returns the arguments of [`encode_snapshot`].
 pub(crate) fn decode_snapshot(snapshot: &[u8]) -> std::io::Result<(Bytes, BTreeMap<LogId, LogCuts>)> {
     let load_cuts = |StoredLogCuts { log, position, advances, compacted_through }| {
-        let load_advance = |StoredAdvance { timestamp, position, tables, commits }| {
+        let load_advance = |StoredAdvance { timestamp, position, tables, commits, min_catalog_version }| {
             let tables = tables.into_iter().map(CollectionId).collect();
             let commits = commits.into_iter().map(|(deadline, nonce)| TransactionId { deadline, nonce }).collect();
-            (timestamp, LogAdvance { log: LogId(log), position: position.into(), tables, commits })
+            (timestamp, LogAdvance { log: LogId(log), position: position.into(), tables, commits, min_catalog_version })
         };
         let advances = advances.into_iter().map(load_advance).collect();
         (LogId(log), LogCuts { position: position.map(Into::into), advances, compacted_through })
@@ -101,7 +106,7 @@ impl Stored for StoredAdvance {
     type Format1 = (u64, u32, StoredPosition, Vec<u32>, Vec<(u64, u128)>);
 
     fn from_format_1((timestamp, _log, position, tables, commits): Self::Format1) -> Self {
-        Self { timestamp, position, tables, commits }
+        Self { timestamp, position, tables, commits, min_catalog_version: 0 }
     }
 }
 

@@ -285,8 +285,15 @@ impl Compiler<'_> {
         {
             activity_text = ddl.tag;
         }
+        let mut action = self.compile_plan(bound.plan)?;
+        let named_relations = bound.privileges.iter().map(|(id, _)| *id);
+        match &mut action {
+            Action::Select(select) => select.query.set_named_relations(named_relations),
+            Action::Mutate { mutation, .. } => mutation.set_named_relations(named_relations),
+            _ => {}
+        }
         Ok(Arc::new(Compiled {
-            action: self.compile_plan(bound.plan)?,
+            action,
             parameter_types: bound.parameter_types,
             columns: bound.columns.map(Arc::from),
             dependencies: bound.dependencies,

@@ -21,6 +21,8 @@ pub struct PreparedQuery {
     /// The program for transactions that have written one of `collections`, lowered on first use.
     own_writes_program: OnceLock<SqlResult<Arc<Program>>>,
     collections: Vec<CollectionId>,
+    /// The relations that the statement names and that are not among `collections`, such as plain views.
+    pub(crate) inlined_relations: Vec<CollectionId>,
     system_relations: Vec<String>,
     /// Present if the result can change through the passing of time alone.
     pub(crate) clock_plan: Option<Arc<ClockPlan>>,
@@ -64,10 +66,16 @@ impl PreparedQuery {
             own_writes_program: OnceLock::new(),
             collections: plan.list_collections().into_iter().collect(),
             system_relations: system_relations.into_iter().collect(),
+            inlined_relations: Vec::new(),
             clock_plan: None,
             plan,
             finishing,
         })
+    }
+
+    /// Declares the relations that the statement names. A transaction that runs it commits only while they exist.
+    pub fn set_named_relations(&mut self, relations: impl Iterator<Item = CollectionId>) {
+        self.inlined_relations = relations.filter(|id| self.collections.binary_search(id).is_err()).collect();
     }
 
     /// Returns the tables and materialized views that the query reads, in ascending order.

@@ -28,6 +28,8 @@ pub enum Outcome {
     Committed(Timestamp),
     /// Its deadline passed without a commit, or its client aborted it.
     Aborted,
+    /// It was aborted, because a relation was dropped after its catalog version.
+    CatalogChanged,
     /// Its deadline passed more than the retention period ago.
     Forgotten,
 }
@@ -101,13 +103,15 @@ impl LogState {
 
     /// Applies the cut at `timestamp`. `head` is this log's new position, if the cut names it, and
     /// `records` are those of the entries through it. `decisions` are the cross-log transactions
-    /// that the cut commits in this log. After an error, the state must be discarded.
+    /// that the cut commits in this log. It aborts single-log records that are older than `min_catalog_version`.
+    /// After an error, the state must be discarded.
     pub fn apply_cut(
         &mut self,
         timestamp: Timestamp,
         head: Option<LogPosition>,
         records: Vec<Record>,
         decisions: impl IntoIterator<Item = TransactionId>,
+        min_catalog_version: u64,
     ) -> anyhow::Result<CutEffects> {
         self.check_cut(timestamp, head, &records)?;
         let mut effects = CutEffects::default();
@@ -119,6 +123,10 @@ impl LogState {
             let is_live = timestamp <= record.id.deadline;
             match record.kind {
                 _ if self.committed.contains_key(&record.id) => {}
+                // `min_catalog_version` never decreases, so later copies of the record are aborted too.
+                RecordKind::Commit if is_live && record.catalog_version < min_catalog_version => {
+                    effects.outcomes.push((record.id, Outcome::CatalogChanged));
+                }
                 RecordKind::Commit if is_live => self.commit_record(record, &mut effects),
                 RecordKind::Prepare(_) if is_live => drop(self.prepared.insert(record.id, record)),
                 _ => {
@@ -195,13 +203,22 @@ mod tests {
     }
 
     #[test]
+    fn a_cut_aborts_the_single_log_records_of_older_catalogs() {
+        for (catalog_version, expected) in [(6, Outcome::CatalogChanged), (7, Outcome::Committed(20))] {
+            let record = Record { kind: RecordKind::Commit, catalog_version, ..Record::new_abort(ID) };
+            let effects = LogState::new(10).apply_cut(20, build_head(2, 5), vec![record], [], 7).unwrap();
+            assert_eq!(effects.outcomes, [(ID, expected)]);
+        }
+    }
+
+    #[test]
     fn cuts_that_contradict_the_log_are_refused() {
         let mut state = LogState::new(10);
-        state.apply_cut(20, build_head(2, 5), Vec::new(), []).unwrap();
-        state.apply_cut(30, None, Vec::new(), []).unwrap();
+        state.apply_cut(20, build_head(2, 5), Vec::new(), [], 0).unwrap();
+        state.apply_cut(30, None, Vec::new(), [], 0).unwrap();
         let get_error = |timestamp, head, observed_cut, decision: Option<TransactionId>| {
             let records = vec![Record { observed_cut, ..Record::new_abort(ID) }];
-            state.clone().apply_cut(timestamp, head, records, decision).err().map(|error| error.to_string())
+            state.clone().apply_cut(timestamp, head, records, decision, 0).err().map(|error| error.to_string())
         };
         assert_eq!(get_error(40, build_head(2, 6), Some(20), None), None);
         assert!(get_error(40, build_head(2, 6), None, Some(ID)).unwrap().contains("not prepared"));

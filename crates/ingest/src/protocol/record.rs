@@ -13,6 +13,8 @@ pub struct Record {
     pub kind: RecordKind,
     /// The upserts and deletes.
     pub writes: Vec<PartitionWrites>,
+    /// A catalog version in which all relations of the transaction existed.
+    pub catalog_version: u64,
     /// The last cut that had named the log when the leader appended the record. Only the first record of a batch has it.
     pub observed_cut: Option<Timestamp>,
 }
@@ -51,7 +53,7 @@ impl StoredReads {
 impl Record {
     /// Builds the record that aborts the prepare `id`.
     pub fn new_abort(id: TransactionId) -> Self {
-        Self { id, kind: RecordKind::Abort, writes: Vec::new(), observed_cut: None }
+        Self { id, kind: RecordKind::Abort, writes: Vec::new(), catalog_version: 0, observed_cut: None }
     }
 
     /// Builds the record of a submission that passed validation.
@@ -65,7 +67,13 @@ impl Record {
             SubmissionKind::Commit => RecordKind::Commit,
             SubmissionKind::Prepare { .. } => RecordKind::Prepare(request.reads.iter().map(store_reads).collect()),
         };
-        Self { id: submission.id, kind, writes: request.writes.clone(), observed_cut: None }
+        Self {
+            id: submission.id,
+            kind,
+            writes: request.writes.clone(),
+            catalog_version: request.catalog_version,
+            observed_cut: None,
+        }
     }
 
     /// Returns the size of the written rows.

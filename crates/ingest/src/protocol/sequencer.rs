@@ -358,6 +358,7 @@ fn to_response(outcome: Outcome) -> WriteResponse {
     match outcome {
         Outcome::Committed(timestamp) => WriteResponse::Committed(timestamp),
         Outcome::Aborted => WriteResponse::Aborted,
+        Outcome::CatalogChanged => WriteResponse::CatalogChanged,
         Outcome::Forgotten => WriteResponse::Forgotten,
     }
 }

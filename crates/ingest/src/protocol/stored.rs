@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_consensus::disk::{Stored, StoredPosition};
+use tidemark_consensus::disk::{Stored, StoredPosition, is_zero};
 use tidemark_repr::{CollectionId, Key, PartitionId, RowBatch};
 use tidemark_rpc::TransactionId;
 use tidemark_rpc::write::PartitionWrites;
@@ -29,6 +29,8 @@ pub struct StoredRecord {
     writes: Vec<StoredWrites>,
     #[serde(rename = "o", default, skip_serializing_if = "Option::is_none")]
     observed_cut: Option<u64>,
+    #[serde(rename = "v", default, skip_serializing_if = "is_zero")]
+    catalog_version: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,7 +104,7 @@ impl From<StoredPartition> for PartitionId {
 }
 
 impl From<&Record> for StoredRecord {
-    fn from(Record { id, kind, writes, observed_cut }: &Record) -> Self {
+    fn from(Record { id, kind, writes, catalog_version, observed_cut }: &Record) -> Self {
         let store_reads = |StoredReads { partition, keys }| StoredReadSet { partition: partition.into(), keys };
         let store_writes = |PartitionWrites { partition, key_columns, changes, kept_columns }| StoredWrites {
             partition: partition.into(),
@@ -120,12 +122,13 @@ impl From<&Record> for StoredRecord {
             kind,
             writes: writes.iter().cloned().map(store_writes).collect(),
             observed_cut: *observed_cut,
+            catalog_version: *catalog_version,
         }
     }
 }
 
 impl From<StoredRecord> for Record {
-    fn from(StoredRecord { id, kind, writes, observed_cut }: StoredRecord) -> Self {
+    fn from(StoredRecord { id, kind, writes, catalog_version, observed_cut }: StoredRecord) -> Self {
         let load_reads = |StoredReadSet { partition, keys }| StoredReads { partition: partition.into(), keys };
         let load_writes = |StoredWrites { partition, key_columns, changes, kept_columns }| PartitionWrites {
             partition: partition.into(),
@@ -138,7 +141,13 @@ impl From<StoredRecord> for Record {
             StoredKind::Prepare(reads) => RecordKind::Prepare(reads.into_iter().map(load_reads).collect()),
             StoredKind::Abort => RecordKind::Abort,
         };
-        Self { id: id.into(), kind, writes: writes.into_iter().map(load_writes).collect(), observed_cut }
+        Self {
+            id: id.into(),
+            kind,
+            writes: writes.into_iter().map(load_writes).collect(),
+            catalog_version,
+            observed_cut,
+        }
     }
 }
 
@@ -192,7 +201,13 @@ impl Stored for StoredRecord {
             changes,
             kept_columns: Vec::new(),
         };
-        Self { id, kind, writes: writes.into_iter().map(convert_writes).collect(), observed_cut: None }
+        Self {
+            id,
+            kind,
+            writes: writes.into_iter().map(convert_writes).collect(),
+            observed_cut: None,
+            catalog_version: 0,
+        }
     }
 }
 

@@ -48,9 +48,9 @@ impl Leader {
             vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() }];
         let request = CommitRequest {
             read_timestamp: 11,
-            deadline: None,
             reads: read_key.map(read_set).into_iter().collect(),
             writes,
+            ..CommitRequest::default()
         };
         self.sequencer.submit(
             Submission { id: build_id(number), kind, request: Arc::new(request) },
@@ -67,7 +67,7 @@ impl Leader {
     }
 
     fn apply_cut(&mut self, timestamp: u64) {
-        let effects = self.state.apply_cut(timestamp, None, std::mem::take(&mut self.uncut_records), []).unwrap();
+        let effects = self.state.apply_cut(timestamp, None, std::mem::take(&mut self.uncut_records), [], 0).unwrap();
         self.sequencer.record_cut(&effects.outcomes);
     }
 

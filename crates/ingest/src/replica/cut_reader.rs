@@ -36,6 +36,8 @@ pub(super) struct CutStep {
     pub records: Vec<Record>,
     /// The cross-log transactions that commit, in order.
     pub commits: Vec<TransactionId>,
+    /// See [`LogAdvance::min_catalog_version`].
+    pub min_catalog_version: u64,
     /// The size of the newly covered entries.
     pub byte_size: u64,
     /// False while cuts are replayed from the coordinator's history.
@@ -174,6 +176,7 @@ impl CutReader {
         timestamp: Timestamp,
         advance: Option<LogAdvance>,
     ) -> anyhow::Result<Option<ReplicaInput>> {
+        let min_catalog_version = advance.as_ref().map_or(0, |advance| advance.min_catalog_version);
         let (head, commits) = advance.map(|advance| (advance.position, advance.commits)).unzip();
         let entries = match head {
             Some(head) => read_records(&self.context.group, self.next_index, head).await?,
@@ -187,7 +190,15 @@ impl CutReader {
         self.timestamp = timestamp;
         self.next_index = head.map_or(self.next_index, |head| head.index + 1);
         let (commits, is_latest) = (commits.unwrap_or_default(), self.backlog.is_empty());
-        Ok(Some(ReplicaInput::Cut(CutStep { timestamp, head, records, commits, byte_size, is_latest })))
+        Ok(Some(ReplicaInput::Cut(CutStep {
+            timestamp,
+            head,
+            records,
+            commits,
+            min_catalog_version,
+            byte_size,
+            is_latest,
+        })))
     }
 
     async fn load_local_checkpoint(&mut self) -> anyhow::Result<Option<ReplicaInput>> {

@@ -207,8 +207,8 @@ impl Replica {
 
     fn apply_cut(&mut self, step: CutStep) -> anyhow::Result<()> {
         let start = Instant::now();
-        let CutStep { timestamp, head, records, commits, byte_size, is_latest } = step;
-        let effects = self.state.apply_cut(timestamp, head, records, commits)?;
+        let CutStep { timestamp, head, records, commits, min_catalog_version, byte_size, is_latest } = step;
+        let effects = self.state.apply_cut(timestamp, head, records, commits, min_catalog_version)?;
         self.tables.apply_writes(timestamp, &effects.writes);
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);

@@ -54,6 +54,7 @@ mod tests {
 
     fn build_cut(previous: Timestamp, timestamp: Timestamp, tables: &[CollectionId]) -> Cut {
         let advance = LogAdvance {
+            min_catalog_version: 0,
             log: LogId(0),
             position: LogPosition::default(),
             tables: tables.to_vec(),

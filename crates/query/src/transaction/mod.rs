@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use tidemark_dataplane::Peek;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
-use tidemark_rpc::write::CommitRequest;
+use tidemark_rpc::write::{CatalogDependencies, CommitRequest};
 use tidemark_sql::Catalog;
 
 pub use self::buffer::MAX_TRANSACTION_BYTES;
@@ -96,7 +96,7 @@ impl Transaction {
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
         let source = &WrittenViewSource::new(source, self);
-        execute_program(self.select_program(query, context.catalog)?, self, context, source).await
+        execute_program(self.start_query(query, context.catalog)?, self, context, source).await
     }
 
     /// Executes `queries`, each with its own parameters instead of those of `context`, and sends their peeks
@@ -111,7 +111,7 @@ impl Transaction {
         for query in queries {
             match query {
                 Ok((query, parameters)) => {
-                    batch.add_program(self.select_program(query, context.catalog), parameters.iter())
+                    batch.add_program(self.start_query(query, context.catalog), parameters.iter())
                 }
                 Err(error) => batch.add_program(Err(error.clone()), std::iter::empty()),
             }
@@ -129,7 +129,11 @@ impl Transaction {
         results
     }
 
-    fn select_program<'a>(&self, query: &'a PreparedQuery, catalog: &Catalog) -> SqlResult<&'a Arc<Program>> {
+    /// Records the definitions that `query` reads, and returns its program for this transaction.
+    fn start_query<'a>(&self, query: &'a PreparedQuery, catalog: &Catalog) -> SqlResult<&'a Arc<Program>> {
+        if !query.inlined_relations.is_empty() {
+            self.reads.lock().inlined_relations.extend(&query.inlined_relations);
+        }
         let has_own_writes = self.has_writes() && query.get_collections().iter().any(|id| self.writes.has_table(*id));
         query.get_program(has_own_writes, catalog)
     }
@@ -168,9 +172,22 @@ impl Transaction {
     /// one that the statements used.
     pub fn into_commit_request(self, catalog: &Catalog) -> Option<CommitRequest> {
         self.has_writes().then(|| {
-            let (read_timestamp, reads) = self.reads.into_inner().into_partition_reads(catalog);
+            let (read_set, writes) = (self.reads.into_inner(), self.writes.into_partition_writes());
+            let mut relations: Vec<_> =
+                writes.iter().map(|writes| writes.partition.collection).chain(read_set.list_relations()).collect();
+            relations.sort_unstable();
+            relations.dedup();
+            let dependencies = CatalogDependencies { relations, is_restore: false };
+            let (read_timestamp, reads) = read_set.into_partition_reads(catalog);
             let deadline = self.clock_reads.get_deadline().filter(|_| !planted::is_active("skipped-clock-deadline"));
-            CommitRequest { read_timestamp, deadline, reads, writes: self.writes.into_partition_writes() }
+            CommitRequest {
+                read_timestamp,
+                deadline,
+                dependencies,
+                catalog_version: catalog.get_version(),
+                reads,
+                writes,
+            }
         })
     }
 

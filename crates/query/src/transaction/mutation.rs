@@ -88,6 +88,11 @@ impl PreparedMutation {
         Ok(Self { table, kind, query: PreparedQuery::new(rows, finishing, catalog)?, returning })
     }
 
+    /// See [`PreparedQuery::set_named_relations`].
+    pub fn set_named_relations(&mut self, relations: impl Iterator<Item = tidemark_repr::CollectionId>) {
+        self.query.set_named_relations(relations.filter(|id| *id != self.table.id));
+    }
+
     /// Returns the query that selects the rows to write.
     pub fn get_query(&self) -> &PreparedQuery {
         &self.query

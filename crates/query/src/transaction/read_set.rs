@@ -20,6 +20,8 @@ pub(super) struct ReadSet {
     tables: BTreeMap<PartitionId, PartitionReads>,
     /// The views read. They count as their base tables, which are resolved only at commit.
     views: BTreeSet<CollectionId>,
+    /// The relations of which only the definition was read.
+    pub(super) inlined_relations: BTreeSet<CollectionId>,
 }
 
 impl ReadSet {
@@ -57,6 +59,12 @@ impl ReadSet {
 
     fn get_partition_mut(&mut self, partition: PartitionId) -> &mut PartitionReads {
         self.tables.entry(partition).or_insert_with(|| PartitionReads::new(partition))
+    }
+
+    /// Returns the relations that were read directly. A drop of any of their inputs also drops them.
+    pub(super) fn list_relations(&self) -> impl Iterator<Item = CollectionId> {
+        let tables = self.tables.keys().map(|partition| partition.collection);
+        self.views.iter().chain(&self.inlined_relations).copied().chain(tables)
     }
 
     /// Returns the read timestamp and the reads of each table partition.

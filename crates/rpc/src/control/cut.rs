@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
 use tidemark_timeline::OracleValue;
 
+use crate::write::CatalogDependencies;
+
 /// Identifies a transaction that spans logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId {
@@ -55,6 +57,9 @@ pub struct LogAdvance {
     pub tables: Vec<CollectionId>,
     /// The transactions that commit, in order. Their prepares are at or before `position`.
     pub commits: Vec<TransactionId>,
+    /// A single-log transaction that checked its [`CatalogDependencies`] in an older catalog is aborted.
+    #[serde(default)]
+    pub min_catalog_version: u64,
 }
 
 /// The cuts of one log after a given time.
@@ -111,6 +116,8 @@ pub struct CommitDecision {
     pub prepares: Vec<(LogId, LogPosition)>,
     /// The tables that it writes.
     pub tables: Vec<CollectionId>,
+    /// No cut commits the transaction unless these hold.
+    pub dependencies: CatalogDependencies,
 }
 
 /// The final result of a [`CommitDecision`]. Repeating the request repeats the result.

@@ -13,7 +13,9 @@ use tokio::time::{Instant, timeout};
 use super::round_trips::report_round_trips;
 use super::route::{Delivery, LogRoute, Workers};
 use super::throttle::wait_until_admitted;
-use super::{CommitError, CommitRequest, MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteResponse};
+use super::{
+    CatalogDependencies, CommitError, CommitRequest, MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteResponse,
+};
 use crate::{CommitDecision, CommitOutcome, ControlClient, Metadata, Network, RpcPool, Service, TransactionId};
 
 /// A commit fails if it takes longer than this, plus its allowance for size.
@@ -42,6 +44,8 @@ struct Part {
 enum AttemptError {
     /// The identifier expired unused, so the transaction can be submitted under a new one.
     Expired,
+    /// A relation was dropped, perhaps not one of the transaction's.
+    CatalogChanged,
     Failed(CommitError),
 }
 
@@ -75,18 +79,33 @@ impl WriteClient {
         let memory = MemoryReservation::reserve_bytes(request.get_byte_size()).map_err(CommitError::Refused)?;
         wait_until_admitted(&self.workers.control, &request).await.map_err(CommitError::Refused)?;
         let (is_blind, deadline) = (request.reads.is_empty(), request.deadline.unwrap_or(Timestamp::MAX));
-        let parts = split_request(request, &self.workers.control.get_metadata()).map_err(CommitError::Refused)?;
+        let dependencies = std::mem::take(&mut request.dependencies);
+        let metadata = self.wait_and_check_dependencies(&dependencies).await?;
+        let parts = split_request(request, &metadata).map_err(CommitError::Refused)?;
         let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();
         if parts.len() == 1 {
-            return self.commit_parts(&parts, is_blind, deadline).await;
+            return self.commit_parts(&parts, &dependencies, is_blind, deadline).await;
         }
         // A task of its own finishes or aborts the prepares even if the caller is cancelled.
         let client = self.clone();
         let task = tokio::spawn(async move {
             let _memory = memory;
-            client.commit_parts(&parts, is_blind, deadline).await
+            client.commit_parts(&parts, &dependencies, is_blind, deadline).await
         });
         task.await.unwrap_or_else(|error| Err(CommitError::Unknown(error.to_string())))
+    }
+
+    /// Returns the latest metadata if `dependencies` hold in it. Otherwise it fails once that metadata is published, because
+    /// the error reveals it.
+    async fn wait_and_check_dependencies(
+        &self,
+        dependencies: &CatalogDependencies,
+    ) -> Result<Arc<Metadata>, CommitError> {
+        let control = &self.workers.control;
+        let metadata = control.get_metadata();
+        let Err(error) = dependencies.check_catalog(&metadata.catalog) else { return Ok(metadata) };
+        let publication = timeout(COMMIT_TIMEOUT, control.wait_until_published(metadata.timestamp)).await;
+        Err(publication.map_or_else(|_| build_timeout_error(), |_| CommitError::Refused(error)))
     }
 
     fn build_part(&self, log: LogId, request: CommitRequest) -> Part {
@@ -98,6 +117,7 @@ impl WriteClient {
     async fn commit_parts(
         &self,
         parts: &[Part],
+        dependencies: &CatalogDependencies,
         is_blind: bool,
         deadline: Timestamp,
     ) -> Result<Timestamp, CommitError> {
@@ -106,13 +126,14 @@ impl WriteClient {
         let allowance_ms = (byte_size / BYTES_PER_MS) as u64;
         let expiry = Instant::now() + COMMIT_TIMEOUT + Duration::from_millis(allowance_ms);
         let mut lifetime_ms = if parts.len() == 1 { SINGLE_LOG_LIFETIME_MS } else { CROSS_LOG_LIFETIME_MS };
+        let mut has_catalog_changed = false;
         while Instant::now() < expiry {
             let published = control.get_published().timestamp;
             let id =
                 TransactionId { deadline: deadline.min(published + lifetime_ms + allowance_ms), nonce: rand::random() };
             let result = match parts {
-                [part] => commit_in_one_log(part, id, expiry).await,
-                _ => self.commit_across_logs(parts, id, is_blind, expiry).await,
+                [part] if !has_catalog_changed => commit_in_one_log(part, id, expiry).await,
+                _ => self.commit_across_logs(parts, dependencies, id, is_blind, expiry).await,
             };
             match result {
                 Ok(timestamp) => return Ok(timestamp),
@@ -120,17 +141,21 @@ impl WriteClient {
                 Err(AttemptError::Expired) if id.deadline == deadline => {
                     return Err(CommitError::DeadlinePassed(deadline));
                 }
-                Err(AttemptError::Expired) => lifetime_ms = SINGLE_LOG_LIFETIME_MS.min(2 * lifetime_ms),
+                Err(AttemptError::Expired) => {
+                    lifetime_ms = SINGLE_LOG_LIFETIME_MS.min(2 * lifetime_ms);
+                    timeout(EXPIRY_BACKOFF, control.wait_until_published(id.deadline)).await.ok();
+                }
+                Err(AttemptError::CatalogChanged) => (has_catalog_changed, lifetime_ms) = (true, CROSS_LOG_LIFETIME_MS),
             }
-            timeout(EXPIRY_BACKOFF, control.wait_until_published(id.deadline)).await.ok();
+            self.wait_and_check_dependencies(dependencies).await?;
         }
-        let message = format!("no cut committed the write within {COMMIT_TIMEOUT:?}");
-        Err(CommitError::Refused(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)))
+        Err(build_timeout_error())
     }
 
     async fn commit_across_logs(
         &self,
         parts: &[Part],
+        dependencies: &CatalogDependencies,
         id: TransactionId,
         is_blind: bool,
         expiry: Instant,
@@ -141,7 +166,8 @@ impl WriteClient {
         let mut tables: Vec<_> = writes.map(|writes| writes.partition.collection).collect();
         tables.sort_unstable();
         tables.dedup();
-        match self.workers.control.commit_transaction(CommitDecision { id, prepares, tables }).await {
+        let decision = CommitDecision { id, prepares, tables, dependencies: dependencies.clone() };
+        match self.workers.control.commit_transaction(decision).await {
             CommitOutcome::Committed(timestamp) => Ok(timestamp),
             CommitOutcome::Expired => Err(AttemptError::Expired),
             CommitOutcome::Unknown => {
@@ -177,9 +203,15 @@ async fn prepare_part(
     }
 }
 
+fn build_timeout_error() -> CommitError {
+    let message = format!("no cut committed the write within {COMMIT_TIMEOUT:?}");
+    CommitError::Refused(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message))
+}
+
 fn build_attempt_error(delivery: Delivery, log: LogId) -> AttemptError {
     AttemptError::Failed(match delivery {
         Delivery::Answered(WriteResponse::Aborted) => return AttemptError::Expired,
+        Delivery::Answered(WriteResponse::CatalogChanged) => return AttemptError::CatalogChanged,
         Delivery::Answered(WriteResponse::Conflict) => CommitError::Conflict,
         Delivery::Answered(WriteResponse::Refused(error)) => CommitError::Refused(error),
         Delivery::Undelivered => CommitError::Refused(
@@ -198,7 +230,11 @@ fn split_request(request: CommitRequest, metadata: &Metadata) -> Result<BTreeMap
             SqlError::new(SqlState::UNDEFINED_TABLE, message)
         })
     };
-    let create_part = || CommitRequest { read_timestamp: request.read_timestamp, ..CommitRequest::default() };
+    let create_part = || CommitRequest {
+        read_timestamp: request.read_timestamp,
+        catalog_version: metadata.catalog.get_version(),
+        ..CommitRequest::default()
+    };
     let mut parts = BTreeMap::new();
     for reads in request.reads {
         parts.entry(get_log(reads.partition)?).or_insert_with(create_part).reads.push(reads);

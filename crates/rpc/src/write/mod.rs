@@ -7,6 +7,7 @@
 
 mod admin;
 mod client;
+mod dependencies;
 mod protocol;
 mod request;
 mod round_trips;
@@ -15,5 +16,6 @@ mod throttle;
 
 pub use admin::{LogAdminRequest, LogReplicaStatus};
 pub use client::WriteClient;
+pub use dependencies::CatalogDependencies;
 pub use protocol::{MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteOperation, WriteRequest, WriteResponse};
 pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT, merge_upsert};

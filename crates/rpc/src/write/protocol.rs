@@ -89,6 +89,8 @@ pub enum WriteResponse {
     Interrupted,
     /// The transaction has not committed and never will.
     Aborted,
+    /// Like `Aborted`, because a relation was dropped after the request's `catalog_version`.
+    CatalogChanged,
     /// The deadline passed so long ago that the log has discarded the outcome.
     Forgotten,
 }

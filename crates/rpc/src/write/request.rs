@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_expr::Mfp;
 use tidemark_repr::{Diff, Key, PartitionId, Row, RowBatch, RowPacker, RowRef, SqlError, SqlState, Timestamp};
 
+use super::CatalogDependencies;
+
 /// The diff that marks an entry of [`PartitionWrites::changes`] as an upsert. Its row has all columns.
 pub const UPSERT: Diff = 1;
 
@@ -20,6 +22,11 @@ pub struct CommitRequest {
     /// the logs as part of the transaction's identifier.
     #[serde(skip)]
     pub deadline: Option<Timestamp>,
+    /// What must hold in the catalog. It reaches the logs as `catalog_version`.
+    #[serde(skip)]
+    pub dependencies: CatalogDependencies,
+    /// A version of the catalog in which `dependencies` held. The client sets it.
+    pub catalog_version: u64,
     /// What must be unchanged since `read_timestamp`. Empty for a blind write, which never
     /// conflicts.
     pub reads: Vec<PartitionReads>,

@@ -192,6 +192,7 @@ impl Catalog {
         {
             self.check_no_restore()?;
         }
+        let previous_item_count = self.items.len();
         match operation {
             CatalogOp::Restore { backup_timestamp, step } => {
                 self.apply_restore_step(*backup_timestamp, step, timestamp)?
@@ -256,6 +257,11 @@ impl Catalog {
             self.modify_item(*id)?.create_sql = format::format_create_sql(self, self.require_item(*id)?);
         }
         self.version += 1;
+        if self.items.len() < previous_item_count
+            || matches!(operation, CatalogOp::Restore { step: RestoreStep::Finish, .. })
+        {
+            self.last_drop_version = self.version;
+        }
         Ok(())
     }
 

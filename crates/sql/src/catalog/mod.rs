@@ -53,6 +53,8 @@ const FIRST_USER_OID: u32 = 10_000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     version: u64,
+    #[serde(default)]
+    last_drop_version: u64,
     next_item_id: u32,
     next_cluster_id: u32,
     next_oid: u32,
@@ -90,6 +92,7 @@ impl Default for Catalog {
             });
         Self {
             version: 0,
+            last_drop_version: 0,
             next_item_id: 1,
             next_cluster_id: 1,
             next_oid: FIRST_USER_OID,
@@ -107,6 +110,11 @@ impl Catalog {
     /// Returns the number of operations applied so far.
     pub fn get_version(&self) -> u64 {
         self.version
+    }
+
+    /// Returns the version that resulted from the last drop of an item or the last end of a restore.
+    pub fn get_last_drop_version(&self) -> u64 {
+        self.last_drop_version
     }
 
     /// Returns the item with identifier `id`.

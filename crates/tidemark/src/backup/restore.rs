@@ -9,8 +9,8 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
-use tidemark_rpc::write::{CommitError, CommitRequest, PartitionWrites, WriteClient};
-use tidemark_rpc::{ControlClient, Frame, NodeContext, Role};
+use tidemark_rpc::write::{CatalogDependencies, CommitError, CommitRequest, PartitionWrites, WriteClient};
+use tidemark_rpc::{ControlClient, Frame, Network, Role};
 use tidemark_sql::catalog::RestoreStep;
 use tidemark_sql::{Catalog, CatalogOp, Item, ItemKind};
 
@@ -49,14 +49,12 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
         println!("The backup is intact: {row_count} rows at timestamp {timestamp}");
         return Ok(());
     }
-    // All restores have one name, so this process supersedes an earlier one that might still write.
-    let node = options.target.register_tool("restore").await?;
-    let control = &node.control;
+    let (network, control) = &options.target.connect().await?;
     let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
     // A deployment that will refuse the restore must keep its timeline.
     Catalog::clone(&control.get_metadata().catalog).apply(&start, timestamp)?;
     control.advance_timeline(timestamp.max(options.min_timestamp)).await.context("cannot advance the timeline")?;
-    let restorer = Restorer { node: &node, directory, source: &catalog, backup_timestamp: timestamp };
+    let restorer = Restorer { network, control, directory, source: &catalog, backup_timestamp: timestamp };
     let restored_at = restorer.run_steps(start).await.context("the restore is incomplete; run this command again")?;
     println!("Restored {row_count} rows of timestamp {timestamp} at timestamp {restored_at}; views are hydrating");
     report_clusters_without_workers(control, &catalog);
@@ -64,7 +62,8 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
 }
 
 struct Restorer<'a> {
-    node: &'a NodeContext,
+    network: &'a Network,
+    control: &'a ControlClient,
     directory: &'a Path,
     source: &'a Catalog,
     backup_timestamp: Timestamp,
@@ -73,7 +72,7 @@ struct Restorer<'a> {
 impl Restorer<'_> {
     /// Returns the timestamp from which the deployment is complete.
     async fn run_steps(&self, start: CatalogOp) -> anyhow::Result<Timestamp> {
-        let control = &self.node.control;
+        let control = self.control;
         control.execute_ddl(vec![start]).await.context("cannot create the schemas and roles")?;
         let (tables, others) = self.source.list_items().map(Arc::as_ref).partition(|item| item.as_table().is_some());
         self.add_items(tables).await.context("cannot create the tables")?;
@@ -88,7 +87,7 @@ impl Restorer<'_> {
     }
 
     async fn add_items(&self, items: Vec<&Item>) -> anyhow::Result<()> {
-        let control = &self.node.control;
+        let control = self.control;
         let target = control.get_metadata().catalog.clone();
         let (mut operations, mut byte_count) = (Vec::new(), 0);
         for (index, &item) in items.iter().enumerate() {
@@ -109,8 +108,8 @@ impl Restorer<'_> {
     }
 
     async fn load_tables(&self) -> anyhow::Result<()> {
-        let writes = WriteClient::new(self.node.network.clone(), self.node.control.clone());
-        let target = self.node.control.get_metadata().catalog.clone();
+        let writes = WriteClient::new(self.network.clone(), self.control.clone());
+        let target = self.control.get_metadata().catalog.clone();
         let loads = format::list_table_partitions(self.source).map(async |(table, partition)| {
             let file = RecordReader::open(self.directory.join(format::format_partition_file(partition)))?;
             let restored = target.find_item(&table.name.schema, &table.name.item).context("a table was not created")?;
@@ -145,7 +144,8 @@ async fn load_partition(
             changes,
             kept_columns: Vec::new(),
         };
-        let request = CommitRequest { writes: vec![rows], ..CommitRequest::default() };
+        let dependencies = CatalogDependencies { relations: vec![partition.collection], is_restore: true };
+        let request = CommitRequest { writes: vec![rows], dependencies, ..CommitRequest::default() };
         for attempt in 1.. {
             match writes.commit(request.clone()).await {
                 Err(error @ CommitError::Unknown(_)) => ensure!(attempt < MAX_COMMIT_ATTEMPTS, error),

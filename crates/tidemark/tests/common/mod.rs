@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
 pub mod http;
+pub mod proxied_frontend;
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};

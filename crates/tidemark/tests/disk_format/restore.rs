@@ -73,3 +73,21 @@ async fn a_restore_into_an_emptied_deployment_keeps_object_identifiers() {
     cluster.crash_and_restart();
     check_deployment(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_paused_restore_writes_nothing_after_another_has_finished() {
+    let (cluster, backup) = (TestCluster::start_small(), extract_directory("backup"));
+    let mut paused = start_blocked_restore(&cluster, backup.path()).await;
+    let pid = paused.id().unwrap() as i32;
+    // SAFETY: `kill` has no memory preconditions.
+    let send_signal = |signal| unsafe { libc::kill(pid, signal) };
+    send_signal(libc::SIGSTOP);
+    cluster.get_node("ingest-0").send_signal(libc::SIGCONT);
+    assert!(spawn_restore(&cluster, backup.path()).wait().await.unwrap().success());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "DELETE FROM scans; DELETE FROM typed").await;
+
+    send_signal(libc::SIGCONT);
+    assert!(!paused.wait().await.unwrap().success());
+    assert_eq!(query_rows(&client, "SELECT (SELECT count(*) FROM scans), (SELECT count(*) FROM typed)").await, ["0|0"]);
+}

@@ -345,7 +345,7 @@ impl Simulation {
         let Replica { state, tables, applied_cut_count } = &mut log.replicas[replica_index];
         let head = (entry_count > 0).then(|| get_position(entry_count));
         let commits = cut.commits.iter().copied().filter(|id| self.clients[id].logs.contains(&index));
-        let effects = state.apply_cut(cut.timestamp, head, records, commits).map_err(|error| error.to_string())?;
+        let effects = state.apply_cut(cut.timestamp, head, records, commits, 0).map_err(|error| error.to_string())?;
         effects.writes.iter().for_each(|(&partition, writes)| tables.apply_writes(partition, cut.timestamp, writes));
         tables.advance_upper(state.get_upper());
         *applied_cut_count += 1;

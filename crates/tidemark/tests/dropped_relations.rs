@@ -1,0 +1,81 @@
+//! A transaction does not commit after the drop of a relation that it used.
+
+mod common;
+
+use common::proxied_frontend::ProxiedFrontend;
+use common::{TestCluster, query_error, query_integer, query_rows, wait_until};
+
+#[tokio::test]
+async fn a_commit_fails_after_a_view_that_it_read_was_replaced() {
+    let cluster = TestCluster::start_small();
+    let (bidder, operator) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&operator, "CREATE TABLE bids (id int)").await;
+    for kind in ["VIEW", "MATERIALIZED VIEW"] {
+        for statements in [
+            "SELECT is_open FROM settings; INSERT INTO bids VALUES (1)",
+            "INSERT INTO bids SELECT 1 FROM settings WHERE is_open",
+        ] {
+            query_rows(&operator, &format!("CREATE {kind} settings AS SELECT true AS is_open")).await;
+            query_rows(&bidder, &format!("BEGIN; {statements}")).await;
+            query_rows(&operator, &format!("CREATE OR REPLACE {kind} settings AS SELECT false AS is_open")).await;
+            assert_eq!(query_error(&bidder, "COMMIT").await.0, "42P01", "{kind}: {statements}");
+            assert_eq!(query_integer(&operator, "SELECT count(*) FROM bids").await, 0);
+            query_rows(&operator, &format!("DROP {kind} settings")).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_frontend_that_has_not_seen_a_drop_cannot_commit() {
+    let cluster = TestCluster::start_small();
+    let (operator, frontend) = (cluster.connect(0).await, ProxiedFrontend::start(&cluster).await);
+    let (writer, connection) = tokio_postgres::connect(&frontend.url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let fetch_log_bytes = async || cluster.get_node("ingest-0").fetch_metric("tidemark_wal_written_bytes_total").await;
+    for partitioning in ["", "PARTITION BY HASH (id) PARTITIONS 1"] {
+        query_rows(&operator, &format!("CREATE TABLE loads (id int PRIMARY KEY) {partitioning}")).await;
+        query_rows(&operator, "INSERT INTO loads VALUES (1)").await;
+        // Without a key, an insert reads nothing that the log could validate.
+        query_rows(&operator, "CREATE TABLE archive (id int)").await;
+        query_rows(&writer, "BEGIN; INSERT INTO archive TABLE loads; DELETE FROM loads").await;
+        frontend.set_link_blocked(0, true);
+        query_rows(&operator, "DROP TABLE archive").await;
+        let initial_bytes = fetch_log_bytes().await;
+        let unblock_after_append = async {
+            wait_until(async || {
+                (fetch_log_bytes().await > initial_bytes).then_some(()).ok_or("no log has grown".into())
+            })
+            .await;
+            frontend.set_link_blocked(0, false);
+        };
+        let ((state, _), ()) = tokio::join!(query_error(&writer, "COMMIT"), unblock_after_append);
+        assert_eq!(state, "42P01");
+        assert_eq!(query_rows(&operator, "TABLE loads").await, ["1"]);
+        query_rows(&operator, "DROP TABLE loads").await;
+    }
+}
+
+#[tokio::test]
+async fn drops_of_other_relations_fail_and_repeat_no_write() {
+    let cluster = TestCluster::start_small();
+    let (writer, operator) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&writer, "CREATE TABLE counter (id int PRIMARY KEY, value int)").await;
+    query_rows(&writer, "INSERT INTO counter VALUES (1, 0)").await;
+    let increment_counter = async {
+        for expected in 1..=100 {
+            assert_eq!(
+                query_integer(&writer, "BEGIN; UPDATE counter SET value = value + 1 RETURNING value; COMMIT").await,
+                expected
+            );
+        }
+    };
+    let replace_view = async {
+        for number in 0.. {
+            query_rows(&operator, &format!("CREATE OR REPLACE VIEW other AS SELECT {number}")).await;
+        }
+    };
+    tokio::select! {
+        () = increment_counter => {}
+        () = replace_view => unreachable!(),
+    }
+}
