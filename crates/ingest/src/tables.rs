@@ -8,12 +8,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashMapExt};
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
-use tidemark_rpc::write::{DELETE, PartitionWrites, UPSERT, merge_upsert};
+use tidemark_rpc::write::{DELETE, PartitionWrites};
 use tidemark_store::{Change, Partition, Selection};
 
-use crate::protocol::{TableReader, extract_keys};
+use crate::protocol::TableReader;
 
 /// When the changelog no longer reaches a transaction's read timestamp, a partition with at most
 /// this many rows is compared with its held snapshot. A larger one reports a conflict.
@@ -33,42 +32,11 @@ pub struct Table {
 }
 
 impl Table {
-    /// Returns `writes` as one batch of whole rows. An upsert keeps its `kept_columns` from the row that it replaces, and
-    /// the trailing columns that it lacks because it was planned before an `ADD COLUMN`.
-    fn merge_partial_rows(&self, writes: &[PartitionWrites]) -> PartitionWrites {
-        let keys: Vec<Key> = writes.iter().flat_map(extract_keys).collect();
-        let mut current_rows = self.read_current_rows(&keys);
-        let mut changes = RowBatchBuilder::new();
-        let entries = writes.iter().flat_map(|writes| writes.changes.iter().map(|entry| (entry, &writes.kept_columns)));
-        for (((row, diff), kept_columns), key) in entries.zip(keys) {
-            let current_row = current_rows.entry(key).or_default();
-            if diff == DELETE {
-                *current_row = Row::EMPTY;
-                changes.push(row, DELETE);
-            } else {
-                *current_row = merge_upsert(row, current_row, kept_columns);
-                changes.push(current_row, UPSERT);
-            }
-        }
-        PartitionWrites { changes: changes.finish(), kept_columns: Vec::new(), ..writes[0].clone() }
-    }
-
     fn select_keys(&self, keys: &[Key]) -> Selection {
         let mut keys = keys.to_vec();
         keys.sort_unstable();
         keys.dedup();
         Selection::Keys { columns: self.key_columns.as_slice().into(), keys: keys.into() }
-    }
-
-    fn read_current_rows(&self, keys: &[Key]) -> HashMap<Key, Row> {
-        let mut rows = HashMap::with_capacity(keys.len());
-        let selection = self.select_keys(keys);
-        let collect_row = |row: &RowRef, _| drop(rows.insert(Key::from_columns(row, &self.key_columns), row.to_row()));
-        // The upper is 0 only before a new table's first cut.
-        if let Some(timestamp) = self.store.get_upper().checked_sub(1) {
-            self.store.read(timestamp, &selection, collect_row).expect("compaction keeps `upper - 1` readable");
-        }
-        rows
     }
 
     fn read_current_row(&self, key: &Key) -> Option<Row> {
@@ -146,17 +114,18 @@ impl Tables {
             min_column_count = min_column_count.min(column_count);
             table.max_column_count = table.max_column_count.max(column_count);
         }
-        let is_partial =
-            min_column_count < table.max_column_count || writes.iter().any(|writes| !writes.kept_columns.is_empty());
-        let merged_writes = is_partial.then(|| [table.merge_partial_rows(writes)]);
-        let writes = merged_writes.as_ref().map_or(writes, |merged| merged);
-        let entries = || writes.iter().flat_map(|writes| &writes.changes);
+        // An upsert that was planned before an `ADD COLUMN` must not reset what others have since written to that column.
+        let has_short_rows = min_column_count < table.max_column_count;
+        let entries = || {
+            writes.iter().flat_map(|writes| writes.changes.iter().map(|(row, diff)| (row, diff, &writes.kept_columns)))
+        };
         let mut packer = KeyPacker::new();
-        let deletes = entries().filter(|(_, diff)| *diff == DELETE);
-        let deleted_keys: Vec<Key> = deletes.map(|(row, _)| packer.pack(row).into()).collect();
+        let deletes = entries().filter(|(_, diff, _)| *diff == DELETE);
+        let deleted_keys: Vec<Key> = deletes.map(|(row, ..)| packer.pack(row).into()).collect();
         let mut deleted_keys = deleted_keys.iter();
-        let changes = entries().filter_map(|(row, diff)| match diff {
+        let changes = entries().filter_map(|(row, diff, kept_columns)| match diff {
             DELETE => deleted_keys.next().map(Change::Delete),
+            _ if has_short_rows || !kept_columns.is_empty() => Some(Change::Merge(row, kept_columns)),
             _ => Some(Change::Upsert(row)),
         });
         table.store.apply_upserts(timestamp, changes);
@@ -203,6 +172,7 @@ impl TableReader for Tables {
 #[cfg(test)]
 mod tests {
     use tidemark_repr::{CollectionId, Datum};
+    use tidemark_rpc::write::UPSERT;
 
     use super::*;
 

@@ -274,6 +274,22 @@ impl RowPacker {
         self.as_row()
     }
 
+    /// Replaces the contents with the result of the upsert `row`, which leaves the ascending `kept_columns` of `old_row`
+    /// unchanged. `old_row` is empty if the key has no row.
+    ///
+    /// Either row can predate an `ADD COLUMN`. The columns that `row` lacks are kept. A kept column that `old_row` lacks
+    /// has that column's constant default, which is also its value in `row`.
+    pub fn merge_upsert(&mut self, row: &RowRef, old_row: &RowRef, kept_columns: &[usize]) -> &RowRef {
+        self.clear();
+        let (mut new_values, mut old_values) = (row.iter(), old_row.iter());
+        for (column, new_value) in std::iter::from_fn(|| new_values.next_encoded()).enumerate() {
+            let kept_value = old_values.next_encoded().filter(|_| kept_columns.binary_search(&column).is_ok());
+            self.push_row(kept_value.unwrap_or(new_value));
+        }
+        self.push_row(old_values.as_row());
+        self.as_row()
+    }
+
     /// Returns the row and clears the packer.
     #[inline]
     pub fn finish(&mut self) -> Row {

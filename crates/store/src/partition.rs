@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use smallvec::SmallVec;
 use tidemark_repr::{
-    Diff, Key, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch, WorkingSet, planted,
+    Diff, Key, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, Timestamp, UpdateBatch, WorkingSet, planted,
 };
 
 use crate::changelog::Changelog;
@@ -27,6 +27,8 @@ const WRITE_CHUNK_ENTRY_COUNT: usize = 64;
 pub enum Change<'a> {
     /// Inserts the row, replacing the one with the same key.
     Upsert(&'a RowRef),
+    /// Like `Upsert`, but an existing row keeps these columns. See [`RowPacker::merge_upsert`].
+    Merge(&'a RowRef, &'a [usize]),
     /// Deletes the row with this key, if there is one.
     Delete(&'a Key),
 }
@@ -235,12 +237,18 @@ impl Partition {
     pub fn apply_upserts<'a>(&self, timestamp: Timestamp, changes: impl IntoIterator<Item = Change<'a>>) {
         let mut state = self.begin_write(timestamp);
         let hash_key = |table: &Table, change| match change {
-            Change::Upsert(row) => table.hash_row_key(row),
+            Change::Upsert(row) | Change::Merge(row, _) => table.hash_row_key(row),
             Change::Delete(key) => table.hash_key(key.clone()),
         };
-        let mut diff_bytes = 0;
+        let (mut diff_bytes, mut packer) = (0, RowPacker::new());
         apply_in_chunks(&mut state, changes.into_iter(), hash_key, |table, key, change| match change {
             Change::Upsert(row) => {
+                diff_bytes += 2 * row.as_bytes().len();
+                table.upsert_row(key, row, timestamp);
+            }
+            Change::Merge(row, kept_columns) => {
+                let row =
+                    table.get_latest_row(&key).map_or(row, |old_row| packer.merge_upsert(row, old_row, kept_columns));
                 diff_bytes += 2 * row.as_bytes().len();
                 table.upsert_row(key, row, timestamp);
             }

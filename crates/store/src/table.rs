@@ -212,6 +212,12 @@ impl Table {
         }
     }
 
+    /// Returns the row of `key`, with the changes of the write in progress.
+    pub fn get_latest_row(&self, key: &HashedKey) -> Option<&RowRef> {
+        let mut entries = self.iter_slots_with_hash(&key.key, key.hash).map(|slot| &self.entries[slot]);
+        entries.find(|entry| entry.count != 0).map(|entry| entry.get_row())
+    }
+
     pub fn delete_key(&mut self, key: HashedKey, timestamp: Timestamp) {
         let slot = self.iter_slots_with_hash(&key.key, key.hash).find(|slot| self.entries[*slot].count != 0);
         if let Some(slot) = slot {

@@ -34,4 +34,4 @@ pub use log_state::{LogState, Outcome};
 pub use record::Record;
 pub use sequencer::{AdmissionLimits, Sequencer};
 pub use stored::{StoredLogState, StoredPartition};
-pub use validation::{TableReader, extract_keys};
+pub use validation::TableReader;

@@ -8,8 +8,10 @@ use std::collections::HashMap;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_dataplane::Peek;
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{CollectionId, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, SqlError, SqlResult, SqlState};
-use tidemark_rpc::write::{DELETE, PartitionWrites, merge_upsert};
+use tidemark_repr::{
+    CollectionId, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState,
+};
+use tidemark_rpc::write::{DELETE, PartitionWrites};
 use tidemark_sql::Item;
 use tidemark_store::Selection;
 
@@ -171,6 +173,7 @@ impl WriteBuffer {
 }
 
 fn index_writes(index: &mut TableIndex, writes: &PartitionWrites, stored_rows: Option<&HashMap<Key, Row>>) {
+    let mut packer = RowPacker::new();
     for (row, diff) in &writes.changes {
         if diff == DELETE {
             index.insert(Key::pack(row), None);
@@ -182,7 +185,8 @@ fn index_writes(index: &mut TableIndex, writes: &PartitionWrites, stored_rows: O
             Some(own_row) => own_row.as_ref(),
             None => stored_rows.expect("`resolve_kept_columns` precedes each use of own rows").get(&key),
         };
-        let new_row = old_row.map_or_else(|| row.to_row(), |old_row| merge_upsert(row, old_row, &writes.kept_columns));
+        let new_row = old_row
+            .map_or_else(|| row.to_row(), |old_row| packer.merge_upsert(row, old_row, &writes.kept_columns).to_row());
         index.insert(key, Some(new_row));
     }
 }

@@ -8,8 +8,8 @@
 //! Otherwise the statement reads the old rows and writes whole ones.
 
 use tidemark_expr::ScalarExpr;
-use tidemark_repr::{Datum, Key, RowBatch, RowRef, SqlResult, SqlState};
-use tidemark_rpc::write::{DELETE, PartitionWrites, merge_upsert};
+use tidemark_repr::{Datum, Key, RowBatch, RowPacker, RowRef, SqlResult, SqlState};
+use tidemark_rpc::write::{DELETE, PartitionWrites};
 use tidemark_sql::Item;
 use tidemark_sql::catalog::Check;
 use tidemark_sql::plan::CopyFromPlan;
@@ -54,15 +54,16 @@ impl Transaction {
         let mut completer = RowCompleter::new(writer.table, &plan.columns, context);
         let completed = completer.complete_rows(rows).await?;
         let mut current_rows = self.look_up_keys(&plan.table, &list_upserts([&completed]), context, source).await?.rows;
+        let mut packer = RowPacker::new();
         let write = |row: &RowRef, datums: &[Datum<'_>], kind| {
             let key = Key::from_columns(row, &writer.table.key_columns);
             let old_row = current_rows.remove(&key).unwrap_or_default();
             if kind == DELETE {
                 return writer.delete_row(datums);
             }
-            let new_row = merge_upsert(row, &old_row, kept_columns);
-            writer.upsert_row(&new_row, &new_row.unpack())?;
-            current_rows.insert(key, new_row);
+            let new_row = packer.merge_upsert(row, &old_row, kept_columns);
+            writer.upsert_row(new_row, &new_row.unpack())?;
+            current_rows.insert(key, new_row.to_row());
             Ok(())
         };
         completer.process_rows(rows, write).await?;

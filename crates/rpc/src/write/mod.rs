@@ -18,4 +18,4 @@ pub use admin::{LogAdminRequest, LogReplicaStatus};
 pub use client::WriteClient;
 pub use dependencies::CatalogDependencies;
 pub use protocol::{MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteOperation, WriteRequest, WriteResponse};
-pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT, merge_upsert};
+pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT};

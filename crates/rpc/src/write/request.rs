@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_expr::Mfp;
-use tidemark_repr::{Diff, Key, PartitionId, Row, RowBatch, RowPacker, RowRef, SqlError, SqlState, Timestamp};
+use tidemark_repr::{Diff, Key, PartitionId, RowBatch, SqlError, SqlState, Timestamp};
 
 use super::CatalogDependencies;
 
@@ -75,20 +75,6 @@ pub struct PartitionWrites {
     pub changes: RowBatch,
     /// The columns, ascending, that an upsert of an existing row leaves unchanged. None is part of the key.
     pub kept_columns: Vec<usize>,
-}
-
-/// Returns the result of the upsert `row` with `kept_columns`. `old_row` is empty if the key has no row.
-///
-/// Either row can predate an `ADD COLUMN`. The columns that `row` lacks are kept. A kept column that `old_row` lacks
-/// has that column's constant default, which is also its value in `row`.
-pub fn merge_upsert(row: &RowRef, old_row: &RowRef, kept_columns: &[usize]) -> Row {
-    let (mut new_values, mut old_values, mut packer) = (row.iter(), old_row.iter(), RowPacker::new());
-    for (column, new_value) in std::iter::from_fn(|| new_values.next_encoded()).enumerate() {
-        let kept_value = old_values.next_encoded().filter(|_| kept_columns.binary_search(&column).is_ok());
-        packer.push_row(kept_value.unwrap_or(new_value));
-    }
-    packer.push_row(old_values.as_row());
-    packer.finish()
 }
 
 /// Why a commit returned no timestamp.
