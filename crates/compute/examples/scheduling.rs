@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use tidemark_compute::scheduler::{Priority, Scheduler, SchedulerConfig, read_thread_processor_time};
-use tidemark_rpc::ThreadPriority;
+use tidemark_runtime::ThreadPriority;
 use tokio::sync::mpsc;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);

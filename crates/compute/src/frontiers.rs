@@ -4,8 +4,9 @@
 //! switch lies between a step and the publication that waits for it.
 
 use parking_lot::Mutex;
+use tidemark_client::ControlClient;
 use tidemark_dataplane::PartitionHost;
-use tidemark_rpc::{ControlClient, batch_writes};
+use tidemark_runtime::batch_writes;
 use tidemark_timeline::WorkerFrontiers;
 
 /// The frontiers of one worker, shared by its views.

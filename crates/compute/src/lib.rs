@@ -18,8 +18,8 @@ mod worker;
 
 use std::time::Duration;
 
+use tidemark_client::NodeContext;
 use tidemark_dataplane::HostConfig;
-use tidemark_rpc::NodeContext;
 
 use crate::scheduler::SchedulerConfig;
 

@@ -53,7 +53,7 @@ impl Pipeline {
     pub fn open(view: &View, as_of: Timestamp) -> SqlResult<Self> {
         let definition = (view.item.as_materialized_view())
             .ok_or_else(|| SqlError::internal(format!("{} is not a materialized view", view.item.name)))?;
-        let plan = tidemark_query::optimize(definition.plan.clone(), &view.catalog);
+        let plan = tidemark_sql::optimizer::optimize(definition.plan.clone(), &view.catalog);
         let limits = Limits {
             memory_limit_bytes: view.worker.config.view_memory_limit_bytes,
             is_cancelled: view.is_cancelled.clone(),

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use tidemark_catalog::{Catalog, Item};
 use tidemark_dataplane::{HostedPartition, StreamAdvance, StreamError};
 use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
-use tidemark_sql::catalog::{Catalog, Item};
 use tidemark_timeline::WorkerFrontiers;
 
 use crate::history::restore_history;

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use anyhow::Context;
+use tidemark_catalog::metadata::Metadata;
+use tidemark_client::{ControlClient, NodeContext};
 use tidemark_dataplane::{IntrospectionClient, PartitionHost, StreamClient};
 use tidemark_repr::CollectionId;
-use tidemark_rpc::{ControlClient, Metadata, NodeContext};
 use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, Term};
 use tidemark_repr::NodeId;
-use tidemark_rpc::{Network, NetworkConfig};
+use tidemark_runtime::{Network, NetworkConfig};
 
 const RUN_DURATION: Duration = Duration::from_secs(2);
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_repr::NodeId;
-use tidemark_rpc::{Network, Service, Superseded, serve_requests};
+use tidemark_runtime::{Network, Service, Superseded, serve_requests};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 

@@ -18,8 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{NodeId, planted};
-use tidemark_rpc::Incarnation;
+use tidemark_repr::{Incarnation, NodeId, planted};
 use tokio::sync::{SetOnce, watch};
 
 /// The current incarnation of each node that a host has heard from, its own included.

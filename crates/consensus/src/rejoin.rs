@@ -148,7 +148,7 @@ mod tests {
             Membership { voter_sets: vec![OLD.iter().copied().map(NodeId).collect()], ..Default::default() };
         let decide = |numbers_of_node_2: [u64; 3]| {
             let reports = OLD.iter().zip(numbers_of_node_2).map(|(&node, number)| {
-                let incarnations = [(NodeId(2), tidemark_rpc::Incarnation { number, nonce: 0 })].into();
+                let incarnations = [(NodeId(2), tidemark_repr::Incarnation { number, nonce: 0 })].into();
                 let last = Some(LogPosition::default());
                 (NodeId(node), Report { term: None, last, membership: membership.clone(), incarnations })
             });

@@ -13,8 +13,8 @@ use openraft::raft::{
 use openraft::type_config::alias::VoteOf;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{LogPosition, NodeId};
-use tidemark_rpc::{Incarnation, Network, RpcPool, Service};
+use tidemark_repr::{Incarnation, LogPosition, NodeId};
+use tidemark_runtime::{Network, RpcPool, Service};
 
 use crate::incarnation::{IncarnationError, IncarnationSource, IncarnationTable};
 use crate::raft::Types;

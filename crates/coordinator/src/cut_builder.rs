@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_protocol::control::CommitDecision;
 use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
-use tidemark_rpc::{CommitDecision, LogAdvance, LogHead, TransactionId};
+use tidemark_timeline::{LogAdvance, LogHead, TransactionId};
 
 use crate::state::State;
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_catalog::metadata::{NodeStatus, Role};
+use tidemark_protocol::control::HoldDescription;
 use tidemark_repr::{CollectionId, NodeId, Timestamp};
-use tidemark_rpc::control::HoldDescription;
-use tidemark_rpc::{NodeStatus, Role};
 use tidemark_timeline::{Compaction, FrontierSummary, HoldSummary, LeaseTable, RangeHolds};
 
 use crate::Config;

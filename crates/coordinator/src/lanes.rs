@@ -7,8 +7,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use tidemark_rpc::control::MetadataChange;
-use tidemark_rpc::{Metadata, NodeDescriptor, Role};
+use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, Role};
 use tidemark_timeline::Lane;
 
 /// Returns what identifies the machine of `node`. Each compute worker of a local deployment stands for a machine, so that

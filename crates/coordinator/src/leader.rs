@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, Role};
+use tidemark_protocol::control::{ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report};
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Timestamp};
-use tidemark_rpc::control::{ClusterDescription, FeedEvent, MetadataChange, NodeDescription, NodeReport, Report};
-use tidemark_rpc::{CommitDecision, Cut, LogAdvance, LogDescriptor, Metadata, Role};
 use tidemark_timeline::{
-    CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, OracleValue, Pacer, compute_cut_interval_ms,
+    Cut, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance, OracleValue, Pacer,
+    compute_cut_interval_ms,
 };
 
 use crate::config::{Config, to_millis};
@@ -290,7 +291,7 @@ impl Leader {
 fn is_serving(metadata: &Metadata) -> bool {
     [Role::Frontend, Role::Ingest].into_iter().all(|role| {
         let mut nodes = metadata.list_nodes(role).peekable();
-        nodes.peek().is_none() || nodes.any(|node| node.status == tidemark_rpc::NodeStatus::Up)
+        nodes.peek().is_none() || nodes.any(|node| node.status == tidemark_catalog::metadata::NodeStatus::Up)
     })
 }
 
@@ -328,7 +329,8 @@ impl WorkerHealth for ReportedHealth<'_> {
 
     fn is_lost(&self, node: NodeId) -> bool {
         let silence_ms = self.leader.monitor.get_silence_ms(node, self.leader.active_ms);
-        let is_down = self.metadata.get_node(node).is_none_or(|node| node.status == tidemark_rpc::NodeStatus::Down);
+        let is_down =
+            self.metadata.get_node(node).is_none_or(|node| node.status == tidemark_catalog::metadata::NodeStatus::Down);
         is_down && silence_ms >= to_millis(self.leader.config.log_replacement_timeout)
     }
 

@@ -27,12 +27,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use tidemark_client::{FeedHub, OracleClient};
 use tidemark_consensus::{
     GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, ReplicatedMachine,
 };
+use tidemark_protocol::control::ControlResponse;
 use tidemark_repr::NodeId;
-use tidemark_rpc::control::{ControlResponse, FeedHub, OracleClient};
-use tidemark_rpc::{Network, Service, serve_requests};
+use tidemark_runtime::{Network, Service, serve_requests};
 use tokio::time::Instant;
 
 pub use config::Config;

@@ -6,9 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeStatus};
 use tidemark_repr::{LogId, NodeId, Timestamp};
-use tidemark_rpc::control::MetadataChange;
-use tidemark_rpc::{LogDescriptor, Metadata, NodeStatus};
 use tidemark_timeline::FrontierMerger;
 
 use crate::node_monitor::NodeMonitor;

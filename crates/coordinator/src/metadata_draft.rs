@@ -1,9 +1,9 @@
 //! The metadata changes of one cut, while the leader collects them.
 
+use tidemark_catalog::CatalogOp;
+use tidemark_catalog::metadata::{Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, Role};
+use tidemark_protocol::control::Registration;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_rpc::control::{MetadataChange, MetadataUpdate, Registration};
-use tidemark_rpc::{Metadata, NodeDescriptor, NodeStatus, Role};
-use tidemark_sql::CatalogOp;
 
 /// Lower identifiers are reserved for coordinators.
 const FIRST_ASSIGNED_NODE_ID: u32 = 16;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
+use tidemark_protocol::control::LogStatus;
 use tidemark_repr::{CollectionId, LogId, NodeId, Timestamp};
-use tidemark_rpc::control::MetadataChange;
-use tidemark_rpc::{LogStatus, Metadata, NodeDescriptor, NodeStatus, Role};
 
 use crate::state::State;
 

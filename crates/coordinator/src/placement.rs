@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
 use tidemark_repr::{ClusterId, CollectionId, LogId, NodeId};
-use tidemark_rpc::control::MetadataChange;
-use tidemark_rpc::{LogDescriptor, Metadata, NodeDescriptor, NodeStatus, Role};
 use tidemark_timeline::Lane;
 
 /// A view joins one of its inputs on a worker that has up to this many more views, which saves a hop per cut.

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_consensus::Incarnations;
+use tidemark_protocol::oracle::{OracleMessage, OracleReply};
 use tidemark_repr::NodeId;
-use tidemark_rpc::control::{OracleMessage, OracleReply, RegisterDescription};
-use tidemark_rpc::{Connection, Network, Service};
-use tidemark_timeline::Register;
+use tidemark_runtime::{Connection, Network, Service};
+use tidemark_timeline::{Register, RegisterDescription};
 use tokio::sync::watch;
 
 use crate::Coordinator;

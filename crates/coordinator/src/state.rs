@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
+use tidemark_protocol::control::CommitOutcome;
 use tidemark_repr::{CollectionId, LogId, LogPosition, SqlResult, Timestamp};
-use tidemark_rpc::control::{Lineage, MetadataUpdate};
-use tidemark_rpc::{CommitOutcome, Cut, CutHistory, LogAdvance, Metadata, TransactionId};
-use tidemark_timeline::{CutTime, OracleValue, SkippedTime};
+use tidemark_timeline::{Cut, CutHistory, CutTime, Lineage, LogAdvance, OracleValue, SkippedTime, TransactionId};
 
 use crate::stored::{decode_snapshot, encode_snapshot};
 
@@ -188,7 +188,7 @@ impl State {
 
 /// Decodes MessagePack with named fields, which tolerates added fields and reordered variants.
 pub(crate) fn decode_named<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
-    let (value, errors) = tidemark_sql::catalog::decode_with_definitions(bytes)?;
+    let (value, errors) = tidemark_catalog::decode_with_definitions(bytes)?;
     for error in errors {
         tracing::error!("{}; statements that use it fail", error.message);
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::disk::{Stored, StoredPosition, decode_versioned, encode_versioned, is_zero};
 use tidemark_repr::{CollectionId, LogId, Timestamp};
-use tidemark_rpc::{LogAdvance, TransactionId};
+use tidemark_timeline::{LogAdvance, TransactionId};
 
 use crate::state::LogCuts;
 

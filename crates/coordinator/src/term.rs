@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use tidemark_catalog::metadata::Metadata;
 use tidemark_consensus::Term;
+use tidemark_protocol::control::{CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport};
 use tidemark_repr::{NodeId, SqlError, SqlState, Timestamp};
-use tidemark_rpc::control::{ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport};
-use tidemark_rpc::{CommitDecision, Metadata};
 use tidemark_timeline::OracleValue;
 use tokio::sync::{Notify, watch};
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use clap::Parser;
+use tidemark_catalog::metadata::{NodeStatus, Role};
+use tidemark_protocol::control::{CommitDecision, CommitOutcome, LogStatus, NodeReport, Registration, Report};
 use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
-use tidemark_rpc::control::{NodeReport, Registration, Report};
-use tidemark_rpc::*;
-use tidemark_timeline::FrontierReport;
+use tidemark_timeline::{Cut, CutHistory, FrontierReport, LogHead, TransactionId};
 
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;

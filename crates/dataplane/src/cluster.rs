@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use tidemark_catalog::Catalog;
+use tidemark_catalog::metadata::{Metadata, NodeStatus};
+use tidemark_client::NodeContext;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Timestamp};
-use tidemark_rpc::control::{Metadata, NodeStatus};
-use tidemark_rpc::{Network, NodeContext};
-use tidemark_sql::catalog::Catalog;
+use tidemark_runtime::Network;
 use tidemark_timeline::{Compaction, FallbackBudget, FrontierSummary, Lane, OracleValue, Pace};
 use tokio::sync::watch;
 

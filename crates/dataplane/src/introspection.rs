@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_catalog::metadata::{NodeDescriptor, NodeStatus, Role};
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
-use tidemark_rpc::control::{NodeDescriptor, NodeStatus, Role};
-use tidemark_rpc::{RpcPool, Service};
+use tidemark_runtime::{RpcPool, Service};
 
 use crate::ClusterView;
 

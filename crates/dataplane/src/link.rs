@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use parking_lot::{Mutex, RwLock};
+use tidemark_catalog::metadata::{Metadata, NodeDescriptor};
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
-use tidemark_rpc::control::{Metadata, NodeDescriptor};
-use tidemark_rpc::{Frame, Message, Network, RpcError, Sender, Service};
+use tidemark_runtime::{Frame, Message, Network, RpcError, Sender, Service};
 use tokio::runtime::Handle;
 
 use crate::cluster::{ClusterView, Routing, is_node_down};

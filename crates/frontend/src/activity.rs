@@ -13,9 +13,11 @@ use futures::future::join_all;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidemark_catalog::RoleIdentity;
+use tidemark_catalog::metadata::{NodeStatus, Role};
+use tidemark_client::NodeContext;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_rpc::{NodeContext, NodeStatus, Role, RpcPool, Service, serve_requests};
-use tidemark_sql::catalog::RoleIdentity;
+use tidemark_runtime::{RpcPool, Service, serve_requests};
 
 /// Each frontend owns a range of this many process identifiers.
 const PROCESS_ID_RANGE: i32 = 1_000_000;

@@ -26,7 +26,7 @@ pub struct Config {
     pub session_threads: Option<std::num::NonZeroUsize>,
     /// The priority of the threads that serve subscriptions and large results: normal, batch[+NICE] or idle.
     #[arg(long, default_value = "batch+5")]
-    pub subscription_priority: tidemark_rpc::ThreadPriority,
+    pub subscription_priority: tidemark_runtime::ThreadPriority,
     /// The largest number of sessions. Superusers may open 8 more.
     #[arg(long, default_value_t = 20_000)]
     pub max_connections: usize,

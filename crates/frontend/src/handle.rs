@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_catalog::RoleIdentity;
 use tidemark_repr::{Row, SqlResult};
-use tidemark_sql::catalog::RoleIdentity;
 use tokio::task::AbortHandle;
 
 use crate::activity::Signal;

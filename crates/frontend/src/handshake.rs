@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_catalog::DATABASE_NAME;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, decode_utf8};
-use tidemark_sql::catalog::DATABASE_NAME;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 

@@ -6,12 +6,12 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 
+use tidemark_catalog::metadata::Metadata;
+use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, RoleIdentity};
+use tidemark_client::ControlClient;
 use tidemark_dataplane::PartitionStatus;
+use tidemark_protocol::control::ClusterDescription;
 use tidemark_repr::{CollectionId, Column, Datum, NodeId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_rpc::control::ClusterDescription;
-use tidemark_rpc::{ControlClient, Metadata};
-use tidemark_sql::catalog::{DATABASE_NAME, DEFAULT_SCHEMA, RoleIdentity};
-use tidemark_sql::{Catalog, Item};
 use tidemark_timeline::InputFrontier;
 
 use crate::activity::{SessionDescription, SessionState};

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use tidemark_client::{NodeContext, ReadCoordinator, WriteClient};
 use tidemark_dataplane::{IntrospectionClient, PartitionCache, PeekClient, StreamClient};
 use tidemark_query::ClusterSource;
 use tidemark_repr::memory::PROCESS_MEMORY;
-use tidemark_rpc::write::WriteClient;
-use tidemark_rpc::{NodeContext, ReadCoordinator, ThreadPriority};
+use tidemark_runtime::ThreadPriority;
 use tokio::runtime::Handle;
 
 use crate::activity::SessionRegistry;

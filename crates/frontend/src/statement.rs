@@ -8,14 +8,14 @@ use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwapWeak;
 use parking_lot::Mutex;
+use tidemark_catalog::{Catalog, CatalogOp, ItemKind, RequiredPrivileges};
 use tidemark_expr::ScalarExpr;
 use tidemark_query::{PreparedMutation, PreparedQuery};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult};
-use tidemark_sql::catalog::RequiredPrivileges;
 use tidemark_sql::plan::{
     CopyFromPlan, CopyOptions, DdlPlan, Effect, ExplainPlan, SelectPlan, SessionCommand, SubscribePlan,
 };
-use tidemark_sql::{BindContext, BoundStatement, Catalog, CatalogOp, Footprint, ItemKind, Plan, Statement};
+use tidemark_sql::{BindContext, BoundStatement, Footprint, Plan, Statement};
 
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
@@ -325,14 +325,15 @@ impl Compiler<'_> {
             }
             Plan::CopyFrom(plan) => Action::CopyFrom(plan),
             Plan::CopyTo(plan) => Action::CopyTo { source: compile_source(plan.statement)?, options: plan.options },
-            Plan::Subscribe(plan) => {
-                Action::Subscribe(SubscribePlan { relation: tidemark_query::optimize(plan.relation, catalog), ..plan })
-            }
+            Plan::Subscribe(plan) => Action::Subscribe(SubscribePlan {
+                relation: tidemark_sql::optimizer::optimize(plan.relation, catalog),
+                ..plan
+            }),
             Plan::Explain(ExplainPlan::Query(plan)) => {
                 Action::Explain(self.compile_select(plan)?.query.explain(catalog).join("\n"))
             }
             Plan::Explain(ExplainPlan::Dataflow(relation)) => Action::Explain(
-                tidemark_query::explain_plan(&tidemark_query::optimize(relation, catalog), catalog).join("\n"),
+                tidemark_query::explain_plan(&tidemark_sql::optimizer::optimize(relation, catalog), catalog).join("\n"),
             ),
             Plan::Explain(ExplainPlan::Timestamp(plan)) => Action::ExplainTimestamp(self.compile_select(plan)?),
             Plan::Ddl(plan) => {
@@ -359,7 +360,7 @@ fn check_maintainable(operation: &CatalogOp, catalog: &Catalog) -> SqlResult<()>
     if let CatalogOp::CreateItem { kind, .. } = operation
         && let ItemKind::MaterializedView(view) = kind.as_ref()
     {
-        tidemark_dataflow::Dataflow::new(&tidemark_query::optimize(view.plan.clone(), catalog))?;
+        tidemark_dataflow::Dataflow::new(&tidemark_sql::optimizer::optimize(view.plan.clone(), catalog))?;
     }
     Ok(())
 }

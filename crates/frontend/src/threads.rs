@@ -19,7 +19,7 @@ use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use tidemark_repr::panic_scope::contain_panics;
-use tidemark_rpc::ThreadPriority;
+use tidemark_runtime::ThreadPriority;
 use tokio::runtime::{Builder, Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use tidemark_client::ControlClient;
 use tidemark_dataplane::PartitionHost;
 use tidemark_repr::{LogId, PartitionId, Timestamp};
-use tidemark_rpc::ControlClient;
 use tidemark_timeline::WorkerFrontiers;
 
 #[derive(Default)]

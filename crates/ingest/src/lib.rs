@@ -17,7 +17,8 @@ mod replica;
 mod tables;
 mod worker;
 
-use tidemark_rpc::{NodeContext, ThreadPriority};
+use tidemark_client::NodeContext;
+use tidemark_runtime::ThreadPriority;
 
 /// The settings of an ingest worker.
 #[derive(Clone, Debug, clap::Args)]

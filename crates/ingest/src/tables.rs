@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidemark_protocol::write::{DELETE, PartitionWrites};
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
-use tidemark_rpc::write::{DELETE, PartitionWrites};
 use tidemark_store::{Change, Partition, Selection};
 
 use crate::protocol::TableReader;
@@ -171,8 +171,8 @@ impl TableReader for Tables {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_protocol::write::UPSERT;
     use tidemark_repr::{CollectionId, Datum};
-    use tidemark_rpc::write::UPSERT;
 
     use super::*;
 

@@ -6,12 +6,15 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use parking_lot::RwLock;
+use tidemark_catalog::Item;
+use tidemark_catalog::metadata::{LogDescriptor, Metadata};
+use tidemark_client::{ControlClient, NodeContext};
 use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, IncarnationSource, RaftHost};
 use tidemark_dataplane::PartitionHost;
+use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
 use tidemark_repr::{LogId, LogPosition, PartitionId, Timestamp};
-use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
-use tidemark_rpc::{ControlClient, CutHistory, LogDescriptor, Metadata, NodeContext, Service, serve_requests};
-use tidemark_sql::catalog::Item;
+use tidemark_runtime::{Service, serve_requests};
+use tidemark_timeline::CutHistory;
 use tokio::sync::mpsc;
 
 use crate::Config;

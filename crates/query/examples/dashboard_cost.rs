@@ -9,12 +9,13 @@ use std::time::Instant;
 
 use futures::FutureExt;
 use mimalloc::MiMalloc;
+use tidemark_catalog::{Catalog, CatalogOp};
 use tidemark_dataplane::Peek;
 use tidemark_expr::ContextValue;
 use tidemark_query::{PreparedQuery, ReadSource, RebuildPeeks, StatementContext, Transaction, WaitReport};
 use tidemark_repr::{Datum, Row, RowBatch, SqlResult};
 use tidemark_sql::plan::SelectPlan;
-use tidemark_sql::{BindContext, Catalog, CatalogOp, Plan};
+use tidemark_sql::{BindContext, Plan};
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;

@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use tidemark_catalog::Catalog;
 use tidemark_expr::clock::{ClockComparison, uses_mz_now};
 use tidemark_expr::{ColumnOrder, ContextValue, Finishing, Function, JoinKind, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Datum, SqlError, SqlResult};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::optimize;
 
+use crate::PreparedQuery;
 use crate::view_definition::find_definition;
-use crate::{PreparedQuery, optimize};
 
 /// A query that depends on `mz_now()`.
 #[derive(Debug)]

@@ -2,8 +2,8 @@
 
 use std::fmt::Display;
 
+use tidemark_catalog::Catalog;
 use tidemark_expr::{AggregateExpr, ColumnOrder, Finishing, JoinKey, RelationExpr, ScalarExpr, WindowExpr};
-use tidemark_sql::Catalog;
 
 use crate::executor::{Access, Program};
 

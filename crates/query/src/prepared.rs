@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
+use tidemark_catalog::Catalog;
 use tidemark_expr::{Finishing, RelationExpr};
 use tidemark_repr::{CollectionId, SqlResult};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::{optimize, prune_columns};
 
 use crate::clock_plan::ClockPlan;
 use crate::executor::{LoweringMode, Program, is_produced_in_order, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
-use crate::optimizer::{optimize, prune_columns};
 
 /// An optimized and lowered query. It is valid while the collections that it reads and their indexes do not change.
 #[derive(Debug)]

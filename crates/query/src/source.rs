@@ -3,13 +3,12 @@
 use std::borrow::Cow;
 
 use parking_lot::Mutex;
+use tidemark_catalog::Catalog;
 use tidemark_dataplane::Peek;
 use tidemark_expr::{Context, ScalarExpr};
 use tidemark_repr::{Datum, Row, RowBatch, SqlError, SqlResult, Timestamp};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::scalar::is_unbound;
 use tidemark_store::Columns;
-
-use crate::scalar::is_unbound;
 
 /// The inputs of one execution of a statement.
 #[derive(Clone, Copy)]

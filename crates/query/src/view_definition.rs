@@ -6,14 +6,15 @@
 
 use std::sync::Arc;
 
+use tidemark_catalog::Catalog;
 use tidemark_dataplane::{Peek, PeekPlan, Reducer, Reduction};
 use tidemark_expr::{ContextValue, Finishing, Mfp, MfpEvaluator, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Datum, PartitionId, Row, RowBatch, SqlError, SqlResult};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::optimize;
 use tidemark_store::Selection;
 
 use crate::executor::{LoweringMode, Program, execute_program, lower_query};
-use crate::{KeyedPeek, ReadSource, StatementContext, Transaction, optimize};
+use crate::{KeyedPeek, ReadSource, StatementContext, Transaction};
 
 /// Returns the unoptimized plan of `collection` if it is a materialized view.
 pub(crate) fn find_definition(catalog: &Catalog, collection: CollectionId) -> Option<&RelationExpr> {

@@ -61,3 +61,12 @@ impl LogPosition {
         self == earlier || (self > earlier && self.index > earlier.index)
     }
 }
+
+/// One process of a node. Of two processes of the same node, the greater one supersedes the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// The metadata version of the process's registration, or a number that a coordinator's peers have accepted.
+    pub number: u64,
+    /// Tells apart processes that have chosen the same `number`.
+    pub nonce: u64,
+}

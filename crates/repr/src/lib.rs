@@ -26,7 +26,7 @@ pub use binary::{parse_binary, write_binary};
 pub use datetime::{Interval, TimeZone};
 pub use datum::{Arena, Datum, DatumBuffer};
 pub use error::{SqlError, SqlErrorFields, SqlResult, SqlState};
-pub use id::{ClusterId, CollectionId, LogId, LogPosition, NodeId, PartitionId};
+pub use id::{ClusterId, CollectionId, Incarnation, LogId, LogPosition, NodeId, PartitionId};
 pub use key::{Key, KeyPacker, compute_partition};
 pub use numeric::{Numeric, Rounding, compute_power_of_ten, report_division_by_zero, report_numeric_overflow};
 pub use prefetch::{WorkingSet, prefetch_end, prefetch_value};

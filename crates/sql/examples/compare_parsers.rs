@@ -6,7 +6,8 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use sqlparser::dialect::PostgreSqlDialect;
-use tidemark_sql::{BindContext, Catalog, Plan, bind, parse};
+use tidemark_catalog::Catalog;
+use tidemark_sql::{BindContext, Plan, bind, parse};
 
 const VIEW_COUNT: usize = 30;
 

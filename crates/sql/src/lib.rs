@@ -1,10 +1,11 @@
-//! SQL parser, catalog and binder.
+//! SQL parser, binder and optimizer.
 //!
 //! [`parse`] turns text into [`Statement`]s, and [`bind`] turns a statement into a [`Plan`] for one version of the
-//! [`Catalog`]. Neither does any I/O.
+//! catalog. [`optimizer::optimize`] rewrites a bound plan, for a dataflow or for a query. None of them does any I/O.
 //!
 //! ```
-//! use tidemark_sql::{BindContext, Catalog, Plan, bind, parse};
+//! use tidemark_catalog::Catalog;
+//! use tidemark_sql::{BindContext, Plan, bind, parse};
 //!
 //! let (mut catalog, context) = (Catalog::default(), BindContext::default());
 //! let statements = parse("CREATE TABLE docks (id int PRIMARY KEY, name text); SELECT name FROM docks WHERE id = $1")?;
@@ -17,16 +18,15 @@
 
 mod ast;
 mod binder;
-pub mod catalog;
+mod definition;
 pub mod limits;
 mod logical;
+pub mod optimizer;
 mod parser;
 pub mod plan;
 mod system;
 
 pub use binder::{Footprint, bind};
-pub use catalog::{Catalog, CatalogOp, Item, ItemKind};
-pub use logical::RowOrder;
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};
 pub use system::{build_system_rows, get_system_columns};

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidemark_catalog::{CatalogOp, DEFAULT_SCHEMA, Item, RequiredPrivileges, RoleIdentity};
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, TimeZone};
 
 use crate::Statement;
-use crate::catalog::{CatalogOp, DEFAULT_SCHEMA, Item, RequiredPrivileges, RoleIdentity};
 
 /// The session state that binding depends on. A cached plan is valid for one context only.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

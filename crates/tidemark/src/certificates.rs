@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
-use tidemark_rpc::NodeCredentials;
+use tidemark_runtime::NodeCredentials;
 
 /// The certificate that SQL and HTTP clients see.
 pub const SERVER_CERTIFICATE_FILE: &str = "server.crt";

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use tidemark_rpc::control::{ControlConfig, Registration};
-use tidemark_rpc::{ControlClient, Network, NetworkConfig, NodeContext, NodeCredentials, Role, RpcClient, Service};
+use tidemark_catalog::metadata::Role;
+use tidemark_client::{ControlClient, ControlConfig, NodeContext};
+use tidemark_protocol::control::Registration;
+use tidemark_runtime::{Network, NetworkConfig, NodeCredentials, RpcClient, Service};
 
 /// The default data directory of `tidemark up`.
 pub const DEFAULT_DATA_DIRECTORY: &str = "tidemark-data";

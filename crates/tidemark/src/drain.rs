@@ -22,7 +22,7 @@ pub struct DrainOptions {
 pub async fn drain_node(DrainOptions { node: name, timeout, target }: DrainOptions) -> anyhow::Result<()> {
     let (_, control) = target.connect().await?;
     control.drain_node(&name).await?;
-    let count_replicas = |metadata: &tidemark_rpc::Metadata| {
+    let count_replicas = |metadata: &tidemark_catalog::metadata::Metadata| {
         metadata.find_node(&name).map_or(0, |node| metadata.count_replicas(node.id))
     };
     println!("draining {name}: {} replicas to move", count_replicas(&control.get_metadata()));

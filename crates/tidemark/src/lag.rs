@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_catalog::Item;
+use tidemark_catalog::metadata::{Metadata, NodeStatus};
+use tidemark_client::ControlClient;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
-use tidemark_rpc::{ControlClient, Metadata, NodeStatus};
-use tidemark_sql::Item;
 use tidemark_timeline::FrontierSummary;
 
 /// A smaller lag is ordinary scheduling delay, and a smaller difference between two uppers is none.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tidemark_catalog::metadata::{Metadata, NodeDescriptor, NodeStatus, Role};
+use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus};
 use tidemark_repr::NodeId;
-use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus};
-use tidemark_rpc::{Metadata, Network, NodeDescriptor, NodeStatus, Role, RpcClient, Service};
+use tidemark_runtime::{Network, RpcClient, Service};
 
 use crate::deployment::TargetOptions;
 use crate::status::print_table;

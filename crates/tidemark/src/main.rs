@@ -61,7 +61,7 @@ enum Command {
 }
 
 fn run_async(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = runtime::build_runtime("tidemark", None, tidemark_rpc::ThreadPriority::Interactive)?;
+    let runtime = runtime::build_runtime("tidemark", None, tidemark_runtime::ThreadPriority::Interactive)?;
     let result = runtime.block_on(task);
     runtime.shutdown_background();
     result

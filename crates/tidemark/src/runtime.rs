@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use tidemark_rpc::ThreadPriority;
+use tidemark_runtime::ThreadPriority;
 use tokio::runtime::{Builder, Runtime};
 
 /// The binder's nesting limit is sized for this stack.

@@ -1,8 +1,8 @@
 //! `tidemark status`.
 
 use comfy_table::{Table, presets};
-use tidemark_rpc::Metadata;
-use tidemark_rpc::control::ClusterDescription;
+use tidemark_catalog::metadata::Metadata;
+use tidemark_protocol::control::ClusterDescription;
 
 use crate::deployment::TargetOptions;
 use crate::lag;

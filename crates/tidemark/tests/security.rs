@@ -169,7 +169,7 @@ async fn tls_handshake_accepts_the_x25519_share_of_a_client_that_also_supports_p
     let [root_path, certificate_path, key_path] =
         ["ca.crt", "server.crt", "server.key"].map(|name| directory.path().join(name));
     let acceptor = tidemark_frontend::load_acceptor(&certificate_path, &key_path).unwrap();
-    let mut provider = Arc::unwrap_or_clone(tidemark_rpc::create_crypto_provider());
+    let mut provider = Arc::unwrap_or_clone(tidemark_runtime::create_crypto_provider());
     provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     let connector = common::http::create_connector(&root_path, Arc::new(provider)).unwrap();
     let (client, server) = tokio::io::duplex(1 << 16);

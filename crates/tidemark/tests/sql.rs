@@ -5,11 +5,12 @@ mod common;
 use std::path::{Path, PathBuf};
 
 use common::TestCluster;
+use tidemark_catalog::Catalog;
 use tidemark_conformance::mutation::Mutator;
 use tidemark_conformance::{Endpoints, ScratchPostgres, scripts};
 use tidemark_expr::RelationExpr;
 use tidemark_repr::{SqlResult, SqlState};
-use tidemark_sql::{BindContext, Catalog, Plan, bind, parse};
+use tidemark_sql::{BindContext, Plan, bind, parse};
 
 /// Statements with Tidemark's own syntax, which the scripts cannot contain.
 const EXTENSIONS: &str = "

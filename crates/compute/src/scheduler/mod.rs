@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use pool::{Pool, PoolConfig};
-use tidemark_rpc::{DeferredWrites, ThreadPriority};
+use tidemark_runtime::{DeferredWrites, ThreadPriority};
 
 /// The settings of a [`Scheduler`].
 #[derive(Clone, Debug, clap::Args)]

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tidemark_rpc::{DeferredWrites, ThreadPriority};
+use tidemark_runtime::{DeferredWrites, ThreadPriority};
 
 /// How long a thread without work lives.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -13,7 +13,7 @@ use tidemark_consensus::{
     Error, Group, GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, Result, Term,
 };
 use tidemark_repr::{LogPosition, NodeId};
-use tidemark_rpc::{Network, NetworkConfig};
+use tidemark_runtime::{Network, NetworkConfig};
 
 /// Only a test that hangs reaches this timeout.
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -5,8 +5,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use hashbrown::{HashMap, HashSet};
+use tidemark_catalog::metadata::Metadata;
 use tidemark_repr::PartitionId;
-use tidemark_rpc::control::Metadata;
 use tidemark_store::Partition;
 use tokio::task::JoinHandle;
 

@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use tidemark_catalog::Catalog;
 use tidemark_repr::Timestamp;
-use tidemark_rpc::ThreadPriority;
-use tidemark_sql::catalog::Catalog;
+use tidemark_runtime::ThreadPriority;
 use tidemark_store::Retention;
 use tidemark_timeline::Compaction;
 

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidemark_catalog::Catalog;
 use tidemark_repr::{NodeId, PartitionId, SqlError, Timestamp, WorkingSet};
-use tidemark_sql::catalog::Catalog;
 use tidemark_store::{Partition, ReadError, Scan, Selection};
 use tokio::sync::watch;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidemark_rpc::ThreadPriority;
+use tidemark_runtime::ThreadPriority;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 

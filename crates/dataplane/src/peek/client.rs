@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tidemark_client::OracleClient;
 use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
-use tidemark_rpc::control::OracleClient;
 use tidemark_store::Selection;
 use tidemark_timeline::Pace;
 use tokio::time::Instant;

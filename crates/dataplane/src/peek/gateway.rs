@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
+use tidemark_catalog::metadata::{NodeStatus, Role};
 use tidemark_repr::NodeId;
-use tidemark_rpc::{NodeStatus, Role, Sender, batch_writes};
+use tidemark_runtime::{Sender, batch_writes};
 
 use super::{PeekRequest, PeekResponse};
 use crate::cluster::Routing;

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwapOption;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
+use tidemark_client::OracleClient;
 use tidemark_repr::{NodeId, Timestamp};
-use tidemark_rpc::Service;
-use tidemark_rpc::control::OracleClient;
+use tidemark_runtime::Service;
 
 use super::gateway::choose_gateways;
 use super::mailbox::{PeekRoute, Recipient};

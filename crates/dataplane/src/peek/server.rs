@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hashbrown::HashMap;
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
-use tidemark_rpc::{Connection, Sender, Service, batch_writes};
+use tidemark_runtime::{Connection, Sender, Service, batch_writes};
 use tidemark_store::{Partition, Scan, Selection};
 use tidemark_timeline::Versions;
 use tokio::task::{AbortHandle, JoinSet};

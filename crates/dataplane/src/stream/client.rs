@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_repr::Timestamp;
-use tidemark_rpc::Service;
+use tidemark_runtime::Service;
 
 use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
 use super::route::StreamRoute;

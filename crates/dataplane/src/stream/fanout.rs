@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_repr::{Timestamp, UpdateBatch, WorkingSet};
-use tidemark_rpc::Sender;
+use tidemark_runtime::Sender;
 use tidemark_store::{Changes, Partition};
 use tokio::sync::{Notify, oneshot};
 

@@ -26,9 +26,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tidemark_catalog::Catalog;
 use tidemark_expr::Mfp;
 use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlState, Timestamp, UpdateBatch};
-use tidemark_sql::catalog::Catalog;
 
 pub(crate) use catch_up::CatchUpQueue;
 pub use client::{StreamClient, StreamOptions, UpdateStream};

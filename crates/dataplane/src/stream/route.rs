@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use tidemark_repr::prefetch_value;
-use tidemark_rpc::batch_writes;
+use tidemark_runtime::batch_writes;
 
 use super::consumer::{Consumer, SourceEvent};
 use super::{StreamRequest, StreamResponse};

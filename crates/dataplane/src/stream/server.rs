@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
-use tidemark_rpc::Connection;
+use tidemark_runtime::Connection;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
+use tidemark_catalog::{CatalogOp, ItemKind, MaterializedView, QualifiedName};
 use tidemark_dataplane::{ClusterView, HostConfig, HostedPartition, PartitionHost, Peek, Selection};
 use tidemark_expr::RelationExpr;
 use tidemark_repr::{
     CollectionId, Column, Datum, Diff, Key, NodeId, PartitionId, Row, RowBatch, ScalarType, Timestamp, UpdateBatch,
 };
-use tidemark_rpc::control::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
-use tidemark_rpc::{Network, NetworkConfig};
-use tidemark_sql::catalog::{CatalogOp, ItemKind, MaterializedView, QualifiedName};
+use tidemark_runtime::{Network, NetworkConfig};
 use tidemark_timeline::{Compaction, FrontierSummary, OracleValue};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};

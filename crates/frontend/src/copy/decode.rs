@@ -8,13 +8,13 @@
 
 use std::borrow::Cow;
 
+use tidemark_protocol::write::{DELETE, UPSERT};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{
     Arena, Column, Datum, Diff, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState, TimeZone,
     parse_binary, parse_text,
 };
-use tidemark_rpc::ThreadPriority;
-use tidemark_rpc::write::{DELETE, UPSERT};
+use tidemark_runtime::ThreadPriority;
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
 use super::dates::DateOrder;

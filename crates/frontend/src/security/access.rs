@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
+use tidemark_catalog::metadata::Metadata;
+use tidemark_catalog::{Catalog, Item, RequiredPrivileges, RoleIdentity};
+use tidemark_client::ControlClient;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_rpc::{ControlClient, Metadata};
-use tidemark_sql::catalog::{Catalog, Item, RequiredPrivileges, RoleIdentity};
 use tokio::sync::watch;
 
 use super::redaction::redact_error;

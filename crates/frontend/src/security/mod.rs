@@ -12,9 +12,9 @@ pub mod tls;
 
 use anyhow::{Context, ensure};
 use scram::Verifier;
+use tidemark_catalog::{Catalog, CatalogOp, DEFAULT_ROLE};
 use tidemark_repr::{SqlError, SqlResult};
-use tidemark_rpc::DeploymentIdentity;
-use tidemark_sql::catalog::{Catalog, CatalogOp, DEFAULT_ROLE};
+use tidemark_runtime::DeploymentIdentity;
 use tokio_rustls::TlsAcceptor;
 
 use crate::Config;

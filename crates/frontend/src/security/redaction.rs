@@ -4,8 +4,8 @@
 //! from a worker, a cached copy, a recomputation or an inlined plan, and does not say from which row. So the rule
 //! depends only on the statement: if it reads a view that hides data from the role, the role learns the SQLSTATE.
 
+use tidemark_catalog::{Catalog, Privilege, RequiredPrivileges, RoleIdentity};
 use tidemark_repr::{SqlError, SqlState};
-use tidemark_sql::catalog::{Catalog, Privilege, RequiredPrivileges, RoleIdentity};
 
 /// Returns the `error` of executing a statement with the `required` privileges, as `user` may see it.
 pub fn redact_error(

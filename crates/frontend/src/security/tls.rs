@@ -16,7 +16,7 @@ pub fn load_acceptor(certificate_path: &Path, key_path: &Path) -> anyhow::Result
         .with_context(|| format!("cannot read certificate {}", certificate_path.display()))?;
     let key = PrivateKeyDer::from_pem_file(key_path)
         .with_context(|| format!("cannot read private key {}", key_path.display()))?;
-    let config = ServerConfig::builder_with_provider(tidemark_rpc::create_crypto_provider())
+    let config = ServerConfig::builder_with_provider(tidemark_runtime::create_crypto_provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(certificates, key)

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use tidemark_expr::{Context, ContextValue, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_rpc::DeploymentIdentity;
+use tidemark_runtime::DeploymentIdentity;
 
 use super::Session;
 use crate::settings::{Values, format_boolean};

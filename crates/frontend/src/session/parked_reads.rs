@@ -6,8 +6,8 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use tidemark_client::{ControlClient, ReadSnapshot};
 use tidemark_repr::{CollectionId, Timestamp};
-use tidemark_rpc::{ControlClient, ReadSnapshot};
 
 use super::snapshot::SessionTimeline;
 use crate::server::Frontend;

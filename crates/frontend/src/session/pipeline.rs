@@ -135,7 +135,7 @@ impl Session {
     fn recompile_reads(
         &self,
         reads: &mut [PendingRead],
-        catalog: &Arc<tidemark_sql::Catalog>,
+        catalog: &Arc<tidemark_catalog::Catalog>,
     ) -> Option<(usize, SqlError)> {
         reads.iter_mut().enumerate().find_map(|(index, read)| {
             let result = self.recompile_statement(&read.prepared, catalog);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidemark_catalog::Catalog;
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
-use tidemark_sql::Catalog;
 use tidemark_sql::plan::SessionCommand;
 
 use super::Session;

@@ -3,8 +3,8 @@
 //! A transaction resolves names in the catalog of its snapshot, and its client decides how long it lasts. So each later
 //! statement is also checked in the latest catalog that the frontend knows.
 
+use tidemark_catalog::Catalog;
 use tidemark_repr::{SqlError, SqlResult};
-use tidemark_sql::Catalog;
 
 use super::Session;
 use super::prepare::Prepared;

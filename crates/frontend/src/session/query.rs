@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
+use tidemark_catalog::Catalog;
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
-use tidemark_sql::Catalog;
 use tidemark_sql::plan::{Effect, SubscribePlan};
 
 use super::Session;

@@ -10,9 +10,9 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::sync::Arc;
 
+use tidemark_catalog::Catalog;
+use tidemark_client::ReadSnapshot;
 use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_rpc::ReadSnapshot;
-use tidemark_sql::Catalog;
 use tidemark_timeline::{
     Bound, InputFrontier, Isolation, Selection, SelectionError, SelectionRequest, select_timestamp,
 };

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
+use tidemark_catalog::{Catalog, CatalogOp};
+use tidemark_client::ReadSnapshot;
 use tidemark_query::Transaction;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp, planted};
-use tidemark_rpc::ReadSnapshot;
 use tidemark_sql::plan::SessionCommand;
-use tidemark_sql::{Catalog, CatalogOp};
 
 use super::Session;
 use super::prepare::Prepared;

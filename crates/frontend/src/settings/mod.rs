@@ -14,9 +14,9 @@ pub use definitions::{
     DEFINITIONS, Definition, ISOLATION_SETTING, STRICT_SERIALIZABLE, find_definition, format_boolean, format_isolation,
     parse_boolean,
 };
+use tidemark_catalog::RoleIdentity;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::BindContext;
-use tidemark_sql::catalog::RoleIdentity;
 use tidemark_timeline::Isolation;
 
 use crate::listener::DEFAULT_TCP_USER_TIMEOUT;

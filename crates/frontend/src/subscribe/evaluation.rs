@@ -1,11 +1,11 @@
 //! Turns the advances of a subscription's inputs into the changes of its result.
 
+use tidemark_catalog::Catalog;
 use tidemark_dataflow::{Dataflow, Limits, Source};
 use tidemark_dataplane::StreamStart;
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
-use tidemark_query::{can_operator_fail, find_unique_key};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, planted};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::{can_operator_fail, find_unique_key};
 use tidemark_sql::plan::SubscribePlan;
 
 use super::failures::{Failure, FailureTracker};

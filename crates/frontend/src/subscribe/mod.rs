@@ -16,11 +16,11 @@ mod upsert;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use tidemark_catalog::Catalog;
 use tidemark_dataplane::{StreamAdvance, StreamSource, UpdateStream};
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, PartitionId, Row, RowPacker, SqlError, SqlResult, Timestamp};
-use tidemark_sql::Catalog;
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 

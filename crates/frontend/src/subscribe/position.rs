@@ -3,9 +3,9 @@
 //! After a backup, the original and a restored deployment use the same timestamps for different contents. So a
 //! timestamp alone is a position only in a deployment that was never restored.
 
+use tidemark_catalog::Catalog;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
-use tidemark_rpc::DeploymentIdentity;
-use tidemark_sql::Catalog;
+use tidemark_runtime::DeploymentIdentity;
 use tidemark_sql::plan::SubscribePlan;
 
 /// Fails with 72000 if `plan` may continue the history of a deployment other than `identity`. `named_deployment`

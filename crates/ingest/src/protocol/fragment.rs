@@ -78,7 +78,7 @@ impl BatchDecoder {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_rpc::TransactionId;
+    use tidemark_timeline::TransactionId;
 
     use super::*;
 

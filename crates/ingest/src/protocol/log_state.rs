@@ -8,10 +8,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
+use tidemark_protocol::write::PartitionWrites;
 use tidemark_repr::{LogPosition, PartitionId, Timestamp};
-use tidemark_rpc::TransactionId;
-use tidemark_rpc::control::LostCuts;
-use tidemark_rpc::write::PartitionWrites;
+use tidemark_timeline::{LostCuts, TransactionId};
 
 use super::record::{Record, RecordKind};
 

@@ -1,9 +1,9 @@
 //! The leader's index of transactions that no applied cut has decided.
 
 use foldhash::HashMap;
+use tidemark_protocol::write::{PartitionReads, PartitionWrites};
 use tidemark_repr::{Key, PartitionId};
-use tidemark_rpc::TransactionId;
-use tidemark_rpc::write::{PartitionReads, PartitionWrites};
+use tidemark_timeline::TransactionId;
 
 use super::TableReader;
 use super::validation::{ProtectedReads, extract_keys, has_filter_conflict};

@@ -1,8 +1,8 @@
 //! The records of a log.
 
+use tidemark_protocol::write::{PartitionReads, PartitionWrites, Submission, SubmissionKind};
 use tidemark_repr::{Key, PartitionId, Timestamp};
-use tidemark_rpc::TransactionId;
-use tidemark_rpc::write::{PartitionReads, PartitionWrites, Submission, SubmissionKind};
+use tidemark_timeline::TransactionId;
 
 /// One log's part of a validated transaction.
 #[derive(Clone, Debug)]

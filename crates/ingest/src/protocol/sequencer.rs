@@ -13,9 +13,9 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use smallvec::{SmallVec, smallvec};
+use tidemark_protocol::write::{Submission, SubmissionKind, WriteResponse};
 use tidemark_repr::{LogPosition, SqlError, SqlState, planted};
-use tidemark_rpc::TransactionId;
-use tidemark_rpc::write::{Submission, SubmissionKind, WriteResponse};
+use tidemark_timeline::TransactionId;
 
 use super::pending::PendingIndex;
 use super::record::{RecordKind, StoredReads};

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::disk::{Stored, StoredPosition, is_zero};
+use tidemark_protocol::write::PartitionWrites;
 use tidemark_repr::{CollectionId, Key, PartitionId, RowBatch};
-use tidemark_rpc::TransactionId;
-use tidemark_rpc::write::PartitionWrites;
+use tidemark_timeline::TransactionId;
 
 use super::LogState;
 use super::record::{Record, RecordKind, StoredReads};

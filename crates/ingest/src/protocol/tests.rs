@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tidemark_expr::{Mfp, ScalarExpr};
-use tidemark_repr::{CollectionId, Datum, Key, LogPosition, PartitionId, Row, SqlState};
-use tidemark_rpc::TransactionId;
-use tidemark_rpc::write::{
+use tidemark_protocol::write::{
     CommitRequest, PartitionReads, PartitionWrites, Submission, SubmissionKind, UPSERT, WriteResponse,
 };
+use tidemark_repr::{CollectionId, Datum, Key, LogPosition, PartitionId, Row, SqlState};
+use tidemark_timeline::TransactionId;
 
 use super::validation::has_filter_conflict;
 use super::{AdmissionLimits, LogState, Record, Sequencer};

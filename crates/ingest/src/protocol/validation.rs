@@ -2,8 +2,8 @@
 
 use foldhash::HashSet;
 use tidemark_expr::{Mfp, MfpEvaluator};
+use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites};
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowRef, Timestamp, UpdateBatch};
-use tidemark_rpc::write::{DELETE, PartitionReads, PartitionWrites};
 
 /// Read access to the tables of a replica, as of its last applied cut. A partition that is absent
 /// has been dropped, so nothing is known about its changes.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use tidemark_rpc::ThreadPriority;
+use tidemark_runtime::ThreadPriority;
 use tokio::task::JoinSet;
 
 use super::ReplicaContext;

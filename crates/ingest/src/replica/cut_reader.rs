@@ -14,8 +14,7 @@ use anyhow::Context;
 use futures::Stream;
 use tidemark_consensus::{Error as ConsensusError, Group, Snapshot};
 use tidemark_repr::{LogPosition, Timestamp};
-use tidemark_rpc::control::LostCuts;
-use tidemark_rpc::{Cut, CutHistory, LogAdvance, TransactionId};
+use tidemark_timeline::{Cut, CutHistory, LogAdvance, LostCuts, TransactionId};
 use tokio::sync::broadcast;
 use tokio::task::spawn_blocking;
 

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tidemark_consensus::{Error as ConsensusError, Term};
+use tidemark_protocol::write::{WriteOperation, WriteResponse};
 use tidemark_repr::{CollectionId, LogPosition, SqlError, SqlState};
-use tidemark_rpc::write::{WriteOperation, WriteResponse};
-use tidemark_rpc::{LogHead, TransactionId};
+use tidemark_timeline::{LogHead, TransactionId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tidemark_catalog::metadata::{Metadata, NodeStatus};
 use tidemark_consensus::GroupStatus;
+use tidemark_protocol::control::LogStatus;
 use tidemark_repr::NodeId;
-use tidemark_rpc::{LogStatus, Metadata, NodeStatus};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::ReplicaContext;

@@ -17,8 +17,8 @@ use anyhow::Context;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, Term};
+use tidemark_protocol::write::{LogReplicaStatus, WriteOperation, WriteResponse};
 use tidemark_repr::{LogId, NodeId, Timestamp};
-use tidemark_rpc::write::{LogReplicaStatus, WriteOperation, WriteResponse};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::checkpointer::Checkpointer;

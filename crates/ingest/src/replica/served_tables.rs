@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidemark_catalog::Catalog;
 use tidemark_dataplane::HostedPartition;
+use tidemark_protocol::write::PartitionWrites;
 use tidemark_repr::{PartitionId, Timestamp};
-use tidemark_rpc::write::PartitionWrites;
-use tidemark_sql::catalog::Catalog;
 use tidemark_store::Retention;
 
 use super::ReplicaContext;
@@ -59,7 +59,7 @@ impl ServedTables {
         if is_latest || self.is_served() {
             self.follow_catalog();
         }
-        tidemark_rpc::batch_writes(|| {
+        tidemark_runtime::batch_writes(|| {
             // A registered store must advance through its registration, which feeds the streams.
             self.registrations.values().for_each(|registration| registration.advance_upper(upper));
             self.tables.advance_upper(upper);

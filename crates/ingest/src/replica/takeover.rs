@@ -3,8 +3,8 @@
 //! Raft keeps any leader that reaches its followers, even if it is slow, or if no cut covers its entries
 //! because the coordinator cannot hear it. The leader may not know that, so a follower takes the initiative.
 
+use tidemark_catalog::metadata::LogDescriptor;
 use tidemark_repr::NodeId;
-use tidemark_rpc::LogDescriptor;
 
 /// Each successor waits this many checks longer than the one before it, which may not reach the leader.
 const CHECKS_PER_RANK: usize = 4;

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use tidemark_repr::{CollectionId, Timestamp};
-use tidemark_rpc::Cut;
+use tidemark_timeline::Cut;
 
 /// Bounds the memory that dropped tables occupy. Reaching it is treated like a gap.
 const MAX_TABLE_COUNT: usize = 100_000;
@@ -45,7 +45,7 @@ impl ChangeTracker {
 #[cfg(test)]
 mod tests {
     use tidemark_repr::{LogId, LogPosition};
-    use tidemark_rpc::LogAdvance;
+    use tidemark_timeline::LogAdvance;
 
     use super::*;
 

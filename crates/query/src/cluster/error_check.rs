@@ -6,16 +6,16 @@
 
 use std::sync::Arc;
 
+use tidemark_catalog::Catalog;
 use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_dataplane::{Peek, Selection};
 use tidemark_expr::{MfpEvaluator, RelationExpr};
 use tidemark_repr::{CollectionId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp, UpdateBatch};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::{can_plan_fail, optimize};
 
 use crate::executor::run_dataflow_on_pool;
-use crate::optimizer::can_plan_fail;
 use crate::view_definition::{find_definition, probe_views};
-use crate::{ReadSource, StatementContext, optimize};
+use crate::{ReadSource, StatementContext};
 
 /// The largest size of all inputs of an evaluation. It is about 30,000 short rows, which take the time between
 /// two cuts to evaluate. The inputs are read unfiltered, so that this also bounds the scans on their workers.

@@ -24,12 +24,12 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
+use tidemark_catalog::Catalog;
+use tidemark_catalog::metadata::Metadata;
+use tidemark_client::ControlClient;
 use tidemark_dataplane::{PartitionCache, Peek, PeekCall, PeekClient};
 use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
-use tidemark_rpc::control::Metadata;
-use tidemark_rpc::{ControlClient, Cut};
-use tidemark_sql::Catalog;
-use tidemark_timeline::FrontierSummary;
+use tidemark_timeline::{Cut, FrontierSummary};
 use tokio::sync::broadcast;
 
 use self::changes::ChangeTracker;

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
+use tidemark_catalog::Catalog;
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, Timestamp, planted};
-use tidemark_sql::Catalog;
 use tidemark_store::Columns;
 use tokio::sync::{OnceCell, Semaphore};
 

@@ -2,11 +2,10 @@
 
 use std::ops::Bound;
 
+use tidemark_catalog::{Catalog, Item};
 use tidemark_expr::{ColumnOrder, Comparison, ScalarExpr};
-use tidemark_sql::{Catalog, Item};
+use tidemark_sql::optimizer::scalar::Constraint;
 use tidemark_store::{Columns, ScanOrder};
-
-use crate::scalar::Constraint;
 
 /// How a fetch selects rows.
 #[derive(Debug)]

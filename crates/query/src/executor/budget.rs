@@ -8,7 +8,7 @@ use tidemark_dataflow::Limits;
 use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
-use tidemark_rpc::ThreadPriority;
+use tidemark_runtime::ThreadPriority;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 

@@ -9,6 +9,7 @@ use tidemark_dataplane::Reduction;
 use tidemark_expr::{AggregateExpr, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
+use tidemark_sql::optimizer::scalar::is_unbound;
 
 use super::budget::{Budget, MemoryAccount};
 use super::finishing::{RowWindow, finish_rows};
@@ -16,7 +17,6 @@ use super::pipeline::Pipeline;
 use super::program::{Operation, Program, Recursion, Slot, Step};
 use super::scratch::use_scratch;
 use crate::StatementContext;
-use crate::scalar::is_unbound;
 
 /// A row costs a dataflow operator about this many times what it costs a pipeline stage.
 const OPERATOR_COST_FACTOR: usize = 4;

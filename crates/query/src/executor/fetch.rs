@@ -5,12 +5,12 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tidemark_catalog::Item;
 use tidemark_dataplane::{Peek, PeekPlan, Reduction};
 use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_repr::{
     Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, RowBatchBuilder, SqlResult, compute_partition,
 };
-use tidemark_sql::Item;
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use super::access::{Access, KeyLookup, KeyPart, RangeLookup};

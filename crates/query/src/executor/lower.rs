@@ -6,9 +6,11 @@
 
 use std::collections::HashMap;
 
+use tidemark_catalog::Catalog;
 use tidemark_expr::{AggregateExpr, ContextValue, Finishing, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{SqlError, SqlResult};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::scalar::remap_columns;
+use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT};
 
 use super::access::JoinedColumn;
 use super::fetch::Fetch;
@@ -16,8 +18,6 @@ use super::finishing::RowLimit;
 use super::order::{contains_negation, is_produced_in_order};
 use super::program::{Operation, Program, Recursion, Round, Slot, Step};
 use super::stream::Stream;
-use crate::optimizer::{Analyzer, COLLECTION_ROW_COUNT};
-use crate::scalar::remap_columns;
 
 /// What a program is used for, which limits what workers may evaluate.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -284,7 +284,7 @@ impl Lowering<'_> {
         let left = Stream::new(self.lower_to_slot(left, &Hints::default())?, left_arity);
         let right = Stream::new(self.lower_to_slot(right, &Hints::default())?, right_arity);
         let positions: Vec<usize> = (right_arity..right_arity + left_arity).chain(0..right_arity).collect();
-        let swapped_keys: Vec<JoinKey> = keys.iter().cloned().map(crate::optimizer::swap_key).collect();
+        let swapped_keys: Vec<JoinKey> = keys.iter().cloned().map(tidemark_sql::optimizer::swap_key).collect();
         let swap_predicate = |predicate: &ScalarExpr| remap_columns(predicate.clone(), |column| positions[column]);
         let swapped_residual: Vec<ScalarExpr> = residual.iter().map(swap_predicate).collect();
         let unmatched = right.clone().join(JoinKind::Anti, left.clone(), &swapped_keys, &swapped_residual);

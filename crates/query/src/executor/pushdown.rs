@@ -8,13 +8,13 @@ use std::sync::Arc;
 use tidemark_dataplane::{PeekPlan, Reduction};
 use tidemark_expr::{AggregateExpr, AggregateKind, Mfp, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, ScalarType, SqlError, SqlResult};
+use tidemark_sql::optimizer::scalar::{Constraint, is_unbound, reads_only, remap_columns};
 
 use super::access::{Access, AccessRequest, KeyPart};
 use super::fetch::{Fetch, list_plan_scalars};
 use super::lower::{Hints, Lowering, LoweringMode, Restriction};
 use super::program::Slot;
 use super::stream::Stream;
-use crate::scalar::{Constraint, is_unbound, reads_only, remap_columns};
 
 /// Returns `plan` as one transformation of a collection, if it is one and is repeatable.
 fn extract_mfp(plan: &RelationExpr) -> Option<(CollectionId, Mfp)> {

@@ -1,10 +1,10 @@
 //! Construction of pipelines. Projections only rename registers, so they cost nothing at run time.
 
 use tidemark_expr::{JoinKey, JoinKind, ScalarExpr, TableFunction};
+use tidemark_sql::optimizer::scalar::remap_columns;
 
 use super::pipeline::{Input, JoinStage, Pipeline, Stage};
 use super::program::Slot;
-use crate::scalar::remap_columns;
 
 /// A pipeline under construction. Expressions passed to it read its current output columns.
 #[derive(Clone)]

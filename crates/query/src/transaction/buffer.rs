@@ -6,13 +6,13 @@
 use std::collections::HashMap;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidemark_catalog::Item;
 use tidemark_dataplane::Peek;
+use tidemark_protocol::write::{DELETE, PartitionWrites};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{
     CollectionId, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState,
 };
-use tidemark_rpc::write::{DELETE, PartitionWrites};
-use tidemark_sql::Item;
 use tidemark_store::Selection;
 
 use crate::executor::concatenate_batches;

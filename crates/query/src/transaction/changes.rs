@@ -7,11 +7,10 @@
 //! listed and an omitted column: each constraint then sees only values of that row, or only values of the old row.
 //! Otherwise the statement reads the old rows and writes whole ones.
 
+use tidemark_catalog::{Check, Item};
 use tidemark_expr::ScalarExpr;
+use tidemark_protocol::write::{DELETE, PartitionWrites};
 use tidemark_repr::{Datum, Key, RowBatch, RowPacker, RowRef, SqlResult, SqlState};
-use tidemark_rpc::write::{DELETE, PartitionWrites};
-use tidemark_sql::Item;
-use tidemark_sql::catalog::Check;
 use tidemark_sql::plan::CopyFromPlan;
 
 use super::Transaction;

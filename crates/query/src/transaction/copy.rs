@@ -2,9 +2,9 @@
 
 use std::borrow::Cow;
 
+use tidemark_catalog::Table;
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
-use tidemark_sql::catalog::Table;
 use tidemark_sql::plan::{CopyFromPlan, OnConflict};
 
 use super::Transaction;

@@ -17,10 +17,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use tidemark_catalog::{Catalog, CatalogDependencies};
 use tidemark_dataplane::Peek;
+use tidemark_protocol::write::CommitRequest;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
-use tidemark_rpc::write::{CatalogDependencies, CommitRequest};
-use tidemark_sql::Catalog;
 
 pub use self::buffer::MAX_TRANSACTION_BYTES;
 use self::buffer::WriteBuffer;

@@ -8,6 +8,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use tidemark_catalog::{Catalog, Item};
 use tidemark_dataplane::Peek;
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{
@@ -15,7 +16,6 @@ use tidemark_repr::{
     compute_partition,
 };
 use tidemark_sql::plan::{DeletePlan, InsertPlan, OnConflict, UpdatePlan};
-use tidemark_sql::{Catalog, Item};
 use tidemark_store::Selection;
 
 use super::Transaction;

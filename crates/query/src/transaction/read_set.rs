@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_catalog::{Catalog, Item};
 use tidemark_dataplane::Peek;
 use tidemark_expr::Mfp;
+use tidemark_protocol::write::PartitionReads;
 use tidemark_repr::{CollectionId, PartitionId, Timestamp};
-use tidemark_rpc::write::PartitionReads;
-use tidemark_sql::{Catalog, Item};
 use tidemark_store::Selection;
 
 /// Beyond these sizes, the whole partition counts as read.

@@ -2,14 +2,13 @@
 
 use std::borrow::Cow;
 
+use tidemark_catalog::{Item, Table};
 use tidemark_expr::ScalarExpr;
+use tidemark_protocol::write::{DELETE, PartitionWrites, UPSERT};
 use tidemark_repr::{
     Arena, Datum, Diff, PartitionId, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
     compute_partition,
 };
-use tidemark_rpc::write::{DELETE, PartitionWrites, UPSERT};
-use tidemark_sql::Item;
-use tidemark_sql::catalog::Table;
 
 use crate::StatementContext;
 

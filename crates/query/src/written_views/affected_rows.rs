@@ -7,17 +7,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidemark_catalog::Catalog;
 use tidemark_dataplane::{Peek, PeekPlan, Reduction, Selection};
 use tidemark_expr::{Comparison, Mfp, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::scalar::Constraint;
+use tidemark_sql::optimizer::{can_plan_fail, copies_stored_column, optimize};
 
 use super::{WrittenViewSource, build_constraint};
 use crate::executor::MAX_KEYS_PER_PEEK;
-use crate::optimizer::{can_plan_fail, copies_stored_column};
-use crate::scalar::Constraint;
 use crate::view_definition::find_definition;
-use crate::{ReadSource, StatementContext, optimize};
+use crate::{ReadSource, StatementContext};
 
 const EQUALS_PARAMETER: Constraint = Constraint::Compare(Comparison::Eq, ScalarExpr::Parameter(0));
 

@@ -14,16 +14,16 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::Mutex;
+use tidemark_catalog::Catalog;
 use tidemark_dataplane::Peek;
 use tidemark_expr::{Comparison, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{CollectionId, Datum, Row, RowBatch, SqlError, SqlResult, planted};
-use tidemark_sql::Catalog;
+use tidemark_sql::optimizer::scalar::Constraint;
 use tokio::sync::OnceCell;
 
 use self::affected_rows::AffectedRows;
 use crate::executor::LoweringMode;
-use crate::scalar::Constraint;
 use crate::source::require_result;
 use crate::view_definition::{apply_peek_plan, evaluate_definition, find_definition, plan_definition, probe_views};
 use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext, Transaction};

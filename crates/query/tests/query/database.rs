@@ -4,14 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidemark_catalog::{Catalog, CatalogOp};
 use tidemark_dataplane::{Peek, evaluate_peek};
 use tidemark_expr::ContextValue;
+use tidemark_protocol::write::{CommitRequest, DELETE};
 use tidemark_query::{
     PreparedMutation, PreparedQuery, ReadSource, RebuildPeeks, StatementContext, Transaction, WaitReport,
 };
 use tidemark_repr::{Datum, Key, PartitionId, Row, RowBatch, SqlResult, Timestamp};
-use tidemark_rpc::write::{CommitRequest, DELETE};
-use tidemark_sql::{BindContext, Catalog, CatalogOp, Plan};
+use tidemark_sql::{BindContext, Plan};
 use tidemark_store::{Change, Partition};
 
 pub struct Database {

@@ -4,6 +4,8 @@
 mod query;
 mod statement;
 
+use tidemark_catalog::QualifiedName;
+
 pub(crate) use query::*;
 pub(crate) use statement::*;
 
@@ -20,5 +22,11 @@ impl std::fmt::Display for ObjectName {
             Some(schema) => write!(formatter, "{schema}.{}", self.name),
             None => formatter.write_str(&self.name),
         }
+    }
+}
+
+impl From<&QualifiedName> for ObjectName {
+    fn from(name: &QualifiedName) -> Self {
+        Self { schema: Some(name.schema.clone()), name: name.item.clone() }
     }
 }

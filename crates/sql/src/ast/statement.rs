@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidemark_catalog::{ItemType, Privilege, RoleOptions};
 use tidemark_repr::ScalarType;
 
 use super::{Expr, ObjectName, Query, SelectItem, TableRef, With};
 use crate::Statement;
-use crate::catalog::{ItemType, Privilege, RoleOptions};
 use crate::plan::SessionCommand;
 
 #[derive(Clone, Debug)]
@@ -242,5 +242,5 @@ pub(crate) struct ViewOptions {
     pub retain_history_ms: u64,
     pub is_security_barrier: bool,
     pub time_zone: Option<tidemark_repr::TimeZone>,
-    pub inputs: Vec<crate::catalog::ViewInput>,
+    pub inputs: Vec<tidemark_catalog::ViewInput>,
 }

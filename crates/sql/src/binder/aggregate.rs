@@ -1,12 +1,12 @@
 //! Aggregate calls and grouping.
 
+use tidemark_catalog::check_column_count;
 use tidemark_expr::{AggregateExpr, AggregateKind, ScalarExpr, SortDirection, resolve_aggregate};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::scope::{Clause, Frame};
 use super::{Binder, Typed, list_types};
 use crate::ast::FunctionCall;
-use crate::catalog::check_column_count;
 use crate::logical::ColumnSet;
 
 impl Binder<'_> {

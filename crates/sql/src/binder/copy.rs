@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use tidemark_catalog::Privilege;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::write::Destination;
 use super::{Binder, build_syntax_error};
 use crate::ast::{ObjectName, OptionValue, StatementKind};
-use crate::catalog::Privilege;
 use crate::plan::{CopyFormat, CopyFromPlan, CopyOptions, CopyToPlan, Plan};
 
 type OptionList = [(String, OptionValue)];

@@ -1,12 +1,12 @@
-//! Changes to the catalog. [`Catalog::apply`](crate::Catalog::apply) checks names and dependencies again.
+//! Changes to the catalog. [`Catalog::apply`](tidemark_catalog::Catalog::apply) checks names and dependencies again.
 
+use tidemark_catalog::{CatalogOp, Index, ItemKind, ItemType, QualifiedName};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::size::check_definition_size;
 use super::write::resolve_column_names;
 use crate::ast::{AlterAction, Ddl, ObjectName, ObjectType};
-use crate::catalog::{CatalogOp, Index, ItemKind, ItemType, QualifiedName};
 use crate::limits::MAX_IDENTIFIER_BYTES;
 use crate::plan::DdlPlan;
 

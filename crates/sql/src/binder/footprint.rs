@@ -10,11 +10,11 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidemark_catalog::{Catalog, Item, ItemKind, Privilege, RequiredPrivileges, ViewEnvironment, ViewInput};
 use tidemark_repr::{CollectionId, SqlResult};
 
 use crate::BindContext;
 use crate::ast::ObjectName;
-use crate::catalog::{Catalog, Item, ItemKind, Privilege, RequiredPrivileges, ViewEnvironment, ViewInput};
 use crate::system::{SystemRelation, find_system_relation};
 
 const ITEM_PRIVILEGES: [Privilege; 4] = [Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete];
@@ -78,7 +78,7 @@ impl<'a> CatalogReader<'a> {
 
     /// Returns the query and the environment of a `view` that the footprint covers.
     pub(super) fn find_view_source<'v>(&self, view: &'v Item) -> Option<(&'v str, Cow<'v, ViewEnvironment>)> {
-        self.catalog.find_view_source(view)
+        crate::definition::find_view_source(self.catalog, view)
     }
 
     /// Returns whether a plain `view` that the footprint covers reads a table from which the user may not select.

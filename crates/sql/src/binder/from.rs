@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tidemark_catalog::{Item, ItemKind, Privilege, View};
 use tidemark_expr::{JoinKind, RelationExpr, ScalarExpr, is_table_function};
 use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 
@@ -10,7 +11,6 @@ use super::function::refuse_aggregate_clauses;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, ScopeRelation, Step, attach_steps, find_column, list_ids};
 use super::{Binder, ColumnFacts, count_plan_nodes};
 use crate::ast::{Alias, Expr, FunctionCall, Join, JoinCondition, JoinOperator, ObjectName, Query, TableRef};
-use crate::catalog::{Item, ItemKind, Privilege, View};
 use crate::logical::{ColumnId, ColumnSet, Node};
 
 /// The bound condition of a join.

@@ -1,12 +1,12 @@
 //! Function calls: dispatch by kind, and the functions that depend on the session.
 
+use tidemark_catalog::DATABASE_NAME;
 use tidemark_expr::{CastContext, ContextValue, ScalarExpr, is_aggregate, is_table_function, resolve_function};
 use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::{Binder, Typed, list_types};
 use crate::SERVER_VERSION;
 use crate::ast::FunctionCall;
-use crate::catalog::DATABASE_NAME;
 
 /// Fails if `call`, which is not an aggregate, has a clause that only aggregates take.
 pub(super) fn refuse_aggregate_clauses(call: &FunctionCall) -> SqlResult<()> {

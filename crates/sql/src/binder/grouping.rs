@@ -1,12 +1,13 @@
 //! `GROUP BY`: the rewriting of expressions to the grouped columns, and grouping sets.
 
+use tidemark_catalog::RowOrder;
 use tidemark_expr::{AggregateExpr, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::scope::{Scope, Step, attach_steps};
 use super::{Binder, Typed, count_nodes};
 use crate::ast::Expr;
-use crate::logical::{ColumnId, ColumnSet, Node, Operator, RowOrder};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator};
 
 /// The result of `GROUPING` has one bit for each argument.
 const MAX_GROUPING_ARGUMENT_COUNT: usize = 31;

@@ -38,12 +38,13 @@ pub use footprint::Footprint;
 use scope::{Frame, ScopeColumn};
 use size::{check_expression_height, check_plan_size, count_nodes, count_plan_nodes};
 use stored::StoredState;
+use tidemark_catalog::Catalog;
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 
 use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_RELATION_COUNT, build_limit_error};
 use crate::logical::{ColumnId, Lowering, Node};
-use crate::{BindContext, BoundStatement, Catalog, Statement};
+use crate::{BindContext, BoundStatement, Statement};
 
 /// Resolves the names and types of `statement` and checks the privileges of the context's user.
 ///

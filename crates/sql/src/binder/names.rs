@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use tidemark_catalog::{Cluster, Item, ItemType, Privilege, QualifiedName};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::footprint::Relation;
 use crate::ast::ObjectName;
-use crate::catalog::{Cluster, Item, ItemType, Privilege, QualifiedName};
 
 pub(super) fn build_permission_error(message: String) -> SqlError {
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)

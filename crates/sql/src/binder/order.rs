@@ -9,43 +9,11 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_catalog::{OrderOrigin, RowOrder};
 use tidemark_expr::{ColumnOrder, Function, JoinKind, RelationExpr, ScalarExpr, WindowExpr};
 
 use super::Binder;
-use crate::logical::{ColumnId, ColumnSet, Node, Operator, OrderOrigin, RowOrder, Window, is_row_function};
-
-impl RowOrder {
-    /// Creates the order of rows that `ordinal` numbers.
-    fn new_numbered(ordinal: ColumnId) -> Self {
-        Self::new_produced(vec![ColumnOrder::new_ascending(ordinal)], true)
-    }
-
-    pub(super) fn new_produced(columns: Vec<ColumnOrder>, is_total: bool) -> Self {
-        Self { columns, is_total, origin: OrderOrigin::Production, row_number_index: None }
-    }
-
-    /// Returns the order of a nested loop, in which each row of this total order yields rows in the order `inner`.
-    fn nest_order(self, inner: Self) -> Self {
-        let origin = self.origin.max(OrderOrigin::Production);
-        let row_number_index = self.row_number_index.or(inner.row_number_index.map(|index| self.columns.len() + index));
-        Self { columns: [self.columns, inner.columns].concat(), is_total: inner.is_total, origin, row_number_index }
-    }
-
-    /// Returns the order for a consumer. If it `has_sort_keys` of its own, the order only breaks their ties, which
-    /// is not worth maintaining a row number.
-    fn restrict_for_consumer(mut self, has_sort_keys: bool) -> Self {
-        if let (true, Some(index)) = (has_sort_keys, self.row_number_index) {
-            self.columns.truncate(index);
-            return Self { is_total: false, row_number_index: None, ..self };
-        }
-        self
-    }
-
-    /// Returns the order of the rows that `ordinal` numbers for each row of this total order.
-    pub(super) fn append_ordinal(self, ordinal: ColumnId) -> Self {
-        self.nest_order(Self::new_numbered(ordinal))
-    }
-}
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, Window, is_row_function};
 
 /// Appends the columns of `order` that `columns` lacks, and replaces each identifier with its index in `columns`.
 pub(super) fn convert_to_positions(order: &mut [ColumnOrder], columns: &mut Vec<ColumnId>) {

@@ -1,5 +1,6 @@
 //! Queries: set operations, `VALUES`, `ORDER BY` and `LIMIT`.
 
+use tidemark_catalog::check_column_count;
 use tidemark_expr::{CastContext, ColumnOrder, RelationExpr, ScalarExpr, find_common_type};
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -8,7 +9,6 @@ use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, list_i
 use super::select::{Source, Target, find_target};
 use super::{Binder, Typed, build_syntax_error};
 use crate::ast::{Expr, OrderItem, Query, QueryBody, SetOperator};
-use crate::catalog::check_column_count;
 use crate::logical::{ColumnId, Node, Operator, TopK};
 
 /// A query whose `ORDER BY`, `LIMIT` and `OFFSET` are not applied yet.

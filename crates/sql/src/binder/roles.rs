@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use tidemark_catalog::{CatalogOp, GrantTarget, Item, Privilege, RoleOptions};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::ddl::Changes;
 use crate::ast::GrantObjects;
-use crate::catalog::{CatalogOp, GrantTarget, Item, Privilege, RoleOptions};
 
 const RELATION_PRIVILEGES: &[Privilege] = &[Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete];
 const SCHEMA_PRIVILEGES: &[Privilege] = &[Privilege::Usage, Privilege::Create];

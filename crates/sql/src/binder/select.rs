@@ -1,6 +1,7 @@
 //! One `SELECT`, in the order of evaluation: `FROM`, `WHERE`, `GROUP BY`, `HAVING`, windows, the select list,
 //! `DISTINCT`.
 
+use tidemark_catalog::{RowOrder, check_column_count};
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
@@ -12,8 +13,7 @@ use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, find_c
 use super::window::{Expansion, resolve_window};
 use super::{Binder, Typed, build_syntax_error};
 use crate::ast::{Expr, GroupBy, OrderItem, Select, SelectItem};
-use crate::catalog::check_column_count;
-use crate::logical::{ColumnId, ColumnSet, Node, Operator, RowOrder, TopK, reads_any};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, TopK, reads_any};
 
 /// An entry of a select list, with wildcards expanded.
 pub(super) struct Target<'a> {

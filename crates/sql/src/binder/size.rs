@@ -1,10 +1,10 @@
 //! The size and height of plans and expressions, and the limits on them.
 
+use tidemark_catalog::{CatalogOp, ItemKind};
 use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use crate::limits::{MAX_CONJUNCT_COUNT, MAX_DEFINITION_BYTES, MAX_PLAN_DEPTH, build_limit_error};
-use crate::{CatalogOp, ItemKind};
 
 /// The approximate size of one node of a plan or an expression.
 const NODE_BYTES: usize = 64;

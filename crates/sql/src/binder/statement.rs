@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_catalog::{ItemType, Privilege};
 use tidemark_expr::{CastContext, Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -14,7 +15,6 @@ use super::scope::{
 use super::view::check_maintainable;
 use super::{Binder, Typed};
 use crate::ast::{CopyDirection, Expr, ObjectName, Query, QueryBody, Show, StatementKind, Subscribe};
-use crate::catalog::{ItemType, Privilege};
 use crate::plan::*;
 use crate::{Statement, parse};
 

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_catalog::{Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, View, ViewEnvironment, ViewInput};
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, TimeZone};
 
@@ -13,7 +14,7 @@ use super::footprint::Relation;
 use super::scope::{Scope, ScopeRelation, build_undefined_column_error};
 use crate::BindContext;
 use crate::ast::{Alias, Expr, ObjectName};
-use crate::catalog::{Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, View, ViewEnvironment, ViewInput};
+use crate::definition::find_literal_time_zone;
 use crate::logical::ColumnId;
 use crate::parser::{parse_expression, parse_query};
 
@@ -179,7 +180,7 @@ impl Binder<'_> {
         stored: &mut StoredExpr,
         bind_syntax: impl FnOnce(&mut Binder<'_>, &Expr) -> SqlResult<ScalarExpr>,
     ) -> SqlResult<()> {
-        let environment = ViewEnvironment { time_zone: stored.find_time_zone(), inputs: Vec::new() };
+        let environment = ViewEnvironment { time_zone: find_literal_time_zone(stored), inputs: Vec::new() };
         self.bind_nested(self.context, &environment, |binder| {
             let result = bind_syntax(binder, &parse_expression(&stored.sql)?);
             if binder.catalog.has_lookups() {

@@ -1,5 +1,6 @@
 //! `CREATE TABLE` and `ADD COLUMN`.
 
+use tidemark_catalog::{CatalogOp, Check, Item, ItemKind, MAX_PARTITION_COUNT, StoredExpr, Table, check_column_count};
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -9,7 +10,6 @@ use super::footprint::CatalogReader;
 use super::scope::{Clause, Frame, Scope, ScopeRelation};
 use super::write::to_positional;
 use crate::ast::{ColumnDefinition, Constraint, CreateTable, Expr, ObjectName, SourceExpr};
-use crate::catalog::{CatalogOp, Check, Item, ItemKind, MAX_PARTITION_COUNT, StoredExpr, Table, check_column_count};
 
 /// The name of the key column of a table without a primary key. SQL cannot refer to the column.
 const HIDDEN_KEY_NAME: &str = "tidemark_row_id";

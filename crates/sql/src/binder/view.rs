@@ -1,5 +1,6 @@
 //! `CREATE VIEW` and `CREATE MATERIALIZED VIEW`.
 
+use tidemark_catalog::{CatalogOp, ItemKind, MaterializedView, RowOrder, View, ViewEnvironment};
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::{ClusterId, SqlError, SqlResult, SqlState};
 
@@ -10,9 +11,8 @@ use super::query::{BoundQuery, find_key_indexes};
 use super::scope::{list_ids, rename_columns};
 use super::statement::to_result_columns;
 use super::table::check_columns;
+use crate::BindContext;
 use crate::ast::{Alias, CreateView, ObjectName};
-use crate::catalog::{CatalogOp, ItemKind, MaterializedView, View, ViewEnvironment};
-use crate::{BindContext, RowOrder};
 
 impl Binder<'_> {
     pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use tidemark_catalog::check_column_count;
 use tidemark_expr::{
     ColumnOrder, FrameBound, Function, JoinKind, ScalarExpr, TableFunction, WindowExpr, WindowFrame, is_aggregate,
     resolve_table_function,
@@ -12,7 +13,6 @@ use super::function::refuse_aggregate_clauses;
 use super::scope::{Clause, Step, attach_steps};
 use super::{Binder, Typed, list_types};
 use crate::ast::{Expr, FunctionCall, WindowSpec};
-use crate::catalog::check_column_count;
 use crate::logical::{ColumnId, ColumnSet, Node, Operator, Window, reads_any};
 
 pub(super) const WHOLE_FRAME: WindowFrame = WindowFrame { start: FrameBound::Unbounded, end: FrameBound::Unbounded };

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use tidemark_catalog::RowOrder;
 use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr, find_common_type};
 use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 
@@ -10,7 +11,7 @@ use super::order::convert_to_positions;
 use super::query::find_key_indexes;
 use super::scope::{ScopeColumn, list_ids, rename_columns};
 use crate::ast::{self, QueryBody, SetOperator, With};
-use crate::logical::{ColumnSet, Node, Operator, Recursive, RowOrder};
+use crate::logical::{ColumnSet, Node, Operator, Recursive};
 
 /// A visible `WITH` query.
 pub(super) struct CommonTable {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_catalog::{Item, ItemKind, Privilege, Table};
 use tidemark_expr::{CastContext, Finishing, ScalarExpr};
 use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 
@@ -11,7 +12,6 @@ use super::scope::{Clause, Frame, Scope, attach_steps};
 use super::statement::{Described, to_stored_type};
 use super::{Binder, Typed, build_syntax_error, has_one_representation};
 use crate::ast::{Alias, Assignment, ConflictClause, Expr, ObjectName, Query, QueryBody, TableRef, Write, WriteAction};
-use crate::catalog::{Item, ItemKind, Privilege, Table};
 use crate::logical::{ColumnId, Node, Operator, TopK};
 use crate::plan::{DeletePlan, InsertPlan, OnConflict, Plan, UpdatePlan};
 

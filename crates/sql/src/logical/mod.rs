@@ -11,7 +11,7 @@ mod lower;
 use std::collections::BTreeSet;
 
 pub(crate) use lower::{Lowering, is_row_function};
-use serde::{Deserialize, Serialize};
+use tidemark_catalog::RowOrder;
 use tidemark_expr::{AggregateExpr, ColumnOrder, JoinKind, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
 
 pub(crate) type ColumnId = usize;
@@ -85,29 +85,6 @@ pub(crate) enum Operator {
         columns: Vec<ColumnId>,
         ordinal: ColumnId,
     },
-}
-
-/// The order in which PostgreSQL would produce the rows of a relation.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RowOrder {
-    /// The sort columns. Without any, the order is unspecified.
-    pub(crate) columns: Vec<ColumnOrder>,
-    /// Whether no two rows are equal in `columns`.
-    pub(crate) is_total: bool,
-    pub(crate) origin: OrderOrigin,
-    /// The index in `columns` of the first row number of a window. In a view, one change can alter it for a whole
-    /// window partition.
-    pub(crate) row_number_index: Option<usize>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum OrderOrigin {
-    /// The order depends on PostgreSQL's choice of a join method. It breaks ties, but is not worth a sort.
-    #[default]
-    Incidental,
-    /// The order in which an operator produces rows, as `VALUES`, a table function or a window does.
-    Production,
-    OrderBy,
 }
 
 #[derive(Clone, Debug)]

@@ -1,11 +1,11 @@
 //! `CREATE`, `ALTER`, `DROP`, `GRANT` and `REVOKE`.
 
+use tidemark_catalog::{ItemType, Privilege, RoleOptions};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::expression::Precedence;
 use super::{Parser, TokenKind};
 use crate::ast::*;
-use crate::catalog::{ItemType, Privilege, RoleOptions};
 
 impl Parser<'_> {
     pub(super) fn parse_ddl(&mut self) -> SqlResult<Ddl> {

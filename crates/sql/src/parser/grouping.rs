@@ -1,10 +1,10 @@
 //! `GROUP BY`, with `ROLLUP`, `CUBE` and `GROUPING SETS` expanded to a list of sets.
 
+use tidemark_catalog::check_column_count;
 use tidemark_repr::{SqlResult, SqlState};
 
 use super::Parser;
 use crate::ast::{Expr, GroupBy};
-use crate::catalog::check_column_count;
 use crate::limits::{MAX_GROUPING_SET_COUNT, build_limit_error};
 
 /// Grouping sets, as indexes of expressions.

@@ -19,11 +19,11 @@ mod write;
 
 use lexer::{Token, TokenKind, Tokens};
 pub(crate) use mentions::Mentions;
+use tidemark_catalog::DATABASE_NAME;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use crate::Statement;
 use crate::ast::{Expr, ObjectName, Query};
-use crate::catalog::DATABASE_NAME;
 use crate::limits::{MAX_IDENTIFIER_BYTES, MAX_NESTING_DEPTH, MAX_STATEMENT_BYTES, build_limit_error};
 
 /// Parses statements that are separated by semicolons. Empty statements are skipped.

@@ -117,7 +117,7 @@ impl Parser<'_> {
 
     /// Parses the part of a function call after its name.
     pub(super) fn parse_call(&mut self, schema: Option<&str>, name: String) -> SqlResult<Box<FunctionCall>> {
-        if let Some(schema) = schema.filter(|schema| !crate::catalog::SYSTEM_SCHEMAS.contains(schema)) {
+        if let Some(schema) = schema.filter(|schema| !tidemark_catalog::SYSTEM_SCHEMAS.contains(schema)) {
             return Err(SqlError::new(
                 SqlState::UNDEFINED_FUNCTION,
                 format!("function {schema}.{name} does not exist"),

@@ -1,10 +1,10 @@
 //! Transaction control, settings, cursors and `SHOW`.
 
+use tidemark_catalog::ItemType;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::{Parser, TokenKind};
 use crate::ast::{Show, StatementKind};
-use crate::catalog::ItemType;
 use crate::plan::{SessionCommand, TransactionModes};
 
 impl Parser<'_> {

@@ -1,10 +1,10 @@
 //! `CREATE VIEW` and `CREATE MATERIALIZED VIEW`.
 
+use tidemark_catalog::{QualifiedName, ViewInput};
 use tidemark_repr::{SqlError, SqlResult, SqlState, TimeZone};
 
 use super::Parser;
 use crate::ast::{CreateView, Ddl, OptionValue, ViewOptions};
-use crate::catalog::{QualifiedName, ViewInput};
 
 impl Parser<'_> {
     pub(super) fn parse_create_view(

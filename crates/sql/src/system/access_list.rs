@@ -1,8 +1,7 @@
 //! Privileges in the text format of PostgreSQL's `aclitem`: `grantee=letters/grantor`.
 
+use tidemark_catalog::{Grants, PUBLIC_ROLE, Privilege};
 use tidemark_repr::{Datum, Row};
-
-use crate::catalog::{Grants, PUBLIC_ROLE, Privilege};
 
 /// The privileges on a relation with their letters, in PostgreSQL's order.
 pub(super) const RELATION_LETTERS: &[(Privilege, char)] =

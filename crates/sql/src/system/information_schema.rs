@@ -1,13 +1,13 @@
 //! The relations of `information_schema`. As in PostgreSQL, they omit materialized views, indexes, and the objects
 //! on which the reader has no privilege.
 
+use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_ROLE, Grants, ItemKind, Privilege};
 use tidemark_repr::ScalarType;
 
 use super::access_list::{RELATION_LETTERS, SCHEMA_LETTERS};
 use super::objects::format_view_definition;
 use super::relations::{Attribute, Class, ConstraintEntry, list_classes, list_constraints};
 use super::{Definition, Rows, SCHEMA_OIDS, define_relation, push_row};
-use crate::catalog::{Catalog, DATABASE_NAME, DEFAULT_ROLE, Grants, ItemKind, Privilege};
 
 pub(super) const DEFINITIONS: &[Definition] = &[
     define_relation(

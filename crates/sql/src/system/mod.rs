@@ -19,7 +19,7 @@ use tidemark_repr::{Column, Datum, Row, ScalarType};
 
 pub(crate) use types::find_procedure_oid;
 
-use crate::Catalog;
+use tidemark_catalog::Catalog;
 
 /// The schemas that hold system relations, with their object identifiers.
 const SCHEMA_OIDS: [(&str, u32); 3] = [("pg_catalog", 11), ("information_schema", 12), ("tidemark", 13)];
@@ -29,7 +29,7 @@ const FIRST_SYSTEM_OID: u32 = 1200;
 const FIRST_ITEM_OID: u32 = 16_384;
 const OIDS_PER_ITEM: u32 = 4;
 /// The object identifier of the bootstrap superuser, which owns the system relations.
-const SUPERUSER_OID: u32 = crate::catalog::DEFAULT_ROLE_OID;
+const SUPERUSER_OID: u32 = tidemark_catalog::DEFAULT_ROLE_OID;
 
 type BuildRows = fn(&Catalog, &mut Rows<'_>);
 
@@ -190,7 +190,7 @@ impl<'a, T: IntoDatum<'a>> IntoDatum<'a> for Option<T> {
     }
 }
 
-pub(crate) fn get_item_oid(item: &crate::Item) -> u32 {
+pub(crate) fn get_item_oid(item: &tidemark_catalog::Item) -> u32 {
     FIRST_ITEM_OID.wrapping_add((item.id.0 - item.id_offset).wrapping_mul(OIDS_PER_ITEM))
 }
 

@@ -1,8 +1,10 @@
 //! The relations of the `tidemark` schema that derive from the catalog.
 
+use tidemark_catalog::{Catalog, Item, ItemKind, MaterializedView, View};
+
 use super::relations::{list_constraints, list_indexes};
 use super::{Definition, Rows, define_relation, get_item_oid, push_row};
-use crate::catalog::{Catalog, Item, ItemKind, MaterializedView, View};
+use crate::definition::format_definition;
 use crate::parser::keywords::{FUNCTION_ONLY_WORDS, RESERVED_WORDS};
 
 pub(super) const DEFINITIONS: &[Definition] = &[
@@ -47,7 +49,7 @@ fn build_objects(catalog: &Catalog, rows: &mut Rows<'_>) {
             partition_count: item.is_collection().then(|| item.get_partition_count()),
             retain_history_ms: item.is_collection().then(|| item.get_retain_history_ms()),
             created_at: item.created_at,
-            create_sql: &catalog.format_definition(item),
+            create_sql: &format_definition(catalog, item),
         });
     }
 }

@@ -1,5 +1,6 @@
 //! The relations of `pg_catalog` that describe schemas, roles, relations, columns, indexes and constraints.
 
+use tidemark_catalog::{Grants, Item, ItemKind};
 use tidemark_expr::quote_identifier;
 use tidemark_repr::{Column, Datum, Row};
 
@@ -8,7 +9,6 @@ use super::objects::format_view_definition;
 use super::static_catalog::{BTREE_OID, HEAP_OID};
 use super::types::get_collation_oid;
 use super::*;
-use crate::catalog::{Grants, Item, ItemKind};
 
 /// `CHECK` constraints and defaults are numbered from here, in the order of the catalog.
 const FIRST_DERIVED_OID: u32 = 1 << 30;
@@ -274,7 +274,7 @@ pub(super) fn list_classes(catalog: &Catalog) -> impl Iterator<Item = Class<'_>>
         oid: relation.oid,
         schema: relation.schema,
         name: relation.name,
-        owner: crate::catalog::DEFAULT_ROLE,
+        owner: tidemark_catalog::DEFAULT_ROLE,
         grants: None,
         kind: "v",
         attributes: relation.columns.iter().map(|column| Attribute { column, default: None }).collect(),

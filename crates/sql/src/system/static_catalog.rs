@@ -1,11 +1,11 @@
 //! The relations of `pg_catalog` that are the same in every deployment. Many are empty, because Tidemark has no
 //! object of their kind; clients still join them.
 
+use tidemark_catalog::DATABASE_NAME;
 use tidemark_repr::TYPE_DESCRIPTORS;
 
 use super::types::{list_procedures, push_type};
 use super::*;
-use crate::catalog::DATABASE_NAME;
 
 pub(super) const HEAP_OID: u32 = 2;
 pub(super) const BTREE_OID: u32 = 403;

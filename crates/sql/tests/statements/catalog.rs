@@ -1,7 +1,8 @@
 //! The catalog as a replicated state machine.
 
+use tidemark_catalog::{Catalog, CatalogOp, ItemKind};
 use tidemark_repr::{Row, SqlState};
-use tidemark_sql::{Catalog, CatalogOp, ItemKind, Plan, build_system_rows, get_system_columns};
+use tidemark_sql::{Plan, build_system_rows, get_system_columns};
 
 use crate::Session;
 
@@ -100,7 +101,10 @@ fn the_create_statement_of_an_altered_item_recreates_it() {
     session.execute(text).unwrap();
     for name in ["Scans", "names"] {
         let (mut altered, mut copy) = (session.get_item(name).clone(), Session::new());
-        copy.execute(&altered.create_sql).unwrap();
+        let objects = build_system_rows(&session.catalog, "tidemark.objects", "postgres").unwrap();
+        let object = objects.iter().find(|row| row.get_datum(3).as_text().unwrap() == name).unwrap();
+        let create_sql = object.get_datum(10).as_text().unwrap();
+        copy.execute(create_sql).unwrap();
         if let ItemKind::Table(table) = &mut altered.kind {
             table.padding = Row::default();
         }

@@ -1,7 +1,8 @@
 //! Definitions that were stored without an environment bind as those that have one.
 
+use tidemark_catalog::{CatalogOp, ItemKind};
 use tidemark_repr::TimeZone;
-use tidemark_sql::{CatalogOp, ItemKind, Plan};
+use tidemark_sql::Plan;
 
 use crate::Session;
 

@@ -9,8 +9,9 @@ mod limits;
 mod plans;
 mod privileges;
 
+use tidemark_catalog::{Catalog, Item};
 use tidemark_repr::{SqlError, SqlResult};
-use tidemark_sql::{BindContext, BoundStatement, Catalog, Item, Plan, bind, parse};
+use tidemark_sql::{BindContext, BoundStatement, Plan, bind, parse};
 
 const SCHEMA: &str = "
     CREATE CLUSTER first;

@@ -1,6 +1,6 @@
 //! Roles, ownership and privileges.
 
-use tidemark_sql::catalog::{CatalogOp, RoleOptions};
+use tidemark_catalog::{CatalogOp, RoleOptions};
 
 use crate::Session;
 

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_catalog::Item;
+use tidemark_client::ReadCoordinator;
 use tidemark_dataplane::{KeyRange, Peek, PeekClient, PeekPlan, Reduction, ScanOrder, Selection};
 use tidemark_expr::{Mfp, RelationExpr};
 use tidemark_repr::{Key, PartitionId, RowBatch, RowBatchBuilder, SqlError, SqlState, Timestamp};
-use tidemark_rpc::ReadCoordinator;
-use tidemark_sql::Item;
 
 use super::format::{self, CATALOG_FILE, FileSummary, Manifest, RecordWriter};
 use crate::deployment::TargetOptions;
@@ -143,7 +143,7 @@ fn write_rows(file: &mut RecordWriter, rows: &RowBatch) -> anyhow::Result<u64> {
     let mut record = RowBatchBuilder::new();
     for (index, (row, multiplicity)) in rows.iter().enumerate() {
         ensure!(multiplicity == 1, "a row of a table has the multiplicity {multiplicity}");
-        record.push(row, tidemark_rpc::write::UPSERT);
+        record.push(row, tidemark_protocol::write::UPSERT);
         if record.get_byte_size() >= RECORD_BYTES || index + 1 == rows.len() {
             file.write_record(&record.finish())?;
         }

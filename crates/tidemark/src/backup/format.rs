@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tidemark_catalog::{Catalog, Item};
 use tidemark_repr::{PartitionId, Timestamp};
-use tidemark_sql::{Catalog, Item};
 
 use crate::files;
 
@@ -162,7 +162,7 @@ impl RecordReader {
             self.reader.read_exact(&mut length)?;
             let mut body = vec![0; u32::from_le_bytes(length) as usize];
             self.reader.read_exact(&mut body)?;
-            let (value, errors) = tidemark_sql::catalog::decode_with_definitions(&body)?;
+            let (value, errors) = tidemark_catalog::decode_with_definitions(&body)?;
             for error in errors {
                 eprintln!("warning: {}; statements that use it will fail", error.message);
             }

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_catalog::metadata::Role;
+use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, Item, ItemKind, RestoreStep};
+use tidemark_client::{ControlClient, WriteClient};
+use tidemark_protocol::write::{CommitError, CommitRequest, PartitionWrites};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
-use tidemark_rpc::write::{CatalogDependencies, CommitError, CommitRequest, PartitionWrites, WriteClient};
-use tidemark_rpc::{ControlClient, Frame, Network, Role};
-use tidemark_sql::catalog::RestoreStep;
-use tidemark_sql::{Catalog, CatalogOp, Item, ItemKind};
+use tidemark_runtime::{Frame, Network};
 
 use super::format::{self, CATALOG_FILE, Manifest, RecordReader};
 use crate::deployment::TargetOptions;

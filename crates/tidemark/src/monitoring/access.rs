@@ -12,8 +12,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::header::{AUTHORIZATION, HOST, HeaderMap};
 use hyper::http::uri::Authority;
 use subtle::ConstantTimeEq;
+use tidemark_catalog::{DEFAULT_ROLE, RoleIdentity};
 use tidemark_frontend::FrontendHandle;
-use tidemark_sql::catalog::{DEFAULT_ROLE, RoleIdentity};
 use tokio_rustls::TlsAcceptor;
 
 use crate::certificates::{METRICS_TOKEN_FILE, SERVER_CERTIFICATE_FILE, SERVER_KEY_FILE};

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::PrometheusBuilder;
+use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
+use tidemark_client::ControlClient;
+use tidemark_protocol::control::ClusterDescription;
 use tidemark_repr::memory::PROCESS_MEMORY;
-use tidemark_rpc::control::ClusterDescription;
-use tidemark_rpc::{ControlClient, Metadata, NodeStatus, Role};
 
 use super::Monitor;
 use crate::lag;

@@ -18,9 +18,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
+use tidemark_catalog::metadata::Role;
+use tidemark_client::ControlClient;
 use tidemark_frontend::FrontendHandle;
-use tidemark_rpc::control::ClusterDescription;
-use tidemark_rpc::{ControlClient, Network, Role, RpcPool, Service, serve_requests};
+use tidemark_protocol::control::ClusterDescription;
+use tidemark_runtime::{Network, RpcPool, Service, serve_requests};
 
 use self::access::AccessPolicy;
 use self::exporter::Exporter;

@@ -9,12 +9,12 @@ use std::time::Instant;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
+use tidemark_catalog::metadata::{Metadata, NodeDescriptor, NodeStatus};
+use tidemark_catalog::{DEFAULT_SCHEMA, Item, RoleIdentity};
+use tidemark_client::ControlClient;
 use tidemark_frontend::FrontendHandle;
+use tidemark_protocol::control::ClusterDescription;
 use tidemark_repr::{CollectionId, Datum, Row};
-use tidemark_rpc::control::ClusterDescription;
-use tidemark_rpc::{ControlClient, Metadata, NodeDescriptor, NodeStatus};
-use tidemark_sql::Item;
-use tidemark_sql::catalog::{DEFAULT_SCHEMA, RoleIdentity};
 
 use super::exporter::BUCKET_BOUNDS_SECONDS;
 use super::{Monitor, PEER_TIMEOUT};

@@ -6,8 +6,10 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tidemark_rpc::write::{LogAdminRequest, LogReplicaStatus};
-use tidemark_rpc::{ControlClient, NodeStatus, Role, RpcClient, Service};
+use tidemark_catalog::metadata::{NodeStatus, Role};
+use tidemark_client::ControlClient;
+use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus};
+use tidemark_runtime::{RpcClient, Service};
 
 use super::{Monitor, PEER_TIMEOUT};
 use crate::lag::{self, Lag, LagCause};

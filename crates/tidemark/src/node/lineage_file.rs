@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidemark_rpc::Role;
-use tidemark_rpc::control::Lineage;
+use tidemark_catalog::metadata::Role;
+use tidemark_timeline::Lineage;
 use tokio::sync::watch;
 
 use crate::files;

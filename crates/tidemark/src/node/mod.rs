@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
+use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
+use tidemark_client::{ControlClient, NodeContext};
 use tidemark_coordinator::CoordinatorContext;
-use tidemark_rpc::control::Registration;
-use tidemark_rpc::{
-    ControlClient, DeploymentIdentity, Metadata, Network, NetworkConfig, NodeContext, NodeCredentials, NodeStatus,
-    Role, Service, Superseded, serve_requests,
+use tidemark_protocol::control::Registration;
+use tidemark_runtime::{
+    DeploymentIdentity, Network, NetworkConfig, NodeCredentials, Service, Superseded, serve_requests,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -59,8 +60,8 @@ fn run_role<RoleConfig: clap::Args>(
     let thread_count = options.threads.or((options.role == Role::Coordinator).then_some(NonZeroUsize::MIN));
     // The network threads of these roles answer reads. Those of the others mostly carry writes.
     let priority = match options.role {
-        Role::Coordinator | Role::Compute => tidemark_rpc::ThreadPriority::Interactive,
-        Role::Ingest | Role::Frontend => tidemark_rpc::ThreadPriority::Normal,
+        Role::Coordinator | Role::Compute => tidemark_runtime::ThreadPriority::Interactive,
+        Role::Ingest | Role::Frontend => tidemark_runtime::ThreadPriority::Normal,
     };
     let runtime = crate::runtime::build_runtime(&options.role.to_string(), thread_count, priority)?;
     let marker = SupersededMarker::new(&options.data_dir);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use tidemark_rpc::Role;
+use tidemark_catalog::metadata::Role;
 
 /// Parses the name of a role.
 pub fn parse_role(name: &str) -> Result<Role, String> {

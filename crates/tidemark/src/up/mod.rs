@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use tidemark_rpc::control::ControlConfig;
-use tidemark_rpc::{ControlClient, Metadata, Network, NetworkConfig, NodeCredentials, Role};
+use tidemark_catalog::metadata::{Metadata, Role};
+use tidemark_client::{ControlClient, ControlConfig};
+use tidemark_runtime::{Network, NetworkConfig, NodeCredentials};
 use tokio::sync::SetOnce;
 
 use self::supervisor::Supervisor;
@@ -184,8 +185,11 @@ async fn wait_until_serving(
             self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
         }
     }
-    let runtime =
-        crate::runtime::build_runtime("start-probe", Some(NonZeroUsize::MIN), tidemark_rpc::ThreadPriority::Normal)?;
+    let runtime = crate::runtime::build_runtime(
+        "start-probe",
+        Some(NonZeroUsize::MIN),
+        tidemark_runtime::ThreadPriority::Normal,
+    )?;
     let probe = runtime.spawn(wait_for_nodes(deployment, credentials, nodes, has_default_cluster));
     let _runtime = ProbeRuntime(Some(runtime));
     probe.await?

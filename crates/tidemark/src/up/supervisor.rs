@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
-use tidemark_rpc::Role;
+use tidemark_catalog::metadata::Role;
 use tokio::process::{Child, Command};
 use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tidemark_rpc::Role;
+use tidemark_catalog::metadata::Role;
 use tokio::net::TcpSocket;
 
 use super::UpOptions;

@@ -40,7 +40,8 @@ async fn a_tls_connection_ends_with_close_notify() {
         &format!("--set=frontend.sql-tls-certificate={}/server.crt", directory.path().display()),
         &format!("--set=frontend.sql-tls-key={}/server.key", directory.path().display()),
     ]);
-    let connector = create_connector(&directory.path().join("ca.crt"), tidemark_rpc::create_crypto_provider()).unwrap();
+    let connector =
+        create_connector(&directory.path().join("ca.crt"), tidemark_runtime::create_crypto_provider()).unwrap();
     let tls_request = encode_frame(&80_877_103u32.to_be_bytes());
     let cancel_request = encode_frame(&[80_877_102u32, 1, 1].map(u32::to_be_bytes).concat());
     let termination = [encode_startup("postgres"), encode_query("SELECT pg_terminate_backend(pg_backend_pid())")];

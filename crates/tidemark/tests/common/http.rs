@@ -63,7 +63,7 @@ impl HttpClient {
         let response = match &self.root_certificate {
             None => exchange_bytes(stream, &request).await?,
             Some(path) => {
-                let connector = create_connector(path, tidemark_rpc::create_crypto_provider())?;
+                let connector = create_connector(path, tidemark_runtime::create_crypto_provider())?;
                 exchange_bytes(connector.connect("localhost".try_into()?, stream).await?, &request).await?
             }
         };

@@ -15,10 +15,10 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tidemark_protocol::write::{Submission, SubmissionKind, WriteOperation, WriteResponse};
 use tidemark_repr::{LogPosition, Timestamp};
-use tidemark_rpc::TransactionId;
-use tidemark_rpc::write::{Submission, SubmissionKind, WriteOperation, WriteResponse};
 use tidemark_store::{Retention, Selection};
+use tidemark_timeline::TransactionId;
 
 use self::model::{Database, LOG_COUNT, Program, get_partition, pack_row};
 use super::{AdmissionLimits, BatchDecoder, LogState, Record, Sequencer, encode_batch};

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use tidemark_expr::{Mfp, ScalarExpr};
+use tidemark_protocol::write::{CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT};
 use tidemark_repr::{CollectionId, Datum, Key, PartitionId, Row, Timestamp};
-use tidemark_rpc::write::{CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT};
 
 pub const LOG_COUNT: usize = 3;
 /// Few keys and values, so that transactions collide and old values return.

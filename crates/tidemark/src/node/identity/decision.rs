@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidemark_rpc::DeploymentIdentity;
+use tidemark_runtime::DeploymentIdentity;
 
 /// What a coordinator's data directory says about its deployment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

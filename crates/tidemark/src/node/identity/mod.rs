@@ -10,7 +10,8 @@ use anyhow::{bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tidemark_rpc::{DeploymentIdentity, Metadata, Network, Role, RpcClient, Service, serve_requests};
+use tidemark_catalog::metadata::{Metadata, Role};
+use tidemark_runtime::{DeploymentIdentity, Network, RpcClient, Service, serve_requests};
 use tokio::sync::watch;
 use tokio::time::Instant;
 

@@ -1,0 +1,547 @@
+//! Changes to the catalog.
+//!
+//! An operation is bound against one version of the catalog and applied to a later one, so `apply` validates it
+//! again. An operation that fails leaves the catalog unchanged.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{ClusterId, CollectionId, Column, Row, SqlError, SqlResult, SqlState, Timestamp};
+
+use crate::*;
+
+/// The schemas that hold system relations.
+pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "tidemark"];
+
+/// One change to the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CatalogOp {
+    /// Creates an item with the next identifier.
+    CreateItem {
+        /// The name.
+        name: QualifiedName,
+        /// The owning role.
+        owner: String,
+        /// The text of the statement.
+        create_sql: String,
+        /// The items that the definition names directly.
+        dependencies: BTreeSet<CollectionId>,
+        /// The definition.
+        kind: Box<ItemKind>,
+        /// Whether an existing item of that name makes the operation a no-op rather than an error.
+        if_not_exists: bool,
+    },
+    /// Drops items and their indexes.
+    DropItems {
+        /// The items.
+        ids: Vec<CollectionId>,
+        /// Whether items that no longer exist are skipped.
+        if_exists: bool,
+        /// Whether dependent views are dropped too, rather than causing an error.
+        cascade: bool,
+    },
+    /// Appends a column to a table.
+    AddColumn {
+        /// The table.
+        table: CollectionId,
+        /// The column.
+        column: Column,
+        /// The default for new rows.
+        default: Option<StoredExpr>,
+        /// One datum: the value of the column in existing rows.
+        existing_value: Row,
+    },
+    /// Sets the `RETAIN HISTORY` duration of a collection.
+    SetRetainHistory {
+        /// The table or materialized view.
+        id: CollectionId,
+        /// The duration.
+        retain_history_ms: u64,
+    },
+    /// Creates a schema.
+    CreateSchema {
+        /// The name.
+        name: String,
+        /// The owning role.
+        owner: String,
+        /// Whether an existing schema makes the operation a no-op.
+        if_not_exists: bool,
+    },
+    /// Drops a schema.
+    DropSchema {
+        /// The name.
+        name: String,
+        /// Whether its items are dropped too, rather than causing an error.
+        cascade: bool,
+    },
+    /// Creates a cluster with the next identifier.
+    CreateCluster {
+        /// The name.
+        name: String,
+        /// The number of replicas of each view.
+        replication_factor: u32,
+        /// Whether an existing cluster makes the operation a no-op.
+        if_not_exists: bool,
+    },
+    /// Sets the replication factor of a cluster.
+    AlterCluster {
+        /// The cluster.
+        id: ClusterId,
+        /// The number of replicas of each view.
+        replication_factor: u32,
+    },
+    /// Drops a cluster.
+    DropCluster {
+        /// The cluster.
+        id: ClusterId,
+        /// Whether its views are dropped too, rather than causing an error.
+        cascade: bool,
+    },
+    /// Creates a role.
+    CreateRole {
+        /// The name.
+        name: String,
+        /// The attributes.
+        options: RoleOptions,
+    },
+    /// Changes the attributes of a role.
+    AlterRole {
+        /// The name.
+        name: String,
+        /// The attributes to change.
+        options: RoleOptions,
+    },
+    /// Drops a role that owns nothing, with its privileges and memberships.
+    DropRole {
+        /// The name.
+        name: String,
+    },
+    /// Grants or revokes privileges.
+    SetPrivileges {
+        /// The object.
+        target: GrantTarget,
+        /// The role, or `public`.
+        grantee: String,
+        /// The privileges.
+        privileges: BTreeSet<Privilege>,
+        /// Whether they are granted rather than revoked.
+        is_granted: bool,
+    },
+    /// Fails with 40001 unless the catalog has this version. It guards the operations of a transaction, which
+    /// name identifiers that its earlier operations assign.
+    RequireVersion(u64),
+    /// Grants or revokes membership in a role.
+    SetMembership {
+        /// The group.
+        role: String,
+        /// The role that inherits the privileges of the group.
+        member: String,
+        /// Whether membership is granted rather than revoked.
+        is_granted: bool,
+    },
+    /// Fails with 42501 if this role has been dropped. It guards the operations of a session, which name its role.
+    RequireRole(RoleIdentity),
+    /// Applies one step of the restore of a backup.
+    Restore {
+        /// Identifies the backup.
+        backup_timestamp: Timestamp,
+        /// The step.
+        step: RestoreStep,
+    },
+}
+
+/// The object of a privilege.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GrantTarget {
+    /// A table or view.
+    Item(CollectionId),
+    /// A schema.
+    Schema(String),
+}
+
+/// Attributes of a role. `None` leaves an attribute unchanged.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleOptions {
+    /// `LOGIN` or `NOLOGIN`.
+    pub can_login: Option<bool>,
+    /// `SUPERUSER` or `NOSUPERUSER`.
+    pub is_superuser: Option<bool>,
+    /// The new SCRAM verifier. `Some(None)` removes the password. The binder stores the `PASSWORD` literal here,
+    /// and the frontend replaces it with its verifier before it submits the operation.
+    pub password_verifier: Option<Option<String>>,
+}
+
+impl Catalog {
+    /// Applies all of `operations` at `timestamp`, or none of them if one fails.
+    pub fn apply_all(&mut self, operations: &[CatalogOp], timestamp: Timestamp) -> SqlResult<()> {
+        // A guard changes nothing, so one operation behind it is atomic without a copy of the catalog.
+        if let [_] | [CatalogOp::RequireRole(_), _] = operations {
+            return operations.iter().try_for_each(|operation| self.apply(operation, timestamp));
+        }
+        let mut next = self.clone();
+        operations.iter().try_for_each(|operation| next.apply(operation, timestamp))?;
+        *self = next;
+        Ok(())
+    }
+
+    /// Validates and applies `operation` at `timestamp`. On an error the catalog is unchanged.
+    pub fn apply(&mut self, operation: &CatalogOp, timestamp: Timestamp) -> SqlResult<()> {
+        // The registration of a compute worker can create a cluster at any time.
+        if !matches!(operation, CatalogOp::Restore { .. } | CatalogOp::CreateCluster { .. } | CatalogOp::RequireRole(_))
+        {
+            self.check_no_restore()?;
+        }
+        let previous_item_count = self.items.len();
+        match operation {
+            CatalogOp::Restore { backup_timestamp, step } => {
+                self.apply_restore_step(*backup_timestamp, step, timestamp)?
+            }
+            CatalogOp::RequireRole(user) => return self.check_role_exists(user),
+            CatalogOp::RequireVersion(version) if *version == self.version => return Ok(()),
+            CatalogOp::RequireVersion(_) => {
+                return Err(SqlError::new(
+                    SqlState::SERIALIZATION_FAILURE,
+                    "the catalog changed during the transaction",
+                ));
+            }
+            CatalogOp::CreateItem { name, if_not_exists: true, .. }
+                if self.find_item(&name.schema, &name.item).is_some() => {}
+            CatalogOp::CreateItem { name, owner, create_sql, dependencies, kind, .. } => self.create_item(Item {
+                id: CollectionId(self.next_item_id),
+                id_offset: self.restores.item_id_offset,
+                name: name.clone(),
+                created_at: timestamp,
+                owner: owner.clone(),
+                grants: Grants::new(),
+                create_sql: create_sql.clone(),
+                dependencies: dependencies.clone(),
+                kind: (**kind).clone(),
+            })?,
+            CatalogOp::DropItems { ids, if_exists, cascade } => {
+                if !if_exists {
+                    ids.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
+                }
+                self.drop_items(ids.iter().copied().collect(), *cascade)?;
+            }
+            CatalogOp::AddColumn { table, column, default, existing_value } => {
+                self.add_column(*table, column, default, existing_value)?;
+            }
+            CatalogOp::SetRetainHistory { id, retain_history_ms } => match &mut self.modify_item(*id)?.kind {
+                ItemKind::Table(table) => table.retain_history_ms = *retain_history_ms,
+                ItemKind::MaterializedView(view) => view.retain_history_ms = *retain_history_ms,
+                _ => return Err(SqlError::internal(format!("item {id} is not a collection"))),
+            },
+            CatalogOp::CreateSchema { name, if_not_exists: true, .. } if self.schemas.contains_key(name) => {}
+            CatalogOp::CreateSchema { name, owner, .. } => self.create_schema(name, owner)?,
+            CatalogOp::DropSchema { name, cascade } => self.drop_schema(name, *cascade)?,
+            CatalogOp::CreateCluster { name, if_not_exists: true, .. } if self.find_cluster(name).is_some() => {}
+            CatalogOp::CreateCluster { name, replication_factor, .. } => {
+                self.create_cluster(name, *replication_factor)?;
+            }
+            CatalogOp::AlterCluster { id, replication_factor } => {
+                check_replication_factor(*replication_factor)?;
+                let cluster = self.clusters.get_mut(id).ok_or_else(|| build_dropped_cluster_error(*id))?;
+                cluster.replication_factor = *replication_factor;
+            }
+            CatalogOp::DropCluster { id, cascade } => self.drop_cluster(*id, *cascade)?,
+            CatalogOp::CreateRole { name, options } => self.create_role(name, options)?,
+            CatalogOp::AlterRole { name, options } => self.alter_role(name, options)?,
+            CatalogOp::DropRole { name } => self.drop_role(name)?,
+            CatalogOp::SetPrivileges { target, grantee, privileges, is_granted } => {
+                self.set_privileges(target, grantee, privileges, *is_granted)?;
+            }
+            CatalogOp::SetMembership { role, member, is_granted } => self.set_membership(role, member, *is_granted)?,
+        }
+        if let CatalogOp::AddColumn { table: id, .. } | CatalogOp::SetRetainHistory { id, .. } = operation {
+            let item = self.require_item(*id)?;
+            if let Some(table) = item.as_table() {
+                self.modify_item(*id)?.create_sql = format::format_create_table(item, table);
+            }
+        }
+        self.version += 1;
+        if self.items.len() < previous_item_count
+            || matches!(operation, CatalogOp::Restore { step: RestoreStep::Finish, .. })
+        {
+            self.last_drop_version = self.version;
+        }
+        Ok(())
+    }
+
+    /// Returns the item `id`, or the error for an item that was dropped after a statement was bound.
+    pub fn require_item(&self, id: CollectionId) -> SqlResult<&Arc<Item>> {
+        self.items.get(&id).ok_or_else(|| build_dropped_item_error(id))
+    }
+
+    /// Returns the schema `name`, or the error that it does not exist.
+    pub fn require_schema(&self, name: &str) -> SqlResult<&Schema> {
+        self.get_schema(name).ok_or_else(|| {
+            if SYSTEM_SCHEMAS.contains(&name) {
+                SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("system schema \"{name}\" cannot be modified"))
+            } else {
+                SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
+            }
+        })
+    }
+
+    /// Returns the role `name`, or the error that it does not exist.
+    pub fn require_role(&self, name: &str) -> SqlResult<&Role> {
+        self.get_role(name)
+            .ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist")))
+    }
+
+    fn modify_item(&mut self, id: CollectionId) -> SqlResult<&mut Item> {
+        self.items.get_mut(&id).map(Arc::make_mut).ok_or_else(|| build_dropped_item_error(id))
+    }
+
+    fn modify_schema(&mut self, name: &str) -> SqlResult<&mut Schema> {
+        self.require_schema(name)?;
+        Ok(Arc::make_mut(self.schemas.get_mut(name).expect("the schema exists")))
+    }
+
+    pub(crate) fn modify_role(&mut self, name: &str) -> SqlResult<&mut Role> {
+        self.require_role(name)?;
+        Ok(Arc::make_mut(self.roles.get_mut(name).expect("the role exists")))
+    }
+
+    fn allocate_oid(&mut self) -> u32 {
+        self.next_oid += 1;
+        self.next_oid - 1
+    }
+
+    pub(crate) fn create_item(&mut self, item: Item) -> SqlResult<()> {
+        if self.require_schema(&item.name.schema)?.items.contains_key(&item.name.item) {
+            let message = format!("relation \"{}\" already exists", item.name.item);
+            return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message));
+        }
+        self.require_role(&item.owner)?;
+        item.dependencies.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
+        match &item.kind {
+            ItemKind::MaterializedView(view) if !self.clusters.contains_key(&view.cluster) => {
+                return Err(build_dropped_cluster_error(view.cluster));
+            }
+            ItemKind::Index(index) => Arc::make_mut(self.indexes.entry(index.on).or_default()).push(item.id),
+            _ => {}
+        }
+        self.modify_schema(&item.name.schema)?.items.insert(item.name.item.clone(), item.id);
+        self.next_item_id = self.next_item_id.max(item.id.0 + 1);
+        self.items.insert(item.id, Arc::new(item));
+        Ok(())
+    }
+
+    fn drop_items(&mut self, mut ids: BTreeSet<CollectionId>, cascade: bool) -> SqlResult<()> {
+        // Dependencies have smaller identifiers, so one ascending pass finds all transitive dependents.
+        for item in self.items.values() {
+            let Some(dependency) = item.dependencies.iter().find(|id| ids.contains(id)) else { continue };
+            if !cascade && item.as_index().is_none() && !ids.contains(&item.id) {
+                let dependency = self.require_item(*dependency)?;
+                let description = format!("{} {}", dependency.kind.get_type(), dependency.name.item);
+                return Err(build_dependency_error(&description, item));
+            }
+            ids.insert(item.id);
+        }
+        for id in ids {
+            let Some(item) = self.items.remove(&id) else { continue };
+            self.modify_schema(&item.name.schema)?.items.remove(&item.name.item);
+            self.indexes.remove(&id);
+            if let Some(indexes) = item.as_index().and_then(|index| self.indexes.get_mut(&index.on)) {
+                Arc::make_mut(indexes).retain(|index| *index != id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops `ids`, the contents of the schema or cluster `description`, which requires `cascade`.
+    fn drop_contents(&mut self, description: &str, ids: BTreeSet<CollectionId>, cascade: bool) -> SqlResult<()> {
+        match ids.first() {
+            Some(id) if !cascade => Err(build_dependency_error(description, self.require_item(*id)?)),
+            _ => self.drop_items(ids, true),
+        }
+    }
+
+    fn add_column(
+        &mut self,
+        id: CollectionId,
+        column: &Column,
+        default: &Option<StoredExpr>,
+        existing_value: &Row,
+    ) -> SqlResult<()> {
+        let item = self.modify_item(id)?;
+        if item.list_visible_columns().any(|(_, existing)| existing.name == column.name) {
+            let message = format!("column \"{}\" of relation \"{}\" already exists", column.name, item.name.item);
+            return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        check_column_count(item.get_columns().len() + 1)?;
+        let ItemKind::Table(table) = &mut item.kind else {
+            return Err(SqlError::internal(format!("item {id} is not a table")));
+        };
+        table.columns.push(column.clone());
+        table.defaults.push(default.clone());
+        table.padding = Row::pack(table.padding.iter().chain(existing_value.iter()));
+        Ok(())
+    }
+
+    fn create_schema(&mut self, name: &str, owner: &str) -> SqlResult<()> {
+        if self.schemas.contains_key(name) || SYSTEM_SCHEMAS.contains(&name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists")));
+        }
+        self.require_role(owner)?;
+        let schema =
+            Schema { oid: self.allocate_oid(), owner: owner.to_owned(), grants: Grants::new(), items: BTreeMap::new() };
+        self.schemas.insert(name.to_owned(), Arc::new(schema));
+        Ok(())
+    }
+
+    fn drop_schema(&mut self, name: &str, cascade: bool) -> SqlResult<()> {
+        let ids = self.require_schema(name)?.items.values().copied().collect();
+        self.drop_contents(&format!("schema {name}"), ids, cascade)?;
+        self.schemas.remove(name);
+        Ok(())
+    }
+
+    pub(crate) fn create_cluster(&mut self, name: &str, replication_factor: u32) -> SqlResult<()> {
+        if self.find_cluster(name).is_some() {
+            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, format!("cluster \"{name}\" already exists")));
+        }
+        check_replication_factor(replication_factor)?;
+        let id = ClusterId(self.next_cluster_id);
+        self.next_cluster_id += 1;
+        self.clusters.insert(id, Cluster { id, name: name.to_owned(), replication_factor });
+        Ok(())
+    }
+
+    fn drop_cluster(&mut self, id: ClusterId, cascade: bool) -> SqlResult<()> {
+        let cluster = self.clusters.get(&id).ok_or_else(|| build_dropped_cluster_error(id))?;
+        let views = self.list_items().filter(|item| item.as_materialized_view().is_some_and(|view| view.cluster == id));
+        self.drop_contents(&format!("cluster {}", cluster.name), views.map(|item| item.id).collect(), cascade)?;
+        self.clusters.remove(&id);
+        Ok(())
+    }
+
+    fn create_role(&mut self, name: &str, options: &RoleOptions) -> SqlResult<()> {
+        if self.roles.contains_key(name) || name == PUBLIC_ROLE {
+            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, format!("role \"{name}\" already exists")));
+        }
+        let role = Role {
+            oid: self.allocate_oid(),
+            can_login: options.can_login.unwrap_or(false),
+            is_superuser: options.is_superuser.unwrap_or(false),
+            password_verifier: options.password_verifier.clone().flatten(),
+            member_of: BTreeSet::new(),
+        };
+        self.roles.insert(name.to_owned(), Arc::new(role));
+        Ok(())
+    }
+
+    fn alter_role(&mut self, name: &str, options: &RoleOptions) -> SqlResult<()> {
+        if name != DEFAULT_ROLE || options.is_superuser == Some(false) {
+            check_user_defined_role(name)?;
+        }
+        let role = self.modify_role(name)?;
+        role.can_login = options.can_login.unwrap_or(role.can_login);
+        role.is_superuser = options.is_superuser.unwrap_or(role.is_superuser);
+        if let Some(verifier) = &options.password_verifier {
+            role.password_verifier.clone_from(verifier);
+        }
+        Ok(())
+    }
+
+    fn drop_role(&mut self, name: &str) -> SqlResult<()> {
+        self.require_role(name)?;
+        check_user_defined_role(name)?;
+        let owned_item = self.list_items().find(|item| item.owner == name).map(|item| item.name.to_string());
+        let owned_schema = self.list_schemas().find(|(_, schema)| schema.owner == name);
+        if let Some(owned) = owned_item.or(owned_schema.map(|(schema, _)| format!("schema {schema}"))) {
+            let message = format!("role \"{name}\" cannot be dropped because some objects depend on it");
+            return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                .with_detail(format!("owner of {owned}")));
+        }
+        self.roles.remove(name);
+        for role in self.roles.values_mut().filter(|role| role.member_of.contains(name)) {
+            Arc::make_mut(role).member_of.remove(name);
+        }
+        for item in self.items.values_mut().filter(|item| item.grants.contains_key(name)) {
+            Arc::make_mut(item).grants.remove(name);
+        }
+        for schema in self.schemas.values_mut().filter(|schema| schema.grants.contains_key(name)) {
+            Arc::make_mut(schema).grants.remove(name);
+        }
+        Ok(())
+    }
+
+    fn set_privileges(
+        &mut self,
+        target: &GrantTarget,
+        grantee: &str,
+        privileges: &BTreeSet<Privilege>,
+        is_granted: bool,
+    ) -> SqlResult<()> {
+        if grantee != PUBLIC_ROLE {
+            self.require_role(grantee)?;
+        }
+        let grants = match target {
+            GrantTarget::Item(id) => &mut self.modify_item(*id)?.grants,
+            GrantTarget::Schema(name) => &mut self.modify_schema(name)?.grants,
+        };
+        let current = grants.remove(grantee).unwrap_or_default();
+        let next = if is_granted { &current | privileges } else { &current - privileges };
+        if !next.is_empty() {
+            grants.insert(grantee.to_owned(), next);
+        }
+        Ok(())
+    }
+
+    fn set_membership(&mut self, role: &str, member: &str, is_granted: bool) -> SqlResult<()> {
+        self.require_role(role)?;
+        if !is_granted {
+            self.modify_role(member)?.member_of.remove(role);
+        } else if self.list_inherited_roles(role).contains(member) {
+            let message = format!("role \"{role}\" is a member of role \"{member}\"");
+            return Err(SqlError::new(SqlState(*b"0LP01"), message));
+        } else {
+            self.modify_role(member)?.member_of.insert(role.to_owned());
+        }
+        Ok(())
+    }
+}
+
+/// Fails if a relation of `column_count` columns exceeds [`MAX_COLUMN_COUNT`].
+pub fn check_column_count(column_count: usize) -> SqlResult<()> {
+    if column_count > MAX_COLUMN_COUNT {
+        let message = format!("{column_count} columns exceed the limit of {MAX_COLUMN_COUNT} columns per relation");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}
+
+fn check_user_defined_role(name: &str) -> SqlResult<()> {
+    if [DEFAULT_ROLE, READ_ALL_ROLE, WRITE_ALL_ROLE].contains(&name) {
+        let message = format!("role \"{name}\" is required by the system");
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    }
+    Ok(())
+}
+
+fn check_replication_factor(replication_factor: u32) -> SqlResult<()> {
+    if !(1..=MAX_REPLICATION_FACTOR).contains(&replication_factor) {
+        let message =
+            format!("REPLICATION FACTOR {replication_factor} is outside the range 1 to {MAX_REPLICATION_FACTOR}");
+        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+    }
+    Ok(())
+}
+
+fn build_dropped_item_error(id: CollectionId) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation with identifier {id} was dropped"))
+}
+
+fn build_dropped_cluster_error(id: ClusterId) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_OBJECT, format!("cluster with identifier {id} was dropped"))
+}
+
+fn build_dependency_error(description: &str, dependent: &Item) -> SqlError {
+    let message = format!("cannot drop {description} because other objects depend on it");
+    SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+        .with_detail(format!("{} {} depends on {description}", dependent.kind.get_type(), dependent.name.item))
+        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
+}

@@ -1,0 +1,219 @@
+//! The catalog: schemas, clusters, roles and items. [`metadata`] adds the nodes and the placement of data.
+//!
+//! The catalog is a deterministic state machine. Every node applies the same [`CatalogOp`]s in the same order and
+//! reaches the same state. Invariants: an item's dependencies exist and have smaller identifiers, names are unique
+//! within a schema, and identifiers are never reused.
+
+mod apply;
+mod decode;
+mod dependencies;
+mod environment;
+mod format;
+mod item;
+pub mod metadata;
+mod privileges;
+mod restore;
+mod row_order;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{ClusterId, CollectionId};
+
+pub use apply::{CatalogOp, GrantTarget, RoleOptions};
+pub use apply::{SYSTEM_SCHEMAS, check_column_count};
+pub use decode::decode_with_definitions;
+pub use dependencies::CatalogDependencies;
+pub use environment::{ViewEnvironment, ViewInput};
+pub use format::{format_name, format_options, format_retention};
+pub use item::*;
+pub use privileges::{RequiredPrivileges, RoleIdentity};
+pub use restore::RestoreStep;
+pub use row_order::{OrderOrigin, RowOrder};
+
+/// The schema of a new catalog.
+pub const DEFAULT_SCHEMA: &str = "public";
+/// The superuser of a new catalog.
+pub const DEFAULT_ROLE: &str = "postgres";
+/// The object identifier of [`DEFAULT_ROLE`].
+pub const DEFAULT_ROLE_OID: u32 = 10;
+/// The name of the only database.
+pub const DATABASE_NAME: &str = "postgres";
+/// The grantee that stands for every role.
+pub const PUBLIC_ROLE: &str = "public";
+/// The predefined role that may read every relation.
+pub const READ_ALL_ROLE: &str = "pg_read_all_data";
+/// The predefined role that may write every table.
+pub const WRITE_ALL_ROLE: &str = "pg_write_all_data";
+/// The largest number of partitions of a table.
+pub const MAX_PARTITION_COUNT: u32 = 64;
+/// The largest replication factor of a cluster.
+pub const MAX_REPLICATION_FACTOR: u32 = 16;
+/// The largest number of columns of a relation.
+pub const MAX_COLUMN_COUNT: usize = 1600;
+/// The first object identifier of schemas and roles that users create.
+const FIRST_USER_OID: u32 = 10_000;
+
+/// One version of the catalog. A clone shares all items and schemas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    version: u64,
+    #[serde(default)]
+    last_drop_version: u64,
+    next_item_id: u32,
+    next_cluster_id: u32,
+    next_oid: u32,
+    schemas: BTreeMap<String, Arc<Schema>>,
+    clusters: BTreeMap<ClusterId, Cluster>,
+    roles: BTreeMap<String, Arc<Role>>,
+    items: BTreeMap<CollectionId, Arc<Item>>,
+    /// The indexes of each collection that has any, oldest first.
+    indexes: BTreeMap<CollectionId, Arc<Vec<CollectionId>>>,
+    /// What restores have done to this catalog.
+    #[serde(default)]
+    restores: restore::RestoreState,
+}
+
+impl Default for Catalog {
+    /// Creates a catalog with the schema `public`, the superuser `postgres` and no cluster.
+    fn default() -> Self {
+        let schema = Schema {
+            oid: 2200,
+            owner: DEFAULT_ROLE.to_owned(),
+            grants: Grants::from([(PUBLIC_ROLE.to_owned(), BTreeSet::from([Privilege::Usage]))]),
+            items: BTreeMap::new(),
+        };
+        let roles =
+            [(DEFAULT_ROLE, DEFAULT_ROLE_OID), (READ_ALL_ROLE, 6181), (WRITE_ALL_ROLE, 6182)].map(|(name, oid)| {
+                let is_superuser = name == DEFAULT_ROLE;
+                let role = Role {
+                    oid,
+                    can_login: is_superuser,
+                    is_superuser,
+                    password_verifier: None,
+                    member_of: BTreeSet::new(),
+                };
+                (name.to_owned(), Arc::new(role))
+            });
+        Self {
+            version: 0,
+            last_drop_version: 0,
+            next_item_id: 1,
+            next_cluster_id: 1,
+            next_oid: FIRST_USER_OID,
+            schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), Arc::new(schema))]),
+            clusters: BTreeMap::new(),
+            roles: BTreeMap::from(roles),
+            items: BTreeMap::new(),
+            indexes: BTreeMap::new(),
+            restores: restore::RestoreState::default(),
+        }
+    }
+}
+
+impl Catalog {
+    /// Returns the number of operations applied so far.
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    /// Returns the version that resulted from the last drop of an item or the last end of a restore.
+    pub fn get_last_drop_version(&self) -> u64 {
+        self.last_drop_version
+    }
+
+    /// Returns the item with identifier `id`.
+    pub fn get_item(&self, id: CollectionId) -> Option<&Arc<Item>> {
+        self.items.get(&id)
+    }
+
+    /// Returns the item `name` of `schema`.
+    pub fn find_item(&self, schema: &str, name: &str) -> Option<&Arc<Item>> {
+        self.items.get(self.schemas.get(schema)?.items.get(name)?)
+    }
+
+    /// Returns all items in creation order, which puts each after its dependencies.
+    pub fn list_items(&self) -> impl DoubleEndedIterator<Item = &Arc<Item>> {
+        self.items.values()
+    }
+
+    /// Returns the tables and materialized views in creation order.
+    pub fn list_collections(&self) -> impl DoubleEndedIterator<Item = &Arc<Item>> {
+        self.list_items().filter(|item| item.is_collection())
+    }
+
+    /// Returns the secondary indexes of `collection`, each with its item.
+    pub fn list_indexes(&self, collection: CollectionId) -> impl Iterator<Item = (&Arc<Item>, &Index)> {
+        let ids = self.indexes.get(&collection).into_iter().flat_map(|ids| ids.iter());
+        ids.filter_map(|id| self.items.get(id)).filter_map(|item| Some((item, item.as_index()?)))
+    }
+
+    /// Returns `id` and every item that it depends on, transitively.
+    pub fn list_transitive_dependencies(&self, id: CollectionId) -> Vec<&Arc<Item>> {
+        self.list_reachable_items(id, |_| true)
+    }
+
+    /// Returns `id` and, transitively, the dependencies of each returned item for which `is_expanded` holds.
+    pub fn list_reachable_items(&self, id: CollectionId, is_expanded: fn(&Item) -> bool) -> Vec<&Arc<Item>> {
+        let mut pending = BTreeSet::from([id]);
+        let mut items = Vec::new();
+        // Dependencies have smaller identifiers, so descending order visits each item once.
+        while let Some(next) = pending.pop_last() {
+            if let Some(item) = self.items.get(&next) {
+                if is_expanded(item) {
+                    pending.extend(&item.dependencies);
+                }
+                items.push(item);
+            }
+        }
+        items
+    }
+
+    /// Returns the tables that `id` reads, transitively. A table is its own base table.
+    pub fn list_base_tables(&self, id: CollectionId) -> BTreeSet<CollectionId> {
+        let items = self.list_transitive_dependencies(id).into_iter();
+        items.filter(|item| item.as_table().is_some()).map(|item| item.id).collect()
+    }
+
+    /// Returns whether a temporal filter feeds `id`, so that it can change while its base tables do not.
+    pub fn is_temporal(&self, id: CollectionId) -> bool {
+        let mut items = self.list_transitive_dependencies(id).into_iter();
+        items.any(|item| item.as_materialized_view().is_some_and(|view| view.is_temporal))
+    }
+
+    /// Returns the schema `name`.
+    pub fn get_schema(&self, name: &str) -> Option<&Schema> {
+        self.schemas.get(name).map(Arc::as_ref)
+    }
+
+    /// Returns the schemas with their names, without the system schemas.
+    pub fn list_schemas(&self) -> impl Iterator<Item = (&str, &Schema)> {
+        self.schemas.iter().map(|(name, schema)| (name.as_str(), schema.as_ref()))
+    }
+
+    /// Returns the cluster with identifier `id`.
+    pub fn get_cluster(&self, id: ClusterId) -> Option<&Cluster> {
+        self.clusters.get(&id)
+    }
+
+    /// Returns the cluster `name`.
+    pub fn find_cluster(&self, name: &str) -> Option<&Cluster> {
+        self.clusters.values().find(|cluster| cluster.name == name)
+    }
+
+    /// Returns the clusters in creation order.
+    pub fn list_clusters(&self) -> impl Iterator<Item = &Cluster> {
+        self.clusters.values()
+    }
+
+    /// Returns the role `name`.
+    pub fn get_role(&self, name: &str) -> Option<&Role> {
+        self.roles.get(name).map(Arc::as_ref)
+    }
+
+    /// Returns the roles with their names.
+    pub fn list_roles(&self) -> impl Iterator<Item = (&str, &Role)> {
+        self.roles.iter().map(|(name, role)| (name.as_str(), role.as_ref()))
+    }
+}

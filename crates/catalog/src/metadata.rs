@@ -1,0 +1,255 @@
+//! The catalog, the nodes and the placement of data. Every node holds a copy.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Timestamp};
+use tidemark_timeline::Lane;
+
+use crate::{Catalog, CatalogOp};
+
+/// The job of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    /// Keeps the metadata, commits cuts and holds an oracle register.
+    Coordinator,
+    /// Serves SQL.
+    Frontend,
+    /// Holds log replicas and their tables.
+    Ingest,
+    /// Maintains materialized views.
+    Compute,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Coordinator => "coordinator",
+            Self::Frontend => "frontend",
+            Self::Ingest => "ingest",
+            Self::Compute => "compute",
+        })
+    }
+}
+
+/// Whether the coordinator hears from a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeStatus {
+    /// The node reports.
+    Up,
+    /// The node has been silent for the node timeout.
+    Down,
+}
+
+/// A registered node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeDescriptor {
+    /// The identifier. A coordinator's is its index in the list of coordinator addresses.
+    pub id: NodeId,
+    /// The unique name.
+    pub name: String,
+    /// The role.
+    pub role: Role,
+    /// The `host:port` of its node port. It can change when the node restarts.
+    pub address: String,
+    /// The name of a compute worker's cluster.
+    pub cluster: Option<String>,
+    /// The metadata version at which the current process registered.
+    pub incarnation: u64,
+    /// Whether the node reports.
+    pub status: NodeStatus,
+    /// Whether its logs and views are being moved away.
+    pub is_draining: bool,
+    /// A worker's lane, once it has been assigned.
+    #[serde(default)]
+    pub lane: Option<Lane>,
+    /// False if the node last registered under a release whose data directories have no deployment identity.
+    #[serde(default)]
+    pub has_stored_identity: bool,
+}
+
+impl NodeDescriptor {
+    /// Returns the host of the node's address.
+    pub fn get_host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+
+    /// Returns the status as `tidemark.nodes` shows it: `up`, `down` or `draining`.
+    pub fn get_status_name(&self) -> &'static str {
+        match self.status {
+            NodeStatus::Down => "down",
+            NodeStatus::Up if self.is_draining => "draining",
+            NodeStatus::Up => "up",
+        }
+    }
+}
+
+/// The placement of a log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogDescriptor {
+    /// The target membership. The first member is the preferred leader.
+    pub replicas: Vec<NodeId>,
+    /// Former members. They keep running until the log's leader reports `replicas` as its voters.
+    pub retiring: Vec<NodeId>,
+    /// The timestamp of the cut that created the log. The log is empty at that time.
+    pub created_at: Timestamp,
+    /// Whether a cut has named an entry of the log. From then on the group is never created again.
+    pub is_initialized: bool,
+    /// The members that should not lead, because writes would be much slower than with another one.
+    #[serde(default)]
+    pub avoided_leaders: Vec<NodeId>,
+}
+
+/// One version of the metadata. A clone shares most of its memory.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Metadata {
+    /// Increases by one with each cut that changes anything here.
+    pub version: u64,
+    /// The timestamp of that cut.
+    pub timestamp: Timestamp,
+    /// The SQL objects. The pointer changes only when they do.
+    pub catalog: Arc<Catalog>,
+    /// The nodes.
+    pub nodes: Arc<BTreeMap<NodeId, Arc<NodeDescriptor>>>,
+    /// The logs. One is absent until enough ingest workers have registered.
+    pub logs: Arc<BTreeMap<LogId, LogDescriptor>>,
+    /// The workers that maintain each materialized view.
+    pub placements: Arc<BTreeMap<CollectionId, Vec<NodeId>>>,
+    /// The collections whose retained history exceeds the budget of each worker. Writes to their base tables wait.
+    #[serde(default)]
+    pub throttles: Arc<BTreeMap<NodeId, Vec<CollectionId>>>,
+}
+
+/// One change to the [`Metadata`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MetadataChange {
+    /// Applies catalog operations atomically.
+    Catalog(Vec<CatalogOp>),
+    /// Adds or replaces a node.
+    SetNode(NodeDescriptor),
+    /// Removes a node.
+    RemoveNode(NodeId),
+    /// Adds or replaces a log.
+    SetLog(LogId, LogDescriptor),
+    /// Replaces the workers of a view. An empty list removes the entry.
+    SetPlacement(CollectionId, Vec<NodeId>),
+    /// Replaces the throttled collections of a worker. An empty list removes the entry.
+    SetThrottles(NodeId, Vec<CollectionId>),
+}
+
+/// The changes that lead from the previous metadata version to `version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MetadataUpdate {
+    /// The resulting version.
+    pub version: u64,
+    /// The timestamp of the cut that made the changes.
+    pub timestamp: Timestamp,
+    /// The changes, in order.
+    pub changes: Vec<MetadataChange>,
+}
+
+impl Metadata {
+    /// The log of all unpartitioned tables.
+    pub const DEFAULT_LOG: LogId = LogId(0);
+
+    /// Applies `change` at `timestamp`. On an error nothing changes.
+    pub fn apply_change(&mut self, change: &MetadataChange, timestamp: Timestamp) -> SqlResult<()> {
+        match change {
+            MetadataChange::Catalog(operations) => {
+                Arc::make_mut(&mut self.catalog).apply_all(operations, timestamp)?;
+            }
+            MetadataChange::SetNode(node) => {
+                Arc::make_mut(&mut self.nodes).insert(node.id, Arc::new(node.clone()));
+            }
+            MetadataChange::RemoveNode(node) => {
+                Arc::make_mut(&mut self.nodes).remove(node);
+            }
+            MetadataChange::SetLog(log, descriptor) => {
+                Arc::make_mut(&mut self.logs).insert(*log, descriptor.clone());
+            }
+            MetadataChange::SetPlacement(view, nodes) if nodes.is_empty() => {
+                Arc::make_mut(&mut self.placements).remove(view);
+            }
+            MetadataChange::SetPlacement(view, nodes) => {
+                Arc::make_mut(&mut self.placements).insert(*view, nodes.clone());
+            }
+            MetadataChange::SetThrottles(node, collections) if collections.is_empty() => {
+                Arc::make_mut(&mut self.throttles).remove(node);
+            }
+            MetadataChange::SetThrottles(node, collections) => {
+                Arc::make_mut(&mut self.throttles).insert(*node, collections.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the version that follows this one.
+    pub fn apply_update(&self, update: &MetadataUpdate) -> SqlResult<Self> {
+        let mut next = Self { version: update.version, timestamp: update.timestamp, ..self.clone() };
+        for change in &update.changes {
+            next.apply_change(change, update.timestamp)?;
+        }
+        Ok(next)
+    }
+
+    /// Returns the node `id`.
+    pub fn get_node(&self, id: NodeId) -> Option<&NodeDescriptor> {
+        self.nodes.get(&id).map(Arc::as_ref)
+    }
+
+    /// Returns the lane of the node `id`, if it is a worker with one.
+    pub fn get_lane(&self, id: NodeId) -> Option<Lane> {
+        self.get_node(id)?.lane
+    }
+
+    /// Returns the node called `name`.
+    pub fn find_node(&self, name: &str) -> Option<&NodeDescriptor> {
+        self.nodes.values().map(Arc::as_ref).find(|node| node.name == name)
+    }
+
+    /// Lists the nodes with `role`.
+    pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = &NodeDescriptor> + Clone {
+        self.nodes.values().map(Arc::as_ref).filter(move |node| node.role == role)
+    }
+
+    /// Returns the log of a table partition, or `None` if the collection is no table.
+    pub fn get_log(&self, partition: PartitionId) -> Option<LogId> {
+        let table = self.catalog.get_item(partition.collection)?.as_table()?;
+        Some(table.partition_count.map_or(Self::DEFAULT_LOG, |_| LogId(partition.index + 1)))
+    }
+
+    /// Lists the partitions of `collection`; none if it does not exist.
+    pub fn list_partitions(&self, collection: CollectionId) -> impl Iterator<Item = PartitionId> + use<> {
+        let count = self.catalog.get_item(collection).map_or(0, |item| item.get_partition_count());
+        (0..count).map(move |index| PartitionId { collection, index })
+    }
+
+    /// Returns the nodes that hold `partition`; none if it is dropped or not placed yet.
+    pub fn get_replicas(&self, partition: PartitionId) -> &[NodeId] {
+        let view = self.placements.get(&partition.collection);
+        let replicas = view.or_else(|| Some(&self.logs.get(&self.get_log(partition)?)?.replicas));
+        replicas.map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the number of view and log replicas on `node`, retiring ones included.
+    pub fn count_replicas(&self, node: NodeId) -> usize {
+        let logs = self.logs.values().flat_map(|log| log.replicas.iter().chain(&log.retiring));
+        logs.chain(self.placements.values().flatten()).filter(|replica| **replica == node).count()
+    }
+
+    /// Returns the node that relays the feed and the reports of `node`, if it has a relay.
+    ///
+    /// Above 64 nodes, the workers form groups by identifier, and the first live worker of a group
+    /// serves the others.
+    pub fn find_relay(&self, node: NodeId) -> Option<&NodeDescriptor> {
+        const MAX_DIRECT_NODES: usize = 64;
+        const GROUP_SIZE: u32 = 32;
+        let is_worker = |node: &&NodeDescriptor| matches!(node.role, Role::Ingest | Role::Compute);
+        self.get_node(node).filter(is_worker).filter(|_| self.nodes.len() > MAX_DIRECT_NODES)?;
+        let predecessors = self.nodes.range(NodeId(node.0 - node.0 % GROUP_SIZE)..node);
+        let mut workers = predecessors.map(|(_, node)| node.as_ref()).filter(is_worker);
+        workers.find(|node| node.status == NodeStatus::Up)
+    }
+}

@@ -1,0 +1,181 @@
+//! What a role may do.
+//!
+//! Inside one catalog a role is its name, because dropping a role removes every mention of it. Anything that outlives
+//! a catalog version, such as a session or a cached plan, holds a [`RoleIdentity`] instead.
+//!
+//! A view, plain or materialized, reads with the privileges that its owner has in the catalog of the read.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
+
+use crate::*;
+
+/// The privileges that a statement needs on the relations that it names.
+pub type RequiredPrivileges = BTreeSet<(CollectionId, Privilege)>;
+
+/// One role, as distinct from earlier and later roles of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RoleIdentity {
+    /// The object identifier. Only a restore reuses one.
+    pub oid: u32,
+    /// The number of restores before the role was created.
+    #[serde(default)]
+    restore_count: u32,
+    /// The name.
+    pub name: String,
+}
+
+impl RoleIdentity {
+    /// Returns the identity of [`DEFAULT_ROLE`], which cannot be dropped.
+    pub fn new_superuser() -> Self {
+        Self { oid: DEFAULT_ROLE_OID, restore_count: 0, name: DEFAULT_ROLE.to_owned() }
+    }
+}
+
+impl Catalog {
+    /// Returns the identity of the role that is now called `name`.
+    pub fn identify_role(&self, name: &str) -> Option<RoleIdentity> {
+        let oid = self.get_role(name)?.oid;
+        Some(RoleIdentity { oid, restore_count: self.count_restores_before(oid), name: name.to_owned() })
+    }
+
+    /// A restore needs a catalog without roles of its own, so only the predefined roles are older than the last one.
+    fn count_restores_before(&self, role_oid: u32) -> u32 {
+        if role_oid < FIRST_USER_OID { 0 } else { self.restores.count }
+    }
+
+    /// Returns whether `user` has not been dropped.
+    pub fn contains_role(&self, user: &RoleIdentity) -> bool {
+        self.get_role(&user.name).is_some_and(|role| role.oid == user.oid)
+            && user.restore_count == self.count_restores_before(user.oid)
+    }
+
+    /// Fails with 42501 if `user` has been dropped. Otherwise its name stands for it in this catalog.
+    pub fn check_role_exists(&self, user: &RoleIdentity) -> SqlResult<()> {
+        if self.contains_role(user) {
+            return Ok(());
+        }
+        let message = format!("role \"{}\" of this session was dropped", user.name);
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Open a new connection."))
+    }
+
+    /// Fails with 42501 unless `user` has the `required` privileges on those of the relations that still exist.
+    pub fn check_required_privileges(&self, user: &RoleIdentity, required: &RequiredPrivileges) -> SqlResult<()> {
+        self.check_role_exists(user)?;
+        for (id, privilege) in required {
+            if let Some(item) = self.get_item(*id) {
+                self.check_item_privilege(&user.name, item, *privilege)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the tables from which the relation `id` derives, and from which the role `user` may not select.
+    pub fn list_hidden_tables(&self, user: &str, id: CollectionId) -> Vec<CollectionId> {
+        if self.is_superuser(user) {
+            return Vec::new();
+        }
+        let tables = self.list_transitive_dependencies(id).into_iter().filter(|item| item.as_table().is_some());
+        let hidden = tables.filter(|table| self.check_item_privilege(user, table, Privilege::Select).is_err());
+        hidden.map(|table| table.id).collect()
+    }
+
+    /// Fails with 42501 if the owner of `root`, or of a view below it, may not select from an input of that view.
+    fn check_view_owners(&self, root: &Item) -> SqlResult<()> {
+        let mut pending = BTreeSet::from([root.id]);
+        // Dependencies have smaller identifiers, so descending order visits each item once.
+        while let Some(id) = pending.pop_last() {
+            let view = self.require_item(id)?;
+            for input in self.list_read_inputs(view) {
+                // As in PostgreSQL, `USAGE` on the schema was needed only to resolve the name.
+                if !self.has_privilege(&view.owner, Privilege::Select, &input.owner, &input.grants) {
+                    let (view_type, name, owner) = (view.kind.get_type(), &view.name, &view.owner);
+                    let detail = format!("The {view_type} {name} reads it as its owner, role \"{owner}\".");
+                    return Err(build_item_denial(input).with_detail(detail));
+                }
+                pending.insert(input.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the role `name` exists and is a superuser.
+    pub fn is_superuser(&self, name: &str) -> bool {
+        self.get_role(name).is_some_and(|role| role.is_superuser)
+    }
+
+    /// Returns `name` and the roles whose privileges it inherits, transitively.
+    pub fn list_inherited_roles<'a>(&'a self, name: &'a str) -> BTreeSet<&'a str> {
+        let mut found = BTreeSet::new();
+        let mut pending = vec![name];
+        while let Some(next) = pending.pop() {
+            if let Some(role) = self.get_role(next)
+                && found.insert(next)
+            {
+                pending.extend(role.member_of.iter().map(String::as_str));
+            }
+        }
+        found
+    }
+
+    /// Returns whether the role `user` may alter and drop what `owner` owns.
+    pub fn has_ownership(&self, user: &str, owner: &str) -> bool {
+        self.is_superuser(user) || self.list_inherited_roles(user).contains(owner)
+    }
+
+    /// Returns whether the schema `name` counts in the search path of the role `user`.
+    pub fn may_search_schema(&self, user: &str, name: &str) -> bool {
+        match self.get_schema(name) {
+            Some(schema) => self.has_privilege(user, Privilege::Usage, &schema.owner, &schema.grants),
+            None => SYSTEM_SCHEMAS.contains(&name),
+        }
+    }
+
+    /// Fails with 42501 unless the role `user` has `privilege` on the schema `name`.
+    pub fn check_schema_privilege(&self, user: &str, name: &str, privilege: Privilege) -> SqlResult<()> {
+        let schema = self.require_schema(name)?;
+        if self.has_privilege(user, privilege, &schema.owner, &schema.grants) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {name}")))
+    }
+
+    /// Fails with 42501 unless the role `user` has `privilege` on `item` and may use its schema. Selecting from a
+    /// view also requires the privileges of its owner.
+    pub fn check_item_privilege(&self, user: &str, item: &Item, privilege: Privilege) -> SqlResult<()> {
+        self.check_no_restore()?;
+        self.check_schema_privilege(user, &item.name.schema, Privilege::Usage)?;
+        if !self.has_privilege(user, privilege, &item.owner, &item.grants) {
+            return Err(build_item_denial(item));
+        }
+        if privilege == Privilege::Select && !item.dependencies.is_empty() {
+            self.check_view_owners(item)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the role `user` has `privilege` on an object with the given `owner` and `grants`.
+    pub fn has_privilege(&self, user: &str, privilege: Privilege, owner: &str, grants: &Grants) -> bool {
+        if self.is_superuser(user) {
+            return true;
+        }
+        let roles = self.list_inherited_roles(user);
+        let is_predefined = match privilege {
+            Privilege::Select => roles.contains(READ_ALL_ROLE),
+            Privilege::Insert | Privilege::Update | Privilege::Delete => roles.contains(WRITE_ALL_ROLE),
+            Privilege::Usage => roles.contains(READ_ALL_ROLE) || roles.contains(WRITE_ALL_ROLE),
+            Privilege::Create => false,
+        };
+        let is_granted = |role: &str| grants.get(role).is_some_and(|privileges| privileges.contains(&privilege));
+        // A dropped role has no entry in `roles` and loses the privileges of `public` too.
+        !roles.is_empty()
+            && (is_predefined || roles.contains(owner) || is_granted(PUBLIC_ROLE) || roles.into_iter().any(is_granted))
+    }
+}
+
+fn build_item_denial(item: &Item) -> SqlError {
+    let message = format!("permission denied for {} {}", item.kind.get_type(), item.name.item);
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+}

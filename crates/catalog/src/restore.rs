@@ -1,0 +1,144 @@
+//! The restore of a backup's catalog.
+//!
+//! Every item, schema and role keeps its object identifier, because rows and constants can hold one. From the
+//! first step to the last, no relation can be used and only clusters can change. Each step can be repeated, so a
+//! restore that failed is resumed by running it again.
+
+use tidemark_expr::RelationExpr;
+use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
+
+use crate::*;
+
+/// One step of a restore.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Adopts the schemas, roles, clusters and identifier counters of this catalog, which has no items.
+    Start(Box<Catalog>),
+    /// Adds an item after its dependencies. The cluster of a view is one of the target.
+    AddItem(Box<Item>),
+    /// Makes the relations usable.
+    Finish,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RestoreState {
+    /// The timestamp of the backup whose restore has started and not finished.
+    incomplete_backup: Option<Timestamp>,
+    /// The [`Item::id_offset`] of all items. Logs can still hold the identifiers of the tables that the target has
+    /// dropped, so restored items get higher ones.
+    pub item_id_offset: u32,
+    /// The number of restores. Each can reuse the object identifiers of dropped roles.
+    pub count: u32,
+}
+
+impl Catalog {
+    /// Returns the first step of a restore of this catalog.
+    pub fn build_restore_start(&self) -> RestoreStep {
+        let mut source = Self { items: BTreeMap::new(), indexes: BTreeMap::new(), ..self.clone() };
+        source.schemas.values_mut().for_each(|schema| Arc::make_mut(schema).items.clear());
+        RestoreStep::Start(source.into())
+    }
+
+    /// Returns whether a backup was ever restored into this catalog.
+    pub fn is_restored(&self) -> bool {
+        self.restores.count > 0
+    }
+
+    /// Fails with 55000 between the first and the last step of a restore.
+    pub fn check_no_restore(&self) -> SqlResult<()> {
+        let Some(backup_timestamp) = self.restores.incomplete_backup else { return Ok(()) };
+        let message = format!("the restore of the backup of timestamp {backup_timestamp} is incomplete");
+        Err(build_state_error(message).with_hint("Wait for `tidemark restore`, or run it again with that backup."))
+    }
+
+    pub(crate) fn apply_restore_step(
+        &mut self,
+        backup_timestamp: Timestamp,
+        step: &RestoreStep,
+        timestamp: Timestamp,
+    ) -> SqlResult<()> {
+        if self.restores.incomplete_backup != Some(backup_timestamp) {
+            self.check_no_restore()?;
+            let RestoreStep::Start(source) = step else {
+                return Err(build_state_error("another process has finished the restore".into()));
+            };
+            self.check_empty()?;
+            self.adopt_containers(source, backup_timestamp)?;
+        }
+        match step {
+            RestoreStep::Start(_) => {}
+            RestoreStep::AddItem(item) => {
+                let mut item = Item { created_at: timestamp, ..(**item).clone() };
+                set_id_offset(&mut item, self.restores.item_id_offset);
+                if !self.items.contains_key(&item.id) {
+                    self.create_item(item)?;
+                }
+            }
+            RestoreStep::Finish => self.restores.incomplete_backup = None,
+        }
+        Ok(())
+    }
+
+    fn check_empty(&self) -> SqlResult<()> {
+        let items = self.list_items().map(|item| format!("{} {}", item.kind.get_type(), item.name));
+        let schemas = self.list_schemas().filter(|(name, _)| *name != DEFAULT_SCHEMA);
+        let roles = self.list_roles().filter(|(_, role)| role.oid >= FIRST_USER_OID);
+        let mut objects = items
+            .chain(schemas.map(|(name, _)| format!("schema {name}")))
+            .chain(roles.map(|(name, _)| format!("role {name}")));
+        let Some(object) = objects.next() else { return Ok(()) };
+        Err(build_state_error(format!("a restore needs an empty deployment, and this one has {object}")))
+    }
+
+    fn adopt_containers(&mut self, source: &Self, backup_timestamp: Timestamp) -> SqlResult<()> {
+        let used_id_count = self.next_item_id - Self::default().next_item_id;
+        let mut next = Self {
+            next_item_id: source.next_item_id + used_id_count,
+            next_oid: source.next_oid,
+            restores: RestoreState {
+                incomplete_backup: Some(backup_timestamp),
+                item_id_offset: source.restores.item_id_offset + used_id_count,
+                count: self.restores.count + 1,
+            },
+            schemas: source.schemas.clone(),
+            roles: source.roles.clone(),
+            ..self.clone()
+        };
+        // Without a password in the backup, the superuser keeps the one that it has in the target.
+        if source.require_role(DEFAULT_ROLE)?.password_verifier.is_none() {
+            next.modify_role(DEFAULT_ROLE)?.password_verifier =
+                self.require_role(DEFAULT_ROLE)?.password_verifier.clone();
+        }
+        for Cluster { name, replication_factor, .. } in source.list_clusters() {
+            match next.clusters.values_mut().find(|cluster| cluster.name == *name) {
+                Some(cluster) => cluster.replication_factor = *replication_factor,
+                None => next.create_cluster(name, *replication_factor)?,
+            }
+        }
+        *self = next;
+        Ok(())
+    }
+}
+
+/// Changes every item identifier in `item` to that of a catalog with `id_offset`.
+fn set_id_offset(item: &mut Item, id_offset: u32) {
+    let difference = id_offset - item.id_offset;
+    let translate_id = |id: CollectionId| CollectionId(id.0 + difference);
+    (item.id, item.id_offset) = (translate_id(item.id), id_offset);
+    item.dependencies = item.dependencies.iter().copied().map(translate_id).collect();
+    match &mut item.kind {
+        ItemKind::Table(_) => {}
+        ItemKind::Index(index) => index.on = translate_id(index.on),
+        ItemKind::View(View { plan, .. }) | ItemKind::MaterializedView(MaterializedView { plan, .. }) => {
+            plan.visit_mut(&mut |relation| {
+                if let RelationExpr::Get { collection, .. } = relation {
+                    *collection = translate_id(*collection);
+                }
+            });
+        }
+    }
+}
+
+fn build_state_error(message: String) -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}

@@ -1,0 +1,331 @@
+//! A node's handle to the coordinator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tidemark_catalog::CatalogOp;
+use tidemark_catalog::metadata::{Metadata, Role};
+use tidemark_protocol::control::{
+    ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration, Report,
+};
+use tidemark_repr::{LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_runtime::{Network, RpcClient, RpcError, Service, Superseded};
+use tidemark_timeline::{
+    Compaction, Cut, CutHistory, FrontierReport, FrontierSummary, Lineage, LogHead, LostCuts, OracleValue, Pace,
+};
+use tokio::sync::{broadcast, watch};
+
+use super::feed::Feed;
+use super::feed_link::FeedLink;
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A request fails if no leader answers it within this time.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The largest encoded catalog change. It delays the cut that carries it.
+const MAX_DDL_BYTES: usize = 16 << 20;
+
+/// The parameters of [`ControlClient::start`].
+#[derive(Clone, Debug)]
+pub struct ControlConfig {
+    /// The addresses of all coordinators, in the same order on every node.
+    pub coordinator_addresses: Vec<String>,
+    /// The node to register; `None` for an operator's tool, which only observes and sends requests.
+    pub registration: Option<Registration>,
+}
+
+struct ClientState {
+    link: Arc<FeedLink>,
+    coordinator_addresses: Vec<String>,
+    coordinators: Vec<RpcClient<(Option<u64>, ControlRequest), ControlResponse>>,
+}
+
+/// Follows the coordinator's feed, sends reports, and retries requests across leader changes.
+#[derive(Clone)]
+pub struct ControlClient {
+    node_id: NodeId,
+    incarnation: u64,
+    state: Arc<ClientState>,
+}
+
+impl ControlClient {
+    /// Registers the node and waits for the metadata, for as long as the coordinators have no leader.
+    /// Background tasks run on the current runtime until it stops.
+    pub async fn start(network: &Network, config: ControlConfig) -> anyhow::Result<Self> {
+        let ControlConfig { coordinator_addresses, registration } = config;
+        let mut client = Self::start_unregistered(network, coordinator_addresses, Lineage::default())?;
+        match registration {
+            Some(registration) => client.register_node(registration).await?,
+            None => drop(client.wait_for_metadata(1).await),
+        }
+        Ok(client)
+    }
+
+    /// Starts following the feed of a leader whose history includes `lineage`, and waits for nothing.
+    pub fn start_unregistered(
+        network: &Network,
+        coordinator_addresses: Vec<String>,
+        lineage: Lineage,
+    ) -> anyhow::Result<Self> {
+        anyhow::ensure!(!coordinator_addresses.is_empty(), "no coordinator address is configured");
+        let coordinators = coordinator_addresses.iter();
+        let state = Arc::new(ClientState {
+            link: FeedLink::start(network, &coordinator_addresses, lineage),
+            coordinators: coordinators.map(|address| RpcClient::new(network, address, Service::Control)).collect(),
+            coordinator_addresses,
+        });
+        Ok(Self { node_id: NodeId(u32::MAX), incarnation: 0, state })
+    }
+
+    /// Registers this process as the current incarnation of a node. Earlier clones stay unregistered.
+    pub async fn register_node(&mut self, registration: Registration) -> anyhow::Result<()> {
+        let request = ControlRequest::Register { request_id: rand::random(), registration: registration.clone() };
+        let registered = loop {
+            match self.call_leader(&request).await {
+                Ok(ControlResponse::Changed(result)) => break result?,
+                Ok(response) => anyhow::bail!("unexpected answer to a registration: {response:?}"),
+                Err(error) => tracing::warn!(%error, "still waiting to register"),
+            }
+        };
+        let metadata = self.wait_for_metadata(registered.metadata_version).await;
+        let node = metadata.find_node(&registration.name).context("the node was removed while it registered")?;
+        (self.node_id, self.incarnation) = (node.id, registered.metadata_version);
+        // Most nodes never send another request, and an open connection costs the leader its heartbeats.
+        self.state.coordinators.iter().for_each(RpcClient::disconnect);
+        let is_worker = matches!(node.role, Role::Ingest | Role::Compute);
+        self.state.link.start_reporting(node.id, registered.metadata_version, is_worker);
+        Ok(())
+    }
+
+    pub(super) fn get_feed(&self) -> &Feed {
+        &self.state.link.feed
+    }
+
+    /// Returns this node's identifier.
+    pub fn get_node_id(&self) -> NodeId {
+        self.node_id
+    }
+
+    /// Returns the metadata version at which this process registered.
+    pub fn get_incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    /// Waits until a later process has registered in place of this one, which has registered as `name`.
+    pub async fn wait_until_superseded(&self, name: &str) -> Superseded {
+        let is_superseded = |metadata: &Arc<Metadata>| {
+            // A node that has left the deployment gets a new identifier when its name returns.
+            let node = metadata.get_node(self.node_id).or_else(|| metadata.find_node(name));
+            node.is_some_and(|node| node.incarnation > self.incarnation)
+        };
+        self.watch_metadata().wait_for(is_superseded).await.expect("the feed outlives its clients");
+        Superseded
+    }
+
+    /// Waits until a leader's history lacks a cut that this node has seen. The feed has ended by then.
+    pub async fn wait_for_lost_cuts(&self) -> LostCuts {
+        *self.get_feed().lost_cuts.wait().await
+    }
+
+    /// Watches the cuts that this node has seen. A cut that changes nothing causes no notification.
+    pub fn watch_lineage(&self) -> watch::Receiver<Lineage> {
+        self.get_feed().lineage.subscribe()
+    }
+
+    /// Returns the addresses of all coordinators.
+    pub fn get_coordinator_addresses(&self) -> &[String] {
+        &self.state.coordinator_addresses
+    }
+
+    /// Returns the latest metadata. It can be ahead of the published timestamp.
+    pub fn get_metadata(&self) -> Arc<Metadata> {
+        self.get_feed().metadata.borrow().clone()
+    }
+
+    /// Watches the metadata. Versions may be skipped.
+    pub fn watch_metadata(&self) -> watch::Receiver<Arc<Metadata>> {
+        self.get_feed().metadata.subscribe()
+    }
+
+    /// Waits until the metadata has reached `version`.
+    pub async fn wait_for_metadata(&self, version: u64) -> Arc<Metadata> {
+        self.watch_metadata().wait_for(|metadata| metadata.version >= version).await.ok();
+        self.get_metadata()
+    }
+
+    /// Returns the latest value known to be on a majority of the oracle's registers. It is a lower
+    /// bound of the read timestamp, so it must not serve as the timestamp of a strict read.
+    pub fn get_published(&self) -> OracleValue {
+        *self.get_feed().published.borrow()
+    }
+
+    /// Watches [`ControlClient::get_published`].
+    pub fn watch_published(&self) -> watch::Receiver<OracleValue> {
+        self.get_feed().published.subscribe()
+    }
+
+    /// Waits until the published timestamp is at least `timestamp`.
+    pub async fn wait_until_published(&self, timestamp: Timestamp) -> OracleValue {
+        self.watch_published().wait_for(|published| published.timestamp >= timestamp).await.ok();
+        self.get_published()
+    }
+
+    /// Returns the latest compaction command. All its times are 0 until a leader sends one.
+    pub fn get_compaction(&self) -> Arc<Compaction> {
+        self.get_feed().compaction.borrow().clone()
+    }
+
+    /// Watches the compaction commands, which arrive about ten times per second.
+    pub fn watch_compaction(&self) -> watch::Receiver<Arc<Compaction>> {
+        self.get_feed().compaction.subscribe()
+    }
+
+    /// Returns the replicas that are known to be hydrating or lagging.
+    pub fn get_summary(&self) -> Arc<FrontierSummary> {
+        self.get_feed().summary.borrow().clone()
+    }
+
+    /// Watches [`ControlClient::get_summary`].
+    pub fn watch_summary(&self) -> watch::Receiver<Arc<FrontierSummary>> {
+        self.get_feed().summary.subscribe()
+    }
+
+    /// Returns the leader's latest thresholds for lag, and the interval between cuts.
+    pub fn get_pace(&self) -> Pace {
+        *self.get_feed().pace.borrow()
+    }
+
+    /// Watches [`ControlClient::get_pace`].
+    pub fn watch_pace(&self) -> watch::Receiver<Pace> {
+        self.get_feed().pace.subscribe()
+    }
+
+    /// Receives the cuts from now on, ascending. Some may be missing; see [`Cut::previous`].
+    pub fn subscribe_cuts(&self) -> broadcast::Receiver<Arc<Cut>> {
+        self.get_feed().cuts.subscribe()
+    }
+
+    /// Reports this worker's frontiers. Like every report it is sent at once, from any thread, and
+    /// repeated to later leaders.
+    pub fn report_frontiers(&self, report: FrontierReport) {
+        self.state.link.send_report(Report::Frontiers(report), true);
+    }
+
+    /// Reports newly committed entries of a log that this node leads.
+    pub fn report_log_head(&self, head: LogHead) {
+        self.send_report(Report::LogHead(head));
+    }
+
+    /// Reports a new checkpoint, leadership or membership of a local log replica.
+    pub fn report_log_status(&self, status: LogStatus) {
+        self.send_report(Report::LogStatus(status));
+    }
+
+    /// Sends `report` unabbreviated.
+    pub fn send_report(&self, report: Report) {
+        self.state.link.send_report(report, false);
+    }
+
+    /// Returns the cuts of `log` after the cut at `after`, once the local metadata covers them.
+    pub async fn fetch_cuts(&self, log: LogId, after: Timestamp) -> Result<CutHistory, RpcError> {
+        match self.call_leader(&ControlRequest::FetchCuts { log, after }).await? {
+            ControlResponse::Cuts(history) => {
+                if let CutHistory::Cuts { metadata_version, .. } = history {
+                    self.wait_for_metadata(metadata_version).await;
+                }
+                Ok(history)
+            }
+            response => Err(build_protocol_error(&response)),
+        }
+    }
+
+    /// Commits a prepared transaction in a cut. The cut may not be published yet.
+    pub async fn commit_transaction(&self, decision: CommitDecision) -> CommitOutcome {
+        match self.call_leader(&ControlRequest::Commit(decision)).await {
+            Ok(ControlResponse::Commit(outcome)) => outcome,
+            _ => CommitOutcome::Unknown,
+        }
+    }
+
+    /// Applies `operations` atomically, waits until they are published, and returns their timestamp.
+    pub async fn execute_ddl(&self, operations: Vec<CatalogOp>) -> SqlResult<Timestamp> {
+        let byte_count =
+            tidemark_runtime::Frame::encode(&operations).map_or(usize::MAX, |frame| frame.get_byte_count());
+        if byte_count > MAX_DDL_BYTES {
+            let message =
+                format!("the definitions of one transaction take {byte_count} bytes; the limit is {MAX_DDL_BYTES}");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.change_metadata(ControlRequest::ExecuteDdl { request_id: rand::random(), operations }).await
+    }
+
+    /// Marks the node `name` as draining.
+    pub async fn drain_node(&self, name: &str) -> SqlResult<Timestamp> {
+        self.change_metadata(ControlRequest::Drain { request_id: rand::random(), name: name.into() }).await
+    }
+
+    /// Makes all later cuts greater than `timestamp`, and returns the timestamp of a published one.
+    pub async fn advance_timeline(&self, timestamp: Timestamp) -> SqlResult<Timestamp> {
+        self.change_metadata(ControlRequest::AdvanceTimeline(timestamp)).await
+    }
+
+    /// The leader answers, also with an error, only once the request's cut is published.
+    async fn change_metadata(&self, request: ControlRequest) -> SqlResult<Timestamp> {
+        let error = match self.call_leader(&request).await {
+            Ok(ControlResponse::Changed(result)) => {
+                let value = result?;
+                self.wait_for_metadata(value.metadata_version).await;
+                self.get_feed().record_published(value);
+                return Ok(value.timestamp - 1);
+            }
+            Ok(response) => build_protocol_error(&response),
+            Err(error) => error,
+        };
+        Err(SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, "the outcome of the change is unknown")
+            .with_detail(error.to_string()))
+    }
+
+    /// Returns the leader's view of all nodes and holds.
+    pub async fn describe_cluster(&self) -> Result<ClusterDescription, RpcError> {
+        match self.call_leader(&ControlRequest::Describe).await? {
+            ControlResponse::Description(description) => Ok(*description),
+            response => Err(build_protocol_error(&response)),
+        }
+    }
+
+    async fn call_leader(&self, request: &ControlRequest) -> Result<ControlResponse, RpcError> {
+        let coordinators = &self.state.coordinators;
+        let mut leader = self.get_feed().leader.subscribe();
+        let mut last_failure = "no coordinator has announced itself as leader".to_owned();
+        let attempts = async {
+            loop {
+                let known = *leader.borrow_and_update();
+                if let Some(coordinator) = known.and_then(|(_, id)| coordinators.get(id.0 as usize)) {
+                    let epoch = self.get_feed().lineage.borrow().get_epoch();
+                    let call = tokio::time::timeout(ATTEMPT_TIMEOUT, coordinator.call((epoch, request.clone())));
+                    last_failure = tokio::select! {
+                        result = call => match result {
+                            Ok(Ok(ControlResponse::NotLeader)) => "the last known leader has stepped down".into(),
+                            Ok(Ok(response)) => return response,
+                            Ok(Err(error)) => error.to_string(),
+                            Err(_) => format!("the leader did not answer within {ATTEMPT_TIMEOUT:?}"),
+                        },
+                        _ = leader.changed() => continue,
+                    };
+                }
+                tokio::time::timeout(RETRY_INTERVAL, leader.changed()).await.ok();
+            }
+        };
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, attempts).await;
+        result.map_err(|_| {
+            let addresses = self.state.coordinator_addresses.join(", ");
+            RpcError::Disconnected(format!("no answer from {addresses} within {REQUEST_TIMEOUT:?}: {last_failure}"))
+        })
+    }
+}
+
+fn build_protocol_error(response: &ControlResponse) -> RpcError {
+    RpcError::Disconnected(format!("unexpected answer from the coordinator: {response:?}"))
+}

@@ -1,0 +1,124 @@
+//! The serving side of the feed, in the coordinator leader and in relays.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
+use tidemark_protocol::control::{FeedEvent, FeedMessage, FeedRequest, NodeReport};
+use tidemark_runtime::{Connection, Frame, Network, Sender, Service};
+use tokio::task::JoinSet;
+
+/// A subscriber with more unsent bytes is disconnected. It resynchronizes when it returns.
+const MAX_BACKLOG_BYTES: usize = 128 << 20;
+/// A subscriber that misses more metadata updates gets a snapshot.
+const MAX_RETAINED_UPDATES: usize = 256;
+
+#[derive(Default)]
+struct HubState {
+    subscribers: BTreeMap<u64, Sender<FeedMessage>>,
+    /// The latest message as a snapshot, which a new subscriber may need.
+    snapshot: Option<FeedMessage>,
+    /// The latest metadata updates, ascending. Versions may be missing.
+    updates: VecDeque<Arc<MetadataUpdate>>,
+    lineage: Option<FeedMessage>,
+    compaction: Option<FeedMessage>,
+    summary: Option<FeedMessage>,
+}
+
+impl HubState {
+    /// Sends the updates after `version` if they are all retained, and else a snapshot.
+    fn send_missing_metadata(&self, sender: &Sender<FeedMessage>, version: u64) {
+        let Some(snapshot @ FeedMessage { event: FeedEvent::Snapshot(metadata), .. }) = &self.snapshot else { return };
+        let missing = self.updates.iter().filter(|update| update.version > version);
+        if missing.clone().count() as u64 >= metadata.version.saturating_sub(version) {
+            for update in missing {
+                sender.send(&FeedMessage { event: FeedEvent::Update(update.clone()), ..*snapshot }).ok();
+            }
+        } else {
+            sender.send(snapshot).ok();
+        }
+    }
+}
+
+/// Sends each feed message to all subscribers, encoded once.
+#[derive(Clone, Default)]
+pub struct FeedHub(Arc<Mutex<HubState>>);
+
+impl FeedHub {
+    /// Sends `message`. `metadata` is the version that results from it.
+    pub fn broadcast(&self, message: &FeedMessage, metadata: &Arc<Metadata>) {
+        let mut state = self.0.lock();
+        state.snapshot = Some(FeedMessage { event: FeedEvent::Snapshot(metadata.clone()), ..*message });
+        match &message.event {
+            FeedEvent::Update(update) => {
+                if state.updates.len() == MAX_RETAINED_UPDATES {
+                    state.updates.pop_front();
+                }
+                state.updates.push_back(update.clone());
+            }
+            FeedEvent::Lineage(_) => state.lineage = Some(message.clone()),
+            FeedEvent::Compaction(_) => state.compaction = Some(message.clone()),
+            FeedEvent::Summary(_) => state.summary = Some(message.clone()),
+            _ => {}
+        }
+        if state.subscribers.is_empty() {
+            return;
+        }
+        let frame = Frame::encode(message).expect("every feed message has an encoding");
+        let subscriber_count = state.subscribers.len() as u64;
+        metrics::counter!("tidemark_feed_messages_sent_total").increment(subscriber_count);
+        metrics::counter!("tidemark_feed_bytes_sent_total").increment(subscriber_count * frame.get_byte_count() as u64);
+        for subscriber in state.subscribers.values() {
+            if subscriber.send_frame(&frame).is_ok() && subscriber.get_queued_bytes() > MAX_BACKLOG_BYTES {
+                subscriber.close();
+            }
+        }
+    }
+
+    /// Registers the feed service at once and returns the future that serves it.
+    pub fn serve<Handler>(&self, network: &Network, handle_reports: Handler) -> impl Future<Output = ()> + use<Handler>
+    where
+        Handler: Fn(Vec<NodeReport>) + Clone + Send + 'static,
+    {
+        let (hub, mut listener) = (self.clone(), network.listen(Service::Feed));
+        async move {
+            let mut connections = JoinSet::new();
+            for id in 0.. {
+                let Some(connection) = listener.accept().await else { break };
+                while connections.try_join_next().is_some() {}
+                connections.spawn(hub.clone().serve_connection(id, connection, handle_reports.clone()));
+            }
+        }
+    }
+
+    async fn serve_connection(
+        self,
+        id: u64,
+        (sender, mut receiver): Connection<FeedMessage, FeedRequest>,
+        handle_reports: impl Fn(Vec<NodeReport>),
+    ) {
+        let received_count = metrics::counter!("tidemark_feed_messages_received_total");
+        while let Ok(request) = receiver.receive().await {
+            received_count.increment(1);
+            match request {
+                FeedRequest::Subscribe { metadata_version } => self.add_subscriber(id, &sender, metadata_version),
+                FeedRequest::Unsubscribe => drop(self.0.lock().subscribers.remove(&id)),
+                FeedRequest::Reports(reports) => handle_reports(reports),
+            }
+        }
+        self.0.lock().subscribers.remove(&id);
+    }
+
+    fn add_subscriber(&self, id: u64, sender: &Sender<FeedMessage>, metadata_version: u64) {
+        let mut state = self.0.lock();
+        if let Some(lineage) = &state.lineage {
+            sender.send(lineage).ok();
+        }
+        state.send_missing_metadata(sender, metadata_version);
+        for message in state.compaction.iter().chain(&state.summary) {
+            sender.send(message).ok();
+        }
+        state.subscribers.insert(id, sender.clone());
+    }
+}

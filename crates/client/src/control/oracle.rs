@@ -1,0 +1,190 @@
+//! The client of the timestamp oracle: the connections and timers of [`OracleRounds`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_protocol::oracle::{OracleMessage, OracleReply};
+use tidemark_runtime::{DeferredWrites, Network, RpcError, Sender, Service, batch_writes};
+use tidemark_timeline::{OracleRounds, OracleValue, RegisterDescription, RoundAction};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+/// A register with this many unsent bytes is skipped.
+const MAX_BACKLOG_BYTES: usize = 1 << 16;
+
+type Caller = oneshot::Sender<OracleValue>;
+
+struct OracleState {
+    registers: Vec<Option<Sender<OracleMessage>>>,
+    /// The description that holds for each register's replies in the rounds in flight.
+    descriptions: Vec<RegisterDescription>,
+    rounds: OracleRounds<Caller>,
+    /// Whether the timer's task knows that something waits for the next round.
+    is_timer_set: bool,
+}
+
+impl OracleState {
+    fn perform_action(&self, action: Option<RoundAction<Caller>>) {
+        match action {
+            Some(RoundAction::SendRequests { round, value }) => {
+                let registers = self.registers.iter().flatten();
+                for register in registers.filter(|register| register.get_queued_bytes() < MAX_BACKLOG_BYTES) {
+                    register.send(&OracleMessage { round, value }).ok();
+                }
+            }
+            Some(RoundAction::Answer(value, callers)) => {
+                for caller in callers {
+                    caller.send(value).ok();
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn record_reply(&mut self, index: usize, (reply, description): OracleReply, now_us: u64) {
+        if let Some(description) = description.filter(|description| *description != self.descriptions[index]) {
+            self.descriptions[index] = description;
+            self.rounds.discard_replies(index);
+        }
+        let is_compatible = |other: usize| self.descriptions[other].agrees_with(&self.descriptions[index]);
+        let action = self.rounds.record_reply((reply.round, index), reply.value, is_compatible, now_us);
+        self.perform_action(action);
+    }
+}
+
+struct ClientState {
+    oracle: Mutex<OracleState>,
+    /// The connections whose messages wait for the next round.
+    deferred_writes: DeferredWrites,
+    has_deadline: Notify,
+    started_at: Instant,
+}
+
+/// Reads and advances the oracle. It needs a majority of the coordinators, but no leader.
+#[derive(Clone)]
+pub struct OracleClient(Arc<ClientState>);
+
+impl OracleClient {
+    /// Connects to the registers in the background, until the current runtime stops.
+    pub fn start(network: &Network, coordinator_addresses: &[String]) -> Self {
+        let count = coordinator_addresses.len();
+        let oracle = Mutex::new(OracleState {
+            registers: vec![None; count],
+            descriptions: (0..count)
+                .map(|index| RegisterDescription { index, incarnations: vec![None; count] })
+                .collect(),
+            rounds: OracleRounds::new(count),
+            is_timer_set: false,
+        });
+        let (deferred_writes, has_deadline) = Default::default();
+        let client = Self(Arc::new(ClientState { oracle, deferred_writes, has_deadline, started_at: Instant::now() }));
+        for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
+            let (client, network) = (client.clone(), network.clone());
+            tokio::spawn(async move {
+                loop {
+                    if let Err(error) = client.receive_replies(&network, index, &address).await {
+                        tracing::debug!(%error, "oracle connection ended");
+                    }
+                    client.0.oracle.lock().registers[index] = None;
+                    tokio::time::sleep(RECONNECT_INTERVAL).await;
+                }
+            });
+        }
+        tokio::spawn(client.clone().start_delayed_rounds());
+        tokio::spawn(client.clone().resend_overdue_rounds());
+        client
+    }
+
+    /// Raises the oracle to at least `committed`, which must name a committed cut, and returns a value
+    /// that a majority holds and that is at least every value returned anywhere before this call.
+    pub async fn advance(&self, committed: OracleValue) -> OracleValue {
+        let (caller, result) = oneshot::channel();
+        self.0.oracle.lock().rounds.add_caller(caller, committed);
+        // The other ready tasks of this thread join the round.
+        tokio::task::yield_now().await;
+        self.start_due_round();
+        result.await.expect("the oracle state outlives its callers")
+    }
+
+    /// Queues the messages that `send_messages` sends, and writes them with the next round. The caller must then call
+    /// [`OracleClient::advance`] or [`OracleClient::start_due_round`].
+    pub fn queue_for_next_round(&self, send_messages: impl FnOnce()) {
+        self.0.deferred_writes.defer_writes(send_messages);
+        self.0.oracle.lock().rounds.record_waiting_peeks();
+    }
+
+    /// Returns an estimate of the median round trip to a majority of the registers.
+    pub fn get_round_trip_us(&self) -> u64 {
+        self.0.oracle.lock().rounds.get_round_trip_us()
+    }
+
+    fn get_now_us(&self) -> u64 {
+        self.0.started_at.elapsed().as_micros() as u64
+    }
+
+    /// Starts a round on the calling thread if one is due, and otherwise makes sure that the timer will.
+    pub fn start_due_round(&self) {
+        let has_started = batch_writes(|| {
+            let mut oracle = self.0.oracle.lock();
+            let Some(deadline_us) = oracle.rounds.get_start_deadline_us() else { return false };
+            let now_us = self.get_now_us();
+            if deadline_us <= now_us {
+                let action = oracle.rounds.start_round(now_us);
+                oracle.perform_action(action);
+            } else if !oracle.is_timer_set {
+                oracle.is_timer_set = true;
+                self.0.has_deadline.notify_one();
+            }
+            deadline_us <= now_us
+        });
+        if has_started {
+            self.0.deferred_writes.flush();
+        }
+    }
+
+    async fn start_delayed_rounds(self) {
+        loop {
+            self.0.has_deadline.notified().await;
+            let deadline_us = self.0.oracle.lock().rounds.get_start_deadline_us();
+            tokio::time::sleep_until(self.0.started_at + Duration::from_micros(deadline_us.unwrap_or(0))).await;
+            self.0.oracle.lock().is_timer_set = false;
+            self.start_due_round();
+        }
+    }
+
+    async fn receive_replies(&self, network: &Network, index: usize, address: &str) -> Result<(), RpcError> {
+        let (sender, mut receiver) = network.connect(address, Service::Oracle).await?;
+        let register_count = self.0.oracle.lock().registers.len();
+        self.0.oracle.lock().registers[index] = Some(sender);
+        loop {
+            let reply: OracleReply = receiver.receive().await?;
+            if reply
+                .1
+                .as_ref()
+                .is_some_and(|register| (register.index, register.incarnations.len()) != (index, register_count))
+            {
+                tracing::error!(address, index, "the list of coordinators differs from that of this coordinator");
+                return Err(RpcError::Disconnected(format!("{address} serves another register")));
+            }
+            batch_writes(|| self.0.oracle.lock().record_reply(index, reply, self.get_now_us()));
+            self.start_due_round();
+        }
+    }
+
+    async fn resend_overdue_rounds(self) {
+        loop {
+            let interval_us = {
+                let mut oracle = self.0.oracle.lock();
+                let action = oracle.rounds.resend_overdue_round(|caller| !caller.is_closed(), self.get_now_us());
+                oracle.perform_action(action);
+                oracle.rounds.get_resend_interval_us()
+            };
+            metrics::gauge!("tidemark_oracle_round_trip_seconds").set(self.get_round_trip_us() as f64 / 1e6);
+            // A caller that was cancelled may have left its messages queued.
+            self.start_due_round();
+            tokio::time::sleep(Duration::from_micros(interval_us)).await;
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! The frontend's side of a commit.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tidemark_catalog::CatalogDependencies;
+use tidemark_catalog::metadata::Metadata;
+use tidemark_protocol::control::{CommitDecision, CommitOutcome};
+use tidemark_protocol::write::{
+    CommitError, CommitRequest, MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteResponse,
+};
+use tidemark_repr::memory::MemoryReservation;
+use tidemark_repr::{LogId, LogPosition, PartitionId, SqlError, SqlState, Timestamp};
+use tidemark_runtime::{Network, RpcPool, Service};
+use tidemark_timeline::TransactionId;
+use tokio::time::{Instant, timeout};
+
+use super::round_trips::report_round_trips;
+use super::route::{Delivery, LogRoute, Workers};
+use super::throttle::wait_until_admitted;
+use crate::ControlClient;
+
+/// A commit fails if it takes longer than this, plus its allowance for size.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time from the published timestamp to the deadline of a single-log transaction.
+const SINGLE_LOG_LIFETIME_MS: u64 = 10_000;
+/// The same for the first attempt of a cross-log transaction. It is also how long the prepare of a
+/// dead frontend delays conflicting writes.
+const CROSS_LOG_LIFETIME_MS: u64 = 2_000;
+/// Timeouts and lifetimes grow by one millisecond for this many bytes.
+const BYTES_PER_MS: usize = 5_000;
+/// The longest wait for a newer published timestamp after an attempt has expired.
+const EXPIRY_BACKOFF: Duration = Duration::from_millis(100);
+
+/// The route of each log that has been written.
+pub(super) type Routes = Mutex<HashMap<LogId, Arc<LogRoute>>>;
+
+/// One log's part of a transaction.
+struct Part {
+    log: LogId,
+    route: Arc<LogRoute>,
+    request: Arc<CommitRequest>,
+}
+
+/// Why one attempt did not commit.
+enum AttemptError {
+    /// The identifier expired unused, so the transaction can be submitted under a new one.
+    Expired,
+    /// A relation was dropped, perhaps not one of the transaction's.
+    CatalogChanged,
+    Failed(CommitError),
+}
+
+/// Commits transactions. Clones share connections and the knowledge of leaders.
+#[derive(Clone)]
+pub struct WriteClient {
+    workers: Arc<Workers>,
+    routes: Arc<Routes>,
+}
+
+impl WriteClient {
+    /// Creates a client without connecting, and starts its background task on the current runtime.
+    pub fn new(network: Network, control: ControlClient) -> Self {
+        let create_workers = || Workers { control: control.clone(), pool: RpcPool::new(&network, Service::Write) };
+        let routes = Arc::default();
+        tokio::spawn(report_round_trips(create_workers(), Arc::downgrade(&routes)));
+        Self { workers: Arc::new(create_workers()), routes }
+    }
+
+    /// Commits `request` atomically and durably, and returns its timestamp. The caller must wait until
+    /// that timestamp is published before it acknowledges the write. A request without writes commits
+    /// at its read timestamp.
+    ///
+    /// Leader changes are retried internally and never apply a transaction twice. If the future is
+    /// dropped, the outcome is unknown.
+    pub async fn commit(&self, mut request: CommitRequest) -> Result<Timestamp, CommitError> {
+        request.writes.retain(|writes| !writes.changes.is_empty());
+        if request.writes.is_empty() {
+            return Ok(request.read_timestamp);
+        }
+        let memory = MemoryReservation::reserve_bytes(request.get_byte_size()).map_err(CommitError::Refused)?;
+        wait_until_admitted(&self.workers.control, &request).await.map_err(CommitError::Refused)?;
+        let (is_blind, deadline) = (request.reads.is_empty(), request.deadline.unwrap_or(Timestamp::MAX));
+        let dependencies = std::mem::take(&mut request.dependencies);
+        let metadata = self.wait_and_check_dependencies(&dependencies).await?;
+        let parts = split_request(request, &metadata).map_err(CommitError::Refused)?;
+        let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();
+        if parts.len() == 1 {
+            return self.commit_parts(&parts, &dependencies, is_blind, deadline).await;
+        }
+        // A task of its own finishes or aborts the prepares even if the caller is cancelled.
+        let client = self.clone();
+        let task = tokio::spawn(async move {
+            let _memory = memory;
+            client.commit_parts(&parts, &dependencies, is_blind, deadline).await
+        });
+        task.await.unwrap_or_else(|error| Err(CommitError::Unknown(error.to_string())))
+    }
+
+    /// Returns the latest metadata if `dependencies` hold in it. Otherwise it fails once that metadata is published, because
+    /// the error reveals it.
+    async fn wait_and_check_dependencies(
+        &self,
+        dependencies: &CatalogDependencies,
+    ) -> Result<Arc<Metadata>, CommitError> {
+        let control = &self.workers.control;
+        let metadata = control.get_metadata();
+        let Err(error) = dependencies.check_catalog(&metadata.catalog) else { return Ok(metadata) };
+        let publication = timeout(COMMIT_TIMEOUT, control.wait_until_published(metadata.timestamp)).await;
+        Err(publication.map_or_else(|_| build_timeout_error(), |_| CommitError::Refused(error)))
+    }
+
+    fn build_part(&self, log: LogId, request: CommitRequest) -> Part {
+        let mut routes = self.routes.lock();
+        let route = routes.entry(log).or_insert_with(|| Arc::new(LogRoute::new(log, self.workers.clone())));
+        Part { log, route: route.clone(), request: Arc::new(request) }
+    }
+
+    async fn commit_parts(
+        &self,
+        parts: &[Part],
+        dependencies: &CatalogDependencies,
+        is_blind: bool,
+        deadline: Timestamp,
+    ) -> Result<Timestamp, CommitError> {
+        let control = &self.workers.control;
+        let byte_size: usize = parts.iter().map(|part| part.request.get_byte_size()).sum();
+        let allowance_ms = (byte_size / BYTES_PER_MS) as u64;
+        let expiry = Instant::now() + COMMIT_TIMEOUT + Duration::from_millis(allowance_ms);
+        let mut lifetime_ms = if parts.len() == 1 { SINGLE_LOG_LIFETIME_MS } else { CROSS_LOG_LIFETIME_MS };
+        let mut has_catalog_changed = false;
+        while Instant::now() < expiry {
+            let published = control.get_published().timestamp;
+            let id =
+                TransactionId { deadline: deadline.min(published + lifetime_ms + allowance_ms), nonce: rand::random() };
+            let result = match parts {
+                [part] if !has_catalog_changed => commit_in_one_log(part, id, expiry).await,
+                _ => self.commit_across_logs(parts, dependencies, id, is_blind, expiry).await,
+            };
+            match result {
+                Ok(timestamp) => return Ok(timestamp),
+                Err(AttemptError::Failed(error)) => return Err(error),
+                Err(AttemptError::Expired) if id.deadline == deadline => {
+                    return Err(CommitError::DeadlinePassed(deadline));
+                }
+                Err(AttemptError::Expired) => {
+                    lifetime_ms = SINGLE_LOG_LIFETIME_MS.min(2 * lifetime_ms);
+                    timeout(EXPIRY_BACKOFF, control.wait_until_published(id.deadline)).await.ok();
+                }
+                Err(AttemptError::CatalogChanged) => (has_catalog_changed, lifetime_ms) = (true, CROSS_LOG_LIFETIME_MS),
+            }
+            self.wait_and_check_dependencies(dependencies).await?;
+        }
+        Err(build_timeout_error())
+    }
+
+    async fn commit_across_logs(
+        &self,
+        parts: &[Part],
+        dependencies: &CatalogDependencies,
+        id: TransactionId,
+        is_blind: bool,
+        expiry: Instant,
+    ) -> Result<Timestamp, AttemptError> {
+        let prepares = try_join_all(parts.iter().map(|part| prepare_part(part, id, is_blind, expiry))).await;
+        let prepares = prepares.inspect_err(|_| parts.iter().for_each(|part| part.route.abort_prepare(id)))?;
+        let writes = parts.iter().flat_map(|part| &part.request.writes);
+        let mut tables: Vec<_> = writes.map(|writes| writes.partition.collection).collect();
+        tables.sort_unstable();
+        tables.dedup();
+        let decision = CommitDecision { id, prepares, tables, dependencies: dependencies.clone() };
+        match self.workers.control.commit_transaction(decision).await {
+            CommitOutcome::Committed(timestamp) => Ok(timestamp),
+            CommitOutcome::Expired => Err(AttemptError::Expired),
+            CommitOutcome::Unknown => {
+                Err(AttemptError::Failed(CommitError::Unknown("the coordinator did not report its decision".into())))
+            }
+        }
+    }
+}
+
+async fn commit_in_one_log(part: &Part, id: TransactionId, expiry: Instant) -> Result<Timestamp, AttemptError> {
+    let submission = Submission { id, kind: SubmissionKind::Commit, request: part.request.clone() };
+    match part.route.deliver_submission(&submission, expiry).await {
+        Delivery::Answered(WriteResponse::Committed(timestamp)) => Ok(timestamp),
+        Delivery::Unknown => {
+            Err(AttemptError::Failed(CommitError::Unknown(format!("the leader of log {} did not answer", part.log))))
+        }
+        delivery => Err(build_attempt_error(delivery, part.log)),
+    }
+}
+
+/// Every failure is definite, because the coordinator has not been asked to commit `id`.
+async fn prepare_part(
+    part: &Part,
+    id: TransactionId,
+    is_blind: bool,
+    expiry: Instant,
+) -> Result<(LogId, LogPosition), AttemptError> {
+    let submission = Submission { id, kind: SubmissionKind::Prepare { is_blind }, request: part.request.clone() };
+    match part.route.deliver_submission(&submission, expiry).await {
+        Delivery::Answered(WriteResponse::Prepared(position)) => Ok((part.log, position)),
+        Delivery::Unknown => Err(AttemptError::Expired),
+        delivery => Err(build_attempt_error(delivery, part.log)),
+    }
+}
+
+fn build_timeout_error() -> CommitError {
+    let message = format!("no cut committed the write within {COMMIT_TIMEOUT:?}");
+    CommitError::Refused(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message))
+}
+
+fn build_attempt_error(delivery: Delivery, log: LogId) -> AttemptError {
+    AttemptError::Failed(match delivery {
+        Delivery::Answered(WriteResponse::Aborted) => return AttemptError::Expired,
+        Delivery::Answered(WriteResponse::CatalogChanged) => return AttemptError::CatalogChanged,
+        Delivery::Answered(WriteResponse::Conflict) => CommitError::Conflict,
+        Delivery::Answered(WriteResponse::Refused(error)) => CommitError::Refused(error),
+        Delivery::Undelivered => CommitError::Refused(
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("log {log} had no leader for {COMMIT_TIMEOUT:?}"))
+                .with_hint("Check the ingest workers with `tidemark status`."),
+        ),
+        delivery => CommitError::Unknown(format!("unexpected answer from log {log}: {delivery:?}")),
+    })
+}
+
+/// Splits `request` by log and checks the size of each part.
+fn split_request(request: CommitRequest, metadata: &Metadata) -> Result<BTreeMap<LogId, CommitRequest>, SqlError> {
+    let get_log = |partition: PartitionId| {
+        metadata.get_log(partition).ok_or_else(|| {
+            let message = format!("the table with id {} was dropped during the transaction", partition.collection);
+            SqlError::new(SqlState::UNDEFINED_TABLE, message)
+        })
+    };
+    let create_part = || CommitRequest {
+        read_timestamp: request.read_timestamp,
+        catalog_version: metadata.catalog.get_version(),
+        ..CommitRequest::default()
+    };
+    let mut parts = BTreeMap::new();
+    for reads in request.reads {
+        parts.entry(get_log(reads.partition)?).or_insert_with(create_part).reads.push(reads);
+    }
+    for writes in request.writes {
+        parts.entry(get_log(writes.partition)?).or_insert_with(create_part).writes.push(writes);
+    }
+    match parts.values().map(CommitRequest::get_byte_size).find(|&byte_size| byte_size > MAX_SUBMISSION_BYTES) {
+        None => Ok(parts),
+        Some(byte_size) => Err(SqlError::new(
+            SqlState::PROGRAM_LIMIT_EXCEEDED,
+            format!("the transaction sends {byte_size} bytes to one log; the limit is {MAX_SUBMISSION_BYTES} bytes"),
+        )
+        .with_hint("Split it into smaller transactions.")),
+    }
+}

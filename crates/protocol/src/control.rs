@@ -1,0 +1,244 @@
+//! The messages between nodes and the coordinator.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_catalog::metadata::{Metadata, MetadataUpdate, Role};
+use tidemark_catalog::{CatalogDependencies, CatalogOp};
+use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, SqlResult, Timestamp};
+use tidemark_timeline::{
+    Compaction, Cut, CutHistory, FrontierReport, FrontierSummary, HoldSummary, Lineage, LogHead, OracleValue, Pace,
+    TransactionId,
+};
+
+/// One item of the leader's broadcast.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FeedEvent {
+    /// The history that the leader continues. It precedes the term's other events on every connection.
+    Lineage(Arc<Lineage>),
+    /// The whole metadata, for a node that missed an update.
+    Snapshot(Arc<Metadata>),
+    /// The next metadata version.
+    Update(Arc<MetadataUpdate>),
+    /// A committed cut.
+    Cut(Arc<Cut>),
+    /// A majority of the oracle's registers hold this value.
+    Published(OracleValue),
+    /// What lags, and the timeouts.
+    Pace(Pace),
+    /// How far workers may compact.
+    Compaction(Arc<Compaction>),
+    /// The replicas that are not healthy.
+    Summary(Arc<FrontierSummary>),
+}
+
+/// An event with its origin. Nodes follow only the latest term whose lineage they have adopted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeedMessage {
+    /// The leader's term.
+    pub term: u64,
+    /// The leader.
+    pub leader: NodeId,
+    /// Increases with each message of the term.
+    pub sequence: u64,
+    /// The content.
+    pub event: FeedEvent,
+}
+
+/// What a node sends to the leader or to its relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FeedRequest {
+    /// Starts the feed, with a snapshot if the receiver has later metadata.
+    Subscribe {
+        /// The sender's metadata version.
+        metadata_version: u64,
+    },
+    /// Stops the feed.
+    Unsubscribe,
+    /// Reports of the sender, and of the nodes that it relays.
+    Reports(Vec<NodeReport>),
+}
+
+/// A report with its origin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The reporting node.
+    pub node: NodeId,
+    /// The node's incarnation and a counter. A report that is overtaken by a later one is discarded.
+    pub sequence: (u64, u64),
+    /// The content.
+    pub report: Report,
+}
+
+/// One part of a node's state. Each report replaces the previous one of its kind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Report {
+    /// The node is alive.
+    Heartbeat {
+        /// The resident memory of its process.
+        memory_bytes: u64,
+    },
+    /// A worker's frontiers.
+    Frontiers(FrontierReport),
+    /// A new upper of a worker's healthy partitions, between two `Frontiers` reports.
+    Upper(Timestamp),
+    /// A log has committed entries.
+    LogHead(LogHead),
+    /// The state of a log replica.
+    LogStatus(LogStatus),
+    /// A frontend's holds.
+    Holds(HoldSummary),
+    /// The collections whose retained history exceeds a worker's budget.
+    Throttles(Vec<CollectionId>),
+    /// The milliseconds in which slow ingest workers answer a frontend; `u32::MAX` for no answer.
+    RoundTrips(BTreeMap<NodeId, u32>),
+}
+
+/// A starting node's description of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Registration {
+    /// The unique name.
+    pub name: String,
+    /// The role.
+    pub role: Role,
+    /// The `host:port` of its node port.
+    pub address: String,
+    /// A coordinator's index in the list of coordinator addresses.
+    pub coordinator_index: Option<u32>,
+    /// A compute worker's cluster, and the replication factor with which it is created if it is new.
+    pub cluster: Option<(String, u32)>,
+}
+
+/// A request to the coordinator leader. Every request may be repeated.
+///
+/// It is sent with the sender's [epoch](Lineage::get_epoch), so that only a leader whose history the sender has
+/// checked answers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// Adds or updates a node. A name keeps its identifier.
+    Register {
+        /// Identifies the request among its retries.
+        request_id: u128,
+        /// The node.
+        registration: Registration,
+    },
+    /// Changes the catalog.
+    ExecuteDdl {
+        /// Identifies the request among its retries.
+        request_id: u128,
+        /// The operations, which apply atomically.
+        operations: Vec<CatalogOp>,
+    },
+    /// Starts moving a node's logs and views away, and removes it once it is empty and down.
+    Drain {
+        /// Identifies the request among its retries.
+        request_id: u128,
+        /// The node's name.
+        name: String,
+    },
+    /// Commits a transaction that spans logs.
+    Commit(CommitDecision),
+    /// Returns the cuts of `log` after the cut at `after`.
+    FetchCuts {
+        /// The log.
+        log: LogId,
+        /// The timestamp of the last cut that the caller has applied.
+        after: Timestamp,
+    },
+    /// Returns the leader's view of all nodes and holds.
+    Describe,
+    /// Publishes a cut with a greater timestamp than this one, whatever the wall clock says.
+    AdvanceTimeline(Timestamp),
+}
+
+/// The answer to a [`ControlRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlResponse {
+    /// The receiver does not lead, or lost leadership before it knew the result.
+    NotLeader,
+    /// The result of a metadata change: the value that publishes its cut.
+    Changed(SqlResult<OracleValue>),
+    /// The result of a commit.
+    Commit(CommitOutcome),
+    /// The requested cuts.
+    Cuts(CutHistory),
+    /// The description.
+    Description(Box<ClusterDescription>),
+}
+
+/// The leader's view of a deployment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterDescription {
+    /// The coordinator leader.
+    pub leader: NodeId,
+    /// Its term.
+    pub term: u64,
+    /// The last published timestamp.
+    pub published: Timestamp,
+    /// Every registered node.
+    pub nodes: Vec<NodeDescription>,
+    /// The holds that the leader knows, before they are propagated to inputs.
+    pub holds: Vec<HoldDescription>,
+}
+
+/// The last reports of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeDescription {
+    /// The node.
+    pub id: NodeId,
+    /// The resident memory of its process.
+    pub memory_bytes: u64,
+    /// The logs that it leads.
+    pub led_logs: Vec<LogId>,
+    /// A worker's frontiers.
+    pub frontiers: Option<FrontierReport>,
+}
+
+/// One reason why history is kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldDescription {
+    /// The name of the node or the collection that holds.
+    pub owner: String,
+    /// `standing` or `snapshot` for a frontend; `retention`, `subscription` or `view` for a range.
+    pub kind: String,
+    /// The held collection; `None` for all of them.
+    pub collection: Option<CollectionId>,
+    /// The held time.
+    pub timestamp: Timestamp,
+}
+
+/// A replica's report of its slowly changing state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogStatus {
+    /// The log.
+    pub log: LogId,
+    /// The cut timestamp of its latest durable checkpoint, or 0.
+    pub checkpoint: Timestamp,
+    /// The voters, if this replica leads.
+    pub leader_voters: Option<Vec<NodeId>>,
+}
+
+/// The request to commit a transaction that is prepared in all its logs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitDecision {
+    /// The transaction.
+    pub id: TransactionId,
+    /// The committed prepare of each log. The decision waits until [`LogHead`]s cover them.
+    pub prepares: Vec<(LogId, LogPosition)>,
+    /// The tables that it writes.
+    pub tables: Vec<CollectionId>,
+    /// No cut commits the transaction unless these hold.
+    pub dependencies: CatalogDependencies,
+}
+
+/// The final result of a [`CommitDecision`]. Repeating the request repeats the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitOutcome {
+    /// The cut with this timestamp committed the transaction.
+    Committed(Timestamp),
+    /// The deadline passed first; the transaction never commits.
+    Expired,
+    /// No leader answered in time, or the result is no longer recorded.
+    Unknown,
+}

@@ -1,0 +1,109 @@
+//! What a transaction asks the logs to commit, and how that can fail.
+
+use serde::{Deserialize, Serialize};
+use tidemark_catalog::CatalogDependencies;
+use tidemark_expr::Mfp;
+use tidemark_repr::{Diff, Key, PartitionId, RowBatch, SqlError, SqlState, Timestamp};
+
+/// The diff that marks an entry of [`PartitionWrites::changes`] as an upsert. Its row has all columns.
+pub const UPSERT: Diff = 1;
+
+/// The diff that marks an entry of [`PartitionWrites::changes`] as a delete. Its row holds only
+/// the key's datums, in key order.
+pub const DELETE: Diff = -1;
+
+/// The reads and writes of one transaction.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CommitRequest {
+    /// The published timestamp of every read. Unused when `reads` is empty.
+    pub read_timestamp: Timestamp,
+    /// The last timestamp at which the transaction's comparisons with `mz_now()` keep their results. It reaches
+    /// the logs as part of the transaction's identifier.
+    #[serde(skip)]
+    pub deadline: Option<Timestamp>,
+    /// What must hold in the catalog. It reaches the logs as `catalog_version`.
+    #[serde(skip)]
+    pub dependencies: CatalogDependencies,
+    /// A version of the catalog in which `dependencies` held. The client sets it.
+    pub catalog_version: u64,
+    /// What must be unchanged since `read_timestamp`. Empty for a blind write, which never
+    /// conflicts.
+    pub reads: Vec<PartitionReads>,
+    /// The changes. Elements of the same partition apply in order.
+    pub writes: Vec<PartitionWrites>,
+}
+
+impl CommitRequest {
+    /// Returns the approximate size of the written rows and the read keys.
+    pub fn get_byte_size(&self) -> usize {
+        let keys = self.reads.iter().flat_map(|reads| &reads.keys);
+        let changes = self.writes.iter().map(|writes| &writes.changes);
+        keys.map(|key| key.len() + 1).sum::<usize>() + changes.map(RowBatch::get_byte_size).sum::<usize>()
+    }
+}
+
+/// The part of one table partition that a transaction has read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionReads {
+    /// The table partition.
+    pub partition: PartitionId,
+    /// Primary keys that were looked up, whether or not a row was found.
+    pub keys: Vec<Key>,
+    /// Predicates over the table's rows, with parameters bound. A change conflicts when its old or
+    /// its new row passes one of them, or makes it fail with an error.
+    pub filters: Vec<Mfp>,
+    /// Whether any change to the partition conflicts.
+    pub is_whole: bool,
+}
+
+impl PartitionReads {
+    /// Creates a read set that covers nothing of `partition`.
+    pub fn new(partition: PartitionId) -> Self {
+        Self { partition, keys: Vec::new(), filters: Vec::new(), is_whole: false }
+    }
+}
+
+/// The changes of one transaction to one table partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionWrites {
+    /// The table partition.
+    pub partition: PartitionId,
+    /// The columns of the table's primary key, in key order.
+    pub key_columns: Vec<usize>,
+    /// Entries marked [`UPSERT`] or [`DELETE`], applied in order. A key may repeat.
+    pub changes: RowBatch,
+    /// The columns, ascending, that an upsert of an existing row leaves unchanged. None is part of the key.
+    pub kept_columns: Vec<usize>,
+}
+
+/// Why a commit returned no timestamp.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CommitError {
+    /// The read set changed after the read timestamp. Nothing was written.
+    #[error("could not serialize access due to a concurrent write")]
+    Conflict,
+    /// The request's deadline passed before a cut committed it. Nothing was written.
+    #[error("could not serialize access because a comparison with mz_now() changed its result after timestamp {0}")]
+    DeadlinePassed(Timestamp),
+    /// The transaction was applied once or not at all.
+    #[error("the outcome of the commit is unknown: {0}")]
+    Unknown(String),
+    /// Nothing was written, for the given reason.
+    #[error(transparent)]
+    Refused(SqlError),
+}
+
+impl From<CommitError> for SqlError {
+    fn from(error: CommitError) -> Self {
+        let message = error.to_string();
+        match error {
+            CommitError::Conflict => {
+                SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction.")
+            }
+            CommitError::DeadlinePassed(_) => SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Retry the transaction, or compare with now() if the result need not hold at the commit."),
+            CommitError::Unknown(_) => SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message),
+            CommitError::Refused(error) => error,
+        }
+    }
+}

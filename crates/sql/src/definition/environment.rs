@@ -1,0 +1,110 @@
+//! Recovers the environment of a definition that was stored without one, from its text and its plan.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_catalog::{Catalog, Item, QualifiedName, StoredExpr, ViewEnvironment, ViewInput};
+use tidemark_expr::{RelationExpr, ScalarExpr};
+use tidemark_repr::{Arena, Datum, ScalarType, TimeZone, parse_text};
+
+use crate::ast::ObjectName;
+use crate::parser::Mentions;
+
+/// Returns the query of `item` with its environment, if it is a plain or a materialized view.
+pub(crate) fn find_view_source<'a>(catalog: &Catalog, item: &'a Item) -> Option<(&'a str, Cow<'a, ViewEnvironment>)> {
+    let (text, plan, environment) = item.get_view_parts()?;
+    match environment {
+        Some(environment) => Some((text, Cow::Borrowed(environment))),
+        None => Some((text, Cow::Owned(recover_environment(catalog, item, text, plan)))),
+    }
+}
+
+fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &RelationExpr) -> ViewEnvironment {
+    let (mut arities, mut system_arities, mut scalars) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+    plan.visit(&mut |operator| {
+        scalars.extend(operator.list_scalars());
+        match operator {
+            RelationExpr::Get { collection, arity, .. } => arities.insert(*collection, *arity),
+            RelationExpr::System { name, arity } => system_arities.insert(name, *arity),
+            _ => None,
+        };
+    });
+    let read_ids: BTreeSet<_> = catalog.list_read_inputs(view).into_iter().map(|item| item.id).collect();
+    let items = view.dependencies.iter().filter_map(|id| catalog.get_item(*id)).map(|item| {
+        let arity = arities.get(&item.id).copied().unwrap_or(usize::MAX);
+        let columns = item.list_visible_columns().filter(|(index, _)| *index < arity);
+        let columns = columns.map(|(_, column)| column.name.clone()).collect();
+        ViewInput { name: item.name.clone(), columns, is_read: read_ids.contains(&item.id) }
+    });
+    let system_relations = system_arities.into_iter().filter_map(|(name, arity)| {
+        let columns = crate::get_system_columns(name)?.into_iter().take(arity).map(|column| column.name).collect();
+        let (schema, item) = name.split_once('.')?;
+        Some(ViewInput {
+            name: QualifiedName { schema: schema.to_owned(), item: item.to_owned() },
+            columns,
+            is_read: true,
+        })
+    });
+    let mentions = Mentions::scan(text);
+    let mut inputs: Vec<_> = system_relations.chain(items).collect();
+    // Of several relations with one name, all but one must appear with their schema.
+    inputs.sort_by_key(|input| (mentions.names.contains(&ObjectName::from(&input.name)), !input.is_read));
+    let time_zone = plan.find_time_zone().unwrap_or_else(|| search_time_zone(&mentions.strings, &scalars));
+    ViewEnvironment { time_zone, inputs }
+}
+
+/// Returns the zone of the literals in the text of `stored`.
+pub(crate) fn find_literal_time_zone(stored: &StoredExpr) -> TimeZone {
+    let known = stored.time_zone.or_else(|| stored.expression.find_time_zone());
+    known.unwrap_or_else(|| search_time_zone(&Mentions::scan(&stored.sql).strings, &[&stored.expression]))
+}
+
+/// Returns whether one of `strings` is a `timestamptz` literal without an offset.
+pub(super) fn has_local_time(strings: &BTreeSet<String>) -> bool {
+    let other_zone = TimeZone::from_offset(3600);
+    parse_instants(strings, TimeZone::UTC) != parse_instants(strings, other_zone)
+}
+
+/// Returns the first zone in which `strings` give the most of the constants that they were folded to in `scalars`.
+fn search_time_zone(strings: &BTreeSet<String>, scalars: &[&ScalarExpr]) -> TimeZone {
+    let mut constants = Vec::new();
+    for scalar in scalars {
+        scalar.visit(&mut |node| collect_instants(node.as_literal().unwrap_or(Datum::Null), &mut constants));
+    }
+    let constants = BTreeSet::from_iter(constants);
+    let max_match_count = parse_instants(strings, TimeZone::UTC).len().min(constants.len());
+    // Every offset in use today is a multiple of 15 minutes, of less than 16 hours.
+    let fixed_zones = (-63..=63).map(|quarter_hours| TimeZone::from_offset(quarter_hours * 900));
+    let (mut best_zone, mut best_match_count) = (TimeZone::UTC, 0);
+    for zone in std::iter::once(TimeZone::UTC).chain(fixed_zones).chain(TimeZone::list_named()) {
+        if best_match_count == max_match_count {
+            break;
+        }
+        let match_count = BTreeSet::from_iter(parse_instants(strings, zone)).intersection(&constants).count();
+        if match_count > best_match_count {
+            (best_zone, best_match_count) = (zone, match_count);
+        }
+    }
+    best_zone
+}
+
+/// Returns the instants of those of `strings` that are a `timestamptz` or an array of them.
+fn parse_instants(strings: &BTreeSet<String>, zone: TimeZone) -> Vec<i64> {
+    let (arena, mut instants) = (Arena::new(), Vec::new());
+    for scalar_type in std::iter::once(ScalarType::TimestampTz).chain(ScalarType::TimestampTz.to_array()) {
+        for datum in strings.iter().filter_map(|text| parse_text(text, scalar_type, zone, &arena).ok()) {
+            collect_instants(datum, &mut instants);
+        }
+    }
+    instants
+}
+
+fn collect_instants(datum: Datum<'_>, instants: &mut Vec<i64>) {
+    match datum {
+        Datum::TimestampTz(instant_us) => instants.push(instant_us),
+        // A constant that is compared with `mz_now()` is folded to milliseconds.
+        Datum::Int(instant_ms) => instants.extend(instant_ms.checked_mul(1000)),
+        Datum::Array(elements) => elements.iter().for_each(|element| collect_instants(element, instants)),
+        _ => {}
+    }
+}

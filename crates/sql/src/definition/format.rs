@@ -1,0 +1,51 @@
+//! The text of `SHOW CREATE`.
+
+use tidemark_catalog::{
+    Catalog, DEFAULT_SCHEMA, Item, ItemKind, ViewEnvironment, ViewInput, format_name, format_options, format_retention,
+};
+use tidemark_expr::quote_identifier;
+
+use super::environment::{find_view_source, has_local_time};
+use crate::ast::ObjectName;
+use crate::parser::Mentions;
+
+/// Returns the text of `SHOW CREATE`. That of a view gives the same rows in every `TimeZone`.
+pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
+    let Some((query_sql, environment)) = find_view_source(catalog, item) else { return item.create_sql.clone() };
+    let options = format_options(list_view_options(catalog, item, query_sql, &environment));
+    let name = format!("{} ({})", format_name(&item.name), item.format_columns(0..item.get_columns().len()));
+    let name = name.trim_end_matches(" ()");
+    match item.as_materialized_view() {
+        Some(view) => {
+            let cluster = quote_identifier(catalog.get_cluster(view.cluster).map_or("", |cluster| &cluster.name));
+            format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster}{options} AS {query_sql}")
+        }
+        None if options.is_empty() => item.create_sql.clone(),
+        None => format!("CREATE VIEW {name}{options} AS {query_sql}"),
+    }
+}
+
+fn list_view_options(catalog: &Catalog, item: &Item, query_sql: &str, environment: &ViewEnvironment) -> Vec<String> {
+    let (mut options, mentions) = (Vec::from_iter(format_retention(item)), Mentions::scan(query_sql));
+    if matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier) {
+        options.push("security_barrier".to_owned());
+    }
+    if item.is_collection() || has_local_time(&mentions.strings) {
+        options.push(format!("TIME ZONE '{}'", environment.time_zone));
+    }
+    let needs_option = |ViewInput { name, columns, .. }: &ViewInput| {
+        let is_in_default_path = [DEFAULT_SCHEMA, "pg_catalog"].contains(&name.schema.as_str());
+        let is_unqualified = mentions.names.contains(&ObjectName { schema: None, name: name.item.clone() });
+        let input = catalog.find_item(&name.schema, &name.item);
+        let has_added_columns = input.is_some_and(|input| input.list_visible_columns().count() > columns.len());
+        (is_unqualified && !is_in_default_path) || has_added_columns
+    };
+    // The order of the inputs matters, so either all are listed or none.
+    if environment.inputs.iter().any(needs_option) {
+        for input in &environment.inputs {
+            let columns: Vec<_> = input.columns.iter().map(|column| quote_identifier(column)).collect();
+            options.push(format!("INPUT {} ({})", format_name(&input.name), columns.join(", ")));
+        }
+    }
+    options
+}

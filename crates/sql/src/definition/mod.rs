@@ -1,0 +1,7 @@
+//! The analyses of stored definitions that need their text.
+
+mod environment;
+mod format;
+
+pub(crate) use environment::{find_literal_time_zone, find_view_source};
+pub(crate) use format::format_definition;

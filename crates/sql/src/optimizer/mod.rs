@@ -1,0 +1,53 @@
+//! The rule-based optimizer, shared by one-shot queries and dataflows.
+//!
+//! The result depends only on the plan and on the keys of the collections, which never change, so
+//! every replica of a view derives the same dataflow.
+//!
+//! An optimized plan has no `Barrier` and no n-ary `Join`: inner joins are left-deep trees of `BinaryJoin`, in
+//! execution order. Each predicate sits on the lowest operator that has its columns, and no
+//! operator produces a column that nothing reads. `Let` identifiers are unique.
+
+mod aggregates;
+mod barrier;
+mod bindings;
+mod failures;
+mod join_order;
+mod joins;
+mod maps;
+mod predicates;
+mod projections;
+mod properties;
+pub mod scalar;
+mod simplify;
+
+use tidemark_catalog::Catalog;
+use tidemark_expr::RelationExpr;
+
+pub use failures::can_operator_fail;
+pub use failures::{can_plan_fail, copies_stored_column};
+pub use joins::swap_key;
+pub use projections::prune_columns;
+pub use properties::{Analyzer, COLLECTION_ROW_COUNT};
+
+/// Returns columns in which no two rows of the optimized `plan` are equal, if some are known.
+pub fn find_unique_key(plan: &RelationExpr, catalog: &Catalog) -> Option<Vec<usize>> {
+    Analyzer::new(catalog).find_unique_key(plan)
+}
+
+/// Returns a plan with the same result as `plan` that is cheaper to execute and to maintain.
+///
+/// `plan` must come from the binder, with at most further operators above it. It must not be optimized already.
+pub fn optimize(mut plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    bindings::rename_bindings(&mut plan);
+    let correlated_inputs = bindings::find_correlated_inputs(&plan);
+    bindings::inline_bindings(&mut plan, &correlated_inputs);
+    plan.visit_mut(&mut simplify::fold_scalars);
+    plan.visit_mut(&mut aggregates::align_collecting_aggregates);
+    plan.visit_mut(&mut maps::postpone_partial_maps);
+    let plan = predicates::Pushdown::new(catalog, &correlated_inputs).push_predicates(plan, Vec::new());
+    let mut plan = projections::prune_columns(plan);
+    plan.visit_mut(&mut simplify::simplify_operator);
+    bindings::inline_bindings(&mut plan, &correlated_inputs);
+    plan.visit_mut(&mut simplify::simplify_operator);
+    plan
+}
