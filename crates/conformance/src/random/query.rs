@@ -222,7 +222,8 @@ impl Generator {
             (0..key_count).filter_map(|_| self.generate_equality(&left.columns, &right.columns)).collect();
         let row_count = if conjuncts.is_empty() { product } else { (product / 8).max(left.row_count) };
         left.columns.extend(right.columns);
-        if self.draw_chance(30) {
+        // PostgreSQL refuses a full join whose condition has no equality.
+        if self.draw_chance(30) && (kind != "FULL JOIN" || !conjuncts.is_empty()) {
             let query_depth = if kind == "FULL JOIN" { 0 } else { outer.query_depth.saturating_sub(1) };
             conjuncts.push(self.generate_predicate(Scope { columns: &left.columns, query_depth }, 1));
         }
