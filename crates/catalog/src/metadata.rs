@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Timestamp};
 use tidemark_timeline::Lane;
 
+pub use crate::copies::CopyDescriptor;
 use crate::{Catalog, CatalogOp};
 
 /// The job of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
     /// Keeps the metadata, commits cuts and holds an oracle register.
     Coordinator,
@@ -21,6 +22,15 @@ pub enum Role {
     Ingest,
     /// Maintains materialized views.
     Compute,
+    /// Holds copies of the collections that dashboards look up.
+    Serving,
+}
+
+impl Role {
+    /// Returns whether nodes with this role hold partitions and report their frontiers.
+    pub fn is_worker(self) -> bool {
+        matches!(self, Self::Ingest | Self::Compute | Self::Serving)
+    }
 }
 
 impl fmt::Display for Role {
@@ -30,6 +40,7 @@ impl fmt::Display for Role {
             Self::Frontend => "frontend",
             Self::Ingest => "ingest",
             Self::Compute => "compute",
+            Self::Serving => "serving",
         })
     }
 }
@@ -117,6 +128,12 @@ pub struct Metadata {
     pub logs: Arc<BTreeMap<LogId, LogDescriptor>>,
     /// The workers that maintain each materialized view.
     pub placements: Arc<BTreeMap<CollectionId, Vec<NodeId>>>,
+    /// The serving copies.
+    #[serde(default)]
+    pub copies: Arc<BTreeMap<CollectionId, CopyDescriptor>>,
+    /// The highest generation that a copy has had.
+    #[serde(default)]
+    pub last_generation: u32,
     /// The collections whose retained history exceeds the budget of each worker. Writes to their base tables wait.
     #[serde(default)]
     pub throttles: Arc<BTreeMap<NodeId, Vec<CollectionId>>>,
@@ -137,6 +154,8 @@ pub enum MetadataChange {
     SetPlacement(CollectionId, Vec<NodeId>),
     /// Replaces the throttled collections of a worker. An empty list removes the entry.
     SetThrottles(NodeId, Vec<CollectionId>),
+    /// Adds, replaces or removes the serving copy of a collection.
+    SetCopy(CollectionId, Option<CopyDescriptor>),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -165,6 +184,13 @@ impl Metadata {
             }
             MetadataChange::RemoveNode(node) => {
                 Arc::make_mut(&mut self.nodes).remove(node);
+            }
+            MetadataChange::SetCopy(collection, Some(copy)) => {
+                self.last_generation = self.last_generation.max(copy.generation);
+                Arc::make_mut(&mut self.copies).insert(*collection, copy.clone());
+            }
+            MetadataChange::SetCopy(collection, None) => {
+                Arc::make_mut(&mut self.copies).remove(collection);
             }
             MetadataChange::SetLog(log, descriptor) => {
                 Arc::make_mut(&mut self.logs).insert(*log, descriptor.clone());

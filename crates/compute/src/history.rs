@@ -51,6 +51,9 @@ pub(crate) async fn restore_history(
 
 /// The history that every collection keeps by default is promised to nobody, and is not replayed.
 fn is_history_required(view: &View, compaction: &Compaction, as_of: Timestamp) -> bool {
+    if view.get_partition_id().is_shard() {
+        return false;
+    }
     let id = view.item.id;
     let metadata = view.worker.control.get_metadata();
     let is_retained = metadata.catalog.get_item(id).is_some_and(|item| item.get_retain_history_ms() > 0);

@@ -8,6 +8,7 @@
 //! partition. A failure that is not a function of the inputs, such as a memory limit, therefore
 //! never becomes an update. The replica refuses requests with that error until it is rebuilt.
 
+mod copies;
 mod frontiers;
 mod history;
 mod input_sinces;

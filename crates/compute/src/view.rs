@@ -33,9 +33,10 @@ const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Work that takes longer than this reports its progress.
 const TIME_SLICE: Duration = Duration::from_millis(5);
 
-/// One materialized view that is placed on this worker.
+/// One materialized view or serving copy that is placed on this worker.
 pub(crate) struct View {
     pub worker: Arc<Worker>,
+    partition: PartitionId,
     pub item: Arc<Item>,
     /// The catalog at the time of the placement.
     pub catalog: Arc<Catalog>,
@@ -45,17 +46,17 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn new(worker: Arc<Worker>, item: Arc<Item>, catalog: Arc<Catalog>) -> Self {
-        Self { worker, item, catalog, is_cancelled: Arc::default(), priority: Priority::default() }
+    pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, catalog: Arc<Catalog>) -> Self {
+        Self { worker, partition, item, catalog, is_cancelled: Arc::default(), priority: Priority::default() }
     }
 
     pub fn get_partition_id(&self) -> PartitionId {
-        PartitionId { collection: self.item.id, index: 0 }
+        self.partition
     }
 
     /// Returns the first time at which the view should be readable.
     pub fn get_required_since(&self) -> Timestamp {
-        self.worker.control.get_compaction().get_since(self.item.id).max(self.item.created_at)
+        self.worker.control.get_compaction().get_partition_since(self.partition).max(self.item.created_at)
     }
 
     /// Returns the time of the snapshot for a build that starts now, at least `min_as_of`.

@@ -8,11 +8,12 @@ use anyhow::Context;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_client::{ControlClient, NodeContext};
 use tidemark_dataplane::{IntrospectionClient, PartitionHost, StreamClient};
-use tidemark_repr::CollectionId;
+use tidemark_repr::PartitionId;
 use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
+use crate::copies::{define_copy, list_copies};
 use crate::frontiers::FrontierReporter;
 use crate::input_sinces::InputSinces;
 use crate::scheduler::{Scheduler, Task};
@@ -49,18 +50,19 @@ struct RunningView {
 /// The views that are placed on this worker.
 struct Placements {
     worker: Arc<Worker>,
-    running_views: BTreeMap<CollectionId, RunningView>,
+    running_views: BTreeMap<PartitionId, RunningView>,
     /// A view's task holds its lock. A cancelled task may still be in a step when the view is
     /// placed here again, and must end before its successor registers the partition.
-    task_locks: BTreeMap<CollectionId, Weak<tokio::sync::Mutex<()>>>,
+    task_locks: BTreeMap<PartitionId, Weak<tokio::sync::Mutex<()>>>,
 }
 
 impl Placements {
     fn apply_metadata(&mut self, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
         let node_id = self.worker.control.get_node_id();
         let placements = metadata.placements.iter().filter(|(_, nodes)| nodes.contains(&node_id));
-        let placed_ids: BTreeSet<CollectionId> =
-            placements.map(|(id, _)| *id).filter(|id| metadata.catalog.get_item(*id).is_some()).collect();
+        let views = placements.map(|(id, _)| *id).filter(|id| metadata.catalog.get_item(*id).is_some());
+        let views = views.map(|collection| PartitionId { collection, index: 0 });
+        let placed_ids: BTreeSet<PartitionId> = views.chain(list_copies(metadata, node_id)).collect();
         for (_, removed) in self.running_views.extract_if(.., |id, _| !placed_ids.contains(id)) {
             tracing::info!(view = %removed.view.item.name, "stopping the view");
             removed.view.is_cancelled.store(true, Ordering::Relaxed);
@@ -76,11 +78,15 @@ impl Placements {
         metrics::gauge!("tidemark_compute_views").set(self.running_views.len() as f64);
     }
 
-    fn start_view(&mut self, id: CollectionId, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
-        let Some(item) = metadata.catalog.get_item(id) else {
+    fn start_view(&mut self, id: PartitionId, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
+        let item = match id.is_shard() {
+            true => define_copy(metadata, self.worker.control.get_node_id(), id),
+            false => metadata.catalog.get_item(id.collection).cloned(),
+        };
+        let Some(item) = item else {
             return;
         };
-        let view = Arc::new(View::new(self.worker.clone(), item.clone(), metadata.catalog.clone()));
+        let view = Arc::new(View::new(self.worker.clone(), id, item, metadata.catalog.clone()));
         frontiers.insert_partition(view.get_partition_id(), view.select_as_of(0) + 1);
         let lock = self.task_locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
         self.task_locks.insert(id, Arc::downgrade(&lock));

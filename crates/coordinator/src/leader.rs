@@ -15,6 +15,7 @@ use tidemark_timeline::{
 };
 
 use crate::config::{Config, to_millis};
+use crate::copies::{CopyPolicy, list_paced_copies};
 use crate::cut_builder::CutBuilder;
 use crate::history::HistoryPolicy;
 use crate::lanes::assign_lanes;
@@ -43,6 +44,7 @@ pub(crate) struct Leader {
     monitor: NodeMonitor,
     log_leaders: LogLeaders,
     history: HistoryPolicy,
+    copies: CopyPolicy,
     requests: BTreeMap<u128, ChangeRequest>,
     last_cut: Timestamp,
     published: Timestamp,
@@ -70,6 +72,7 @@ impl Leader {
             monitor: NodeMonitor::default(),
             log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
+            copies: CopyPolicy::default(),
             requests: BTreeMap::new(),
             last_cut: state.last_cut,
             published: 0,
@@ -90,7 +93,7 @@ impl Leader {
     fn track_nodes(&mut self, metadata: &Metadata) {
         for node in metadata.nodes.values() {
             let is_new = self.monitor.track_node(node, self.active_ms);
-            if is_new && matches!(node.role, Role::Compute | Role::Ingest) {
+            if is_new && node.role.is_worker() {
                 self.cut_builder.discard_heads(node.id);
                 self.frontiers.add_worker(node.id);
             }
@@ -99,10 +102,10 @@ impl Leader {
             self.frontiers.remove_worker(node);
         }
         let views = metadata.placements.iter().map(|(&collection, nodes)| {
-            let replicas = nodes.iter().map(|node| (*node, metadata.get_lane(*node).unwrap_or_default()));
-            (PartitionId { collection, index: 0 }, replicas.collect())
+            let partition = PartitionId { collection, index: 0 };
+            nodes.iter().map(|node| (partition, *node, metadata.get_lane(*node).unwrap_or_default())).collect()
         });
-        self.frontiers.set_partitions(views.collect());
+        self.frontiers.set_partitions(views.chain(list_paced_copies(metadata)).collect());
     }
 
     pub(crate) fn record_report(&mut self, NodeReport { node, sequence, report }: NodeReport, now_ms: u64) {
@@ -123,6 +126,7 @@ impl Leader {
             (Report::Throttles(collections), Some(record)) => record.throttles = Some(collections),
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
+            (Report::Lookups(lookups), Some(_)) => self.copies.record_lookups(node, lookups),
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => {
                 self.history.record_holds(node, summary, self.last_cut, self.active_ms)
@@ -198,6 +202,7 @@ impl Leader {
 
     fn review_placement(&mut self, draft: &mut MetadataDraft) {
         draft.push_changes(assign_lanes(draft.get_metadata()));
+        draft.push_changes(self.copies.review_copies(draft.get_metadata(), self.active_ms));
         let health = ReportedHealth { leader: self, metadata: draft.get_metadata() };
         let views = placement::place_views(draft.get_metadata(), &health);
         let logs = placement::place_logs(draft.get_metadata(), self.config.log_replicas.into(), &health);

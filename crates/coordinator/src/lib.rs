@@ -5,6 +5,7 @@
 //! so reads need no leader. Row data never passes through here.
 
 mod config;
+mod copies;
 mod cut_builder;
 mod history;
 mod lanes;

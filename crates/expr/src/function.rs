@@ -98,6 +98,8 @@ pub enum Function {
     /// An overload that [`resolve_function`](crate::resolve_function) or
     /// [`resolve_operator`](crate::resolve_operator) selected.
     Builtin(Builtin),
+    /// Whether the key of the arguments is in this range of hashes. No stored plan has it.
+    IsInShard(tidemark_repr::Shard),
     /// A short `bytea` that stands for its arguments as a sort key: the start of their key, then their hash.
     AbbreviatedKey,
 }
@@ -153,6 +155,10 @@ impl Function {
             (Self::Any(operator), [value, array]) => operator.apply_quantified(*value, *array, true, arena)?,
             (Self::All(operator), [value, array]) => operator.apply_quantified(*value, *array, false, arena)?,
             (Self::AbbreviatedKey, _) => abbreviate_key(arguments, arena),
+            (Self::IsInShard(shard), _) => {
+                let key = tidemark_repr::Key::pack(arguments.iter().copied());
+                Datum::Bool(tidemark_repr::Shard::for_key(key.as_bytes(), shard.count) == *shard)
+            }
             (Self::MakeArray, _) => arena.store_array(arguments.iter().copied()),
             _ => return Err(report_bad_arguments(self, arguments)),
         })
@@ -207,6 +213,7 @@ impl fmt::Display for Function {
             Self::All(operator) => return write!(formatter, "{operator} ALL"),
             Self::AbbreviatedKey => "abbreviated_key",
             Self::MakeArray => "array",
+            Self::IsInShard(_) => "is_in_shard",
             Self::Cast(cast) => return write!(formatter, "cast_to_{}", cast.to.get_name()),
             Self::Builtin(builtin) => builtin.get_name(),
         })

@@ -73,6 +73,7 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         let peeks = PeekClient::with_rounds(&node, Some(reads.get_oracle().clone()));
         (PartitionCache::start(&node, config.cache), reads, peeks)
     };
+    tokio::spawn(peeks.clone().report_lookups(node.control.clone()));
     let frontend = Arc::new(Frontend {
         node_runtime,
         handshake_runtime,

@@ -93,6 +93,8 @@ pub enum Report {
     Throttles(Vec<CollectionId>),
     /// The milliseconds in which slow ingest workers answer a frontend; `u32::MAX` for no answer.
     RoundTrips(BTreeMap<NodeId, u32>),
+    /// The columns by which a frontend has mostly looked up each collection in the last second, and how often.
+    Lookups(BTreeMap<CollectionId, (Vec<usize>, u32)>),
 }
 
 /// A starting node's description of itself.

@@ -296,7 +296,7 @@ fn write_tagged_key(datum: Datum<'_>, output: &mut Vec<u8>) {
 
 /// The finalizer of splitmix64.
 #[inline]
-fn mix_bits(mut bits: u64) -> u64 {
+pub(crate) fn mix_bits(mut bits: u64) -> u64 {
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     bits ^ (bits >> 31)

@@ -18,6 +18,7 @@ mod prefetch;
 pub mod record;
 mod row;
 mod scalar_type;
+mod shard;
 mod small_bytes;
 mod text;
 
@@ -32,6 +33,7 @@ pub use numeric::{Numeric, Rounding, compute_power_of_ten, report_division_by_ze
 pub use prefetch::{WorkingSet, prefetch_end, prefetch_value};
 pub use row::{Datums, Row, RowPacker, RowRef};
 pub use scalar_type::{Column, ElementType, ScalarType, TYPE_DESCRIPTORS, TypeDescriptor};
+pub use shard::Shard;
 pub use text::{
     apply_modifier, check_integer, decode_hex, decode_utf8, encode_hex, parse_text, report_integer_overflow, to_text,
     write_text,

@@ -89,8 +89,8 @@ impl WorkerState {
     }
 }
 
-/// A partition that pacing waits for, with its replicas and their lanes.
-pub type PacedPartition = (PartitionId, Vec<(NodeId, Lane)>);
+/// The replicas of which pacing waits for one, each with its worker and lane.
+pub type PacedPartition = Vec<(PartitionId, NodeId, Lane)>;
 
 /// The leader's view of all workers' frontiers.
 #[derive(Debug, Default)]
@@ -122,7 +122,7 @@ impl FrontierMerger {
 
     /// Replaces the partitions that pacing waits for.
     pub fn set_partitions(&mut self, partitions: Vec<PacedPartition>) {
-        self.paced_workers = partitions.iter().flat_map(|(_, replicas)| replicas).map(|(node, _)| *node).collect();
+        self.paced_workers = partitions.iter().flatten().map(|(_, node, _)| *node).collect();
         self.partitions = partitions;
         self.are_lanes_outdated = true;
     }
@@ -164,13 +164,13 @@ impl FrontierMerger {
     }
 
     fn list_lane_workers(&self, lane: Lane) -> BTreeSet<NodeId> {
-        let choose_replica = |(partition, replicas): &PacedPartition| {
-            let is_healthy =
-                |node: NodeId| self.workers.get(&node).is_some_and(|worker| worker.has_healthy_replica(*partition));
+        let choose_replica = |replicas: &PacedPartition| {
             // The lanes start at different replicas, in case that both are in one lane.
             let candidates = replicas.iter().cycle().skip(lane as usize).take(replicas.len());
-            let healthy = candidates.filter(|(node, _)| is_healthy(*node));
-            healthy.min_by_key(|(_, own_lane)| *own_lane != lane).map(|(node, _)| *node)
+            let healthy = candidates.filter(|(partition, node, _)| {
+                self.workers.get(node).is_some_and(|worker| worker.has_healthy_replica(*partition))
+            });
+            healthy.min_by_key(|(.., own_lane)| *own_lane != lane).map(|(_, node, _)| *node)
         };
         self.partitions.iter().filter_map(choose_replica).collect()
     }
@@ -231,8 +231,8 @@ mod tests {
     fn build_merger(placements: &[&[u32]]) -> FrontierMerger {
         let mut merger = FrontierMerger::default();
         let build_partition = |(id, nodes): (u32, &&[u32])| {
-            let replicas = nodes.iter().map(|node| (NodeId(*node), Lane::ALL[*node as usize % 2]));
-            (PartitionId { collection: CollectionId(id), index: 0 }, replicas.collect())
+            let partition = PartitionId { collection: CollectionId(id), index: 0 };
+            nodes.iter().map(|node| (partition, NodeId(*node), Lane::ALL[*node as usize % 2])).collect()
         };
         merger.set_partitions((0..).zip(placements).map(build_partition).collect());
         (0..4).for_each(|node| merger.add_worker(NodeId(node)));

@@ -29,6 +29,11 @@ pub struct Compaction {
 }
 
 impl Compaction {
+    /// Like [`Compaction::get_since`], but a serving copy keeps only the recent times. Older reads go to its collection.
+    pub fn get_partition_since(&self, partition: tidemark_repr::PartitionId) -> Timestamp {
+        if partition.is_shard() { self.index_since } else { self.get_since(partition.collection) }
+    }
+
     /// Returns the time after which every change of `collection` must be kept.
     pub fn get_since(&self, collection: CollectionId) -> Timestamp {
         self.sinces.get(&collection).copied().unwrap_or(self.default_since)

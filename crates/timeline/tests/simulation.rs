@@ -53,7 +53,7 @@ impl Leader {
     fn new(last_cut: Timestamp, now_ms: u64) -> Self {
         let mut merger = FrontierMerger::default();
         merger.add_worker(WORKER);
-        merger.set_partitions(VIEWS.map(|view| (view, vec![(WORKER, Lane::First)])).into());
+        merger.set_partitions(VIEWS.map(|view| vec![(view, WORKER, Lane::First)]).into());
         let leases = LeaseTable::new(5000, (1..CLIENT_COUNT as u32).map(NodeId), now_ms);
         Self { clock: CutClock::new(last_cut, now_ms), pacer: Pacer::new(None), merger, leases }
     }

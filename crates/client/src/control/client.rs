@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tidemark_catalog::CatalogOp;
-use tidemark_catalog::metadata::{Metadata, Role};
+use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration, Report,
 };
@@ -94,7 +94,7 @@ impl ControlClient {
         (self.node_id, self.incarnation) = (node.id, registered.metadata_version);
         // Most nodes never send another request, and an open connection costs the leader its heartbeats.
         self.state.coordinators.iter().for_each(RpcClient::disconnect);
-        let is_worker = matches!(node.role, Role::Ingest | Role::Compute);
+        let is_worker = node.role.is_worker();
         self.state.link.start_reporting(node.id, registered.metadata_version, is_worker);
         Ok(())
     }

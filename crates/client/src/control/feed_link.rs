@@ -46,6 +46,7 @@ enum ReportKey {
     Holds,
     Throttles,
     RoundTrips,
+    Lookups,
 }
 
 impl ReportKey {
@@ -55,6 +56,7 @@ impl ReportKey {
             Report::Frontiers(_) | Report::Upper(_) => Self::Frontiers,
             Report::LogHead(head) => Self::LogHead(head.log),
             Report::LogStatus(status) => Self::LogStatus(status.log),
+            Report::Lookups(_) => Self::Lookups,
             Report::Holds(_) => Self::Holds,
             Report::Throttles(_) => Self::Throttles,
             Report::RoundTrips(_) => Self::RoundTrips,

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tidemark_client::OracleClient;
+use tidemark_client::{ControlClient, OracleClient};
+use tidemark_protocol::control::Report;
 use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
 use tidemark_store::Selection;
 use tidemark_timeline::Pace;
@@ -64,13 +65,25 @@ impl PeekClient {
         let routing = self.0.cluster.load_routing();
         peeks.retain(|peek| !peek.is_scan() && !routing.are_all_replicas_lagging(peek.partition));
         let peeks = Arc::new(peeks);
-        let assignments = self.0.assign_peeks(&routing, lower, &peeks);
-        let replies = Arc::new(Replies::new(peeks.len(), assignments.iter().flat_map(|(_, indexes)| indexes).copied()));
+        if !self.0.load_peers(&routing).shards.is_empty() {
+            self.0.lookups.record_peeks(&peeks);
+        }
+        let assignments = self.0.assign_peeks(&routing, (&peeks, lower, ReadMode::Prefetch));
+        let replies =
+            Arc::new(Replies::new(peeks.len(), assignments.iter().flat_map(|assignment| &assignment.indexes).copied()));
         let requests =
             self.0.send_requests(&routing, (&peeks, lower, ReadMode::Prefetch), assignments, replies.clone());
         // A second request costs a round trip, and the interval is at least two.
         let deadline = Instant::now() + Duration::from_millis(routing.pace.interval_ms);
         (!requests.is_empty()).then_some(Prefetch { peeks, replies, requests, deadline })
+    }
+
+    /// Tells the coordinator once per second which lookups were prefetched, so that it can choose the serving copies.
+    pub async fn report_lookups(self, control: ControlClient) {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            control.send_report(Report::Lookups(self.0.lookups.take_counts()));
+        }
     }
 
     /// Takes one token of the node's budget for fallbacks, and returns whether there was one.
@@ -172,9 +185,9 @@ impl PeekCall {
     /// Returns the start time of the call.
     fn send_first_requests(&mut self) -> Instant {
         let (routing, started_at) = (self.client.cluster.load_routing(), Instant::now());
-        let assignments = self.client.assign_peeks(&routing, self.timestamp, &self.peeks);
-        let primaries = assignments.iter().filter(|(target, _)| target.is_primary);
-        let is_assigned = primaries.map(|(_, indexes)| indexes.len()).sum::<usize>() == self.peeks.len();
+        let assignments = self.client.assign_peeks(&routing, (&self.peeks, self.timestamp, ReadMode::Wait));
+        let primaries = assignments.iter().filter(|assignment| assignment.target.is_primary);
+        let is_assigned = primaries.map(|assignment| assignment.indexes.len()).sum::<usize>() == self.peeks.len();
         self.started_at = Some(started_at);
         self.deadline =
             started_at + Duration::from_millis(if is_assigned { self.pace.get_hedge_delay_ms() } else { 0 });

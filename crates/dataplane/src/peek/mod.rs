@@ -1,6 +1,7 @@
 //! Peeks: reads of one partition at one timestamp.
 
 mod client;
+mod copies;
 mod evaluate;
 mod gateway;
 mod mailbox;
@@ -75,29 +76,37 @@ pub enum Reduction {
     },
 }
 
-/// Some peeks of a call. On the wire it is a sequence of `(index in the call, peek)`.
+/// Some peeks of a call. On the wire it is a sequence of `(index in the call, index of the partition to read, peek)`.
 #[derive(Deserialize)]
-#[serde(from = "Vec<(u32, Peek)>")]
+#[serde(from = "Vec<(u32, u32, Peek)>")]
 pub(crate) enum PeekList {
-    /// The sender's form, which copies no peek.
-    Selected { peeks: Arc<Vec<Peek>>, indexes: smallvec::SmallVec<[u32; 8]> },
+    /// The sender's form, which copies no peek. `copies` is empty, or has the partition index of each peek's copy.
+    Selected { peeks: Arc<Vec<Peek>>, indexes: smallvec::SmallVec<[u32; 8]>, copies: Vec<u32> },
     /// The receiver's form.
     Decoded(Vec<(u32, Peek)>),
 }
 
-impl From<Vec<(u32, Peek)>> for PeekList {
-    fn from(peeks: Vec<(u32, Peek)>) -> Self {
-        Self::Decoded(peeks)
+impl From<Vec<(u32, u32, Peek)>> for PeekList {
+    fn from(peeks: Vec<(u32, u32, Peek)>) -> Self {
+        let redirect_peek = |(index, partition_index, peek): (u32, u32, Peek)| {
+            (index, Peek { partition: PartitionId { index: partition_index, ..peek.partition }, ..peek })
+        };
+        Self::Decoded(peeks.into_iter().map(redirect_peek).collect())
     }
 }
 
 impl Serialize for PeekList {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
-            Self::Selected { peeks, indexes } => {
-                serializer.collect_seq(indexes.iter().map(|index| (index, &peeks[*index as usize])))
+            Self::Selected { peeks, indexes, copies } => {
+                serializer.collect_seq(indexes.iter().enumerate().map(|(position, index)| {
+                    let peek = &peeks[*index as usize];
+                    (index, copies.get(position).unwrap_or(&peek.partition.index), peek)
+                }))
             }
-            Self::Decoded(peeks) => peeks.serialize(serializer),
+            Self::Decoded(peeks) => {
+                serializer.collect_seq(peeks.iter().map(|(index, peek)| (index, peek.partition.index, peek)))
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ use tidemark_client::OracleClient;
 use tidemark_repr::{NodeId, Timestamp};
 use tidemark_runtime::Service;
 
+use super::copies::{LookupCounts, ShardMap};
 use super::gateway::choose_gateways;
 use super::mailbox::{PeekRoute, Recipient};
 use super::{Peek, PeekList, PeekRequest, ReadMode};
@@ -42,13 +43,20 @@ pub(super) struct Target {
 }
 
 /// The peeks of one request.
-pub(super) type Assignment = (Target, SmallVec<[u32; 8]>);
+pub(super) struct Assignment {
+    pub target: Target,
+    pub indexes: SmallVec<[u32; 8]>,
+    /// For a serving worker, the partition index of each peek's copy.
+    copies: Vec<u32>,
+}
 
-pub(super) fn assign_peek(assignments: &mut Vec<Assignment>, target: Target, index: u32) {
-    match assignments.iter_mut().find(|(assigned, _)| *assigned == target) {
-        Some((_, indexes)) => indexes.push(index),
-        None => assignments.push((target, smallvec::smallvec![index])),
-    }
+pub(super) fn assign_peek(assignments: &mut Vec<Assignment>, target: Target, index: u32) -> &mut Assignment {
+    let position = assignments.iter().position(|assignment| assignment.target == target).unwrap_or_else(|| {
+        assignments.push(Assignment { target, indexes: SmallVec::new(), copies: Vec::new() });
+        assignments.len() - 1
+    });
+    assignments[position].indexes.push(index);
+    &mut assignments[position]
 }
 
 /// The connections of a [`PeekClient`](super::PeekClient).
@@ -59,11 +67,17 @@ pub(super) struct ClientState {
     next_request_id: AtomicU64,
     /// The client whose rounds take the lookups along.
     rounds: Option<OracleClient>,
-    gateways: ArcSwapOption<Gateways>,
+    peers: ArcSwapOption<Peers>,
+    pub lookups: LookupCounts,
 }
 
-/// The gateway of each worker, with the routing that they were chosen for.
-type Gateways = (Routing, HashMap<NodeId, NodeId>);
+/// What is derived from one version of the routing.
+pub(super) struct Peers {
+    routing: Routing,
+    /// The gateway of each worker.
+    gateways: HashMap<NodeId, NodeId>,
+    pub shards: ShardMap,
+}
 
 impl ClientState {
     pub fn new(cluster: ClusterView, rounds: Option<OracleClient>) -> Self {
@@ -71,20 +85,23 @@ impl ClientState {
             lookup_links: LinkPool::new(&cluster, Service::Peek),
             scan_links: LinkPool::new(&cluster, Service::Scan),
             next_request_id: AtomicU64::new(0),
-            gateways: ArcSwapOption::empty(),
+            peers: ArcSwapOption::empty(),
+            lookups: LookupCounts::default(),
             cluster,
             rounds,
         }
     }
 
-    fn load_gateways(&self, routing: &Routing) -> Arc<Gateways> {
+    pub fn load_peers(&self, routing: &Routing) -> Arc<Peers> {
         let is_current = |known: &Routing| {
             Arc::ptr_eq(&known.metadata, &routing.metadata) && Arc::ptr_eq(&known.summary, &routing.summary)
         };
-        self.gateways.load_full().filter(|gateways| is_current(&gateways.0)).unwrap_or_else(|| {
-            let gateways = Arc::new((routing.clone(), choose_gateways(routing, self.cluster.node_id)));
-            self.gateways.store(Some(gateways.clone()));
-            gateways
+        self.peers.load_full().filter(|peers| is_current(&peers.routing)).unwrap_or_else(|| {
+            let gateways = choose_gateways(routing, self.cluster.node_id);
+            let peers =
+                Arc::new(Peers { routing: routing.clone(), gateways, shards: ShardMap::new(&routing.metadata) });
+            self.peers.store(Some(peers.clone()));
+            peers
         })
     }
 
@@ -93,17 +110,35 @@ impl ClientState {
     }
 
     /// Assigns each of `peeks` that has a replica to its best one, and each lookup also to one in the other lane.
-    pub fn assign_peeks(&self, routing: &Routing, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Assignment> {
-        let mut assignments = Vec::new();
+    /// A lookup that has serving copies goes to those, and to its best replica only if `mode` is `Wait`.
+    pub fn assign_peeks(
+        &self,
+        routing: &Routing,
+        (peeks, timestamp, mode): (&[Peek], Timestamp, ReadMode),
+    ) -> Vec<Assignment> {
+        let (mut assignments, peers) = (Vec::new(), self.load_peers(routing));
         for (index, peek) in (0..).zip(peeks) {
             let is_scan = peek.is_scan();
+            let mut copies = peers.shards.find_copies(routing, peek);
+            copies.retain(|(node, _)| {
+                !is_scan && self.lookup_links.get_link(&routing.metadata, *node).is_some_and(|link| !link.is_suspect())
+            });
+            for (node, partition) in &copies {
+                let target = Target { node: *node, is_scan, is_primary: false };
+                assign_peek(&mut assignments, target, index).copies.push(partition.index);
+            }
+            if !copies.is_empty() && mode != ReadMode::Wait {
+                continue;
+            }
             let replicas =
                 self.get_pool(is_scan).rank_replicas(routing, peek.partition, peek.get_earliest_time(timestamp));
             let mut replicas: SmallVec<[_; 3]> = replicas.collect();
             replicas.sort_unstable();
             let Some(((best_rank, node), others)) = replicas.split_first() else { continue };
             assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: true }, index);
-            if let Some((_, node)) = others.iter().find(|(rank, _)| !is_scan && rank.is_alternative_to(best_rank)) {
+            if let Some((_, node)) =
+                others.iter().find(|(rank, _)| !is_scan && copies.is_empty() && rank.is_alternative_to(best_rank))
+            {
                 assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: false }, index);
             }
         }
@@ -120,15 +155,17 @@ impl ClientState {
     ) -> Vec<Request> {
         let first_id = self.next_request_id.fetch_add(assignments.len() as u64, Ordering::Relaxed);
         let mut requests = Vec::with_capacity(assignments.len());
-        let (has_assignments, gateways) = (!assignments.is_empty(), self.load_gateways(routing));
+        let (has_assignments, peers) = (!assignments.is_empty(), self.load_peers(routing));
         let send_messages = || {
-            for (id, (Target { node, is_scan, is_primary }, indexes)) in (first_id..).zip(assignments) {
+            for (id, Assignment { target: Target { node, is_scan, is_primary }, indexes, copies }) in
+                (first_id..).zip(assignments)
+            {
                 let mode = if mode == ReadMode::Wait && !is_primary { ReadMode::Try } else { mode };
                 let get_link = |node: NodeId| self.get_pool(is_scan).get_link(&routing.metadata, node);
-                let gateway = gateways.1.get(&node).copied().filter(|_| mode != ReadMode::Wait).and_then(get_link);
+                let gateway = peers.gateways.get(&node).copied().filter(|_| mode != ReadMode::Wait).and_then(get_link);
                 let Some(link) = gateway.filter(|link| !link.is_suspect()).or_else(|| get_link(node)) else { continue };
                 let route = PeekRoute { recipient: recipient.clone(), is_primary, open_count: indexes.len() };
-                let peeks = PeekList::Selected { peeks: peeks.clone(), indexes: indexes.clone() };
+                let peeks = PeekList::Selected { peeks: peeks.clone(), indexes: indexes.clone(), copies };
                 if let Err(route) = link.open_route(id, route, &PeekRequest::Read { id, node, timestamp, mode, peeks })
                 {
                     route.report_disconnect(id);

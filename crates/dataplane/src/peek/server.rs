@@ -42,7 +42,14 @@ pub(crate) async fn serve_connection(
     (sender, mut receiver): Connection<PeekResponse, PeekRequest>,
 ) {
     let neighbours = LinkPool::new(&host.cluster, Service::Peek);
-    let mut server = Server { host, sender, neighbours, tasks: JoinSet::new(), deferred_requests: HashMap::new() };
+    let mut server = Server {
+        host,
+        sender,
+        neighbours,
+        lookup_count: metrics::counter!("tidemark_immediate_lookups_total"),
+        tasks: JoinSet::new(),
+        deferred_requests: HashMap::new(),
+    };
     while let Ok(first) = receiver.receive().await {
         server.remove_finished_tasks();
         // An error is final, so the next call of `receive` returns it.
@@ -63,6 +70,7 @@ struct Server {
     sender: Sender<PeekResponse>,
     /// The workers for which this one is the client's gateway.
     neighbours: LinkPool<Arc<ResponseBatch>>,
+    lookup_count: metrics::Counter,
     tasks: JoinSet<u64>,
     deferred_requests: HashMap<u64, AbortHandle>,
 }
@@ -92,6 +100,7 @@ impl Server {
                 }
             }
             PeekRequest::Read { id, timestamp, mode, peeks: PeekList::Decoded(peeks), .. } => {
+                self.lookup_count.increment(peeks.len() as u64);
                 let replicas = host.replicas.load();
                 let try_peek = |peek: &Peek| match (mode, &replicas.get(&peek.partition)?.store) {
                     (ReadMode::Prefetch, store) => read_versions(store, timestamp, peek).map(Outcome::Versions),

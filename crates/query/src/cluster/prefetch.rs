@@ -23,6 +23,8 @@ const MAX_SEQUENCE_COUNT: usize = 4;
 #[derive(Default)]
 pub struct SessionPrefetch {
     current: Option<Prefetch>,
+    /// The catalog version for which `current` was sent. A serving copy lacks the columns that a later one adds.
+    catalog_version: u64,
     /// The first lookup of the current transaction, and the later ones with the same keys.
     sequence: Mutex<Vec<Peek>>,
     /// The same of earlier transactions, newest first.
@@ -78,6 +80,7 @@ impl SessionPrefetch {
         }
         peeks.retain(|peek| !is_cached(peek.partition));
         if peeks.len() <= MAX_PEEK_COUNT {
+            self.catalog_version = context.catalog.get_version();
             self.current = source.peeks.prefetch_peeks(context.timestamp, peeks);
         }
     }
@@ -137,7 +140,8 @@ impl ReadSource for PrefetchedSource<'_> {
     ) -> SqlResult<Vec<RowBatch>> {
         let state = &self.source.state;
         let mut answers = state.cache.answer_peeks(context.timestamp, &peeks);
-        if let Some(prefetch) = &self.prefetch.current {
+        let is_current = self.prefetch.catalog_version == context.catalog.get_version();
+        if let Some(prefetch) = self.prefetch.current.as_ref().filter(|_| is_current) {
             self.prefetch.record_lookups(&peeks);
             Box::pin(prefetch.wait_for_answers(context.timestamp, &peeks, &mut answers)).await;
             state.prefetch_counts[usize::from(answers.iter().all(Option::is_some))].increment(1);

@@ -41,7 +41,7 @@ impl Monitor {
                 require(result.is_ok(), "cannot get a read timestamp and its catalog from the coordinators")
             }
             Role::Ingest => self.check_log_replicas(metadata.count_replicas(node.id)).await.and(check_worker(control)),
-            Role::Compute => check_worker(control),
+            Role::Compute | Role::Serving => check_worker(control),
         }
     }
 

@@ -41,7 +41,7 @@ pub fn run_node(arguments: Vec<String>) -> anyhow::Result<()> {
         Some(Role::Ingest) => run_role(arguments, async |node, config| {
             node.run_registered(None, |context| tidemark_ingest::run(context, config)).await
         }),
-        Some(Role::Compute) => run_role(arguments, async |node, config| {
+        Some(Role::Compute | Role::Serving) => run_role(arguments, async |node, config| {
             node.run_registered(None, |context| tidemark_compute::run(context, config)).await
         }),
         // Without a valid role, the parser prints the help or the error.
@@ -60,7 +60,7 @@ fn run_role<RoleConfig: clap::Args>(
     let thread_count = options.threads.or((options.role == Role::Coordinator).then_some(NonZeroUsize::MIN));
     // The network threads of these roles answer reads. Those of the others mostly carry writes.
     let priority = match options.role {
-        Role::Coordinator | Role::Compute => tidemark_runtime::ThreadPriority::Interactive,
+        Role::Coordinator | Role::Compute | Role::Serving => tidemark_runtime::ThreadPriority::Interactive,
         Role::Ingest | Role::Frontend => tidemark_runtime::ThreadPriority::Normal,
     };
     let runtime = crate::runtime::build_runtime(&options.role.to_string(), thread_count, priority)?;

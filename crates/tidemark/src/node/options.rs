@@ -8,15 +8,15 @@ use tidemark_catalog::metadata::Role;
 
 /// Parses the name of a role.
 pub fn parse_role(name: &str) -> Result<Role, String> {
-    let roles = [Role::Coordinator, Role::Frontend, Role::Ingest, Role::Compute];
+    let roles = [Role::Coordinator, Role::Frontend, Role::Ingest, Role::Compute, Role::Serving];
     let role = roles.into_iter().find(|role| role.to_string() == name);
-    role.ok_or_else(|| "expected coordinator, frontend, ingest or compute".into())
+    role.ok_or_else(|| "expected coordinator, frontend, ingest, compute or serving".into())
 }
 
 /// The options of all roles.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
-    /// coordinator, frontend, ingest or compute.
+    /// coordinator, frontend, ingest, compute or serving.
     #[arg(long, value_parser = parse_role)]
     pub role: Role,
     /// A name that is unique in the deployment and stays the same across restarts.

@@ -22,6 +22,9 @@ pub struct Topology {
     /// The number of ingest workers [default: 3].
     #[arg(long)]
     pub ingest_workers: Option<usize>,
+    /// The number of workers that hold serving copies [default: 0].
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..=64))]
+    pub serving_workers: Option<u8>,
     /// The number of compute clusters [default: 2].
     #[arg(long)]
     pub clusters: Option<usize>,
@@ -39,6 +42,8 @@ pub struct NodeCounts {
     pub coordinators: usize,
     frontends: usize,
     ingest_workers: usize,
+    #[serde(default)]
+    serving_workers: u8,
     clusters: usize,
     workers_per_cluster: usize,
     replication_factor: usize,
@@ -49,6 +54,7 @@ impl NodeCounts {
         coordinators: 3,
         frontends: 2,
         ingest_workers: 3,
+        serving_workers: 0,
         clusters: 2,
         workers_per_cluster: 2,
         replication_factor: 1,
@@ -64,6 +70,7 @@ impl NodeCounts {
         let counts = Self {
             coordinators: choose("coordinators", flags.coordinators, base.coordinators)?,
             frontends: choose("frontends", flags.frontends, base.frontends)?,
+            serving_workers: flags.serving_workers.unwrap_or(base.serving_workers),
             ingest_workers: choose("ingest-workers", flags.ingest_workers, base.ingest_workers)?,
             clusters: choose("clusters", flags.clusters, base.clusters)?,
             workers_per_cluster: choose("workers-per-cluster", flags.workers_per_cluster, base.workers_per_cluster)?,
@@ -170,6 +177,9 @@ pub fn list_nodes(
             share_threads(4 * worker_count),
         ];
         nodes.push(build_node(Role::Compute, index, &flags));
+    }
+    for index in 0..counts.serving_workers.into() {
+        nodes.push(build_node(Role::Serving, index, &[share_threads(4 * usize::from(counts.serving_workers))]));
     }
     for index in 0..counts.frontends {
         let address = ports.allocate_address(options.port, index).context("choose another --port")?;

@@ -1,0 +1,95 @@
+//! Serving copies. The frontend's cache is off, because it would answer these reads.
+
+mod common;
+
+use common::{Node, TestCluster, query_rows, wait_until};
+use tokio_postgres::{Client, Statement};
+
+const KEY_COUNT: i32 = 16;
+/// `scans` has no index on `dock`, so no lookup of `dock_load` is recomputed.
+const SCHEMA: &str = "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight int);
+    INSERT INTO scans SELECT n, n % 16, 1 FROM generate_series(0, 159) n;
+    CREATE MATERIALIZED VIEW dock_load AS SELECT dock, sum(100 / weight) AS total FROM scans GROUP BY dock";
+
+async fn start_cluster() -> (TestCluster, Client, Vec<Node>) {
+    let flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
+    let cluster = TestCluster::start(&[&flags[..], &["--serving-workers=4", "--set=frontend.cache-bytes=0"]].concat());
+    let client = cluster.connect(0).await;
+    query_rows(&client, SCHEMA).await;
+    let workers = cluster.list_nodes().into_iter().filter(|node| node.role == "serving").collect();
+    (cluster, client, workers)
+}
+
+/// Looks up every key with `statement`, which must return `expected`.
+async fn check_lookups(client: &Client, statement: &Statement, expected: i64) {
+    for key in 0..KEY_COUNT {
+        assert_eq!(client.query_one(statement, &[&key]).await.unwrap().get::<_, i64>(0), expected, "key {key}");
+    }
+}
+
+/// Repeats the lookups until each is answered from `copy_count` copies among `workers`, without a second request.
+async fn wait_until_served(cluster: &TestCluster, workers: &[Node], copy_count: i32, look_up_keys: impl AsyncFn()) {
+    let frontend = cluster.get_node("frontend-0");
+    let count_requests = async || {
+        let mut counts = vec![frontend.fetch_metric("tidemark_prefetched_reads_total{outcome=\"hit\"}").await];
+        for worker in workers {
+            counts.push(worker.fetch_metric("tidemark_immediate_lookups_total").await);
+        }
+        counts
+    };
+    wait_until(async || {
+        let before = count_requests().await;
+        look_up_keys().await;
+        let counts: Vec<i32> =
+            count_requests().await.iter().zip(before).map(|(after, before)| (after - before) as i32).collect();
+        let is_served =
+            counts[0] == KEY_COUNT && counts[1..].iter().sum::<i32>() == copy_count * KEY_COUNT && !counts.contains(&0);
+        is_served.then_some(()).ok_or(format!("hits and lookups by worker: {counts:?}"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn ranges_move_when_serving_workers_leave_and_return() {
+    let (cluster, client, workers) = start_cluster().await;
+    let statement = client.prepare("SELECT total FROM dock_load WHERE dock = $1").await.unwrap();
+    // Workers 0 and 2 are one lane. With three paused, the last one has the only copy of every key.
+    for (paused_count, copy_count, weight) in [(0, 2, 2), (1, 2, 4), (3, 1, 5), (4, 0, 10), (0, 2, 20)] {
+        workers[..paused_count].iter().for_each(|worker| worker.send_signal(libc::SIGSTOP));
+        workers[paused_count..].iter().for_each(|worker| worker.send_signal(libc::SIGCONT));
+        query_rows(&client, &format!("UPDATE scans SET weight = {weight}")).await;
+        let look_up_keys = async || check_lookups(&client, &statement, 1000 / weight).await;
+        wait_until_served(&cluster, &workers[paused_count..], copy_count, look_up_keys).await;
+    }
+}
+
+#[tokio::test]
+async fn a_failing_row_fails_the_lookups_of_every_range() {
+    let (cluster, client, workers) = start_cluster().await;
+    let statement = client.prepare("SELECT total FROM dock_load WHERE dock = $1").await.unwrap();
+    wait_until_served(&cluster, &workers, 2, async || check_lookups(&client, &statement, 1000).await).await;
+    query_rows(&client, "UPDATE scans SET weight = 0 WHERE id = 0").await;
+    for key in 0..KEY_COUNT {
+        assert_eq!(client.query(&statement, &[&key]).await.unwrap_err().code().unwrap().code(), "22012");
+    }
+}
+
+#[tokio::test]
+async fn the_copy_of_a_table_gets_an_added_column() {
+    let (cluster, client, workers) = start_cluster().await;
+    let statement = client.prepare("SELECT weight::bigint FROM scans WHERE id = $1").await.unwrap();
+    wait_until_served(&cluster, &workers, 2, async || check_lookups(&client, &statement, 1).await).await;
+    query_rows(&client, "ALTER TABLE scans ADD COLUMN volume bigint").await;
+    query_rows(&client, "UPDATE scans SET volume = 7").await;
+    let statement = client.prepare("SELECT volume FROM scans WHERE id = $1").await.unwrap();
+    wait_until_served(&cluster, &workers, 2, async || check_lookups(&client, &statement, 7).await).await;
+}
+
+#[tokio::test]
+async fn a_list_is_copied_by_the_column_that_is_looked_up() {
+    let (cluster, client, workers) = start_cluster().await;
+    query_rows(&client, "CREATE INDEX ON scans (dock)").await;
+    let sql = "SELECT count(*) FROM (SELECT id FROM scans WHERE dock = $1 ORDER BY weight, id LIMIT 50) list";
+    let statement = client.prepare(sql).await.unwrap();
+    wait_until_served(&cluster, &workers, 2, async || check_lookups(&client, &statement, 10).await).await;
+}
