@@ -14,7 +14,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::Timestamp;
+use tidemark_repr::{Timestamp, planted};
 
 /// Every node receives the list after each election. One that misses more elections than this trusts the leader.
 const MAX_EPOCHS: usize = 1024;
@@ -87,6 +87,10 @@ impl Lineage {
 
     /// Adopts the lineage that a leader has `offered`. Returns false if that leader is deposed.
     pub fn adopt_lineage(&mut self, offered: &Self) -> Result<bool, LostCuts> {
+        // This check would turn the wrong answers of the planted bug into an outage.
+        if planted::is_active("stale-disk-vote") && offered.get_last_cut() > self.get_last_cut() {
+            self.clone_from(offered);
+        }
         let order = offered.count_epochs().cmp(&self.count_epochs());
         let common_count = offered.count_epochs().min(self.count_epochs());
         if let Some((own, other)) = self.find_epoch(common_count).zip(offered.find_epoch(common_count)) {
