@@ -29,6 +29,9 @@ My first version waited for metadata version 1 before it registered. A new deplo
 | A random identifier per term with its last cut, stored in the background | Chosen. It covers DDL and running nodes, and trails by up to 1 s. |
 | The leader's last applied cut in each batch | Chosen too, at 11 bytes per batch. It is exact for a record that depends on a lost decision. |
 
+A frontend on an empty disk has no evidence. An ingest worker therefore records its refusal in the metadata, which stops
+the frontends. Stopping the leader instead would not last beyond its restart.
+
 A node keeps the whole list, not only its last entry, because a deposed leader and a restored one both offer an earlier
 term; only the former's is in the list. My first comparison took every shorter list with a known identifier for a deposed
 leader. A test against the full histories found the case where that term had continued in another history.

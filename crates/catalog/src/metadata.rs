@@ -79,6 +79,9 @@ pub struct NodeDescriptor {
     /// False if the node last registered under a release whose data directories have no deployment identity.
     #[serde(default)]
     pub has_stored_identity: bool,
+    /// A cut that this ingest worker has seen and that the coordinators lack. Its next registration clears it.
+    #[serde(default)]
+    pub lost_cut: Option<Timestamp>,
 }
 
 impl NodeDescriptor {

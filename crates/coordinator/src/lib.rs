@@ -32,7 +32,7 @@ use tidemark_client::{FeedHub, OracleClient};
 use tidemark_consensus::{
     GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, ReplicatedMachine,
 };
-use tidemark_protocol::control::ControlResponse;
+use tidemark_protocol::control::{ControlRequest, ControlResponse};
 use tidemark_repr::NodeId;
 use tidemark_runtime::{Network, Service, serve_requests};
 use tokio::time::Instant;
@@ -106,7 +106,8 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         }
     }));
     tokio::spawn(serve_requests(network, Service::Control, move |(epoch, request): (Option<u64>, _)| {
-        let term = for_requests.read().clone().filter(|term| epoch == Some(term.get_epoch()));
+        let is_refusal = matches!(request, ControlRequest::ReportLostCut { .. });
+        let term = for_requests.read().clone().filter(|term| is_refusal || epoch == Some(term.get_epoch()));
         async move {
             let Some(term) = term else { return ControlResponse::NotLeader };
             term.handle_request(request).await.unwrap_or(ControlResponse::NotLeader)

@@ -4,6 +4,7 @@ use tidemark_catalog::CatalogOp;
 use tidemark_catalog::metadata::{Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, Role};
 use tidemark_protocol::control::Registration;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_timeline::LostCuts;
 
 /// Lower identifiers are reserved for coordinators.
 const FIRST_ASSIGNED_NODE_ID: u32 = 16;
@@ -14,6 +15,7 @@ pub(crate) enum ChangeRequest {
     Register(Registration),
     ExecuteDdl(Vec<CatalogOp>),
     Drain(String),
+    RecordLostCut { name: String, seen: Timestamp },
 }
 
 /// The next metadata version, and the changes that lead to it.
@@ -54,10 +56,13 @@ impl MetadataDraft {
         match request {
             ChangeRequest::Register(registration) => self.register_node(registration),
             ChangeRequest::ExecuteDdl(operations) => self.try_push_change(MetadataChange::Catalog(operations)),
+            ChangeRequest::RecordLostCut { name, seen } => {
+                tracing::error!(node = name, "an ingest worker has stopped because {}", LostCuts { seen });
+                let node = NodeDescriptor { lost_cut: Some(seen), ..self.require_node(&name)?.clone() };
+                self.try_push_change(MetadataChange::SetNode(node))
+            }
             ChangeRequest::Drain(name) => {
-                let node = self.metadata.find_node(&name).ok_or_else(|| {
-                    SqlError::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"))
-                })?;
+                let node = self.require_node(&name)?;
                 if node.role == Role::Coordinator {
                     let message = format!("node \"{name}\" is a coordinator and cannot be drained");
                     return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
@@ -65,6 +70,11 @@ impl MetadataDraft {
                 self.try_push_change(MetadataChange::SetNode(NodeDescriptor { is_draining: true, ..node.clone() }))
             }
         }
+    }
+
+    fn require_node(&self, name: &str) -> SqlResult<&NodeDescriptor> {
+        let node = self.metadata.find_node(name);
+        node.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist")))
     }
 
     fn register_node(&mut self, registration: Registration) -> SqlResult<()> {
@@ -102,6 +112,7 @@ impl MetadataDraft {
             status: NodeStatus::Up,
             is_draining: existing.is_some_and(|node| node.is_draining),
             has_stored_identity: true,
+            lost_cut: None,
         }))
     }
 

@@ -199,6 +199,9 @@ impl LeaderTerm {
                 self.change_metadata(request_id, ChangeRequest::Drain(name)).await
             }
             ControlRequest::AdvanceTimeline(timestamp) => self.advance_timeline(timestamp).await,
+            ControlRequest::ReportLostCut { request_id, name, seen } => {
+                self.change_metadata(request_id, ChangeRequest::RecordLostCut { name, seen }).await
+            }
             ControlRequest::Commit(decision) => self.commit_transaction(decision).await,
             ControlRequest::FetchCuts { log, after } => {
                 Some(ControlResponse::Cuts(state.read().get_cut_history(log, after)))

@@ -139,6 +139,15 @@ pub enum ControlRequest {
         /// The node's name.
         name: String,
     },
+    /// Records that an ingest worker refuses the leader's history. It alone is answered in any epoch.
+    ReportLostCut {
+        /// Identifies the request among its retries.
+        request_id: u128,
+        /// The worker's name.
+        name: String,
+        /// The timestamp of the cut.
+        seen: Timestamp,
+    },
     /// Commits a transaction that spans logs.
     Commit(CommitDecision),
     /// Returns the cuts of `log` after the cut at `after`.

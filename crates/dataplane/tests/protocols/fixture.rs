@@ -115,6 +115,7 @@ impl Deployment {
             cluster: None,
             incarnation,
             has_stored_identity: true,
+            lost_cut: None,
             status: NodeStatus::Up,
             is_draining: false,
             lane: None,

@@ -2,6 +2,7 @@
 
 mod identity;
 mod lineage_file;
+mod lost_cuts;
 mod options;
 mod standby;
 
@@ -177,6 +178,7 @@ impl BoundNode {
         self.network.set_deployment_identity(identity);
         let control =
             ControlClient::start_unregistered(&self.network, addresses, lineage_file::read_lineage(&data_dir)?)?;
+        let network = self.network.clone();
         let run_until_superseded = async {
             let context = self.register_process(control.clone(), identity, coordinator_index).await?;
             let registered = context.control.clone();
@@ -186,11 +188,19 @@ impl BoundNode {
                 result = run_role(context) => result,
             }
         };
-        tokio::select! {
+        let result = tokio::select! {
+            biased;
+            error = control.wait_for_lost_cuts() => Err(error.into()),
+            error = lost_cuts::wait_for_report(&control), if role == Role::Frontend => Err(error),
             result = run_until_superseded => result,
-            lost_cuts = control.wait_for_lost_cuts() => Err(lost_cuts.into()),
             never = lineage_file::store_changes(&data_dir, role, control.watch_lineage()) => match never {},
+        };
+        if role == Role::Ingest
+            && let Err(error) = &result
+        {
+            lost_cuts::report_if_lost_cuts(error, &name, &network, control.get_coordinator_addresses()).await;
         }
+        result
     }
 
     async fn register_process(

@@ -79,6 +79,9 @@ async fn restarted_nodes_refuse_restored_coordinators() {
     for name in witnesses {
         deployment.wait_for_failure(name, LOST_CUTS).await;
     }
+    // This one has seen no cut, and would list the dropped table.
+    deployment.start_process("frontend-1", &[]).await;
+    deployment.wait_for_failure("frontend-1", LOST_CUTS).await;
 }
 
 /// A node's `lineage.json` is written in the background, so a crash can leave it without the last cuts.

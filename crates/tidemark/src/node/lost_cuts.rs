@@ -1,0 +1,35 @@
+//! Passes an ingest worker's evidence of lost cuts on to the frontends, whose directories may be empty.
+
+use std::time::Duration;
+
+use tidemark_client::ControlClient;
+use tidemark_protocol::control::{ControlRequest, ControlResponse};
+use tidemark_runtime::{Network, RpcClient, Service};
+use tidemark_timeline::LostCuts;
+
+/// Covers a handshake and one cut. A worker whose report is lost repeats it after its restart.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// If `error` is [`LostCuts`], tells the coordinators at `addresses` that it stops the worker `name`.
+pub async fn report_if_lost_cuts(error: &anyhow::Error, name: &str, network: &Network, addresses: &[String]) {
+    let Some(&LostCuts { seen }) = error.downcast_ref() else { return };
+    let request = ControlRequest::ReportLostCut { request_id: rand::random(), name: name.into(), seen };
+    // The worker follows no leader of this history, so it asks all coordinators.
+    let calls = addresses.iter().map(async |address| {
+        let client = RpcClient::<(Option<u64>, _), ControlResponse>::new(network, address, Service::Control);
+        client.call((None, request.clone())).await
+    });
+    tokio::time::timeout(REPORT_TIMEOUT, futures::future::join_all(calls)).await.ok();
+}
+
+/// Waits until the metadata has the report of a worker, and returns it as an error.
+pub async fn wait_for_report(control: &ControlClient) -> anyhow::Error {
+    let mut updates = control.watch_metadata();
+    loop {
+        let metadata = updates.borrow_and_update().clone();
+        if let Some((name, seen)) = metadata.nodes.values().find_map(|node| Some((&node.name, node.lost_cut?))) {
+            return anyhow::anyhow!("ingest worker {name:?} reports: {}", LostCuts { seen });
+        }
+        updates.changed().await.expect("the feed outlives its clients");
+    }
+}
