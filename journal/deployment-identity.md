@@ -32,6 +32,9 @@ My first version waited for metadata version 1 before it registered. A new deplo
 A frontend on an empty disk has no evidence. An ingest worker therefore records its refusal in the metadata, which stops
 the frontends. Stopping the leader instead would not last beyond its restart.
 
+My first remedy said to put back one current directory. The two copies have a higher term by then and would overwrite it, so
+coordinators also compare their stored lineages before they open their logs.
+
 A node keeps the whole list, not only its last entry, because a deposed leader and a restored one both offer an earlier
 term; only the former's is in the list. My first comparison took every shorter list with a known identifier for a deposed
 leader. A test against the full histories found the case where that term had continued in another history.

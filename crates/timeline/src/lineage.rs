@@ -37,7 +37,8 @@ pub struct Lineage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the coordinators have lost cuts: this node has seen the cut at {seen}, which their history lacks; their data \
-     directories are older copies, so put back a current one, or restore a backup into a new deployment"
+     directories are older copies, so stop them all and give each its current directory or an empty one, or \
+     restore a backup into a new deployment"
 )]
 pub struct LostCuts {
     /// The timestamp of the missing cut.

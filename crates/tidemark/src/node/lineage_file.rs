@@ -22,10 +22,9 @@ pub fn read_lineage(data_directory: &Path) -> anyhow::Result<Lineage> {
     if path.exists() { files::read_json(&path) } else { Ok(Lineage::default()) }
 }
 
-/// Stores the changes of `lineage` on the roles that answer from the cuts: an ingest worker with its tables, and
-/// a frontend with the catalog. A view has no data unless those tables are served.
+/// Stores the changes of `lineage`, except on a compute worker: its views have no data unless tables are served.
 pub async fn store_changes(data_directory: &Path, role: Role, mut lineage: watch::Receiver<Lineage>) -> Infallible {
-    while matches!(role, Role::Ingest | Role::Frontend) && lineage.changed().await.is_ok() {
+    while role != Role::Compute && lineage.changed().await.is_ok() {
         let (path, latest) = (get_path(data_directory), lineage.borrow_and_update().clone());
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || files::write_json(&path, &latest)).await {
             tracing::warn!("{error:#}");

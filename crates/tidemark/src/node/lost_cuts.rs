@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::{ControlRequest, ControlResponse};
+use tidemark_repr::planted;
 use tidemark_runtime::{Network, RpcClient, Service};
 use tidemark_timeline::LostCuts;
 
@@ -13,6 +14,10 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// If `error` is [`LostCuts`], tells the coordinators at `addresses` that it stops the worker `name`.
 pub async fn report_if_lost_cuts(error: &anyhow::Error, name: &str, network: &Network, addresses: &[String]) {
     let Some(&LostCuts { seen }) = error.downcast_ref() else { return };
+    // The report would turn the wrong answers of the planted bug into an outage.
+    if planted::is_active("stale-disk-vote") {
+        return;
+    }
     let request = ControlRequest::ReportLostCut { request_id: rand::random(), name: name.into(), seen };
     // The worker follows no leader of this history, so it asks all coordinators.
     let calls = addresses.iter().map(async |address| {

@@ -12,6 +12,18 @@ fn copy_directories(deployment: &Deployment, role: &str, source_suffix: &str, ta
     }
 }
 
+/// Starts the nodes of `role`, and waits until those of `witness_roles` have stored the epoch of the new leader.
+async fn start_and_wait_for_epoch(deployment: &mut Deployment, role: &str, witness_roles: &[&str]) {
+    let witnesses = witness_roles.iter().flat_map(|role| deployment.list_nodes(role));
+    let paths = witnesses.map(|name| deployment.get_path(&name).join("lineage.json"));
+    let earlier_files: Vec<_> = paths.map(|path| (std::fs::read(&path).ok(), path)).collect();
+    deployment.start_nodes(role).await;
+    for (earlier, path) in earlier_files {
+        let error = format!("{} has not changed", path.display());
+        wait_until(async || (std::fs::read(&path).ok() != earlier).then_some(()).ok_or(error.clone())).await;
+    }
+}
+
 /// Restarts the nodes of `role`, and copies their directories meanwhile.
 async fn save_old_directories(deployment: &mut Deployment, role: &str) {
     deployment.kill_processes(role).await;
@@ -64,14 +76,8 @@ async fn restarted_nodes_refuse_restored_coordinators() {
     deployment.kill_processes("").await;
     copy_directories(&deployment, "coordinator", "", ".old");
     let witnesses = ["ingest-0", "frontend-0"];
-    let paths = witnesses.map(|name| deployment.get_path(name).join("lineage.json"));
-    let earlier_contents = paths.each_ref().map(|path| std::fs::read(path).ok());
-    deployment.start_nodes("").await;
+    start_and_wait_for_epoch(&mut deployment, "", &witnesses).await;
     query_rows(&deployment.connect("frontend-0").await, "DROP TABLE items").await;
-    for (path, earlier) in paths.iter().zip(earlier_contents) {
-        let error = format!("{} has not changed", path.display());
-        wait_until(async || (std::fs::read(path).ok() != earlier).then_some(()).ok_or(error.clone())).await;
-    }
 
     deployment.kill_processes("").await;
     restore_old_directories(&mut deployment, "coordinator").await;
@@ -82,6 +88,28 @@ async fn restarted_nodes_refuse_restored_coordinators() {
     // This one has seen no cut, and would list the dropped table.
     deployment.start_process("frontend-1", &[]).await;
     deployment.wait_for_failure("frontend-1", LOST_CUTS).await;
+}
+
+#[tokio::test]
+async fn restored_coordinators_do_not_overwrite_a_current_directory() {
+    let mut deployment = Deployment::start(3, 1).await;
+    deployment.kill_processes("").await;
+    copy_directories(&deployment, "coordinator", "", ".old");
+    start_and_wait_for_epoch(&mut deployment, "coordinator", &["coordinator"]).await;
+    restore_old_directories(&mut deployment, "coordinator").await;
+    start_and_wait_for_epoch(&mut deployment, "coordinator", &["coordinator"]).await;
+
+    deployment.kill_processes("coordinator-0").await;
+    copy_directories(&deployment, "coordinator-0", ".current", "");
+    deployment.start_nodes("coordinator-0").await;
+    deployment.wait_for_failure("coordinator-0", "have diverged").await;
+
+    deployment.kill_processes("").await;
+    for name in ["coordinator-1", "coordinator-2"] {
+        std::fs::remove_dir_all(deployment.get_path(name)).unwrap();
+    }
+    deployment.start_nodes("").await;
+    insert_and_check_items(&deployment.connect("frontend-0").await, 21).await;
 }
 
 /// A node's `lineage.json` is written in the background, so a crash can leave it without the last cuts.

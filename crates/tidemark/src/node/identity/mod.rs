@@ -7,21 +7,23 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, Role};
 use tidemark_runtime::{DeploymentIdentity, Network, RpcClient, Service, serve_requests};
+use tidemark_timeline::Lineage;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::coordinator_list::{CoordinatorList, CoordinatorPosition};
 pub use self::decision::CoordinatorOptions;
 use self::decision::{Decision, DirectoryState, decide_identity};
+use super::lineage_file::read_lineage;
 use crate::files;
 
 /// Covers a handshake and one round trip.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer that is cut off delays a coordinator's start by this much. Raft's requests have the same timeout.
+const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Nodes start in any order, so a shorter wait is normal.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -47,14 +49,29 @@ impl IdentityRecord {
     }
 }
 
-/// A coordinator answers with this and its [`CoordinatorList`] on [`Service::Identity`].
+/// The part of a coordinator's response that changes while it starts.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct IdentityResponse {
+struct IdentityStatus {
     state: DirectoryState,
     /// Set once this process has seen its identity on a majority.
     confirmed: Option<DeploymentIdentity>,
     /// A random number of this process.
     process_nonce: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum IdentityQuery {
+    WithLineage,
+    WithoutLineage,
+}
+
+/// A coordinator's answer on [`Service::Identity`].
+#[derive(Serialize, Deserialize)]
+struct IdentityResponse {
+    status: IdentityStatus,
+    list: CoordinatorList,
+    /// The cuts that its directory has seen, or an empty lineage.
+    lineage: Lineage,
 }
 
 /// The identity of a node's data directory.
@@ -65,7 +82,7 @@ pub struct DirectoryIdentity {
     coordinator: Option<CoordinatorPosition>,
     record: Option<IdentityRecord>,
     /// What a coordinator serves.
-    response: watch::Sender<IdentityResponse>,
+    status: watch::Sender<IdentityStatus>,
 }
 
 impl DirectoryIdentity {
@@ -89,12 +106,12 @@ impl DirectoryIdentity {
             None if has_replicas => DirectoryState::Unidentified,
             None => DirectoryState::Empty,
         };
-        let response = watch::Sender::new(IdentityResponse { state, confirmed: None, process_nonce: rand::random() });
-        Ok(Self { directory: directory.into(), role, name: name.into(), coordinator: None, record, response })
+        let status = watch::Sender::new(IdentityStatus { state, confirmed: None, process_nonce: rand::random() });
+        Ok(Self { directory: directory.into(), role, name: name.into(), coordinator: None, record, status })
     }
 
     fn get_state(&self) -> DirectoryState {
-        self.response.borrow().state
+        self.status.borrow().state
     }
 
     /// Writes only a change, so that a node can restart on a full disk.
@@ -108,7 +125,7 @@ impl DirectoryIdentity {
         };
         if self.record.as_ref() != Some(&record) {
             files::write_json(&get_record_path(&self.directory), &record)?;
-            self.response.send_modify(|response| response.state = record.get_state());
+            self.status.send_modify(|status| status.state = record.get_state());
             self.record = Some(record);
         }
         Ok(())
@@ -158,15 +175,14 @@ impl DirectoryIdentity {
             );
         }
         self.coordinator = Some(position);
-        let (list, served) =
-            (CoordinatorList { addresses: addresses.into(), index: options.index }, self.response.subscribe());
-        let answer_query = move |()| std::future::ready((*served.borrow(), list.clone()));
-        tokio::spawn(serve_requests(network, Service::Identity, answer_query));
+        // An unreadable file fails here, so that no query gets an empty lineage in its place.
+        let lineage = read_lineage(&self.directory)?;
+        self.serve_queries(network, CoordinatorList { addresses: addresses.into(), index: options.index });
         let mut retries = Retries::new();
         loop {
-            match self.poll_coordinators(network, addresses, options).await? {
+            match self.poll_coordinators(network, addresses, options, &lineage).await? {
                 Decision::Confirm(identity) => {
-                    self.response.send_modify(|response| response.confirmed = Some(identity));
+                    self.status.send_modify(|status| status.confirmed = Some(identity));
                     return Ok(identity);
                 }
                 Decision::Adopt(identity) => self.store_record(identity, false)?,
@@ -177,43 +193,62 @@ impl DirectoryIdentity {
         }
     }
 
+    fn serve_queries(&self, network: &Network, list: CoordinatorList) {
+        let (status, directory) = (self.status.subscribe(), self.directory.clone());
+        tokio::spawn(serve_requests(network, Service::Identity, move |query| {
+            let lineage = match query {
+                IdentityQuery::WithLineage => read_lineage(&directory).unwrap_or_default(),
+                IdentityQuery::WithoutLineage => Lineage::default(),
+            };
+            std::future::ready(IdentityResponse { status: *status.borrow(), list: list.clone(), lineage })
+        }));
+    }
+
     /// Waits until `address` leads to this coordinator process, which must have agreed with the others.
     pub async fn wait_until_addressed(&self, network: &Network, address: &str) {
-        let own_nonce = self.response.borrow().process_nonce;
-        while !query_coordinator(network, address).await.is_ok_and(|(response, _)| response.process_nonce == own_nonce)
-        {
+        let own_nonce = self.status.borrow().process_nonce;
+        loop {
+            let response = query_coordinator(network, address, IdentityQuery::WithoutLineage).await;
+            if response.is_ok_and(|response| response.status.process_nonce == own_nonce) {
+                return;
+            }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 
-    /// Asks each other coordinator once, and returns as soon as the answers suffice.
+    /// Asks each other coordinator once. It fails if one cannot be a peer of this one, which has seen `own_lineage`.
     async fn poll_coordinators(
         &self,
         network: &Network,
         addresses: &[String],
         options: CoordinatorOptions,
+        own_lineage: &Lineage,
     ) -> anyhow::Result<Decision> {
         let mut states = vec![None; addresses.len()];
         states[options.index] = Some(self.get_state());
         let peers = addresses.iter().enumerate().filter(|(index, _)| *index != options.index);
-        let mut queries: FuturesUnordered<_> =
-            peers.map(async |(index, address)| (index, query_coordinator(network, address).await)).collect();
-        loop {
-            // The override applies to coordinators that have failed to answer, not to the slower ones.
-            let is_rejoin_forced = options.is_rejoin_forced && queries.is_empty();
-            let decision = decide_identity(CoordinatorOptions { is_rejoin_forced, ..options }, &states);
-            if !matches!(decision, Decision::Wait(_)) {
-                return Ok(decision);
-            }
-            let Some((index, response)) = queries.next().await else { return Ok(decision) };
-            let Ok((response, list)) = response else { continue };
+        let queries = peers.map(async |(index, address)| {
+            let query = query_coordinator(network, address, IdentityQuery::WithLineage);
+            (index, tokio::time::timeout(PEER_QUERY_TIMEOUT, query).await)
+        });
+        for (index, response) in futures::future::join_all(queries).await {
+            let Ok(Ok(IdentityResponse { status, list, mut lineage })) = response else { continue };
             match list.check_addresses(addresses, index) {
-                Ok(()) => states[index] = Some(response.state),
+                Ok(()) => states[index] = Some(status.state),
                 // A majority shares the list of a coordinator that has confirmed, so the local list is the wrong one.
-                Err(error) if response.confirmed.is_some() => return Err(error),
-                Err(_) => {}
+                Err(error) if status.confirmed.is_some() => return Err(error),
+                Err(_) => continue,
             }
+            // Raft would keep the history with the higher term, which is usually that of the older copies.
+            let has_diverged = lineage.adopt_lineage(own_lineage).is_err();
+            ensure!(
+                !has_diverged || status.state.get_identity() != self.get_state().get_identity(),
+                "this coordinator and the one at {} have diverged, because one of them has run on an older copy of its \
+                 data directory; stop all coordinators and empty each directory that is such a copy",
+                addresses[index]
+            );
         }
+        Ok(decide_identity(options, &states))
     }
 }
 
@@ -221,9 +256,9 @@ fn get_record_path(directory: &Path) -> PathBuf {
     directory.join("identity.json")
 }
 
-async fn query_coordinator(network: &Network, address: &str) -> anyhow::Result<(IdentityResponse, CoordinatorList)> {
+async fn query_coordinator(network: &Network, address: &str, query: IdentityQuery) -> anyhow::Result<IdentityResponse> {
     let client = RpcClient::new(network, address, Service::Identity);
-    Ok(tokio::time::timeout(QUERY_TIMEOUT, client.call(())).await??)
+    Ok(tokio::time::timeout(QUERY_TIMEOUT, client.call(query)).await??)
 }
 
 /// Waits until one of the coordinators at `addresses` has confirmed the deployment's identity, and returns it.
@@ -234,8 +269,8 @@ pub async fn fetch_identity(network: &Network, addresses: &[String]) -> anyhow::
         let address = &addresses[index];
         let mut retries = Retries::new();
         loop {
-            let reason = match query_coordinator(network, address).await {
-                Ok((IdentityResponse { confirmed: Some(identity), .. }, list)) => {
+            let reason = match query_coordinator(network, address, IdentityQuery::WithoutLineage).await {
+                Ok(IdentityResponse { status: IdentityStatus { confirmed: Some(identity), .. }, list, .. }) => {
                     return list.check_addresses(addresses, index).map(|()| identity);
                 }
                 Ok(_) => format!("the coordinator at {address} waits for the others"),
