@@ -59,6 +59,10 @@ pub struct IncarnationTable {
 impl IncarnationTable {
     pub fn new(node_id: NodeId, source: IncarnationSource) -> Self {
         let own = match source {
+            // The planted bug skips the announcement, so all processes must pass for the same.
+            IncarnationSource::Negotiated if planted::is_active("stale-disk-vote") => {
+                Incarnation { number: 0, nonce: 0 }
+            }
             IncarnationSource::Negotiated => Incarnation { number: 0, nonce: rand::random() },
             IncarnationSource::Assigned { own_number, .. } => Incarnation { number: own_number, nonce: 0 },
         };
@@ -80,8 +84,7 @@ impl IncarnationTable {
 
     /// Fails unless `incarnation` is the current one of `peer`. The first one that is seen becomes current.
     pub fn admit_peer(&self, peer: NodeId, incarnation: Incarnation) -> Result<(), IncarnationError> {
-        // The planted bug skips the rejoin, and with it the announcement.
-        if self.current.borrow().get(&peer) == Some(&incarnation) || planted::is_active("stale-disk-vote") {
+        if self.current.borrow().get(&peer) == Some(&incarnation) {
             return Ok(());
         }
         let assigned = match &self.source {
