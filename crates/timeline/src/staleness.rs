@@ -4,7 +4,7 @@
 //! round does: if it started at `s` and returned `v`, every write after `v` was acknowledged after `s`. A read at
 //! `v` or later therefore misses only writes that are younger than that round.
 
-use tidemark_repr::Timestamp;
+use tidemark_repr::{Timestamp, planted};
 
 /// Neighbouring samples are at most this fraction of their age apart, which makes a bound that much stricter.
 /// The number of samples then grows with the logarithm of the uptime: under 1,200 after a year.
@@ -35,7 +35,7 @@ impl OracleSamples {
     /// Returns a timestamp that reflects every write which was acknowledged more than `age_ms` ago, if one is known.
     pub fn find_timestamp(&self, age_ms: u64, now_ms: u64) -> Option<Timestamp> {
         let index = self.0.partition_point(|sample| sample.started_ms.saturating_add(age_ms) <= now_ms);
-        self.0.get(index).map(|sample| sample.timestamp)
+        self.0.get(index).map(|sample| if planted::is_active("staleness-from-oracle") { 0 } else { sample.timestamp })
     }
 }
 

@@ -20,7 +20,7 @@ pub struct PlantedBug {
 }
 
 /// All planted bugs.
-pub const PLANTED_BUGS: [PlantedBug; 12] = [
+pub const PLANTED_BUGS: [PlantedBug; 13] = [
     PlantedBug {
         name: "ack-before-publication",
         faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
@@ -36,6 +36,7 @@ pub const PLANTED_BUGS: [PlantedBug; 12] = [
     PlantedBug { name: "stored-view-after-write", faults: &[(NoFault, Frontend)] },
     PlantedBug { name: "progress-in-failed-interval", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "skipped-error-check", faults: &[(DelayedInputs, UnreplicatedCompute); 6] },
+    PlantedBug { name: "staleness-from-oracle", faults: &[(QuorumPartition, CoordinatorLeader); 3] },
 ];
 
 impl PlantedBug {

@@ -19,7 +19,7 @@ fn read_segments(directory: &Path) -> std::io::Result<Vec<Vec<u8>>> {
 }
 
 impl Injector<'_> {
-    /// Afterwards the node restarts at its usual address, with the data directory of the second process.
+    /// Afterwards the node runs at its usual address, with the data directory of either process.
     pub(super) async fn duplicate_process(&mut self, should_pause: bool) -> anyhow::Result<()> {
         let (cluster, node) = (self.cluster, self.node);
         let own_directory = cluster.get_data_directory(node);
@@ -43,11 +43,27 @@ impl Injector<'_> {
             self.resume_in_split_group().await?;
         }
         self.expect_failed_exit("was superseded").await?;
+        // A service manager would restart the first process, which must not displace the second.
+        let should_restart_first = self.random.random();
+        if should_restart_first {
+            cluster.start_node(node)?;
+            sleep(FAILOVER_WAIT).await;
+        }
         self.workload.write_every_log(usize::from(node == FRONTENDS.start)).await?;
-        duplicate.kill().await?;
+        match duplicate.try_wait()? {
+            Some(status) => {
+                let description = format!("the second process of {} exited ({status})", get_node_name(node));
+                self.workload.report_violation(Promise::Fencing, description);
+            }
+            None => duplicate.kill().await?,
+        }
+        cluster.network.redirect_address(node, 0);
+        if should_restart_first {
+            fs::remove_dir_all(options.data_directory)?;
+            return self.wait_until_ready(0).await;
+        }
         fs::remove_dir_all(&own_directory)?;
         fs::rename(options.data_directory, own_directory)?;
-        cluster.network.redirect_address(node, 0);
         cluster.start_node(node)
     }
 
