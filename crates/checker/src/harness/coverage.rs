@@ -9,6 +9,7 @@ use super::http::fetch_page;
 use super::network::HTTP_PORT;
 
 const CACHE_HITS: &str = "cache hits";
+const PREFETCH_HITS: &str = "prefetch hits";
 const RECOMPUTED_READS: &str = "recomputed reads";
 const THROTTLED_COMMITS: &str = "throttled commits";
 /// The name of each count, with its metric and the end of its labels.
@@ -16,6 +17,7 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     (CACHE_HITS, "tidemark_cache_lookups_total", "outcome=\"hit\"}"),
     ("cache misses", "tidemark_cache_lookups_total", "outcome=\"miss\"}"),
     ("hold revocations", "tidemark_hold_revocations_total", ""),
+    (PREFETCH_HITS, "tidemark_prefetched_reads_total", "outcome=\"hit\"}"),
     (RECOMPUTED_READS, "tidemark_view_recomputations_total", ""),
     (THROTTLED_COMMITS, "tidemark_sql_throttled_commits_total", ""),
 ];
@@ -72,8 +74,8 @@ impl Coverage {
         if step_count >= MIN_CHECKED_STEP_COUNT {
             ensure!(2 * steps_with_hits > step_count, "only {steps_with_hits} of {step_count} steps had a cache hit");
             ensure!(!should_throttle || self.get_count(THROTTLED_COMMITS) > 0, "no commit was throttled");
-            ensure!(self.get_count(RECOMPUTED_READS) > 0, "no read of a lagging view was recomputed");
-            for (name, count) in feature_counts {
+            let path_counts = [PREFETCH_HITS, RECOMPUTED_READS].map(|name| (name, self.get_count(name)));
+            for (name, count) in path_counts.iter().chain(feature_counts) {
                 ensure!(*count > 0, "the run had no {name}");
             }
         }
@@ -91,7 +93,8 @@ mod tests {
         for (pid, hit_count) in steps {
             let metric = "tidemark_cache_lookups_total";
             let page = format!("{metric}{{outcome=\"hit\"}} {hit_count}\n{metric}{{outcome=\"miss\"}} 1000\n");
-            coverage.record_pages(&[(pid, page + "tidemark_view_recomputations_total 1\n")]);
+            let paths = "tidemark_view_recomputations_total 1\ntidemark_prefetched_reads_total{outcome=\"hit\"} 1\n";
+            coverage.record_pages(&[(pid, page + paths)]);
         }
         coverage
     }

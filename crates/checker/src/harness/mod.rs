@@ -24,7 +24,7 @@ use rand::rngs::StdRng;
 use crate::gaps::Gaps;
 use crate::history::Promise;
 use crate::workload::{RECOVERY_TIMEOUT, Report, Workload};
-use cluster::{Cluster, get_node_name};
+use cluster::{ALL_NODES, Cluster, get_node_name};
 use coverage::Coverage;
 use injector::{Injector, choose_node};
 use schedule::Step;
@@ -169,10 +169,22 @@ impl Run {
         }
     }
 
+    /// A node that notices the loss of a committed cut exits, so that no client sees a wrong answer. No schedule
+    /// destroys enough disks to excuse that loss.
+    fn report_lost_cuts(&self) {
+        for node in ALL_NODES {
+            let log = std::fs::read_to_string(self.cluster.get_log_path(node)).unwrap_or_default();
+            if let Some(line) = log.lines().find(|line| line.contains("the coordinators have lost cuts")) {
+                self.workload.report_violation(Promise::Durability, format!("{}: {line}", get_node_name(node)));
+            }
+        }
+    }
+
     /// Checks the history. An error in `result` counts as a violation.
     async fn finish_run(self, options: &RunOptions, result: anyhow::Result<()>) -> RunResult {
         if let Err(error) = result {
             self.workload.report_violation(Promise::Availability, format!("{error:#}"));
+            self.report_lost_cuts();
         }
         let mut report = self.workload.finish_run().await;
         report.counts.extend(self.coverage.list_counts());

@@ -28,13 +28,17 @@ pub async fn set_isolation(connection: &Connection, level: &str) -> Result<ReadM
     }
 }
 
-/// Runs `query` in the open transaction, which continues after the error of a view.
-async fn run_query(connection: &Connection, query: Query) -> Result<QueryResult, Failure> {
-    let is_fallible = Relation::FALLIBLE.contains(&query.relation);
-    let savepoint = if is_fallible { "SAVEPOINT before_read; " } else { "" };
-    match query_sorted_rows(connection, &format!("{savepoint}{}", query.format_sql())).await {
-        Ok(rows) => Ok(Ok(rows)),
-        Err(failure) if is_fallible && failure.code == DivisionByZero::CODE => {
+/// Turns the error of a view into a result, and continues the transaction from its savepoint `before_read`.
+async fn recover_from_view_error(
+    connection: &Connection,
+    response: Result<Vec<Row>, Failure>,
+) -> Result<QueryResult, Failure> {
+    match response {
+        Ok(mut rows) => {
+            rows.sort_unstable();
+            Ok(Ok(rows))
+        }
+        Err(failure) if failure.code == DivisionByZero::CODE => {
             connection.execute_sql("ROLLBACK TO before_read").await?;
             Ok(Err(DivisionByZero))
         }
@@ -44,7 +48,9 @@ async fn run_query(connection: &Connection, query: Query) -> Result<QueryResult,
 
 /// Runs `query` in the open transaction and adds its result to `snapshot`.
 pub async fn extend_snapshot(connection: &Connection, snapshot: &mut Snapshot, query: Query) -> Result<(), Failure> {
-    snapshot.results.push((query, run_query(connection, query).await?));
+    let savepoint = if Relation::FALLIBLE.contains(&query.relation) { "SAVEPOINT before_read; " } else { "" };
+    let response = connection.query_integers(&format!("{savepoint}{}", query.format_sql())).await;
+    snapshot.results.push((query, recover_from_view_error(connection, response).await?));
     Ok(())
 }
 
@@ -99,11 +105,17 @@ impl Session {
     ) -> Result<(), Failure> {
         let mode = set_isolation(connection, level).await?;
         let queries: Vec<Query> = (0..read_count).map(|_| self.choose_query(&Relation::FALLIBLE)).collect();
+        // A frontend sends the peeks of a prepared statement before it has the timestamp.
+        let mut statements = Vec::new();
+        for query in &queries {
+            statements.push(connection.prepare_sql(&query.format_sql()).await?);
+        }
         let mut results = Vec::new();
         let transaction = async {
-            connection.execute_sql("BEGIN READ ONLY").await?;
-            for query in queries {
-                results.push((query, run_query(connection, query).await?));
+            connection.execute_sql("BEGIN READ ONLY; SAVEPOINT before_read").await?;
+            for (query, statement) in queries.into_iter().zip(&statements) {
+                let response = connection.query_prepared(statement, &[]).await;
+                results.push((query, recover_from_view_error(connection, response).await?));
             }
             connection.query_integer("SELECT mz_now(); COMMIT").await
         };
