@@ -28,6 +28,15 @@ pub enum Position {
 }
 
 impl Session {
+    /// Returns whether the statement at `position` is the last before its implicit transaction ends.
+    pub(super) async fn wait_and_test_last_statement(&mut self, position: Position) -> SqlResult<bool> {
+        match position {
+            Position::InsideQuery => Ok(false),
+            Position::EndOfQuery | Position::WholeQuery => Ok(true),
+            Position::Extended => self.connection.is_sync_next().await,
+        }
+    }
+
     /// Starts or continues `portal`, and sends up to `row_limit` rows.
     pub(super) async fn execute_portal(
         &mut self,
@@ -38,6 +47,9 @@ impl Session {
         let compiled = &portal.prepared.compiled;
         let command = compiled.as_session_command();
         self.check_transaction_usable(command)?;
+        if self.needs_partial_commit(compiled) {
+            Box::pin(self.commit_partially()).await?;
+        }
         if command.is_none() && matches!(portal.state, PortalState::Unstarted) && self.is_snapshot_catalog_outdated() {
             Box::pin(self.wait_and_fail_if_revoked(&portal.prepared)).await?;
         }
@@ -92,7 +104,7 @@ impl Session {
             Action::Explain(_) | Action::ExplainTimestamp(_) => {
                 return self.execute_explain(prepared, parameters).await.map(Some);
             }
-            Action::Ddl(_) => self.execute_ddl(prepared).await?,
+            Action::Ddl(_) => self.execute_ddl(prepared, position).await?,
             Action::Declare { name, source } => {
                 // As in PostgreSQL, a simple query of several statements counts as a block.
                 if matches!(position, Position::WholeQuery | Position::Extended) {

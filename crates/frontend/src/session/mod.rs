@@ -5,6 +5,7 @@
 
 mod commands;
 mod context;
+mod ddl;
 mod execute;
 mod extended;
 mod lost_snapshot;
@@ -215,6 +216,7 @@ impl Session {
             tracing::error!(error = error.to_string(), "a statement failed with an internal error");
         }
         metrics::counter!("tidemark_sql_errors_total", "sqlstate" => error.state.to_string()).increment(1);
+        let error = self.add_partial_commit_detail(error);
         self.connection.output.write_error(Severity::Error, &error);
         self.fail_transaction();
         Ok(())

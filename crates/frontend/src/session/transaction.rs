@@ -2,23 +2,19 @@
 //!
 //! A transaction changes either rows or the catalog, because only then is its commit one atomic
 //! step. Both kinds of change stay in the session until that commit. Any error other than 40003
-//! means that nothing was changed.
+//! means that nothing was changed. [`super::ddl`] says how an implicit transaction can have both.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Instant;
 
-use tidemark_catalog::{Catalog, CatalogOp};
 use tidemark_client::ReadSnapshot;
 use tidemark_query::Transaction;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_sql::plan::SessionCommand;
 
 use super::Session;
-use super::prepare::Prepared;
-use crate::protocol::Severity;
+use super::ddl::{ImplicitDdl, PendingDdl};
 use crate::settings::SettingsSnapshot;
-use crate::statement::Action;
 use crate::threads::move_task;
 
 /// The kind of a session's current transaction.
@@ -31,16 +27,6 @@ pub enum Block {
     Explicit,
     /// An explicit transaction after an error.
     Failed,
-}
-
-/// The uncommitted DDL of an explicit transaction.
-#[derive(Clone)]
-pub struct PendingDdl {
-    /// The catalog with the operations applied.
-    pub catalog: Arc<Catalog>,
-    /// They start with a check of the catalog version, because later operations name the
-    /// identifiers that earlier ones assigned.
-    operations: Vec<CatalogOp>,
 }
 
 struct Savepoint {
@@ -72,6 +58,7 @@ pub struct TransactionState {
     /// Whether a statement that writes rows has run.
     pub has_written: bool,
     pub pending_ddl: Option<PendingDdl>,
+    pub implicit_ddl: ImplicitDdl,
     savepoints: Vec<Savepoint>,
 }
 
@@ -166,14 +153,19 @@ impl Session {
     /// Commits the changes so far and releases the snapshot. Settings and portals stay.
     pub(super) async fn commit_changes(&mut self) -> SqlResult<()> {
         move_task(&self.frontend.node_runtime).await;
-        let (work, pending_ddl) = (self.transaction.work.take(), self.transaction.pending_ddl.take());
+        let has_written = self.transaction.has_written;
+        self.commit_rows().await?;
+        let Some(ddl) = self.transaction.pending_ddl.take() else { return Ok(()) };
+        self.transaction.implicit_ddl.has_partial_commit |= has_written;
+        self.commit_pending_ddl(ddl).await
+    }
+
+    async fn commit_rows(&mut self) -> SqlResult<()> {
+        let work = self.transaction.work.take();
         // The hold lasts until the logs have validated the reads.
         let snapshot = self.transaction.snapshot.take();
         (self.transaction.has_read, self.transaction.has_written) = (false, false);
         self.connection.get_handle().activity.lock().held_timestamp = None;
-        if let Some(ddl) = pending_ddl {
-            return self.commit_ddl(ddl.operations).await;
-        }
         let Some(request) =
             work.zip(snapshot.as_ref()).and_then(|(work, snapshot)| work.into_commit_request(&snapshot.catalog))
         else {
@@ -188,57 +180,6 @@ impl Session {
             self.wait_until_published(timestamp).await.map_err(report_unknown_outcome)?;
         }
         self.frontend.commit_seconds.record(start.elapsed());
-        Ok(())
-    }
-
-    async fn commit_ddl(&mut self, mut operations: Vec<CatalogOp>) -> SqlResult<()> {
-        operations.insert(0, CatalogOp::RequireRole(self.settings.bind_context.user.clone()));
-        self.connection.check_interruptions()?;
-        let outcome = self.connection.wait_for(self.frontend.node.control.execute_ddl(operations)).await;
-        self.timeline.record_commit(outcome.map_err(report_unknown_outcome)??);
-        Ok(())
-    }
-
-    /// Runs DDL. Outside a transaction block it commits the earlier statements and then itself.
-    pub(super) async fn execute_ddl(&mut self, prepared: &Prepared) -> SqlResult<()> {
-        let is_implicit = self.transaction.block == Block::Implicit;
-        if let Action::Ddl(plan) = &prepared.compiled.action {
-            self.check_writable(plan.tag)?;
-        }
-        if is_implicit {
-            self.commit_changes().await?;
-        } else if self.transaction.has_written {
-            return Err(build_mixed_transaction_error());
-        }
-        let catalog = self.resolve_catalog().await?;
-        let compiled = self.resolve_plan(prepared, &catalog)?;
-        let Action::Ddl(plan) = &compiled.action else {
-            return Err(SqlError::internal("DDL was compiled to another statement"));
-        };
-        match plan.operations.as_slice() {
-            [] => {}
-            operations if is_implicit => self.commit_ddl(operations.to_vec()).await?,
-            // No log validates the reads of a DDL commit, so a table that was seen empty could be dropped with a new row.
-            _ if self.transaction.has_read => return Err(build_mixed_transaction_error()),
-            operations => self.buffer_ddl(&catalog, operations)?,
-        }
-        for notice in &plan.notices {
-            self.send_notice(Severity::Notice, SqlState(*b"00000"), notice);
-        }
-        self.connection.output.write_completion(plan.tag);
-        Ok(())
-    }
-
-    fn buffer_ddl(&mut self, catalog: &Catalog, operations: &[CatalogOp]) -> SqlResult<()> {
-        let mut next_catalog = catalog.clone();
-        next_catalog.apply_all(operations, self.frontend.node.control.get_published().timestamp)?;
-        let mut pending_operations = match self.transaction.pending_ddl.take() {
-            Some(ddl) => ddl.operations,
-            None => vec![CatalogOp::RequireVersion(catalog.get_version())],
-        };
-        pending_operations.extend_from_slice(operations);
-        self.transaction.pending_ddl =
-            Some(PendingDdl { catalog: Arc::new(next_catalog), operations: pending_operations });
         Ok(())
     }
 
@@ -298,14 +239,14 @@ impl Session {
     }
 }
 
-fn build_mixed_transaction_error() -> SqlError {
+pub(super) fn build_mixed_transaction_error() -> SqlError {
     let message = "a transaction block cannot both change the catalog and access rows";
     SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)
         .with_hint("Commit between the two, or use autocommit for DDL.")
 }
 
 /// Converts an `interruption` that came after a commit was sent.
-fn report_unknown_outcome(interruption: SqlError) -> SqlError {
+pub(super) fn report_unknown_outcome(interruption: SqlError) -> SqlError {
     let message = format!("the outcome of the commit is unknown: {}", interruption.message);
     SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
 }

@@ -25,7 +25,7 @@ use crate::statement::Action;
 use crate::threads::run_computation;
 
 /// An autocommit statement that still conflicts after this time fails with 40001.
-const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
+pub(super) const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
 /// The longest random pause between attempts. It spreads the sessions that contend for one row.
 const MAX_BACKOFF_MS: u64 = 32;
 
@@ -116,11 +116,7 @@ impl Session {
         self.check_no_pending_ddl()?;
         let is_autocommit = self.transaction.block == Block::Implicit
             && self.transaction.is_fresh()
-            && match position {
-                Position::InsideQuery => false,
-                Position::EndOfQuery | Position::WholeQuery => true,
-                Position::Extended => self.connection.is_sync_next().await?,
-            };
+            && self.wait_and_test_last_statement(position).await?;
         if !is_autocommit {
             return self.buffer_write(prepared, parameters, copy_data).await;
         }

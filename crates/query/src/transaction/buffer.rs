@@ -36,7 +36,7 @@ pub(crate) struct WriteBuffer {
     log: Vec<PartitionWrites>,
     byte_size: usize,
     memory: MemoryReservation,
-    written_tables: Vec<CollectionId>,
+    pub(super) written_tables: Vec<CollectionId>,
     index: Mutex<HashMap<CollectionId, KeyIndex>>,
 }
 

@@ -73,6 +73,11 @@ impl Transaction {
         !self.writes.is_empty()
     }
 
+    /// Returns the tables that have buffered writes.
+    pub fn list_written_tables(&self) -> &[tidemark_repr::CollectionId] {
+        &self.writes.written_tables
+    }
+
     /// Executes `query` and returns its rows. Several queries may run concurrently. Tables and materialized
     /// views reflect the transaction's own writes. Dropping the future cancels the query.
     pub async fn execute_query(
