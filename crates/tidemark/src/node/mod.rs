@@ -2,6 +2,7 @@
 
 mod identity;
 mod lineage_file;
+mod log_fields;
 mod lost_cuts;
 mod options;
 mod standby;
@@ -98,7 +99,7 @@ fn initialize_process(options: &NodeOptions) {
     if options.log_json {
         logs.json().init()
     } else {
-        logs.with_ansi(false).init()
+        logs.with_ansi(false).fmt_fields(log_fields::build_formatter()).init()
     }
     tidemark_repr::panic_scope::abort_on_uncontained_panics();
     if options.exit_with_stdin {

@@ -135,3 +135,16 @@ async fn psql_proves_passwords_that_normalization_changes() {
         assert_eq!(output.stdout, b"1\n", "{password:?}: {}", String::from_utf8_lossy(&output.stderr));
     }
 }
+
+#[tokio::test]
+async fn a_view_name_adds_no_line_to_the_log() {
+    let cluster = TestCluster::start_small();
+    query_rows(&cluster.connect(0).await, "CREATE MATERIALIZED VIEW \"first half\nsecond half\" AS SELECT 1").await;
+    let worker = cluster.list_nodes().into_iter().find(|node| node.role == "compute").unwrap();
+    let line = wait_until(async || {
+        let log = std::fs::read_to_string(cluster.get_directory().join(format!("logs/{}.log", worker.name))).unwrap();
+        log.lines().find(|line| line.contains("second half")).map(str::to_owned).ok_or(log)
+    });
+    let line = line.await;
+    assert!(line.contains("first half"), "{line}");
+}
