@@ -8,10 +8,11 @@ use crate::{Arena, Datum, ScalarType};
 
 /// Returns whether a field of `field_type` needs [`annotate_field`].
 pub fn needs_annotation(field_type: ScalarType) -> bool {
+    use ScalarType::{Float4, Int2, Int4, InternalChar, Name, Record, Varchar};
     let element_type = field_type.get_element_type().unwrap_or(field_type);
     field_type == ScalarType::Int2Vector
         || element_type.is_oid()
-        || matches!(element_type, ScalarType::Float4 | ScalarType::Record)
+        || matches!(element_type, Int2 | Int4 | Float4 | Varchar(_) | Name | InternalChar | Record)
 }
 
 /// Returns the field that holds `value`, which is not NULL, and its type.

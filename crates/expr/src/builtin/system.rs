@@ -12,6 +12,9 @@ const ENCODING_NAMES: &str = "SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004
     ISO_8859_6 ISO_8859_7 ISO_8859_8 WIN1250 WIN1253 WIN1254 WIN1255 WIN1257 KOI8U SJIS BIG5 GBK UHC GB18030 JOHAB \
     SHIFT_JIS_2004";
 
+/// From `boolean` to the first OID of user objects. PostgreSQL has types here that Tidemark lacks.
+const BUILT_IN_TYPE_OIDS: std::ops::Range<i64> = 16..16_384;
+
 pub(super) const TABLE: &[Definition] = &[
     define_nullable("format_type(oid, int4) -> text", format_type),
     define("to_regtype(text) -> regtype", |call| {
@@ -44,6 +47,11 @@ pub(super) const TABLE: &[Definition] = &[
         let field_type = call.get_type(0).get_printable_type();
         Ok(record::annotate_field(call.get_datum(0), field_type, call.arena))
     }),
+    // The binder applies this to a string with the collation "C" before a function that classifies letters.
+    define("require_ascii(text) -> text", |call| match call.get_text(0)? {
+        text if text.is_ascii() => Ok(text.into()),
+        _ => Err(SqlError::unsupported("initcap or a locale-dependent pattern on a name that is not ASCII")),
+    }),
     define_volatile("gen_random_uuid() -> uuid", |_| {
         let mut bytes: [u8; 16] = rand::random();
         (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
@@ -58,6 +66,9 @@ fn format_type<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let Some(oid) = call.get_datum(0).as_int() else { return Ok(Datum::Null) };
     match ScalarType::from_oid(oid as u32) {
         Some(scalar_type) => call.store_text(&format_modified_type(scalar_type, call.get_datum(1).as_int())),
+        None if BUILT_IN_TYPE_OIDS.contains(&oid) => {
+            Err(SqlError::unsupported(format_args!("the type with OID {oid}")))
+        }
         None => Ok(if oid == 0 { "-" } else { "???" }.into()),
     }
 }
@@ -69,6 +80,11 @@ fn format_modified_type(scalar_type: ScalarType, modifier: Option<i64>) -> Strin
         // As a type name, `character` would mean `character(1)`.
         (Char(_), Some(..0)) => "bpchar".to_owned(),
         (_, None | Some(..0)) | (Bool | Int2 | Int4 | Int8 | Float4 | Float8, _) => scalar_type.to_string(),
+        // The scale is a signed number of 11 bits, which is wider than that of a `ScalarType`.
+        (Numeric(_), Some(modifier @ 4..)) => {
+            let bits = modifier - 4;
+            format!("numeric({},{})", bits >> 16, (bits & 0x3ff) - (bits & 0x400))
+        }
         (Numeric(_) | Varchar(_) | Char(_) | Interval, Some(modifier)) => {
             scalar_type.with_modifier(modifier as i32).to_string()
         }

@@ -9,6 +9,7 @@ const REFUSALS: &[&str] = &[
     "the collating element",
     "regular expression option",
     "an array with",
+    "the type with OID",
 ];
 
 /// Returns the documented reason for which `actual` is not PostgreSQL's answer `expected`.
@@ -32,7 +33,7 @@ pub fn explain_text_difference(case: &Case, actual: &Answer, expected: &str) -> 
         {
             Some("invalid jsonb has another SQLSTATE")
         }
-        _ if has_type("name") && !is_ascii && depends_on_locale => Some("name has the default collation"),
+        _ if has_type("name") && !is_ascii && depends_on_locale => Some("the binder applies the collation of name"),
         _ => None,
     }
 }

@@ -104,6 +104,7 @@ impl Binder<'_> {
     pub(super) fn bind_is_distinct(&mut self, left: &Expr, right: &Expr) -> SqlResult<Typed> {
         let mut matches = Vec::new();
         for (left, right) in pair_fields(self.bind_fields(left)?, self.bind_fields(right)?)? {
+            self.record_types.check_operands(&[left.scalar_type, right.scalar_type])?;
             let equality = resolve_operator("=", &[left.scalar_type, right.scalar_type], self.context.time_zone)?;
             let operands = self.coerce_all(vec![left, right], &equality.argument_types)?;
             matches.push(ScalarExpr::new_call(Function::IsNotDistinct, operands));
@@ -146,6 +147,7 @@ impl Binder<'_> {
 
     /// Builds `values[0] = ANY (ARRAY[values[1..]])`.
     fn build_membership_test(&mut self, mut values: Vec<Typed>) -> SqlResult<ScalarExpr> {
+        self.record_types.check_operands(&list_types(&values))?;
         let common = find_common_type("IN", &list_types(&values))?;
         let equality = resolve_operator("=", &[values[0].scalar_type, common], self.context.time_zone)?;
         let operand = self.coerce_value(values.remove(0), equality.argument_types[0], CastContext::Implicit)?;
@@ -167,7 +169,9 @@ impl Binder<'_> {
     ) -> SqlResult<Typed> {
         let build_error =
             |message| SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("op ANY/ALL (array) requires {message}"));
-        let (left, array) = (self.bind_expression(left)?, self.bind_expression(array)?);
+        let (left, array) = (self.bind_expression(left)?, self.bind_array_operand(array)?);
+        self.record_types.check_operands(&[left.scalar_type, array.scalar_type])?;
+        let left = self.guard_name(operator, left)?;
         let element_type = match array.scalar_type {
             ScalarType::Unknown => ScalarType::Unknown,
             other => other.get_element_type().ok_or_else(|| build_error("array on right side"))?,

@@ -1,7 +1,7 @@
 //! Scalar expressions.
 
 use tidemark_expr::{CastContext, Function, Resolution, ScalarExpr, find_common_type, resolve_operator};
-use tidemark_repr::{Arena, Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState, record};
+use tidemark_repr::{Arena, Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::guard::{Precondition, test_false, test_not_null, test_true};
 use super::scope::{Clause, Frame, Scope, Step};
@@ -17,7 +17,9 @@ impl Binder<'_> {
             Expr::String(text) => Ok(Typed::new(ScalarExpr::new_literal(text.as_str()), ScalarType::Unknown)),
             Expr::Parameter(index) => self.bind_parameter(*index),
             Expr::Default => Err(build_syntax_error("DEFAULT is not allowed in this context")),
-            Expr::Column { relation, name } => self.resolve_column(relation.as_ref(), name),
+            Expr::Column { relation, name } => {
+                self.resolve_column(relation.as_ref(), name).inspect(|column| self.record_collation(column))
+            }
             Expr::Wildcard(_) => Err(SqlError::unsupported("a whole-row reference inside an expression")),
             Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
             Expr::Binary { operator, left, right } => self.bind_binary(operator, left, right),
@@ -102,7 +104,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply_operator(&mut self, operator: &str, operands: Vec<Typed>) -> SqlResult<Typed> {
+        let (operator, operands) = self.apply_name_collation(operator, operands)?;
         let types = list_types(&operands);
+        self.record_types.check_operands(&types)?;
         let resolution =
             resolve_operator(operator, &types, self.context.time_zone).map_err(|error| match types[..] {
                 [ScalarType::MzTimestamp, ScalarType::Interval] => error.with_hint(
@@ -124,6 +128,7 @@ impl Binder<'_> {
         construct: &str,
         values: Vec<Typed>,
     ) -> SqlResult<(Vec<ScalarExpr>, ScalarType)> {
+        self.record_types.check_operands(&list_types(&values))?;
         let common = find_common_type(construct, &list_types(&values))?;
         let targets = vec![common; values.len()];
         Ok((self.coerce_all(values, &targets)?, common))
@@ -244,7 +249,58 @@ impl Binder<'_> {
             return Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, converted), target));
         }
         let value = self.bind_expression(operand)?;
-        Ok(Typed::new(self.coerce_value(value, target, CastContext::Explicit)?, target))
+        self.cast_value(value, target)
+    }
+
+    fn cast_value(&mut self, value: Typed, target: ScalarType) -> SqlResult<Typed> {
+        let keeps_lower_bound = value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_));
+        let mut converted = self.coerce_value(value, target, CastContext::Explicit)?;
+        // A view of format 1 keeps working, with subscripts from 1.
+        if keeps_lower_bound && !self.stored.is_existing_view {
+            let error = SqlError::unsupported("an array with the lower bound 0")
+                .with_hint("Use the int2vector without a cast.");
+            let is_definition = self.stored.literal_zone.is_some();
+            if is_definition {
+                return Err(error);
+            }
+            // psql has this cast in queries of empty catalogs, so only a value fails.
+            converted = ScalarExpr::new_if(
+                ScalarExpr::new_is_null(converted),
+                ScalarExpr::new_null(),
+                ScalarExpr::Error(error),
+            );
+        }
+        Ok(Typed::new(converted, target))
+    }
+
+    /// Binds an array whose elements or bounds are read. An `int2vector` that is cast to `smallint[]` keeps its
+    /// type, which stands for its lower bound of 0.
+    pub(super) fn bind_array_operand(&mut self, expression: &Expr) -> SqlResult<Typed> {
+        match expression {
+            Expr::Cast { operand, target }
+                if target.get_element_type() == Some(ScalarType::Int2) && !matches!(**operand, Expr::Array(_)) =>
+            {
+                let value = self.bind_expression(operand)?;
+                if value.scalar_type == ScalarType::Int2Vector { Ok(value) } else { self.cast_value(value, *target) }
+            }
+            other => self.bind_expression(other),
+        }
+    }
+
+    /// Binds the arguments of the scalar or table function `name`.
+    pub(super) fn bind_arguments(&mut self, name: &str, arguments: &[Expr]) -> SqlResult<Vec<Typed>> {
+        match name {
+            "coalesce" => self.bind_alternatives(arguments),
+            "array_length"
+            | "array_lower"
+            | "array_upper"
+            | "array_position"
+            | "array_to_string"
+            | "cardinality"
+            | "generate_subscripts"
+            | "unnest" => arguments.iter().map(|argument| self.bind_array_operand(argument)).collect(),
+            _ => self.bind_expressions(arguments),
+        }
     }
 
     fn bind_array(&mut self, elements: &[Expr]) -> SqlResult<Typed> {
@@ -253,6 +309,7 @@ impl Binder<'_> {
                 .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."));
         }
         let elements = self.bind_expressions(elements)?;
+        self.record_types.check_operands(&list_types(&elements))?;
         let element_type = find_common_type("ARRAY", &list_types(&elements))?.without_modifier();
         let targets = vec![element_type; elements.len()];
         let elements = self.coerce_all(elements, &targets)?;
@@ -266,7 +323,7 @@ impl Binder<'_> {
         end: Option<&Expr>,
         is_chained: bool,
     ) -> SqlResult<Typed> {
-        let mut operands = vec![self.bind_expression(operand)?];
+        let mut operands = vec![self.bind_array_operand(operand)?];
         let is_array = operands[0].scalar_type.get_element_type().is_some();
         if is_array && is_chained {
             return Err(SqlError::unsupported("a multidimensional array subscript"));
@@ -279,20 +336,6 @@ impl Binder<'_> {
             operands.push(bound);
         }
         if end.is_some() { self.apply_function("array_slice", operands) } else { self.apply_operator("[]", operands) }
-    }
-
-    fn bind_row(&mut self, fields: &[Expr]) -> SqlResult<Typed> {
-        let mut values = Vec::new();
-        for field in self.bind_expressions(fields)? {
-            values.push(match field.scalar_type {
-                ScalarType::Char(_) => self.coerce_value(field, ScalarType::Char(None), CastContext::Implicit)?,
-                other if record::needs_annotation(other) => {
-                    self.apply_function("annotate_record_field", vec![field])?.expression
-                }
-                _ => field.expression,
-            });
-        }
-        Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, values), ScalarType::Record))
     }
 
     fn bind_field(&mut self, operand: &Expr, name: &str) -> SqlResult<Typed> {

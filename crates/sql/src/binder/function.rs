@@ -44,12 +44,12 @@ impl Binder<'_> {
         if is_table_function(&call.name) {
             return self.bind_table_function_value(call);
         }
-        let arguments = if call.name == "coalesce" {
-            self.bind_alternatives(&call.arguments)?
-        } else {
-            self.bind_expressions(&call.arguments)?
-        };
-        self.apply_function(&call.name, arguments)
+        let arguments = self.bind_arguments(&call.name, &call.arguments)?;
+        let (name, arguments) = self.apply_name_collation(&call.name, arguments)?;
+        if matches!(name, "greatest" | "least" | "nullif") || name.starts_with("array_") {
+            self.record_types.check_operands(&list_types(&arguments))?;
+        }
+        self.apply_function(name, arguments)
     }
 
     pub(super) fn apply_function(&mut self, name: &str, mut arguments: Vec<Typed>) -> SqlResult<Typed> {

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod catalog_function;
+mod collation;
 mod comparison;
 mod copy;
 mod ddl;
@@ -17,6 +18,7 @@ mod guard;
 mod names;
 mod order;
 mod query;
+mod record;
 mod rewrite;
 mod roles;
 mod scope;
@@ -98,6 +100,9 @@ struct Binder<'a> {
     columns: Vec<ColumnFacts>,
     /// The fields of the columns that hold a record of a table function.
     record_fields: BTreeMap<ColumnId, Vec<Column>>,
+    record_types: record::RecordTypes,
+    /// The columns of the type `name` that the statement has named so far.
+    name_columns: BTreeSet<ColumnId>,
     /// The literal or parameter behind each output column whose type `UNION` or `INSERT` may still decide.
     untyped_values: BTreeMap<ColumnId, ScalarExpr>,
     /// The enclosing scopes, outermost first.
@@ -128,6 +133,8 @@ impl<'a> Binder<'a> {
             has_parameters: false,
             columns: Vec::new(),
             record_fields: BTreeMap::new(),
+            record_types: record::RecordTypes::default(),
+            name_columns: BTreeSet::new(),
             untyped_values: BTreeMap::new(),
             frames: Vec::new(),
             references: Vec::new(),

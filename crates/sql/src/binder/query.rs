@@ -174,6 +174,7 @@ impl Binder<'_> {
             let mut columns = Vec::new();
             for index in 0..arity {
                 let types: Vec<_> = bound_rows.iter().map(|(row, _)| row[index].scalar_type).collect();
+                binder.record_types.check_operands(&types)?;
                 columns.push(Column::new(format!("column{}", index + 1), find_common_type("VALUES", &types)?));
             }
             let types: Vec<_> = columns.iter().map(|column| column.scalar_type).collect();
@@ -217,6 +218,7 @@ impl Binder<'_> {
         }
         let mut columns = Vec::new();
         for (left, right) in left.columns.iter().zip(&right.columns) {
+            self.record_types.check_operands(&[left.scalar_type, right.scalar_type])?;
             columns.push(Column::new(&left.name, find_common_type(keyword, &[left.scalar_type, right.scalar_type])?));
         }
         Ok(([self.convert_operand(left, &columns)?, self.convert_operand(right, &columns)?], columns))

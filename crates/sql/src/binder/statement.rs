@@ -41,6 +41,17 @@ pub(super) fn to_stored_type(scalar_type: ScalarType) -> ScalarType {
     }
 }
 
+/// Fails if the output of one of `columns` needs the catalog, which `clause` cannot read.
+pub(super) fn refuse_object_names(columns: &[Column], clause: &str) -> SqlResult<()> {
+    match columns.iter().find(|column| column.scalar_type.has_object_names()) {
+        Some(Column { name, scalar_type, .. }) => {
+            let error = SqlError::unsupported(format_args!("the {scalar_type} column \"{name}\" in {clause}"));
+            Err(error.with_hint("Cast it to oid."))
+        }
+        None => Ok(()),
+    }
+}
+
 fn build_text_columns(names: &[&str]) -> Option<Vec<Column>> {
     Some(names.iter().map(|name| Column::new(*name, ScalarType::Text)).collect())
 }
@@ -65,8 +76,12 @@ fn extract_effects(query: &Query) -> Option<(Query, Vec<(usize, Effect)>)> {
             continue;
         };
         let arguments = call.arguments.iter().zip(*types);
-        let casts =
-            arguments.map(|(argument, target)| Expr::Cast { operand: Box::new(argument.clone()), target: *target });
+        let build_cast = |operand, target| Expr::Cast { operand: Box::new(operand), target };
+        let casts = arguments.map(|(argument, target)| match build_cast(argument.clone(), *target) {
+            // The frontend reads fields without annotations.
+            cast if target.is_integer() => build_cast(cast, ScalarType::Int8),
+            cast => cast,
+        });
         item.alias.get_or_insert_with(|| derive_column_name(&item.expression).to_owned());
         item.expression = Expr::Row(casts.collect());
         effects.push((index, *effect));
@@ -211,6 +226,7 @@ impl Binder<'_> {
             None => Column::new("mz_diff", ScalarType::Int8),
         });
         columns.extend(to_result_columns(&relation_columns));
+        refuse_object_names(&columns, "SUBSCRIBE")?;
         let to_text = |binder: &mut Self, value| binder.coerce_argument(value, ScalarType::Text, "DEPLOYMENT");
         let deployment = subscribe.deployment.as_ref().map(|name| self.bind_constant(name, "DEPLOYMENT", to_text));
         let plan = SubscribePlan {

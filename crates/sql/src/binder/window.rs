@@ -140,7 +140,8 @@ impl Binder<'_> {
         with_ordinality: bool,
     ) -> SqlResult<(TableCall, Vec<Column>)> {
         self.count_relation()?;
-        let arguments = self.bind_expressions(arguments)?;
+        let arguments = self.bind_arguments(name, arguments)?;
+        let (name, arguments) = self.apply_name_collation(name, arguments)?;
         let resolution = resolve_table_function(name, &list_types(&arguments), self.context.time_zone)?;
         let arguments = self.coerce_all(arguments, &resolution.argument_types)?;
         let mut columns = resolution.columns;

@@ -9,7 +9,7 @@ use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 use super::order::convert_to_positions;
 use super::query::check_row_lengths;
 use super::scope::{Clause, Frame, Scope, attach_steps};
-use super::statement::{Described, to_stored_type};
+use super::statement::{Described, refuse_object_names, to_stored_type};
 use super::{Binder, Typed, build_syntax_error, has_one_representation};
 use crate::ast::{Alias, Assignment, ConflictClause, Expr, ObjectName, Query, QueryBody, TableRef, Write, WriteAction};
 use crate::logical::{ColumnId, Node, Operator, TopK};
@@ -328,18 +328,20 @@ impl Binder<'_> {
         }
         let first = self.columns.len();
         let (_, scope) = self.bind_item(destination.item, alias)?;
-        let (returning, _) = self.bind_in_frame(Frame::new(scope, Clause::new_scalar("RETURNING")), |binder| {
-            let targets = binder.expand_targets(&write.returning)?.into_iter().map(|target| {
-                let value = binder.bind_source(&target.source)?;
-                let value = binder.resolve_unknown(value)?;
-                Ok((
-                    to_positional(value.expression, first),
-                    Column::new(target.name, to_stored_type(value.scalar_type)),
-                ))
-            });
-            targets.collect()
-        })?;
-        Ok(returning)
+        let ((values, columns), _): ((_, Vec<_>), _) =
+            self.bind_in_frame(Frame::new(scope, Clause::new_scalar("RETURNING")), |binder| {
+                let targets = binder.expand_targets(&write.returning)?.into_iter().map(|target| {
+                    let value = binder.bind_source(&target.source)?;
+                    let value = binder.resolve_unknown(value)?;
+                    Ok((
+                        to_positional(value.expression, first),
+                        Column::new(target.name, to_stored_type(value.scalar_type)),
+                    ))
+                });
+                targets.collect()
+            })?;
+        refuse_object_names(&columns, "RETURNING")?;
+        Ok((values, columns))
     }
 }
 

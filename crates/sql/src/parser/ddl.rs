@@ -200,7 +200,10 @@ impl Parser<'_> {
             if self.accept_all(&["not", "null"]) {
                 column.is_not_null = true;
             } else if self.peek() == "collate" {
-                self.parse_collation()?;
+                let is_ascii = self.parse_collation()?;
+                if is_ascii {
+                    return Err(super::collation::build_collation_error("a column definition"));
+                }
             } else if column.default.is_none() && self.accept("default") {
                 column.default = Some(self.parse_source_expression(Precedence::Is)?);
             } else if !self.accept("null") {

@@ -26,31 +26,6 @@ pub(super) enum Precedence {
     Postfix,
 }
 
-/// The collations that order text by its bytes.
-const COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
-
-/// Fails if `expression`, an operand of which has `COLLATE "C"`, would then treat only ASCII characters as letters.
-fn refuse_locale_dependence(expression: &Expr) -> SqlResult<()> {
-    // Only escapes, named classes and embedded options make a case-sensitive pattern depend on the locale.
-    let is_plain_pattern = |pattern: &Expr| matches!(pattern, Expr::String(text) if !["\\", "[:", "(?"].iter().any(|part| text.contains(part)));
-    let name = match expression {
-        Expr::Binary { operator, right, .. } if matches!(operator.as_str(), "~" | "!~") && is_plain_pattern(right) => {
-            return Ok(());
-        }
-        Expr::Function(call) => &call.name,
-        Expr::Binary { operator, .. }
-        | Expr::QuantifiedArray { operator, .. }
-        | Expr::QuantifiedQuery { operator, .. } => operator,
-        _ => return Ok(()),
-    };
-    if name.starts_with("regexp_")
-        || ["lower", "upper", "initcap", "~~*", "~", "~*"].contains(&name.trim_start_matches('!'))
-    {
-        return Err(SqlError::unsupported(format_args!("{name} with a collation other than the default")));
-    }
-    Ok(())
-}
-
 impl<'a> Parser<'a> {
     pub(super) fn parse_expression(&mut self) -> SqlResult<Expr> {
         self.parse_operand(Precedence::Lowest)
@@ -59,10 +34,10 @@ impl<'a> Parser<'a> {
     /// Parses an expression whose operators bind more tightly than `precedence`.
     pub(super) fn parse_operand(&mut self, precedence: Precedence) -> SqlResult<Expr> {
         self.parse_nested(|parser| {
-            let (collation_count, is_parenthesized) = (parser.ascii_collation_count, parser.peek() == "(");
+            let (earlier_counts, is_parenthesized) = (parser.collation_counts, parser.peek() == "(");
             let mut left = parser.parse_prefix()?;
-            if parser.ascii_collation_count > collation_count && !is_parenthesized {
-                refuse_locale_dependence(&left)?;
+            if !is_parenthesized {
+                parser.refuse_locale_dependence(&left, earlier_counts)?;
             }
             loop {
                 let next = parser.peek_precedence();
@@ -71,8 +46,8 @@ impl<'a> Parser<'a> {
                 }
                 parser.add_level()?;
                 left = parser.parse_infix(left, next)?;
-                if parser.ascii_collation_count > collation_count && next != Precedence::Collate {
-                    refuse_locale_dependence(&left)?;
+                if next != Precedence::Collate {
+                    parser.refuse_locale_dependence(&left, earlier_counts)?;
                 }
             }
         })
@@ -118,7 +93,9 @@ impl<'a> Parser<'a> {
         };
         Ok(match (self.advance(), self.parse_operand(precedence)?) {
             // The sign is part of the literal, so that -2147483648 is an integer.
-            ("-", Expr::Number(digits)) if !digits.starts_with('-') => Expr::Number(format!("-{digits}")),
+            ("-", Expr::Number(digits)) => {
+                Expr::Number(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned))
+            }
             (operator, operand) => Expr::Prefix { operator: operator.to_owned(), operand: Box::new(operand) },
         })
     }
@@ -133,7 +110,7 @@ impl<'a> Parser<'a> {
                 self.expect_all(&["at", "time", "zone"])?;
                 Ok(Expr::new_call("timezone", vec![self.parse_operand(precedence)?, left]))
             }
-            Precedence::Collate => self.parse_collation().map(|()| left),
+            Precedence::Collate => self.parse_collation().map(|_| left),
             Precedence::Postfix => self.parse_postfix(Box::new(left)),
             _ => {
                 let operator = self.parse_operator()?;
@@ -169,19 +146,6 @@ impl<'a> Parser<'a> {
         })?;
         self.expect("]")?;
         Ok(Expr::Subscript { operand, index: Box::new(index), end: end.map(Box::new), is_chained: self.peek() == "[" })
-    }
-
-    /// Parses `COLLATE name`. Every accepted collation sorts as the default one does.
-    pub(super) fn parse_collation(&mut self) -> SqlResult<()> {
-        self.expect("collate")?;
-        self.accept_all(&["pg_catalog", "."]);
-        match self.parse_label()? {
-            name if COLLATIONS.contains(&name.as_str()) => {
-                self.ascii_collation_count += usize::from(name != "default");
-                Ok(())
-            }
-            name => Err(SqlError::unsupported(format_args!("collation \"{name}\""))),
-        }
     }
 
     fn parse_operator(&mut self) -> SqlResult<&'a str> {

@@ -3,6 +3,7 @@
 //! The parser never backtracks over a subtree, so it takes linear time. It bounds the height of the tree that it
 //! builds, left-deep chains included, so that no later recursion over the tree can overflow the stack.
 
+pub(crate) mod collation;
 mod ddl;
 mod expression;
 mod grouping;
@@ -49,11 +50,18 @@ pub(crate) fn parse_object_name(text: &str) -> SqlResult<ObjectName> {
 }
 
 pub(crate) fn parse_expression(text: &str) -> SqlResult<Expr> {
-    parse_completely(text, |parser| parser.parse_expression())
+    parse_stored(text, |parser| parser.parse_expression())
 }
 
 pub(crate) fn parse_query(text: &str) -> SqlResult<Box<Query>> {
-    parse_completely(text, |parser| parser.parse_query())
+    parse_stored(text, |parser| parser.parse_query())
+}
+
+fn parse_stored<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResult<T>) -> SqlResult<T> {
+    parse_completely(text, |parser| {
+        parser.is_stored = true;
+        rule(parser)
+    })
 }
 
 fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResult<T>) -> SqlResult<T> {
@@ -70,7 +78,9 @@ fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResu
         index: 0,
         depth: 0,
         deepest: 0,
-        ascii_collation_count: 0,
+        collation_counts: collation::CollationCounts::default(),
+        is_in_relation: false,
+        is_stored: false,
     };
     let result = rule(&mut parser)?;
     match parser.peek_kind() {
@@ -91,8 +101,11 @@ struct Parser<'a> {
     depth: usize,
     /// The depth of the deepest descendant of that node so far.
     deepest: usize,
-    /// The number of `COLLATE` clauses so far that name `C` or an equivalent.
-    ascii_collation_count: usize,
+    collation_counts: collation::CollationCounts,
+    /// Whether the current query is a view or a subquery, rather than the statement itself.
+    is_in_relation: bool,
+    /// Whether the text is from the catalog. It keeps the forms that are refused although they are mostly correct.
+    is_stored: bool,
 }
 
 impl<'a> Parser<'a> {

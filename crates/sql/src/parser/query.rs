@@ -32,8 +32,10 @@ impl Parser<'_> {
     }
 
     pub(super) fn parse_query(&mut self) -> SqlResult<Box<Query>> {
-        let with = self.parse_with()?;
-        self.parse_query_after_with(with)
+        let was_in_relation = std::mem::replace(&mut self.is_in_relation, true);
+        let query = self.parse_with().and_then(|with| self.parse_query_after_with(with));
+        self.is_in_relation = was_in_relation;
+        query
     }
 
     pub(super) fn parse_query_after_with(&mut self, with: With) -> SqlResult<Box<Query>> {
@@ -108,7 +110,7 @@ impl Parser<'_> {
 
     pub(super) fn parse_order_by(&mut self) -> SqlResult<Vec<OrderItem>> {
         self.parse_list_after(&["order", "by"], |parser| {
-            let expression = parser.parse_expression()?;
+            let expression = parser.parse_sort_expression()?;
             parser.refuse_keywords("ORDER BY ...", &["using"])?;
             let (descending, nulls_first) = parser.parse_direction();
             Ok(OrderItem { expression, descending, nulls_first })
@@ -159,7 +161,8 @@ impl Parser<'_> {
         if self.accept("select") {
             self.parse_select().map(QueryBody::Select)
         } else if self.accept("values") {
-            self.parse_list(|parser| parser.parse_parenthesized_list(Self::parse_expression)).map(QueryBody::Values)
+            self.parse_list(|parser| parser.parse_parenthesized_list(Self::parse_column_expression))
+                .map(QueryBody::Values)
         } else if self.accept("table") {
             Ok(Query::new_scan(self.parse_object_name()?, Vec::new()).body)
         } else {
@@ -227,7 +230,7 @@ impl Parser<'_> {
         if self.accept("*") {
             return Ok(SelectItem { expression: Expr::Wildcard(None), alias: None });
         }
-        let expression = self.parse_expression()?;
+        let expression = self.parse_column_expression()?;
         let has_alias = self.accept_alias_keyword()
             || (matches!(self.peek_kind(), TokenKind::Word | TokenKind::QuotedIdentifier)
                 && !self.is_after_select_list());

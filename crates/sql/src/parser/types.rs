@@ -54,7 +54,8 @@ impl Parser<'_> {
             self.expect("]")?;
             is_array = true;
         }
-        if is_array && element_type != element_type.without_modifier() && element_type != ScalarType::Char(Some(1)) {
+        let is_stored_char = self.is_stored && element_type == ScalarType::Char(Some(1));
+        if is_array && element_type != element_type.without_modifier() && !is_stored_char {
             return Err(SqlError::unsupported(format_args!("an array of {element_type}")));
         }
         if is_array { element_type.to_array() } else { Ok(element_type) }

@@ -22,3 +22,4 @@ INSERT INTO balances VALUES ('NaN', 2, 'NaN');
 DELETE FROM balances WHERE amount = 'NaN' OR amount BETWEEN 0 AND 1;
 UPDATE balances SET amount = amount * amount WHERE amount = 1e38 + 1;
 DELETE FROM balances WHERE rate = 1e29;
+SELECT pg_typeof(- -2147483648)::text, format_type(1700, 264194) AS negative_scale, format_type(1700, 32768304);

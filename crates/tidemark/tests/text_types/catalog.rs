@@ -38,11 +38,22 @@ async fn an_object_is_a_name_in_the_text_format_and_an_oid_in_the_binary_format(
     let servers = Servers::start().await;
     for format in ["text", "binary"] {
         let query = "SELECT 'int4in'::regproc, NULL::regclass, ARRAY['pg_catalog'::regnamespace, NULL]";
-        let mut outputs = Vec::new();
-        for client in [&servers.tidemark, &servers.postgres] {
-            let stream = client.copy_out(&format!("COPY ({query}) TO STDOUT (FORMAT {format})")).await.unwrap();
-            outputs.push(stream.try_collect::<Vec<_>>().await.unwrap().concat().escape_ascii().to_string());
-        }
-        assert_eq!(outputs[0], outputs[1]);
+        assert_same_copy_output(&servers, query, format).await;
     }
+}
+
+#[tokio::test]
+async fn a_binary_record_has_the_types_of_its_fields() {
+    let servers = Servers::start().await;
+    let query = "SELECT ROW(1::int2, 2, 3::int8, ARRAY[4], 'a'::varchar, 'b'::name, 'c'::text, ROW(5))";
+    assert_same_copy_output(&servers, query, "binary").await;
+}
+
+async fn assert_same_copy_output(servers: &Servers, query: &str, format: &str) {
+    let mut outputs = Vec::new();
+    for client in [&servers.tidemark, &servers.postgres] {
+        let stream = client.copy_out(&format!("COPY ({query}) TO STDOUT (FORMAT {format})")).await.unwrap();
+        outputs.push(stream.try_collect::<Vec<_>>().await.unwrap().concat().escape_ascii().to_string());
+    }
+    assert_eq!(outputs[0], outputs[1]);
 }

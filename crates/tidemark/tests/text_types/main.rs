@@ -5,6 +5,7 @@ mod catalog;
 #[path = "../common/mod.rs"]
 mod common;
 mod copy;
+mod refusals;
 mod scripts;
 
 use common::TestCluster;

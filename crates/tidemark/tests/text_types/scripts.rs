@@ -43,3 +43,13 @@ async fn patterns_match_by_the_rules_of_postgres() {
 async fn string_functions_give_the_answers_of_postgres() {
     compare_script("strings.sql").await;
 }
+
+#[tokio::test]
+async fn only_ascii_characters_of_a_name_are_letters() {
+    compare_script("name_collation.sql").await;
+}
+
+#[tokio::test]
+async fn an_int2vector_keeps_its_lower_bound_in_a_cast() {
+    compare_script("int2vector.sql").await;
+}
