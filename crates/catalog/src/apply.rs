@@ -32,6 +32,26 @@ pub enum CatalogOp {
         /// Whether an existing item of that name makes the operation a no-op rather than an error.
         if_not_exists: bool,
     },
+    /// Replaces a plain view with one that has the next identifier. It keeps the owner, grants and object identifier.
+    ReplaceView {
+        /// The name.
+        name: QualifiedName,
+        /// The [ordinal](Item::get_ordinal) of the view whose ownership the binder checked.
+        ordinal: u32,
+        /// The text of the statement.
+        create_sql: String,
+        /// The items that the definition names directly.
+        dependencies: BTreeSet<CollectionId>,
+        /// The definition.
+        kind: Box<ItemKind>,
+    },
+    /// Replaces the plan of a materialized view that no worker maintains yet.
+    RebindView {
+        /// The view.
+        id: CollectionId,
+        /// The definition, which has the same columns.
+        view: Box<MaterializedView>,
+    },
     /// Drops items and their indexes.
     DropItems {
         /// The items.
@@ -210,6 +230,7 @@ impl Catalog {
             CatalogOp::CreateItem { name, owner, create_sql, dependencies, kind, .. } => self.create_item(Item {
                 id: CollectionId(self.next_item_id),
                 id_offset: self.restores.item_id_offset,
+                inherited_ordinal: None,
                 name: name.clone(),
                 created_at: timestamp,
                 owner: owner.clone(),
@@ -218,6 +239,24 @@ impl Catalog {
                 dependencies: dependencies.clone(),
                 kind: (**kind).clone(),
             })?,
+            CatalogOp::ReplaceView { name, ordinal, create_sql, dependencies, kind } => {
+                let old = self.find_item(&name.schema, &name.item).filter(|item| item.get_ordinal() == *ordinal);
+                let old =
+                    old.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_TABLE, format!("view {name} was dropped")))?;
+                let new = Item {
+                    id: CollectionId(self.next_item_id),
+                    inherited_ordinal: Some(*ordinal),
+                    created_at: timestamp,
+                    create_sql: create_sql.clone(),
+                    dependencies: dependencies.clone(),
+                    kind: (**kind).clone(),
+                    ..(**old).clone()
+                };
+                self.replace_item(old.id, new)?;
+            }
+            CatalogOp::RebindView { id, view } => {
+                self.modify_item(*id)?.kind = ItemKind::MaterializedView((**view).clone());
+            }
             CatalogOp::DropItems { ids, if_exists, cascade } => {
                 if !if_exists {
                     ids.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
@@ -326,6 +365,14 @@ impl Catalog {
         self.modify_schema(&item.name.schema)?.items.insert(item.name.item.clone(), item.id);
         self.next_item_id = self.next_item_id.max(item.id.0 + 1);
         self.items.insert(item.id, Arc::new(item));
+        Ok(())
+    }
+
+    fn replace_item(&mut self, old_id: CollectionId, new: Item) -> SqlResult<()> {
+        let mut next = self.clone();
+        next.drop_items(BTreeSet::from([old_id]), false)?;
+        next.create_item(new)?;
+        *self = next;
         Ok(())
     }
 

@@ -85,8 +85,8 @@ fn set_field(map: &mut Value, name: &str, new_value: Option<Value>) {
     }
 }
 
-/// The error is in a filter, so that it also fails a query that uses no column.
-fn build_failing_plan(arity: usize, error: SqlError) -> RelationExpr {
+/// Returns a plan that raises `error`. It is in a filter, so that it also fails a query that uses no column.
+pub fn build_failing_plan(arity: usize, error: SqlError) -> RelationExpr {
     let input = Box::new(RelationExpr::Values { rows: vec![vec![ScalarExpr::new_null(); arity]], arity });
     RelationExpr::Filter { input, predicates: vec![ScalarExpr::Error(error)] }
 }

@@ -32,6 +32,9 @@ pub struct Item {
     /// What restores have added to `id`. The object identifier derives from the difference, which never changes.
     #[serde(default)]
     pub id_offset: u32,
+    /// The [ordinal](Self::get_ordinal) of the view that this one replaced.
+    #[serde(default)]
+    pub inherited_ordinal: Option<u32>,
     /// The name.
     pub name: QualifiedName,
     /// The timestamp of the operation that created the item.
@@ -197,6 +200,11 @@ impl ItemKind {
 }
 
 impl Item {
+    /// Returns the number from which the object identifier derives. It survives restores and `OR REPLACE`.
+    pub fn get_ordinal(&self) -> u32 {
+        self.inherited_ordinal.unwrap_or(self.id.0 - self.id_offset)
+    }
+
     /// Returns the definition if the item is a table.
     pub fn as_table(&self) -> Option<&Table> {
         match &self.kind {

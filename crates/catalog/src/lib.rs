@@ -24,7 +24,7 @@ use tidemark_repr::{ClusterId, CollectionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub use apply::{SYSTEM_SCHEMAS, check_column_count};
-pub use decode::decode_with_definitions;
+pub use decode::{build_failing_plan, decode_with_definitions};
 pub use dependencies::CatalogDependencies;
 pub use environment::{ViewEnvironment, ViewInput};
 pub use format::{format_name, format_options, format_retention};

@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use tidemark_catalog::{Catalog, CatalogOp};
 use tidemark_client::{FeedHub, OracleClient};
 use tidemark_consensus::{
     GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, ReplicatedMachine,
@@ -58,6 +59,8 @@ pub struct CoordinatorContext {
     pub deployment_id: String,
     /// The node's port.
     pub network: Network,
+    /// Returns the operations that upgrade the definitions of an earlier format. The coordinator has no binder.
+    pub list_upgrade_operations: fn(&Catalog) -> Vec<CatalogOp>,
 }
 
 /// What outlives a term.
@@ -70,6 +73,7 @@ struct Coordinator {
     started_at: Instant,
     /// A random number, from which the epochs of this process are derived.
     epoch_seed: u64,
+    list_upgrade_operations: fn(&Catalog) -> Vec<CatalogOp>,
 }
 
 impl Coordinator {
@@ -97,6 +101,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         oracle: OracleClient::start(network, &context.coordinator_addresses),
         started_at: Instant::now(),
         epoch_seed: rand::random(),
+        list_upgrade_operations: context.list_upgrade_operations,
     });
     let current = CurrentTerm::default();
     let (for_reports, for_requests) = (current.clone(), current.clone());

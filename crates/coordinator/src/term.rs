@@ -102,7 +102,21 @@ impl LeaderTerm {
         }
     }
 
+    /// Puts the upgrade of the catalog into the first cut, so that no node of this build registers before it.
+    async fn submit_catalog_upgrade(&self) -> anyhow::Result<()> {
+        let catalog = self.coordinator.state.read().metadata.catalog.clone();
+        let list_operations = self.coordinator.list_upgrade_operations;
+        let operations = tokio::task::spawn_blocking(move || list_operations(&catalog)).await?;
+        if !operations.is_empty() {
+            tracing::info!(view_count = operations.len(), "replacing the stored plans of materialized views");
+            let request = ChangeRequest::ExecuteDdl(operations);
+            self.update_leader(|leader, now_ms| leader.submit_request(rand::random(), request, now_ms));
+        }
+        Ok(())
+    }
+
     async fn commit_cuts(&self) -> anyhow::Result<()> {
+        self.submit_catalog_upgrade().await?;
         let coordinator = &self.coordinator;
         let mut is_first_cut = true;
         loop {

@@ -26,7 +26,7 @@ mod parser;
 pub mod plan;
 mod system;
 
-pub use binder::{Footprint, bind};
+pub use binder::{Footprint, bind, list_upgrade_operations};
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};
 pub use system::{build_system_rows, get_system_columns};

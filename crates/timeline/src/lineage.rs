@@ -22,6 +22,8 @@ const MAX_EPOCHS: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Epoch {
     id: u64,
+    #[serde(default)]
+    first_cut: Option<Timestamp>,
     last_cut: Timestamp,
 }
 
@@ -30,6 +32,9 @@ struct Epoch {
 pub struct Lineage {
     /// The number of epochs that precede `epochs`.
     discarded_count: usize,
+    /// The first cut of the first epoch.
+    #[serde(default)]
+    first_cut: Option<Timestamp>,
     epochs: VecDeque<Epoch>,
 }
 
@@ -55,6 +60,19 @@ impl Lineage {
         self.epochs.back().map_or(0, |epoch| epoch.last_cut)
     }
 
+    /// Returns whether `timestamp` precedes every epoch. Only a build of format 1 can have served such a time.
+    pub fn is_before_first_epoch(&self, timestamp: Timestamp) -> bool {
+        self.first_cut.is_some_and(|first_cut| timestamp < first_cut)
+    }
+
+    /// If `timestamp` lies between two epochs and is adjacent to no cut, returns the last cut before it.
+    pub fn find_cut_before_gap(&self, timestamp: Timestamp) -> Option<Timestamp> {
+        let next_index = self.epochs.partition_point(|epoch| epoch.last_cut + 1 < timestamp);
+        let next_cut = self.epochs.get(next_index)?.first_cut?;
+        let previous = self.epochs.get(next_index.checked_sub(1)?)?;
+        (timestamp + 1 < next_cut).then_some(previous.last_cut)
+    }
+
     fn count_epochs(&self) -> usize {
         self.discarded_count + self.epochs.len()
     }
@@ -69,7 +87,7 @@ impl Lineage {
         if self.get_epoch() == Some(id) {
             return;
         }
-        self.epochs.push_back(Epoch { id, last_cut: self.get_last_cut() });
+        self.epochs.push_back(Epoch { id, first_cut: None, last_cut: self.get_last_cut() });
         if self.epochs.len() > MAX_EPOCHS {
             self.epochs.pop_front();
             self.discarded_count += 1;
@@ -83,6 +101,8 @@ impl Lineage {
             return Err(LostCuts { seen: epoch.last_cut });
         }
         epoch.last_cut = epoch.last_cut.max(timestamp);
+        epoch.first_cut.get_or_insert(timestamp);
+        self.first_cut.get_or_insert(timestamp);
         Ok(())
     }
 
@@ -147,6 +167,17 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_gap_excludes_the_times_that_are_adjacent_to_a_cut() {
+        let mut lineage = Lineage::default();
+        for (epoch, previous, timestamp) in [(1, 0, 10), (1, 10, 20), (2, 20, 25), (2, 25, 40)] {
+            lineage.enter_epoch(epoch);
+            lineage.record_cut(previous, timestamp).unwrap();
+        }
+        let gap = (0..50).filter_map(|timestamp| Some((timestamp, lineage.find_cut_before_gap(timestamp)?)));
+        assert_eq!(Vec::from_iter(gap), [(22, 20), (23, 20)]);
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
-use crate::subscribe::{Subscription, SubscriptionRequest, check_position};
+use crate::subscribe::{Subscription, SubscriptionRequest, check_position, check_resume_time};
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
 /// Estimates the size of a result from its row count.
@@ -192,6 +192,10 @@ impl Session {
         let Action::Subscribe(plan) = &compiled.get_row_source().action else {
             return Err(SqlError::internal("SUBSCRIBE was compiled to another statement"));
         };
+        if as_of.is_some() && !plan.with_snapshot {
+            let lineage = self.frontend.node.control.watch_lineage();
+            check_resume_time(&plan.relation, timestamp, &lineage.borrow(), &catalog)?;
+        }
         move_task(&self.frontend.background_runtime.handle).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
         let (user, privileges) = (&self.settings.bind_context.user, &compiled.get_row_source().privileges);

@@ -27,7 +27,7 @@ use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
-pub use self::position::check_position;
+pub use self::position::{check_position, check_resume_time};
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;

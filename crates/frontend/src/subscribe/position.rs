@@ -1,12 +1,15 @@
 //! Checks that the position from which a subscriber resumes belongs to this deployment's history.
 //!
 //! After a backup, the original and a restored deployment use the same timestamps for different contents. So a
-//! timestamp alone is a position only in a deployment that was never restored.
+//! timestamp alone is a position only in a deployment that was never restored. An upgrade and a rollback of all data
+//! directories also change the contents of past times, and the lineage of the cuts reveals both.
 
 use tidemark_catalog::Catalog;
-use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
+use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::DeploymentIdentity;
 use tidemark_sql::plan::SubscribePlan;
+use tidemark_timeline::Lineage;
 
 /// Fails with 72000 if `plan` may continue the history of a deployment other than `identity`. `named_deployment`
 /// is the value of its `DEPLOYMENT` option.
@@ -30,4 +33,49 @@ pub fn check_position(
         "Subscribe with a snapshot. Store the setting deployment_identity with each progress time, and pass it \
          as the option DEPLOYMENT to resume.",
     ))
+}
+
+/// Fails with 72000 if a subscriber of `relation` can hold other rows for the time `as_of` than this history has.
+pub fn check_resume_time(
+    relation: &RelationExpr,
+    as_of: Timestamp,
+    lineage: &Lineage,
+    catalog: &Catalog,
+) -> SqlResult<()> {
+    if lineage.is_before_first_epoch(as_of) && !is_table_projection(relation, catalog) {
+        let message = format!("timestamp {as_of} precedes an upgrade that can have changed the result of the query");
+        return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
+    }
+    // Progress rows are at cuts, unless a temporal filter changes the result between them.
+    if let Some(last_cut) = lineage.find_cut_before_gap(as_of)
+        && !is_temporal(relation, catalog)
+    {
+        let message = format!("timestamp {as_of} is in an interval in which this deployment published nothing");
+        return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(format!(
+            "If it comes from a progress row, the data directories were rolled back: subscribe with a snapshot. \
+             If it comes from AS OF or UP TO, resume AS OF {last_cut}, which has the same rows."
+        )));
+    }
+    Ok(())
+}
+
+/// Returns whether `relation` has only stored values, which are the same in every build.
+fn is_table_projection(relation: &RelationExpr, catalog: &Catalog) -> bool {
+    match relation {
+        RelationExpr::Get { collection, .. } => {
+            catalog.get_item(*collection).is_some_and(|item| item.as_table().is_some())
+        }
+        RelationExpr::Project { input, .. } => is_table_projection(input, catalog),
+        _ => false,
+    }
+}
+
+fn is_temporal(relation: &RelationExpr, catalog: &Catalog) -> bool {
+    let mut reads_clock = false;
+    relation.visit(&mut |operator| {
+        for scalar in operator.list_scalars() {
+            scalar.visit(&mut |operand| reads_clock |= matches!(operand, ScalarExpr::Context(ContextValue::MzNow)));
+        }
+    });
+    reads_clock || relation.list_collections().into_iter().any(|id| catalog.is_temporal(id))
 }

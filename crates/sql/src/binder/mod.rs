@@ -28,6 +28,7 @@ mod statement;
 mod stored;
 mod subquery;
 mod table;
+mod upgrade;
 mod view;
 mod window;
 mod with;
@@ -43,6 +44,7 @@ use stored::StoredState;
 use tidemark_catalog::Catalog;
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
+pub use upgrade::list_upgrade_operations;
 
 use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_RELATION_COUNT, build_limit_error};
 use crate::logical::{ColumnId, Lowering, Node};

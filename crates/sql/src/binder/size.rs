@@ -29,7 +29,7 @@ pub(super) fn check_plan_size(plan: &RelationExpr) -> SqlResult<()> {
 /// Fails if `operations`, whose statement is `text`, add too much to the catalog. Constants count as folded.
 pub(super) fn check_definition_size(operations: &[CatalogOp], text: &str) -> SqlResult<()> {
     let count_stored_nodes = |operation: &CatalogOp| match operation {
-        CatalogOp::CreateItem { kind, .. } => match &**kind {
+        CatalogOp::CreateItem { kind, .. } | CatalogOp::ReplaceView { kind, .. } => match &**kind {
             ItemKind::Table(table) => {
                 let checks = table.checks.iter().map(|check| &check.predicate);
                 count_nodes(table.defaults.iter().flatten().chain(checks).map(|stored| &stored.expression))

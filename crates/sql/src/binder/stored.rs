@@ -151,7 +151,7 @@ impl Binder<'_> {
             result.map_err(|error| error.with_detail(format!("The error is in the query of {}.", item.name)))?;
         // Otherwise a reader's expression could fail on a row that the view hides, and so reveal it.
         if matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier)
-            || self.catalog.has_hidden_tables(item)
+            || !item.is_collection() && self.catalog.has_hidden_tables(item)
         {
             view.plan = view.plan.add_barrier();
         }

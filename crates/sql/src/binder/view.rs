@@ -58,6 +58,15 @@ impl Binder<'_> {
                 // An unchanged view keeps its history, its subscribers and its dependents.
                 return Ok(changes);
             }
+            if !definition.is_materialized {
+                return Ok(Changes::from(CatalogOp::ReplaceView {
+                    name,
+                    ordinal: existing.get_ordinal(),
+                    create_sql: self.statement_text.to_owned(),
+                    dependencies: self.dependencies.clone(),
+                    kind: Box::new(kind),
+                }));
+            }
             changes.operations.push(CatalogOp::DropItems { ids: vec![existing.id], if_exists: true, cascade: false });
         }
         changes.append(self.build_create_item(name, kind, definition.if_not_exists && !definition.or_replace));

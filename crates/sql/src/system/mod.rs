@@ -191,7 +191,7 @@ impl<'a, T: IntoDatum<'a>> IntoDatum<'a> for Option<T> {
 }
 
 pub(crate) fn get_item_oid(item: &tidemark_catalog::Item) -> u32 {
-    FIRST_ITEM_OID.wrapping_add((item.id.0 - item.id_offset).wrapping_mul(OIDS_PER_ITEM))
+    FIRST_ITEM_OID.wrapping_add(item.get_ordinal().wrapping_mul(OIDS_PER_ITEM))
 }
 
 pub(crate) fn find_schema_oid(catalog: &Catalog, name: &str) -> Option<u32> {

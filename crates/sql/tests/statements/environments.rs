@@ -2,7 +2,7 @@
 
 use tidemark_catalog::{CatalogOp, ItemKind};
 use tidemark_repr::TimeZone;
-use tidemark_sql::Plan;
+use tidemark_sql::{Plan, list_upgrade_operations};
 
 use crate::Session;
 
@@ -65,4 +65,31 @@ fn a_view_keeps_its_columns_when_a_system_relation_gains_one() {
     session.execute(definition).unwrap();
     let [actual, expected] = ["TABLE v", "TABLE expected"].map(|sql| format!("{:?}", session.bind_statement(sql).plan));
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn an_upgrade_gives_a_materialized_view_the_plan_of_its_query() {
+    let mut session = Session::new();
+    let setup =
+        "CREATE USER author; GRANT CREATE ON SCHEMA public TO author; CREATE TABLE hidden (memo text, at timestamptz);
+        CREATE VIEW visible AS SELECT * FROM hidden WHERE memo <> 'secret'; GRANT SELECT ON visible TO author;
+        CREATE CLUSTER IF NOT EXISTS upgraded";
+    session.execute(setup).unwrap();
+    session.context.user = session.catalog.identify_role("author").unwrap();
+    session.context.time_zone = TimeZone::parse("Asia/Tokyo").unwrap();
+    let definition = "CREATE MATERIALIZED VIEW v AS SELECT at::date FROM visible WHERE memo::int > 0";
+    let Plan::Ddl(mut ddl) = session.bind_statement(definition).plan else { panic!("{definition} is not DDL") };
+    let CatalogOp::CreateItem { kind, .. } = &mut ddl.operations[0] else { panic!("{definition} creates no item") };
+    let expected = (**kind).clone();
+    // The plan of a superuser has no barrier, like every plan of format 1.
+    session.context.user = session.catalog.identify_role("postgres").unwrap();
+    let query = session.bind_statement(definition.split_once(" AS ").unwrap().1).plan;
+    let (ItemKind::MaterializedView(view), Plan::Select(select)) = (&mut **kind, query) else { panic!("{kind:?}") };
+    assert_ne!(view.plan, select.relation);
+    (view.plan, view.environment) = (select.relation, None);
+    session.catalog.apply_all(&ddl.operations, 1).unwrap();
+
+    session.catalog.apply_all(&list_upgrade_operations(&session.catalog), 2).unwrap();
+    assert_eq!(session.catalog.find_item("public", "v").unwrap().kind, expected);
+    assert_eq!(list_upgrade_operations(&session.catalog), []);
 }

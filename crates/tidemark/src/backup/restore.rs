@@ -44,12 +44,13 @@ pub struct RestoreOptions {
 /// Verifies the backup and loads it into an empty deployment, or resumes an incomplete restore of it.
 pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     let directory = &options.directory;
-    let (manifest, catalog) = verify_backup(directory)?;
+    let (manifest, mut catalog) = verify_backup(directory)?;
     let Manifest { row_count, timestamp, .. } = manifest;
     if options.verify_only {
         println!("The backup is intact: {row_count} rows at timestamp {timestamp}");
         return Ok(());
     }
+    catalog.apply_all(&tidemark_sql::list_upgrade_operations(&catalog), timestamp)?;
     let (network, control) = &options.target.connect().await?;
     let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
     // A deployment that will refuse the restore must keep its timeline.

@@ -288,6 +288,7 @@ async fn run_coordinator(mut node: BoundNode, config: tidemark_coordinator::Conf
     SupersededMarker::new(&node.options.data_dir).wait_if_marked("its address leads to this process", vacancy).await?;
     let index = index as u32;
     let context = CoordinatorContext {
+        list_upgrade_operations: tidemark_sql::list_upgrade_operations,
         index,
         coordinator_addresses: addresses.clone(),
         data_directory: node.options.data_dir.clone(),

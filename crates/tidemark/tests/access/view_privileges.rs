@@ -111,3 +111,25 @@ async fn an_expression_of_a_reader_sees_no_row_that_a_view_hides() {
         query_rows(&superuser, "DROP VIEW own CASCADE").await;
     }
 }
+
+#[tokio::test]
+async fn a_replaced_view_keeps_its_owner_grants_and_object_identifier() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    query_rows(
+        &superuser,
+        "CREATE USER author; CREATE USER reader; GRANT CREATE ON SCHEMA public TO author; CREATE TABLE secrets (n int)",
+    )
+    .await;
+    let (author, reader) = (connect_as(&cluster, "author").await, connect_as(&cluster, "reader").await);
+    query_rows(&author, "CREATE VIEW report AS SELECT 1 AS n; GRANT SELECT ON report TO reader").await;
+    let lookup = "SELECT oid, pg_get_userbyid(relowner) FROM pg_class WHERE relname = 'report'";
+    let expected = query_rows(&superuser, lookup).await;
+    for value in ["2", "3"] {
+        query_rows(&superuser, &format!("CREATE OR REPLACE VIEW report AS SELECT {value} AS n")).await;
+        assert_eq!(query_rows(&reader, "TABLE report").await, [value]);
+        assert_eq!(query_rows(&superuser, lookup).await, expected);
+    }
+    query_rows(&superuser, "CREATE OR REPLACE VIEW report AS TABLE secrets").await;
+    assert_denied(&reader, &["TABLE report"]).await;
+}

@@ -6,13 +6,15 @@ use std::path::Path;
 use crate::common::{TestCluster, query_error, query_rows};
 use crate::format_1::{TOPOLOGY, extract_directory};
 
-/// Renames a function and a plan node in the format 1 snapshot in `directory`, and updates its checksums.
+/// Renames a function, also in one query, and a plan node in the format 1 snapshot in `directory`, and updates its checksums.
 fn rename_stored_symbols(directory: &Path) {
     let path = crate::list_files(directory, "snapshot").remove(0);
     let mut bytes = fs::read(&path).unwrap();
     let encode_checksum = |bytes: &[u8]| postcard::to_stdvec(&crc32fast::hash(bytes)).unwrap();
     let old_checksum = encode_checksum(&bytes);
-    for (old_name, new_name) in [("upper(text)", "other(text)"), ("Threshold", "OtherNode")] {
+    for (old_name, new_name) in
+        [("upper(text)", "other(text)"), ("upper(dock)", "other(dock)"), ("Threshold", "OtherNode")]
+    {
         for offset in 0..bytes.len() {
             if bytes[offset..].starts_with(old_name.as_bytes()) {
                 bytes[offset..][..new_name.len()].copy_from_slice(new_name.as_bytes());
@@ -33,16 +35,14 @@ async fn a_view_that_cannot_be_loaded_fails_alone_and_can_be_replaced() {
     rename_stored_symbols(&directory.path().join("coordinator-0/coordinator"));
     let cluster = TestCluster::start_in(directory, &TOPOLOGY);
     let client = cluster.connect(0).await;
-    for (view, cause) in
-        [("dock_load", "other(text)"), ("plan_view_input", "other(text)"), ("plan_threshold", "OtherNode")]
-    {
+    for view in ["dock_load", "plan_view_input"] {
         let (state, message) = query_error(&client, &format!("SELECT count(*) FROM {view}")).await;
-        assert!(state == "0A000" && message.contains(cause), "{view}: {state} {message}");
+        assert!(state == "0A000" && message.contains("other(text)"), "{view}: {state} {message}");
     }
     assert_eq!(query_rows(&client, "SELECT count(*) FROM scans, plan_let").await, ["396"]);
-
-    let definition =
-        query_rows(&client, "SELECT definition FROM pg_matviews WHERE matviewname = 'plan_threshold'").await;
-    query_rows(&client, &format!("CREATE OR REPLACE MATERIALIZED VIEW plan_threshold AS {}", definition[0])).await;
+    // The query of this view still binds.
     assert_eq!(query_rows(&client, "TABLE plan_threshold ORDER BY 1").await, ["1", "NULL"]);
+
+    query_rows(&client, "CREATE OR REPLACE MATERIALIZED VIEW plan_view_input AS SELECT count(*) FROM scans").await;
+    assert_eq!(query_rows(&client, "TABLE plan_view_input").await, ["396"]);
 }

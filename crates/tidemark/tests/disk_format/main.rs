@@ -7,6 +7,7 @@ mod format_1;
 mod permissions;
 mod recovery;
 mod restore;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 

@@ -5,6 +5,7 @@ mod common;
 mod lagging_views;
 mod own_writes;
 mod restored_deployments;
+mod rollback;
 mod subscriptions;
 mod temporal_filters;
 mod upsert_envelope;
