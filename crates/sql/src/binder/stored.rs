@@ -67,8 +67,12 @@ impl Binder<'_> {
     }
 
     /// Returns the scope of an item or a system `relation`. Unqualified names cannot refer to its added columns.
-    pub(super) fn build_input_scope(&mut self, relation: ScopeRelation, alias: Option<&Alias>) -> SqlResult<Scope> {
+    pub(super) fn build_input_scope(&mut self, mut relation: ScopeRelation, alias: Option<&Alias>) -> SqlResult<Scope> {
         let Some(input) = self.catalog.find_input(&relation.name) else { return Scope::new(relation, alias) };
+        // A later build may order the columns of a system relation differently.
+        relation.columns.sort_by_cached_key(|column| {
+            input.columns.iter().position(|name| *name == column.name).unwrap_or(usize::MAX)
+        });
         let added = relation.columns.iter().filter(|column| !input.columns.contains(&column.name));
         self.stored.added_columns.extend(added.map(|column| (column.id, input.name.clone())));
         let mut scope = Scope::new(relation, alias)?;

@@ -10,6 +10,9 @@ use tidemark_repr::{Arena, Datum, ScalarType, TimeZone, parse_text};
 use crate::ast::ObjectName;
 use crate::parser::Mentions;
 
+/// Each line has a system relation and its columns in the last build that stored views without an environment.
+const FORMAT_1_SYSTEM_COLUMNS: &str = include_str!("format_1_system_columns.txt");
+
 /// Returns the query of `item` with its environment, if it is a plain or a materialized view.
 pub(crate) fn find_view_source<'a>(catalog: &Catalog, item: &'a Item) -> Option<(&'a str, Cow<'a, ViewEnvironment>)> {
     let (text, plan, environment) = item.get_view_parts()?;
@@ -20,14 +23,14 @@ pub(crate) fn find_view_source<'a>(catalog: &Catalog, item: &'a Item) -> Option<
 }
 
 fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &RelationExpr) -> ViewEnvironment {
-    let (mut arities, mut system_arities, mut scalars) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+    let (mut arities, mut system_names, mut scalars) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
     plan.visit(&mut |operator| {
         scalars.extend(operator.list_scalars());
         match operator {
-            RelationExpr::Get { collection, arity, .. } => arities.insert(*collection, *arity),
-            RelationExpr::System { name, arity } => system_arities.insert(name, *arity),
-            _ => None,
-        };
+            RelationExpr::Get { collection, arity, .. } => drop(arities.insert(*collection, *arity)),
+            RelationExpr::System { name, .. } => drop(system_names.insert(name.as_str())),
+            _ => {}
+        }
     });
     let read_ids: BTreeSet<_> = catalog.list_read_inputs(view).into_iter().map(|item| item.id).collect();
     let items = view.dependencies.iter().filter_map(|id| catalog.get_item(*id)).map(|item| {
@@ -36,8 +39,9 @@ fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &Relati
         let columns = columns.map(|(_, column)| column.name.clone()).collect();
         ViewInput { name: item.name.clone(), columns, is_read: read_ids.contains(&item.id) }
     });
-    let system_relations = system_arities.into_iter().filter_map(|(name, arity)| {
-        let columns = crate::get_system_columns(name)?.into_iter().take(arity).map(|column| column.name).collect();
+    let system_relations = FORMAT_1_SYSTEM_COLUMNS.lines().filter_map(|line| {
+        let (name, columns) = line.split_once(' ').filter(|(name, _)| system_names.contains(name))?;
+        let columns = columns.split(' ').map(String::from).collect();
         let (schema, item) = name.split_once('.')?;
         Some(ViewInput {
             name: QualifiedName { schema: schema.to_owned(), item: item.to_owned() },

@@ -56,12 +56,12 @@ fn the_environment_is_recovered_from_the_stored_plan() {
 }
 
 #[test]
-fn a_view_keeps_its_columns_when_a_system_relation_gains_one() {
+fn a_view_keeps_its_columns_when_those_of_a_system_relation_are_added_or_reordered() {
     let mut session = Session::new();
-    // This is the environment of a view from a build whose `pg_tables` had only these columns.
+    // This is the environment of a view from a build whose `pg_tables` had only these columns, in this order.
     let definition =
-        "CREATE VIEW v WITH (INPUT pg_catalog.pg_tables (tablename, hasindexes)) AS SELECT * FROM pg_tables;
-        CREATE VIEW expected AS SELECT tablename, hasindexes FROM pg_tables";
+        "CREATE VIEW v WITH (INPUT pg_catalog.pg_tables (hasindexes, tablename)) AS SELECT * FROM pg_tables;
+        CREATE VIEW expected AS SELECT hasindexes, tablename FROM pg_tables";
     session.execute(definition).unwrap();
     let [actual, expected] = ["TABLE v", "TABLE expected"].map(|sql| format!("{:?}", session.bind_statement(sql).plan));
     assert_eq!(actual, expected);

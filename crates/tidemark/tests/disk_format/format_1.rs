@@ -111,7 +111,8 @@ async fn a_backup_restores_whole() {
     let backup_directory = extract_directory("backup");
     let cluster = TestCluster::start(&TOPOLOGY);
     let output = cluster.run_tool(&["restore", backup_directory.path().to_str().unwrap()]);
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    // It warns about each stored function or plan node that no longer loads.
+    assert!(output.status.success() && output.stderr.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
     check_deployment(&cluster).await;
 }
 
