@@ -21,6 +21,10 @@ A query that no longer binds gets a plan that fails. Keeping the old plan would 
 Conservative refusals (`COLLATE "C"` on a column, `char[]`, mixed record types, casts of `int2vector`) do not apply to stored
 text: the first version applied the last one, and the format fixture no longer opened whole.
 
+Binding again can also break a correct view, if its zone is recovered wrongly. The first version read the zone only from scalar
+calls and `timestamptz` constants, and would have moved `jsonb_agg(due_at)`, `generate_series` and a folded `::date` to UTC.
+`fixtures/format-1/corrected.sql` has each case.
+
 History is replayed from the inputs, so it follows the new plan and nothing is lost. Raising the since would have erased it.
 
 ## Resumes across the upgrade

@@ -5,7 +5,7 @@
 
 use tidemark_repr::TimeZone;
 
-use crate::{Function, RelationExpr, ScalarExpr};
+use crate::{AggregateExpr, AggregateKind, Function, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
 
 impl Function {
     fn get_time_zone(&self) -> Option<TimeZone> {
@@ -49,10 +49,29 @@ impl ScalarExpr {
     }
 }
 
+impl AggregateExpr {
+    fn get_time_zone(&self) -> Option<TimeZone> {
+        match &self.function.kind {
+            AggregateKind::JsonbAgg(_, zone) | AggregateKind::JsonbObjectAgg(_, zone) => Some(*zone),
+            AggregateKind::Json(aggregate) => Some(aggregate.zone),
+            _ => None,
+        }
+    }
+}
+
 impl RelationExpr {
-    /// Returns the zone in which the plan was resolved, if one of its scalar calls records it.
+    /// Returns the zone in which the plan was resolved, if one of its calls records it.
     pub fn find_time_zone(&self) -> Option<TimeZone> {
-        let own_zone = self.list_scalars().into_iter().find_map(ScalarExpr::find_time_zone);
+        let operator_zone = match self {
+            Self::FlatMap { function: TableFunction::GenerateSeries(zone), .. } => Some(*zone),
+            Self::Reduce { aggregates, .. } => aggregates.iter().find_map(AggregateExpr::get_time_zone),
+            Self::Window { functions, .. } => functions.iter().find_map(|function| match function {
+                WindowExpr::Aggregate(call, _) => call.get_time_zone(),
+                _ => None,
+            }),
+            _ => None,
+        };
+        let own_zone = operator_zone.or_else(|| self.list_scalars().into_iter().find_map(ScalarExpr::find_time_zone));
         own_zone.or_else(|| self.list_inputs().into_iter().find_map(Self::find_time_zone))
     }
 }

@@ -3,14 +3,17 @@
 //! A view keeps its identifier, columns, grants, indexes and dependents. Its rows and its retained history are derived
 //! from its inputs, so both follow the new plan.
 
-use tidemark_catalog::{Catalog, CatalogOp, Item, MaterializedView, build_failing_plan};
-use tidemark_repr::{SqlError, SqlResult, SqlState};
+use std::collections::HashSet;
+
+use tidemark_catalog::{Catalog, CatalogOp, Item, ItemKind, MaterializedView, ViewEnvironment, build_failing_plan};
+use tidemark_expr::{RelationExpr, ScalarExpr};
+use tidemark_repr::{Row, SqlError, SqlResult, SqlState, TimeZone};
 
 use super::Binder;
 use super::footprint::CatalogReader;
 use super::view::check_maintainable;
 use crate::BindContext;
-use crate::definition::find_view_source;
+use crate::definition::{find_view_source, list_candidate_zones};
 
 /// Returns the operations that give each materialized view of format 1 the plan of this build.
 ///
@@ -19,9 +22,10 @@ pub fn list_upgrade_operations(catalog: &Catalog) -> Vec<CatalogOp> {
     let (mut upgraded, mut operations) = (catalog.clone(), Vec::new());
     for item in catalog.list_items() {
         let Some(stored) = item.as_materialized_view().filter(|view| view.environment.is_none()) else { continue };
-        let view = rebind_definition(&upgraded, item, stored);
-        let mut view = view.unwrap_or_else(|cause| build_failing_definition(item, stored, &cause));
-        view.environment = find_view_source(catalog, item).map(|(_, environment)| environment.into_owned());
+        let (_, environment) = find_view_source(catalog, item).expect("the item is a view");
+        let stored = MaterializedView { environment: Some(environment.as_ref().clone()), ..stored.clone() };
+        let view = rebind_in_matching_zone(&upgraded, item, &stored, &environment);
+        let mut view = view.unwrap_or_else(|cause| build_failing_definition(item, &stored, &cause));
         mark_read_inputs(catalog, &mut view);
         let operation = CatalogOp::RebindView { id: item.id, view: Box::new(view) };
         // The plans of later views rely on the key of this one.
@@ -31,13 +35,57 @@ pub fn list_upgrade_operations(catalog: &Catalog) -> Vec<CatalogOp> {
     operations
 }
 
-fn rebind_definition(catalog: &Catalog, item: &Item, stored: &MaterializedView) -> SqlResult<MaterializedView> {
-    let (user, (_, environment)) = (catalog.identify_role(&item.owner).zip(find_view_source(catalog, item)))
-        .ok_or_else(|| SqlError::internal(format!("{} has no owner or no query", item.name)))?;
+/// A plan without calls can have folded its zone into constants such as `'2024-10-01 02:00Z'::timestamptz::date`.
+/// The view then gets the first zone that reproduces them, so that its rows do not change.
+fn rebind_in_matching_zone(
+    catalog: &Catalog,
+    item: &Item,
+    stored: &MaterializedView,
+    environment: &ViewEnvironment,
+) -> SqlResult<MaterializedView> {
+    let rebind_in_zone =
+        |time_zone| rebind_definition(catalog, item, stored, ViewEnvironment { time_zone, ..environment.clone() });
+    let view = rebind_in_zone(environment.time_zone)?;
+    let stored_literals = collect_literals(&stored.plan);
+    let has_stored_literals = |view: &MaterializedView| stored_literals.is_subset(&collect_literals(&view.plan));
+    if stored.plan.find_time_zone().is_some() || has_stored_literals(&view) {
+        return Ok(view);
+    }
+    // These zones differ in both the date and the time of every instant.
+    let [west, east] = [-12, 14].map(|hours| rebind_in_zone(TimeZone::from_offset(hours * 3600)).map(|view| view.plan));
+    if west == east {
+        return Ok(view);
+    }
+    Ok(list_candidate_zones().flat_map(rebind_in_zone).find(has_stored_literals).unwrap_or(view))
+}
+
+fn collect_literals(plan: &RelationExpr) -> HashSet<Row> {
+    let mut literals = HashSet::new();
+    plan.visit(&mut |operator| {
+        for scalar in operator.list_scalars() {
+            scalar.visit(&mut |operand| {
+                if let ScalarExpr::Literal(row) = operand {
+                    literals.insert(row.clone());
+                }
+            });
+        }
+    });
+    literals
+}
+
+fn rebind_definition(
+    catalog: &Catalog,
+    item: &Item,
+    stored: &MaterializedView,
+    environment: ViewEnvironment,
+) -> SqlResult<MaterializedView> {
+    let user = catalog.identify_role(&item.owner).expect("the owner of an item cannot be dropped");
     let context = BindContext { user, time_zone: environment.time_zone, ..BindContext::default() };
-    let bound = Binder::new(CatalogReader::new(catalog, &context), &context, "").rebind_view_query(item)?;
+    let view = MaterializedView { environment: Some(environment), ..stored.clone() };
+    let item = Item { kind: ItemKind::MaterializedView(view.clone()), ..item.clone() };
+    let bound = Binder::new(CatalogReader::new(catalog, &context), &context, "").rebind_view_query(&item)?;
     let is_temporal = check_maintainable(&bound.plan, "a materialized view")?;
-    Ok(MaterializedView { key_columns: bound.key_columns, plan: bound.plan, is_temporal, ..stored.clone() })
+    Ok(MaterializedView { key_columns: bound.key_columns, plan: bound.plan, is_temporal, ..view })
 }
 
 /// This build refuses what the earlier one answered wrongly, so the stored plan is no fallback.

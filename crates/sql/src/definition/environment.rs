@@ -69,6 +69,13 @@ pub(super) fn has_local_time(strings: &BTreeSet<String>) -> bool {
     parse_instants(strings, TimeZone::UTC) != parse_instants(strings, other_zone)
 }
 
+/// Lists the zones in which a definition can have been created, the simplest first.
+pub(crate) fn list_candidate_zones() -> impl Iterator<Item = TimeZone> {
+    // Every offset in use today is a multiple of 15 minutes, of less than 16 hours.
+    let fixed_zones = (-63..=63).map(|quarter_hours| TimeZone::from_offset(quarter_hours * 900));
+    std::iter::once(TimeZone::UTC).chain(fixed_zones).chain(TimeZone::list_named())
+}
+
 /// Returns the first zone in which `strings` give the most of the constants that they were folded to in `scalars`.
 fn search_time_zone(strings: &BTreeSet<String>, scalars: &[&ScalarExpr]) -> TimeZone {
     let mut constants = Vec::new();
@@ -77,10 +84,8 @@ fn search_time_zone(strings: &BTreeSet<String>, scalars: &[&ScalarExpr]) -> Time
     }
     let constants = BTreeSet::from_iter(constants);
     let max_match_count = parse_instants(strings, TimeZone::UTC).len().min(constants.len());
-    // Every offset in use today is a multiple of 15 minutes, of less than 16 hours.
-    let fixed_zones = (-63..=63).map(|quarter_hours| TimeZone::from_offset(quarter_hours * 900));
     let (mut best_zone, mut best_match_count) = (TimeZone::UTC, 0);
-    for zone in std::iter::once(TimeZone::UTC).chain(fixed_zones).chain(TimeZone::list_named()) {
+    for zone in list_candidate_zones() {
         if best_match_count == max_match_count {
             break;
         }

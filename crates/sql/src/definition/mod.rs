@@ -3,5 +3,5 @@
 mod environment;
 mod format;
 
-pub(crate) use environment::{find_literal_time_zone, find_view_source};
+pub(crate) use environment::{find_literal_time_zone, find_view_source, list_candidate_zones};
 pub(crate) use format::format_definition;

@@ -17,9 +17,13 @@ pub const TOPOLOGY: [&str; 5] =
 
 /// Extracts the archive's directory `name`, which is `data` or `backup`.
 pub fn extract_directory(name: &str) -> tempfile::TempDir {
+    extract_archive_directory("files.tar.gz", name)
+}
+
+pub fn extract_archive_directory(archive_name: &str, name: &str) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new("tar");
-    command.arg("-xzf").arg(Path::new(FIXTURE_DIRECTORY).join("files.tar.gz")).args(["--strip-components=1", name]);
+    command.arg("-xzf").arg(Path::new(FIXTURE_DIRECTORY).join(archive_name)).args(["--strip-components=1", name]);
     assert!(command.current_dir(directory.path()).status().unwrap().success());
     directory
 }
