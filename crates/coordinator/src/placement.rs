@@ -59,6 +59,12 @@ impl<'a> Loads<'a> {
         self.counts.get(&node).copied().unwrap_or(0)
     }
 
+    /// Returns the load of all workers on the host of `node`.
+    fn get_host_load(&self, node: NodeId) -> usize {
+        let get_host = |node: NodeId| self.metadata.get_node(node).map(NodeDescriptor::get_host);
+        self.counts.iter().filter(|(other, _)| get_host(**other) == get_host(node)).map(|(_, count)| count).sum()
+    }
+
     /// Chooses the least loaded of `candidates` outside `replicas`, in another lane and on another host if possible.
     fn add_replica(&mut self, candidates: &[NodeId], replicas: &[NodeId]) -> Option<NodeId> {
         self.add_replica_near(candidates, replicas, &[])
@@ -220,13 +226,20 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
     changes
 }
 
-/// Makes another member the preferred leader of one log, if that member leads at least two logs fewer.
+/// Makes another member the preferred leader of one log, if its host leads at least two logs fewer, or it does so
+/// itself on the same host. A leader sends each change twice, so the leaders of one host share its network.
 fn rebalance_log_leaders(workers: &[NodeId], leaders: &Loads) -> Option<MetadataChange> {
     let mut settled = leaders.metadata.logs.iter().filter(|(_, log)| log.is_initialized && log.retiring.is_empty());
     settled.find_map(|(&id, log)| {
         let members = log.replicas.iter().copied().filter(|node| workers.contains(node));
-        let leader = members.min_by_key(|node| leaders.get_load(*node))?;
-        (leaders.get_load(leader) + 2 <= leaders.get_load(*log.replicas.first()?)).then(|| {
+        let (current, leader) = (
+            *log.replicas.first()?,
+            members.min_by_key(|node| (leaders.get_host_load(*node), leaders.get_load(*node)))?,
+        );
+        let is_same_host =
+            leaders.metadata.get_node(leader)?.get_host() == leaders.metadata.get_node(current)?.get_host();
+        let get_load = |node| if is_same_host { leaders.get_load(node) } else { leaders.get_host_load(node) };
+        (get_load(leader) + 2 <= get_load(current)).then(|| {
             let mut log = log.clone();
             log.replicas.sort_by_key(|node| *node != leader);
             MetadataChange::SetLog(id, log)

@@ -339,3 +339,25 @@ fn each_lane_has_its_own_machines_and_one_replica_of_every_view() {
         list_placements(&harness).iter().all(|names| names.len() == 7 && names.starts_with('a') && names.contains('b'))
     );
 }
+
+#[test]
+fn log_leaders_spread_over_hosts_with_different_numbers_of_workers() {
+    let mut harness = Harness::new();
+    for name in ["a:1", "a:2", "a:3", "a:4", "b:1", "c:1"].map(str::to_owned) {
+        let registration =
+            Registration { address: name.clone(), name, role: Role::Ingest, coordinator_index: None, cluster: None };
+        harness.submit_request(ChangeRequest::Register(registration));
+    }
+    harness.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 5");
+    for (log, descriptor) in harness.state.metadata.clone().logs.iter() {
+        harness.send_report(
+            descriptor.replicas[0],
+            Report::LogHead(LogHead { log: *log, position: build_position(1), tables: Vec::new() }),
+        );
+    }
+    harness.run_for(5000);
+    let metadata = &harness.state.metadata;
+    let mut hosts: Vec<_> = metadata.logs.values().map(|log| metadata.nodes[&log.replicas[0]].get_host()).collect();
+    hosts.sort_unstable();
+    assert_eq!(hosts, ["a", "a", "b", "b", "c", "c"]);
+}
