@@ -20,13 +20,15 @@ pub struct PlantedBug {
 }
 
 /// All planted bugs.
-pub const PLANTED_BUGS: [PlantedBug; 13] = [
+pub const PLANTED_BUGS: [PlantedBug; 15] = [
     PlantedBug {
         name: "ack-before-publication",
         faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
     },
     PlantedBug { name: "cached-oracle-answer", faults: &[(OracleSkew, CoordinatorLeader)] },
     PlantedBug { name: "missing-write-back", faults: &[(OracleSkew, CoordinatorLeader); 3] },
+    PlantedBug { name: "minimum-of-majority", faults: &[(StaleRegister, CoordinatorLeader); 3] },
+    PlantedBug { name: "skipped-reply-upper-check", faults: &[(DelayedInputs, UnreplicatedCompute); 3] },
     PlantedBug { name: "skipped-since-check", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "skipped-upper-check", faults: &[(Delay, UnreplicatedCompute)] },
     PlantedBug { name: "resume-off-by-one", faults: &[(Kill, Frontend); 3] },

@@ -53,6 +53,8 @@ pub enum FaultKind {
     RegainedLeadership,
     /// Delays under which one frontend hears a new read timestamp long before a majority does.
     OracleSkew,
+    /// Delays under which the quorum of one frontend includes a register that lacks the latest read timestamp.
+    StaleRegister,
     /// Entries commit without one follower. Then the leader is cut off and the other follower's disk is
     /// rolled back, so that a majority lacks them.
     StaleMajority,
@@ -74,6 +76,8 @@ pub enum FaultKind {
     UnacceptedConnections,
     /// The node is killed, and so is the worker that takes over its views.
     KillDuringHydration,
+    /// The node and a worker of the other lane are killed, so that streams must cross lanes.
+    KillInEachLane,
     /// The node is killed and restarted while nothing is written, so that cuts are less frequent.
     KillWhileIdle,
     /// Every node is killed at once.
@@ -178,7 +182,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[EmptyDisk, RolledBackDisk, TornTail, CorruptTail, CorruptLog, FullDisk], &Target::ALL[..3]);
     add_types(&[CorruptCheckpoint], &[Target::Ingest]);
     add_types(&[ClockForward, ClockBackward, RegainedLeadership], &[Target::CoordinatorLeader]);
-    add_types(&[OracleSkew, StaleMajority, ClusterRestart], &[Target::CoordinatorLeader]);
+    add_types(&[OracleSkew, StaleRegister, StaleMajority, ClusterRestart], &[Target::CoordinatorLeader]);
     add_types(&[StaleMajority], &[Target::Ingest]);
     add_types(&[StaleCatalog], &[Target::CoordinatorLeader]);
     add_types(&[CoordinatorPartition, FrontendPartition, SlowNetwork, SlowProcessor], &[Target::Ingest]);
@@ -186,6 +190,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[KillWhileIdle], &[Target::CoordinatorLeader, Target::Ingest, Target::UnreplicatedCompute]);
     add_types(&[RefusedConnections, UnacceptedConnections], &[Target::CoordinatorLeader, Target::Ingest]);
     add_types(&[DuplicateProcess, DuplicateOfPausedProcess], &Target::ALL);
+    add_types(&[KillInEachLane], &[Target::ReplicatedCompute]);
     add_types(&[ForeignDirectory], &Target::ALL[..3]);
     add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);

@@ -81,7 +81,9 @@ impl<'a> State<'a> {
         let buckets = query.bucket.map_or(0..BUCKET_COUNT, |bucket| bucket..bucket + 1);
         let mut rows: Vec<Row> = match query.relation {
             Relation::Table(table) => buckets.flat_map(|bucket| self.scan_bucket(table, bucket)).collect(),
-            Relation::Totals => buckets.filter_map(|bucket| self.compute_total(Table::Partitioned, bucket)).collect(),
+            Relation::Totals | Relation::TotalsCopy => {
+                buckets.filter_map(|bucket| self.compute_total(Table::Partitioned, bucket)).collect()
+            }
             Relation::Pairs => buckets.flat_map(|bucket| self.compute_pairs(bucket)).collect(),
             Relation::Leaders => {
                 let mut totals = self.compute_rows(&Query::for_relation(Relation::Totals));

@@ -133,6 +133,8 @@ pub enum Relation {
     Quotients,
     /// The [`Self::Quotients`] of even buckets, on the replicated cluster. It also fails for a row of an odd one.
     EvenQuotients,
+    /// A copy of [`Self::Totals`]: a view on a view within the replicated cluster.
+    TotalsCopy,
 }
 
 impl Relation {
@@ -160,7 +162,11 @@ impl Relation {
 
     /// Returns every relation that a session reads, each after its inputs.
     pub fn list_relations() -> impl Iterator<Item = Self> {
-        Self::ALL.into_iter().chain(Self::IDLE_STACKED).chain(Self::FALLIBLE).chain([Self::FilteredAlarms])
+        Self::ALL
+            .into_iter()
+            .chain(Self::IDLE_STACKED)
+            .chain(Self::FALLIBLE)
+            .chain([Self::FilteredAlarms, Self::TotalsCopy])
     }
 
     /// Returns the SQL name.
@@ -179,6 +185,7 @@ impl Relation {
             Self::FilteredAlarms => "filtered_alarms",
             Self::Quotients => "quotients",
             Self::EvenQuotients => "even_quotients",
+            Self::TotalsCopy => "totals_copy",
         }
     }
 
@@ -187,7 +194,7 @@ impl Relation {
         match self {
             Self::Table(_) | Self::Pairs | Self::QuietCopy => &["bucket", "id"],
             Self::Totals | Self::Leaders | Self::Backlog | Self::LargeTotals | Self::QuietTotals => &["bucket"],
-            Self::Quotients | Self::EvenQuotients => &["bucket"],
+            Self::Quotients | Self::EvenQuotients | Self::TotalsCopy => &["bucket"],
             Self::ActiveAlarms | Self::EvenAlarms | Self::FilteredAlarms => &["id"],
         }
     }
@@ -209,6 +216,7 @@ impl Relation {
                 "SELECT p.bucket, p.id, p.version + u.version AS version, p.amount - u.amount AS amount \
                  FROM partitioned p JOIN unpartitioned u ON p.bucket = u.bucket AND p.id = u.id"
             }
+            Self::TotalsCopy => "SELECT * FROM totals",
             Self::QuietCopy => "SELECT * FROM quiet",
             Self::ActiveAlarms | Self::FilteredAlarms => {
                 "SELECT * FROM alarms WHERE mz_now() >= starts_at AND mz_now() < ends_at"

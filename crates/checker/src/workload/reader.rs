@@ -105,6 +105,23 @@ impl Session {
     ) -> Result<(), Failure> {
         let mode = set_isolation(connection, level).await?;
         let queries: Vec<Query> = (0..read_count).map(|_| self.choose_query(&Relation::FALLIBLE)).collect();
+        self.read_interactively(connection, mode, queries).await
+    }
+
+    /// Looks one bucket up in each of `relations`. A frontend learns the sequence, and prefetches it with the first lookup.
+    pub async fn read_dashboard(&mut self, connection: &Connection, relations: &[Relation]) -> Result<(), Failure> {
+        let bucket = self.random.random_range(0..BUCKET_COUNT);
+        let queries = relations.iter().map(|relation| Query::for_bucket(*relation, bucket)).collect();
+        self.read_interactively(connection, ReadMode::Strict, queries).await
+    }
+
+    /// Runs `queries` in one transaction, each after the response to the previous one.
+    async fn read_interactively(
+        &self,
+        connection: &Connection,
+        mode: ReadMode,
+        queries: Vec<Query>,
+    ) -> Result<(), Failure> {
         // A frontend sends the peeks of a prepared statement before it has the timestamp.
         let mut statements = Vec::new();
         for query in &queries {

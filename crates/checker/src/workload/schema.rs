@@ -81,7 +81,10 @@ pub async fn create_schema(
     }
     for relation in Relation::list_relations() {
         let Some(definition) = relation.get_definition() else { continue };
-        let is_replicated = matches!(relation, Relation::Totals | Relation::QuietTotals | Relation::EvenQuotients);
+        let is_replicated = matches!(
+            relation,
+            Relation::Totals | Relation::TotalsCopy | Relation::QuietTotals | Relation::EvenQuotients
+        );
         let (name, cluster) = (relation.get_name(), &clusters[usize::from(!is_replicated)]);
         statements.push(match relation {
             Relation::FilteredAlarms => format!("CREATE VIEW {name} AS {definition}"),

@@ -34,6 +34,8 @@ pub enum Activity {
     Reader(&'static str),
     /// Pipelined transactions that look one bucket up in each of these relations.
     PipelineReader(&'static [Relation]),
+    /// The same, but with a round trip for each statement.
+    InteractiveReader(&'static [Relation]),
     /// Pipelined transactions at this isolation level, of the reads that a frontend's cache can answer.
     CacheReader(&'static str),
     /// Read-only transactions that stay open for seconds.
@@ -144,6 +146,9 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     ];
     let others = others.chain(idle_stacked).chain(copy_subscribers).chain(fallible);
     let others = others.chain([StaleProbe("bounded staleness 1s", Relation::Pairs), OwnWriteReader, ClockWriter]);
+    let dashboard =
+        InteractiveReader(&[Relation::TotalsCopy, Relation::Totals, Relation::Leaders, Relation::LargeTotals]);
+    let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100)]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -218,6 +223,7 @@ impl Session {
             }
             Activity::Reader(isolation) => self.read_snapshot(connection, isolation, Duration::ZERO).await,
             Activity::PipelineReader(relations) => self.read_pipelines(connection, relations).await,
+            Activity::InteractiveReader(relations) => self.read_dashboard(connection, relations).await,
             Activity::CacheReader(isolation) => self.read_cacheable(connection, isolation).await,
             Activity::LongReader => {
                 let pause = Duration::from_millis(self.random.random_range(0..400));

@@ -47,7 +47,7 @@ pub async fn choose_node(
         Target::CoordinatorLeader => (COORDINATORS, LEADERS_SQL),
         Target::CoordinatorFollower => (COORDINATORS, "SELECT name FROM tidemark.nodes WHERE NOT is_leader"),
         Target::Ingest => (INGEST_WORKERS, LEADERS_SQL),
-        Target::ReplicatedCompute => (REPLICATED_WORKERS, "SELECT name FROM tidemark.nodes"),
+        Target::ReplicatedCompute => (REPLICATED_WORKERS, "SELECT node FROM tidemark.placements WHERE name = 'totals'"),
         Target::UnreplicatedCompute => {
             (UNREPLICATED_WORKERS, "SELECT node FROM tidemark.placements WHERE name = 'backlog'")
         }
@@ -137,6 +137,10 @@ impl Injector<'_> {
             }
             FaultKind::RegainedLeadership => self.rotate_leadership().await?,
             FaultKind::OracleSkew => self.skew_oracle().await,
+            FaultKind::StaleRegister => {
+                let (follower, near, far) = ((node + 1) % COORDINATORS.end, FRONTENDS.start, FRONTENDS.start + 1);
+                self.delay_links(vec![(vec![(node, follower), (near, follower), (node, far)], 150)]).await;
+            }
             FaultKind::StaleMajority => {
                 let (leader_links, ()) = self.create_stale_majority(async { Ok(()) }).await?;
                 self.block_links(&leader_links).await;
@@ -168,6 +172,11 @@ impl Injector<'_> {
                 let others = UNREPLICATED_WORKERS.filter(|other| *other != node);
                 self.restart_nodes(others.collect()).await?;
                 cluster.start_node(node)?;
+            }
+            FaultKind::KillInEachLane => {
+                let other_lane = REPLICATED_WORKERS.filter(|other| other % LANE_COUNT != node % LANE_COUNT);
+                let other = other_lane.choose(&mut self.random).context("the other lane has no worker")?;
+                self.restart_nodes(vec![node, other]).await?;
             }
             FaultKind::KillWhileIdle => {
                 self.workload.set_idle(true);

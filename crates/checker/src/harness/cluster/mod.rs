@@ -1,5 +1,8 @@
 //! The processes of a cluster whose traffic passes through a [`Network`].
 
+mod shared_host;
+
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
@@ -7,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
+use tokio::task::JoinSet;
 
 use super::RunOptions;
 use super::network::{HTTP_PORT, Link, NODE_PORT, Network, PROXY_PORT, SQL_PORT};
@@ -16,10 +21,13 @@ use crate::workload::{Frontends, RECOVERY_TIMEOUT};
 pub const COORDINATORS: Range<usize> = 0..3;
 /// One more than a log has replicas, so that a dead replica can be replaced.
 pub const INGEST_WORKERS: Range<usize> = 3..7;
-pub const REPLICATED_WORKERS: Range<usize> = 7..9;
-pub const UNREPLICATED_WORKERS: Range<usize> = 9..11;
-pub const FRONTENDS: Range<usize> = 11..13;
-pub const ALL_NODES: Range<usize> = 0..13;
+/// Two in each lane. Their lanes alternate.
+pub const REPLICATED_WORKERS: Range<usize> = 7..11;
+pub const UNREPLICATED_WORKERS: Range<usize> = 11..13;
+pub const FRONTENDS: Range<usize> = 13..15;
+pub const ALL_NODES: Range<usize> = 0..15;
+pub const LANE_COUNT: usize = 2;
+const SHARED_HOST_PORT: u16 = 7404;
 
 /// About half of what [`Workload::retain_bulk_history`](crate::workload::Workload::retain_bulk_history) retains.
 const SMALL_HISTORY_BUDGET_BYTES: usize = 24 << 20;
@@ -60,6 +68,7 @@ pub struct Cluster {
     directory: PathBuf,
     processes: Vec<Mutex<Option<Child>>>,
     clock_offsets_ms: Mutex<[i64; COORDINATORS.end]>,
+    host_forwarders: JoinSet<()>,
     pub network: Network,
 }
 
@@ -67,13 +76,23 @@ impl Cluster {
     /// Starts all nodes, with their data and logs under `directory`, and waits until they are up.
     pub async fn start(options: &RunOptions, directory: &Path) -> anyhow::Result<Self> {
         ensure!(options.binary.is_file(), "the executable {} does not exist", options.binary.display());
-        let cluster = Self {
+        let mut cluster = Self {
+            host_forwarders: JoinSet::new(),
             options: options.clone(),
             directory: directory.into(),
             processes: ALL_NODES.map(|_| Mutex::default()).collect(),
             clock_offsets_ms: Mutex::default(),
             network: Network::start(ALL_NODES.len()).await?,
         };
+        for node in REPLICATED_WORKERS {
+            let (address, proxy_address) =
+                (cluster.get_advertised_address(node, PROXY_PORT), cluster.network.get_address(node, PROXY_PORT));
+            if address != proxy_address {
+                cluster
+                    .host_forwarders
+                    .spawn(shared_host::forward_to_proxy(TcpListener::bind(address).await?, proxy_address));
+            }
+        }
         for node in ALL_NODES {
             let process_options =
                 ProcessOptions { should_initialize: COORDINATORS.contains(&node), ..cluster.get_process_options(node) };
@@ -110,6 +129,14 @@ impl Cluster {
         ProcessOptions { data_directory, port_offset: 0, advertised_port: PROXY_PORT, should_initialize: false }
     }
 
+    /// The second replicated worker of each lane advertises the host of the first.
+    fn get_advertised_address(&self, node: usize, port: u16) -> SocketAddr {
+        if port == PROXY_PORT && REPLICATED_WORKERS.skip(LANE_COUNT).any(|worker| worker == node) {
+            return self.network.get_address(node - LANE_COUNT, SHARED_HOST_PORT);
+        }
+        self.network.get_address(node, port)
+    }
+
     fn list_arguments(&self, node: usize, options: &ProcessOptions) -> Vec<String> {
         let get_listen_address = |port: u16| self.network.get_address(node, port + options.port_offset);
         let get_proxy = |node| self.network.get_address(node, PROXY_PORT).to_string();
@@ -120,7 +147,7 @@ impl Cluster {
             format!("--data-dir={}", options.data_directory.display()),
             format!("--coordinators={}", COORDINATORS.map(get_proxy).collect::<Vec<_>>().join(",")),
             format!("--listen={}", get_listen_address(NODE_PORT)),
-            format!("--advertise={}", self.network.get_address(node, options.advertised_port)),
+            format!("--advertise={}", self.get_advertised_address(node, options.advertised_port)),
             format!("--http-listen={}", get_listen_address(HTTP_PORT)),
         ];
         // Short history and small checkpoints make faults coincide with compaction and checkpoints.
