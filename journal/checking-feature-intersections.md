@@ -70,3 +70,12 @@ These gave the right answer or a clean refusal:
 | Clock reads | 17 of 22 forms: `HAVING`, `FILTER`, outer joins, subqueries, windows, `BETWEEN` |
 | Partial upserts | 400 random transactions with savepoints, indexes, views, added columns and restarts, against a model |
 | Operators | `--initialize` or a forced rejoin on empty coordinators; swapped directories and ports; two workers with one address; draining all ingest workers, live or dead; spares while all replicas are down; a lower `--log-replicas`; an empty duplicate of a log's only replica; all three standbys taking over on old disks |
+
+## Lanes and prefetches
+
+- The planted `minimum-of-majority` was first detected only in the last of four generic faults, after 27 s. The fault `stale-register`
+  puts a delayed register into one frontend's quorum, and two runs then detected it after 3 and 4 s.
+- The proxies identify a dialer by its IP address, so workers cannot share one. Two replicated workers instead advertise a forwarder on
+  another worker's address, which costs their inbound traffic one more hop.
+- The session that writes after a clock read first counted only commits as successes. On an overloaded machine nearly all of them rightly miss
+  their deadline, so it now counts the reads. A long run still needs a commit and an abort.
