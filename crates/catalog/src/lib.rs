@@ -5,6 +5,7 @@
 //! within a schema, and identifiers are never reused.
 
 mod apply;
+mod collection_graph;
 mod copies;
 mod decode;
 mod dependencies;

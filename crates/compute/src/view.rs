@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use tidemark_catalog::{Catalog, Item};
 use tidemark_dataplane::{HostedPartition, StreamAdvance, StreamError};
 use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
-use tidemark_timeline::WorkerFrontiers;
+use tidemark_timeline::{WorkerFrontiers, get_cut_upper};
 
 use crate::history::restore_history;
 use crate::pipeline::{Pipeline, PipelineError};
@@ -209,7 +209,7 @@ impl View {
         pipeline.apply_advance(advance, |batch| {
             let timestamp = batch.timestamp;
             partition.append(batch);
-            if timestamp + 2 < upper && reported_at.elapsed() > TIME_SLICE {
+            if get_cut_upper(timestamp) < upper && reported_at.elapsed() > TIME_SLICE {
                 self.advance_upper(partition, timestamp + 1);
                 reported_at = Instant::now();
             }

@@ -6,17 +6,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidemark_catalog::CatalogDependencies;
 use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, Role};
 use tidemark_protocol::control::{ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report};
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{
-    Cut, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance, OracleValue, Pacer,
-    compute_cut_interval_ms,
+    Cut, CutBuilder, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance, OracleValue, Pacer,
+    PublishedTimestamp, compute_cut_interval_ms,
 };
 
 use crate::config::{Config, to_millis};
 use crate::copies::{CopyPolicy, list_paced_copies};
-use crate::cut_builder::CutBuilder;
 use crate::history::HistoryPolicy;
 use crate::lanes::assign_lanes;
 use crate::log_leaders::{LogLeaders, Observations};
@@ -40,14 +40,14 @@ pub(crate) struct Leader {
     schedule: CutSchedule,
     pacer: Pacer,
     frontiers: FrontierMerger,
-    cut_builder: CutBuilder,
+    cut_builder: CutBuilder<CatalogDependencies>,
     monitor: NodeMonitor,
     log_leaders: LogLeaders,
     history: HistoryPolicy,
     copies: CopyPolicy,
     requests: BTreeMap<u128, ChangeRequest>,
     last_cut: Timestamp,
-    published: Timestamp,
+    published: PublishedTimestamp,
     summary: Arc<FrontierSummary>,
     /// The metadata version of the last change to a placement.
     placement_version: u64,
@@ -68,14 +68,14 @@ impl Leader {
             schedule: CutSchedule::new(to_millis(config.tick), to_millis(config.idle_tick)),
             pacer: Pacer::new(config.pace_limit.map(to_millis)),
             frontiers: FrontierMerger::default(),
-            cut_builder: CutBuilder::new(state),
+            cut_builder: CutBuilder::new(state.logs.iter().filter_map(|(id, log)| Some((*id, log.position?)))),
             monitor: NodeMonitor::default(),
             log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
             copies: CopyPolicy::default(),
             requests: BTreeMap::new(),
             last_cut: state.last_cut,
-            published: 0,
+            published: PublishedTimestamp::default(),
             summary: Arc::default(),
             placement_version: state.metadata.version,
             active_ms: 0,
@@ -173,7 +173,10 @@ impl Leader {
                 command.results.push((request_id, draft.handle_request(request)));
             }
         }
-        let logs = self.cut_builder.build_advances(state, time.timestamp);
+        let catalog = &state.metadata.catalog;
+        let logs = self.cut_builder.build_advances(time.timestamp, catalog.get_last_drop_version(), |decision| {
+            state.find_outcome(decision.id).is_none() && decision.dependencies.check_catalog(catalog).is_ok()
+        });
         draft.push_changes(mark_logs_initialized(&state.metadata, &logs));
         if now_ms >= self.next_maintenance_ms {
             self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;
@@ -227,7 +230,7 @@ impl Leader {
     /// Applies the health rule, and returns the event with which the workers do the same.
     fn classify_workers(&mut self, now_ms: u64) -> FeedEvent {
         let pace = self.pacer.get_pace(now_ms);
-        self.frontiers.classify_workers(&pace, self.published);
+        self.frontiers.classify_workers(&pace, self.published.get_timestamp());
         FeedEvent::Pace(pace)
     }
 
@@ -249,7 +252,7 @@ impl Leader {
 
     /// Notes that a majority of the registers hold `value`, and returns what to broadcast.
     pub(crate) fn record_publication(&mut self, value: OracleValue, state: &State, now_ms: u64) -> Vec<FeedEvent> {
-        self.published = self.published.max(value.timestamp);
+        self.published = self.published.max(PublishedTimestamp::from_oracle_answer(value.timestamp));
         self.schedule.record_publication(value.timestamp);
         let mut events = vec![self.classify_workers(now_ms)];
         if now_ms >= self.next_summary_ms.unwrap_or(self.next_compaction_ms) {
@@ -288,7 +291,7 @@ impl Leader {
             }
         });
         let holds = self.history.describe_holds(state, self.published, &self.summary);
-        ClusterDescription { leader, term, published: self.published, nodes: nodes.collect(), holds }
+        ClusterDescription { leader, term, published: self.published.get_timestamp(), nodes: nodes.collect(), holds }
     }
 }
 
@@ -321,7 +324,8 @@ impl ReportedHealth<'_> {
             Some(exception) => exception.is_hydrated.then_some(exception.upper)?,
             None => report.upper,
         };
-        (report.metadata_version >= self.leader.placement_version).then_some(upper.min(self.leader.published))
+        (report.metadata_version >= self.leader.placement_version)
+            .then_some(upper.min(self.leader.published.get_timestamp()))
     }
 }
 

@@ -6,7 +6,6 @@
 
 mod config;
 mod copies;
-mod cut_builder;
 mod history;
 mod lanes;
 mod leader;

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
 use tidemark_protocol::control::CommitOutcome;
 use tidemark_repr::{CollectionId, LogId, LogPosition, SqlResult, Timestamp};
-use tidemark_timeline::{Cut, CutHistory, CutTime, Lineage, LogAdvance, OracleValue, SkippedTime, TransactionId};
+use tidemark_timeline::{
+    Cut, CutHistory, CutTime, Lineage, LogAdvance, OracleValue, SkippedTime, TransactionId, get_closed_timestamp,
+};
 
 use crate::stored::{decode_snapshot, encode_snapshot};
 
@@ -107,32 +109,15 @@ impl State {
 
     /// Fails if `command`, which directly follows this state, breaks an invariant of cuts.
     pub(crate) fn check_command(&self, command: &Command) -> anyhow::Result<()> {
-        let Cut { previous, timestamp, metadata_version, logs } = &*command.cut;
-        ensure!(*timestamp > previous + 1, "the cut at {timestamp} is at a time that the cut at {previous} has closed");
+        let Cut { timestamp, metadata_version, .. } = &*command.cut;
         let expected_version = self.metadata.version + u64::from(command.update.is_some());
         ensure!(
             *metadata_version == expected_version
                 && command.update.iter().all(|update| update.version == expected_version),
             "the cut at {timestamp} does not lead to metadata version {expected_version}"
         );
-        ensure!(
-            logs.is_sorted_by(|left, right| left.log < right.log),
-            "the logs of the cut at {timestamp} do not ascend"
-        );
-        for LogAdvance { log, position, commits, .. } in logs {
-            let current = self.logs.get(log).and_then(|cuts| cuts.position);
-            ensure!(
-                current.is_none_or(|current| position.may_extend(current)),
-                "the cut at {timestamp} moves log {log} from {current:?} back to {position:?}"
-            );
-            for id in commits {
-                ensure!(
-                    *timestamp <= id.deadline && !self.decisions.contains_key(id),
-                    "the cut at {timestamp} commits {id:?}, which is already decided"
-                );
-            }
-        }
-        Ok(())
+        let get_position = |log| self.logs.get(&log).and_then(|cuts| cuts.position);
+        Ok(command.cut.check_invariants(get_position, |id| self.decisions.contains_key(&id))?)
     }
 
     fn forget_old_results(&mut self) {
@@ -146,7 +131,7 @@ impl State {
 
     /// Returns the value that publishes the last cut.
     pub(crate) fn get_oracle_value(&self) -> OracleValue {
-        OracleValue { timestamp: self.last_cut + 1, metadata_version: self.metadata.version }
+        OracleValue { timestamp: get_closed_timestamp(self.last_cut), metadata_version: self.metadata.version }
     }
 
     /// Returns the outcome of a transaction, or `None` while a later cut can still commit it.

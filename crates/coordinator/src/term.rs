@@ -8,7 +8,7 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_consensus::Term;
 use tidemark_protocol::control::{CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport};
 use tidemark_repr::{NodeId, SqlError, SqlState, Timestamp};
-use tidemark_timeline::OracleValue;
+use tidemark_timeline::{OracleValue, get_closed_timestamp};
 use tokio::sync::{Notify, watch};
 
 use crate::Coordinator;
@@ -244,8 +244,7 @@ impl LeaderTerm {
             return Some(ControlResponse::Changed(Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))));
         }
         self.update_leader(|leader, now_ms| leader.advance_timeline(timestamp, now_ms));
-        // A cut at `t` is published as `t + 1`.
-        let is_past = |published: OracleValue| published.timestamp > timestamp + 1;
+        let is_past = |published: OracleValue| published.timestamp > get_closed_timestamp(timestamp);
         self.wait_for_response(|published| is_past(published).then_some(ControlResponse::Changed(Ok(published)))).await
     }
 

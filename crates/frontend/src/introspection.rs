@@ -30,15 +30,12 @@ pub fn format_collection_name(catalog: &Catalog, id: CollectionId) -> String {
 /// Returns the frontiers of `item` as the coordinator's broadcast implies them. An item that is not
 /// known to lag counts as complete through `read_timestamp`.
 pub fn estimate_frontier(control: &ControlClient, item: &Item, read_timestamp: Timestamp) -> InputFrontier {
-    let mut frontier = InputFrontier { collection: item.id, since: item.created_at, upper: read_timestamp + 1 };
+    let mut frontier = InputFrontier::new(item.id, item.created_at, read_timestamp);
     if item.is_collection() {
-        frontier.since = frontier.since.max(control.get_compaction().get_since(item.id));
-        let (metadata, summary) = (control.get_metadata(), control.get_summary());
-        for partition in metadata.list_partitions(item.id) {
-            let replicas = metadata.get_replicas(partition).iter();
-            let uppers = replicas.map(|&node| summary.get_lagging_upper(partition, node).unwrap_or(Timestamp::MAX));
-            frontier.upper = frontier.upper.min(uppers.max().unwrap_or(0).max(item.created_at));
-        }
+        let metadata = control.get_metadata();
+        let partitions =
+            metadata.list_partitions(item.id).map(|partition| (partition, metadata.get_replicas(partition)));
+        frontier.apply_broadcast(&control.get_compaction(), &control.get_summary(), partitions);
     }
     frontier
 }

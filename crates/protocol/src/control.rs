@@ -6,10 +6,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate, Role};
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
-use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, LogId, NodeId, SqlResult, Timestamp};
 use tidemark_timeline::{
-    Compaction, Cut, CutHistory, FrontierReport, FrontierSummary, HoldSummary, Lineage, LogHead, OracleValue, Pace,
-    TransactionId,
+    Compaction, Cut, CutHistory, FeedItem, FeedOrigin, FrontierReport, FrontierSummary, HoldSummary, Lineage, LogHead,
+    OracleValue, Pace,
 };
 
 /// One item of the leader's broadcast.
@@ -33,6 +33,22 @@ pub enum FeedEvent {
     Summary(Arc<FrontierSummary>),
 }
 
+impl FeedEvent {
+    /// Returns the part of the event that determines its order.
+    pub fn as_item(&self) -> FeedItem<'_> {
+        match self {
+            Self::Lineage(lineage) => FeedItem::Lineage(lineage),
+            Self::Snapshot(metadata) => FeedItem::Snapshot(metadata.version),
+            Self::Update(update) => FeedItem::Update(update.version),
+            Self::Cut(cut) => FeedItem::Cut(cut),
+            Self::Published(_) => FeedItem::Published,
+            Self::Pace(_) => FeedItem::Pace,
+            Self::Compaction(_) => FeedItem::Compaction,
+            Self::Summary(_) => FeedItem::Summary,
+        }
+    }
+}
+
 /// An event with its origin. Nodes follow only the latest term whose lineage they have adopted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FeedMessage {
@@ -44,6 +60,13 @@ pub struct FeedMessage {
     pub sequence: u64,
     /// The content.
     pub event: FeedEvent,
+}
+
+impl FeedMessage {
+    /// Returns the term, the leader and the sequence number.
+    pub fn get_origin(&self) -> FeedOrigin {
+        FeedOrigin { term: self.term, leader: self.leader, sequence: self.sequence }
+    }
 }
 
 /// What a node sends to the leader or to its relay.
@@ -231,17 +254,7 @@ pub struct LogStatus {
 }
 
 /// The request to commit a transaction that is prepared in all its logs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CommitDecision {
-    /// The transaction.
-    pub id: TransactionId,
-    /// The committed prepare of each log. The decision waits until [`LogHead`]s cover them.
-    pub prepares: Vec<(LogId, LogPosition)>,
-    /// The tables that it writes.
-    pub tables: Vec<CollectionId>,
-    /// No cut commits the transaction unless these hold.
-    pub dependencies: CatalogDependencies,
-}
+pub type CommitDecision = tidemark_timeline::CommitDecision<CatalogDependencies>;
 
 /// The final result of a [`CommitDecision`]. Repeating the request repeats the result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::Timestamp;
 
+use crate::get_cut_upper;
+
 /// A cut that is late by less than this follows a failover or a busy moment, which costs little history.
 const MIN_SKIPPED_DELAY_MS: u64 = 1000;
 /// Bounds the replicated state. Beyond it, the closest intervals merge, which keeps more history.
@@ -47,9 +49,6 @@ pub struct CutClock {
 }
 
 impl CutClock {
-    /// The distance between cuts is at least this: a cut at `t` also closes `t + 1`.
-    pub const MIN_STEP_MS: u64 = 2;
-
     /// Starts at the timestamp of the last committed cut.
     pub fn new(last_cut: Timestamp, now_ms: u64) -> Self {
         Self { anchor: (last_cut, now_ms) }
@@ -61,7 +60,7 @@ impl CutClock {
         if wall_clock_ms > running {
             self.anchor = (wall_clock_ms, now_ms);
         }
-        running.max(wall_clock_ms).max(last_cut + Self::MIN_STEP_MS)
+        running.max(wall_clock_ms).max(get_cut_upper(last_cut))
     }
 }
 

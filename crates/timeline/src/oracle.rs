@@ -20,6 +20,25 @@ pub struct OracleValue {
     pub metadata_version: u64,
 }
 
+/// A timestamp that a majority of the registers has reached, so that no later strict read is below it.
+///
+/// The last cut and the workers' uppers are ahead of it. Reading or compacting at one of those would be wrong, so
+/// selection and retention accept only this type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PublishedTimestamp(Timestamp);
+
+impl PublishedTimestamp {
+    /// Wraps `timestamp`, which a completed oracle round must have returned.
+    pub fn from_oracle_answer(timestamp: Timestamp) -> Self {
+        Self(timestamp)
+    }
+
+    /// Returns the point on the timeline.
+    pub fn get_timestamp(self) -> Timestamp {
+        self.0
+    }
+}
+
 /// One coordinator's copy of the oracle. It starts in recovery.
 #[derive(Clone, Debug, Default)]
 pub struct Register(Option<OracleValue>);

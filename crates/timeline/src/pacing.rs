@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use tidemark_repr::Timestamp;
 
-use crate::{CutClock, Lane, OracleValue, Pace};
+use crate::cut::MIN_CUT_STEP_MS;
+use crate::{Lane, OracleValue, Pace};
 
 /// After overlapping writes, cuts keep to the tick for this long.
 const BUSY_PERIOD_MS: u64 = 200;
@@ -171,7 +172,7 @@ impl CutSchedule {
             let is_idle = self.last_cut_ms >= self.last_work_ms + IDLE_DELAY_MS;
             return if is_idle { tick_ms.max(self.last_cut_ms + self.idle_tick_ms) } else { tick_ms };
         }
-        (self.last_cut_ms + CutClock::MIN_STEP_MS).max(self.busy_until_ms).min(tick_ms)
+        (self.last_cut_ms + MIN_CUT_STEP_MS).max(self.busy_until_ms).min(tick_ms)
     }
 }
 

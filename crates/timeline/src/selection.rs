@@ -5,7 +5,13 @@
 
 use std::fmt;
 
-use tidemark_repr::{CollectionId, Timestamp};
+use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
+
+use crate::{Compaction, FrontierSummary, PublishedTimestamp};
+
+/// A `serializable` read waits for no cached partition that is less than this behind. The frontier summary reports a
+/// stalled worker within this time.
+const MAX_CACHE_LAG_MS: u64 = 150;
 
 /// How fresh a transaction's timestamp must be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +39,37 @@ pub struct InputFrontier {
     pub upper: Timestamp,
 }
 
+impl InputFrontier {
+    /// Returns the frontiers of a collection that is readable from `created_at` through `timestamp`.
+    pub fn new(collection: CollectionId, created_at: Timestamp, timestamp: Timestamp) -> Self {
+        Self { collection, since: created_at, upper: timestamp + 1 }
+    }
+
+    /// Narrows the result of [`Self::new`] by the leader's broadcast. A partition is as complete as its best replica,
+    /// and a collection as its worst partition. `partitions` lists each with its replicas.
+    pub fn apply_broadcast<'a>(
+        &mut self,
+        compaction: &Compaction,
+        summary: &FrontierSummary,
+        partitions: impl IntoIterator<Item = (PartitionId, &'a [NodeId])>,
+    ) {
+        let created_at = self.since;
+        self.since = created_at.max(compaction.get_since(self.collection));
+        for (partition, replicas) in partitions {
+            let uppers =
+                replicas.iter().map(|node| summary.get_lagging_upper(partition, *node).unwrap_or(Timestamp::MAX));
+            self.upper = self.upper.min(uppers.max().unwrap_or(0).max(created_at));
+        }
+    }
+
+    /// Lowers the upper to the `uppers` of the cached partitions, unless they are far behind `read_timestamp`. They then
+    /// answer a stale read at once, also before the frontier summary reports that their worker has stalled.
+    pub fn apply_cached_uppers(&mut self, uppers: impl IntoIterator<Item = Timestamp>, read_timestamp: Timestamp) {
+        let is_recent = |upper: &Timestamp| upper.saturating_add(MAX_CACHE_LAG_MS) > read_timestamp;
+        self.upper = uppers.into_iter().filter(is_recent).fold(self.upper, Ord::min);
+    }
+}
+
 /// The arguments of [`select_timestamp`].
 #[derive(Clone, Copy, Debug)]
 pub struct SelectionRequest<'a> {
@@ -40,11 +77,12 @@ pub struct SelectionRequest<'a> {
     pub isolation: Isolation,
     /// A value that a majority of the oracle's registers hold. In strict mode it must have been
     /// requested after the transaction arrived.
-    pub read_timestamp: Timestamp,
+    pub read_timestamp: PublishedTimestamp,
     /// The highest timestamp that the session has observed or written.
     pub session_floor: Timestamp,
-    /// For bounded staleness: a timestamp that reflects every write which is older than the bound.
-    pub staleness_floor: Timestamp,
+    /// For bounded staleness: a timestamp that reflects every write which is older than the bound. If none is
+    /// known, only `read_timestamp` is fresh enough.
+    pub staleness_floor: Option<Timestamp>,
     /// The statement's `AS OF` time.
     pub as_of: Option<Timestamp>,
     /// The collections that are known or predicted to be read.
@@ -97,6 +135,14 @@ pub struct Selection {
     pub bound: Bound,
 }
 
+impl Selection {
+    /// Returns whether the read runs behind a lagging input. The next stale read then needs the other inputs at this
+    /// time or a little later, so the session holds their history from this time on.
+    pub fn needs_range_holds(self, read_timestamp: Timestamp) -> bool {
+        self.bound != Bound::AsOf && self.timestamp + MAX_CACHE_LAG_MS < read_timestamp
+    }
+}
+
 /// Why no timestamp can be chosen now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SelectionError {
@@ -112,13 +158,13 @@ pub enum SelectionError {
 ///
 /// ```
 /// use tidemark_repr::CollectionId;
-/// use tidemark_timeline::{InputFrontier, Isolation, SelectionRequest, select_timestamp};
+/// use tidemark_timeline::{InputFrontier, Isolation, PublishedTimestamp, SelectionRequest, select_timestamp};
 /// let lagging = InputFrontier { collection: CollectionId(1), since: 10, upper: 60 };
 /// let mut request = SelectionRequest {
 ///     isolation: Isolation::StrictSerializable,
-///     read_timestamp: 100,
+///     read_timestamp: PublishedTimestamp::from_oracle_answer(100),
 ///     session_floor: 0,
-///     staleness_floor: 0,
+///     staleness_floor: None,
 ///     as_of: None,
 ///     inputs: &[lagging],
 /// };
@@ -127,6 +173,7 @@ pub enum SelectionError {
 /// assert_eq!(select_timestamp(&request).unwrap().timestamp, 59);
 /// ```
 pub fn select_timestamp(request: &SelectionRequest) -> Result<Selection, SelectionError> {
+    let read_timestamp = request.read_timestamp.get_timestamp();
     let selection = match request.as_of {
         Some(timestamp) => {
             if let Some(input) = request.inputs.iter().find(|input| timestamp < input.since) {
@@ -136,22 +183,29 @@ pub fn select_timestamp(request: &SelectionRequest) -> Result<Selection, Selecti
         }
         None => select_within_bounds(request)?,
     };
-    if selection.timestamp > request.read_timestamp {
+    if selection.timestamp > read_timestamp {
         return Err(SelectionError::AheadOfOracle(selection));
+    }
+    if let Bound::Since(_) = selection.bound {
+        // The read must wait for a lagging input, and the since would pass this time meanwhile.
+        return Ok(Selection { timestamp: read_timestamp, ..selection });
     }
     Ok(selection)
 }
 
 fn select_within_bounds(request: &SelectionRequest) -> Result<Selection, SelectionError> {
-    let mut selection = Selection { timestamp: request.read_timestamp, bound: Bound::ReadTimestamp };
-    let slowest =
-        request.inputs.iter().min_by_key(|input| input.upper).filter(|input| {
-            request.isolation != Isolation::StrictSerializable && input.upper <= request.read_timestamp
-        });
+    let read_timestamp = request.read_timestamp.get_timestamp();
+    let mut selection = Selection { timestamp: read_timestamp, bound: Bound::ReadTimestamp };
+    let slowest = request
+        .inputs
+        .iter()
+        .min_by_key(|input| input.upper)
+        .filter(|input| request.isolation != Isolation::StrictSerializable && input.upper <= read_timestamp);
     if let Some(input) = slowest {
         let timestamp = input.upper.saturating_sub(1);
         if let Isolation::BoundedStaleness { max_staleness_ms } = request.isolation
-            && (request.read_timestamp - timestamp > max_staleness_ms || timestamp < request.staleness_floor)
+            && (read_timestamp - timestamp > max_staleness_ms
+                || timestamp < request.staleness_floor.unwrap_or(read_timestamp))
         {
             return Err(SelectionError::TooStale(*input));
         }

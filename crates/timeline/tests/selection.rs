@@ -1,6 +1,6 @@
-//! Runs the cases of `selection.txt`.
+//! Runs the cases of `selection.txt`, and tests the estimates of its inputs.
 
-use tidemark_repr::CollectionId;
+use tidemark_repr::{CollectionId, NodeId, PartitionId};
 use tidemark_timeline::*;
 
 fn parse_input(text: &str) -> InputFrontier {
@@ -21,9 +21,9 @@ fn run_case(line: &str) -> String {
     };
     let request = SelectionRequest {
         isolation,
-        read_timestamp: find_number("read").unwrap(),
+        read_timestamp: PublishedTimestamp::from_oracle_answer(find_number("read").unwrap()),
         session_floor: find_number("floor").unwrap_or(0),
-        staleness_floor: find_number("staleness_floor").unwrap_or(0),
+        staleness_floor: find_number("staleness_floor"),
         as_of: find_number("as_of"),
         inputs: &inputs,
     };
@@ -49,4 +49,35 @@ fn selection_matches_every_case() {
         let [request, "----", expected] = case else { panic!("malformed case {case:?}") };
         assert_eq!(run_case(request), *expected, "{request}");
     }
+}
+
+#[test]
+fn an_input_is_as_complete_as_the_best_replica_of_its_worst_partition() {
+    let collection = CollectionId(1);
+    let compaction = Compaction { default_since: 30, ..Compaction::default() };
+    let summary = FrontierSummary { lagging_nodes: [(NodeId(1), 50), (NodeId(2), 70)].into(), ..Default::default() };
+    let estimate_input = |placements: &[&[NodeId]]| {
+        let mut input = InputFrontier::new(collection, 10, 100);
+        let partitions = (0..).map(|index| PartitionId { collection, index });
+        input.apply_broadcast(&compaction, &summary, partitions.zip(placements.iter().copied()));
+        input.since..input.upper
+    };
+    assert_eq!(estimate_input(&[&[NodeId(1), NodeId(3)]]), 30..101);
+    assert_eq!(estimate_input(&[&[NodeId(3)], &[NodeId(1), NodeId(2)]]), 30..70);
+    assert_eq!(estimate_input(&[&[]]).end, 10);
+}
+
+#[test]
+fn only_a_recent_cached_partition_lowers_the_upper() {
+    let mut input = InputFrontier::new(CollectionId(1), 10, 1000);
+    input.apply_cached_uppers([500, 990, 1002], 1000);
+    assert_eq!(input.upper, 990);
+}
+
+#[test]
+fn only_a_read_behind_a_lagging_input_needs_range_holds() {
+    let upper = Bound::Upper(CollectionId(1));
+    let selections = [(500, upper), (990, upper), (500, Bound::AsOf)];
+    let results = selections.map(|(timestamp, bound)| Selection { timestamp, bound }.needs_range_holds(1000));
+    assert_eq!(results, [true, false, false]);
 }

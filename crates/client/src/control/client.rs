@@ -13,6 +13,7 @@ use tidemark_repr::{LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::{Network, RpcClient, RpcError, Service, Superseded};
 use tidemark_timeline::{
     Compaction, Cut, CutHistory, FrontierReport, FrontierSummary, Lineage, LogHead, LostCuts, OracleValue, Pace,
+    get_cut_timestamp,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -278,7 +279,7 @@ impl ControlClient {
                 let value = result?;
                 self.wait_for_metadata(value.metadata_version).await;
                 self.get_feed().record_published(value);
-                return Ok(value.timestamp - 1);
+                return Ok(get_cut_timestamp(value));
             }
             Ok(response) => build_protocol_error(&response),
             Err(error) => error,

@@ -1,29 +1,20 @@
-//! A node's copy of what the coordinator broadcasts.
-//!
-//! Messages may arrive twice or with gaps when the node changes its source. Each kind is applied only
-//! if it is newer than the local copy, and a cut only after the metadata that it refers to.
+//! A node's copy of what the coordinator broadcasts. [`FeedCursor`] decides which messages it applies.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::{FeedEvent, FeedMessage};
-use tidemark_repr::{NodeId, Timestamp};
-use tidemark_timeline::{Compaction, Cut, FrontierSummary, Lineage, LostCuts, OracleValue, Pace};
+use tidemark_repr::NodeId;
+use tidemark_timeline::{
+    Compaction, Cut, FeedAction, FeedCursor, FrontierSummary, Lineage, LostCuts, OracleValue, Pace,
+};
 use tokio::sync::{SetOnce, broadcast, watch};
 
 use super::FeedHub;
 
 /// A consumer that is this many cuts behind misses the oldest.
 const CUT_QUEUE_LENGTH: usize = 1024;
-
-#[derive(Default)]
-struct FeedCursor {
-    last_cut: Timestamp,
-    compaction: (u64, u64),
-    summary: (u64, u64),
-    pace: (u64, u64),
-}
 
 /// The metadata is older than a received message requires.
 pub(super) struct MetadataGap;
@@ -65,73 +56,55 @@ impl Feed {
 
     pub(super) fn apply_message(&self, message: &FeedMessage) -> Result<(), MetadataGap> {
         let mut cursor = self.cursor.lock();
-        match self.follow_lineage(message) {
-            Ok(true) => {}
-            Ok(false) => return Ok(()),
-            Err(error) => {
-                self.lost_cuts.set(error).ok();
-                return Ok(());
+        match self.advance_cursor(&mut cursor, message) {
+            FeedAction::Apply => {
+                self.apply_event(&message.event)?;
+                self.hub.broadcast(message, &self.metadata.borrow());
             }
+            FeedAction::Discard => {}
+            FeedAction::Resubscribe => return Err(MetadataGap),
+            FeedAction::Stop(error) => drop(self.lost_cuts.set(error)),
         }
-        let version = self.metadata.borrow().version;
-        let order = (message.term, message.sequence);
-        match &message.event {
-            FeedEvent::Lineage(_) => {}
-            FeedEvent::Snapshot(metadata) if metadata.version > version => {
-                self.metadata.send_replace(metadata.clone());
-            }
-            FeedEvent::Update(update) if update.version > version + 1 => return Err(MetadataGap),
-            FeedEvent::Update(update) if update.version > version => {
-                let next = self.metadata.borrow().apply_update(update).map_err(|_| MetadataGap)?;
-                self.metadata.send_replace(Arc::new(next));
-            }
-            FeedEvent::Cut(cut) if cut.metadata_version > version => return Err(MetadataGap),
-            FeedEvent::Cut(cut) if cut.timestamp > cursor.last_cut => {
-                cursor.last_cut = cut.timestamp;
-                self.cuts.send(cut.clone()).ok();
-            }
-            FeedEvent::Published(value) => self.record_published(*value),
-            FeedEvent::Compaction(compaction) if order > cursor.compaction => {
-                cursor.compaction = order;
-                self.compaction.send_replace(compaction.clone());
-            }
-            FeedEvent::Pace(pace) if order > cursor.pace => {
-                cursor.pace = order;
-                self.pace.send_replace(*pace);
-            }
-            FeedEvent::Summary(summary) if order > cursor.summary => {
-                cursor.summary = order;
-                self.summary.send_replace(summary.clone());
-            }
-            _ => return Ok(()),
-        }
-        self.hub.broadcast(message, &self.metadata.borrow());
         Ok(())
     }
 
-    /// Adds `message` to the lineage, and returns whether it comes from the current leader.
-    fn follow_lineage(&self, message: &FeedMessage) -> Result<bool, LostCuts> {
-        if let Some(error) = self.lost_cuts.get() {
-            return Err(*error);
-        }
-        let origin = Some((message.term, message.leader));
-        let is_current = origin == *self.leader.borrow();
-        let mut result = Ok(is_current);
-        match &message.event {
-            FeedEvent::Lineage(offered) => self.lineage.send_modify(|lineage| result = lineage.adopt_lineage(offered)),
-            FeedEvent::Cut(cut) if is_current => {
-                let has_changes = !cut.logs.is_empty() || cut.timestamp == self.metadata.borrow().timestamp;
-                self.lineage.send_if_modified(|lineage| {
-                    result = lineage.record_cut(cut.previous, cut.timestamp).map(|()| true);
-                    has_changes
-                });
+    /// Records `message` in `cursor`, and notifies the watchers of the lineage and of the leader.
+    fn advance_cursor(&self, cursor: &mut FeedCursor, message: &FeedMessage) -> FeedAction {
+        let Metadata { version, timestamp: changed_at, .. } = **self.metadata.borrow();
+        let mut action = FeedAction::Discard;
+        self.lineage.send_if_modified(|lineage| {
+            action = cursor.record_message(message.get_origin(), message.event.as_item(), version, lineage);
+            match &message.event {
+                FeedEvent::Lineage(_) => true,
+                FeedEvent::Cut(cut) => {
+                    action != FeedAction::Discard && (!cut.logs.is_empty() || cut.timestamp == changed_at)
+                }
+                _ => false,
             }
-            _ => {}
+        });
+        if cursor.get_leader() != *self.leader.borrow() {
+            self.leader.send_replace(cursor.get_leader());
         }
-        if result == Ok(true) && !is_current {
-            self.leader.send_replace(origin);
+        action
+    }
+
+    fn apply_event(&self, event: &FeedEvent) -> Result<(), MetadataGap> {
+        match event {
+            FeedEvent::Lineage(_) => {}
+            FeedEvent::Snapshot(metadata) => drop(self.metadata.send_replace(metadata.clone())),
+            FeedEvent::Update(update) => {
+                let next = self.metadata.borrow().apply_update(update).map_err(|_| MetadataGap)?;
+                self.metadata.send_replace(Arc::new(next));
+            }
+            FeedEvent::Cut(cut) => drop(self.cuts.send(cut.clone())),
+            FeedEvent::Published(value) => self.record_published(*value),
+            FeedEvent::Compaction(compaction) => drop(self.compaction.send_replace(compaction.clone())),
+            FeedEvent::Pace(pace) => {
+                self.pace.send_replace(*pace);
+            }
+            FeedEvent::Summary(summary) => drop(self.summary.send_replace(summary.clone())),
         }
-        result
+        Ok(())
     }
 
     /// Sends the published value to this relay's group again.

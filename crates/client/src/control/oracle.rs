@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_protocol::oracle::{OracleMessage, OracleReply};
 use tidemark_runtime::{DeferredWrites, Network, RpcError, Sender, Service, batch_writes};
-use tidemark_timeline::{OracleRounds, OracleValue, RegisterDescription, RoundAction};
+use tidemark_timeline::{OracleRounds, OracleValue, RegisterAgreement, RoundAction};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
@@ -18,8 +18,7 @@ type Caller = oneshot::Sender<OracleValue>;
 
 struct OracleState {
     registers: Vec<Option<Sender<OracleMessage>>>,
-    /// The description that holds for each register's replies in the rounds in flight.
-    descriptions: Vec<RegisterDescription>,
+    agreement: RegisterAgreement,
     rounds: OracleRounds<Caller>,
     /// Whether the timer's task knows that something waits for the next round.
     is_timer_set: bool,
@@ -44,12 +43,10 @@ impl OracleState {
     }
 
     fn record_reply(&mut self, index: usize, (reply, description): OracleReply, now_us: u64) {
-        if let Some(description) = description.filter(|description| *description != self.descriptions[index]) {
-            self.descriptions[index] = description;
-            self.rounds.discard_replies(index);
+        if let Some(description) = description {
+            self.agreement.record_description(description, &mut self.rounds);
         }
-        let is_compatible = |other: usize| self.descriptions[other].agrees_with(&self.descriptions[index]);
-        let action = self.rounds.record_reply((reply.round, index), reply.value, is_compatible, now_us);
+        let action = self.agreement.record_reply((reply.round, index), reply.value, &mut self.rounds, now_us);
         self.perform_action(action);
     }
 }
@@ -72,9 +69,7 @@ impl OracleClient {
         let count = coordinator_addresses.len();
         let oracle = Mutex::new(OracleState {
             registers: vec![None; count],
-            descriptions: (0..count)
-                .map(|index| RegisterDescription { index, incarnations: vec![None; count] })
-                .collect(),
+            agreement: RegisterAgreement::new(count),
             rounds: OracleRounds::new(count),
             is_timer_set: false,
         });
@@ -156,14 +151,11 @@ impl OracleClient {
 
     async fn receive_replies(&self, network: &Network, index: usize, address: &str) -> Result<(), RpcError> {
         let (sender, mut receiver) = network.connect(address, Service::Oracle).await?;
-        let register_count = self.0.oracle.lock().registers.len();
         self.0.oracle.lock().registers[index] = Some(sender);
         loop {
             let reply: OracleReply = receiver.receive().await?;
-            if reply
-                .1
-                .as_ref()
-                .is_some_and(|register| (register.index, register.incarnations.len()) != (index, register_count))
+            if let (_, Some(description)) = &reply
+                && !self.0.oracle.lock().agreement.is_expected(index, description)
             {
                 tracing::error!(address, index, "the list of coordinators differs from that of this coordinator");
                 return Err(RpcError::Disconnected(format!("{address} serves another register")));

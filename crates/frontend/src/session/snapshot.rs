@@ -3,8 +3,6 @@
 //! An oracle answer serves only statements that had been received before the oracle was asked. The
 //! session reuses one (from `Parse` to `Execute`, say) only while no further input has arrived, so
 //! every write that was acknowledged before the client sent a statement is visible to it.
-//!
-//! The floor only rises, and every transaction reads at or above it.
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
@@ -14,7 +12,8 @@ use tidemark_catalog::Catalog;
 use tidemark_client::ReadSnapshot;
 use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_timeline::{
-    Bound, InputFrontier, Isolation, Selection, SelectionError, SelectionRequest, select_timestamp,
+    InputFrontier, Isolation, PublishedTimestamp, Selection, SelectionError, SelectionRequest, SessionFloor,
+    select_timestamp,
 };
 
 use super::Session;
@@ -23,19 +22,9 @@ use crate::introspection::{estimate_frontier, format_collection_name};
 use crate::settings::format_isolation;
 use crate::statement::{Action, Compiled, Select};
 
-/// A `serializable` read waits for no cached partition that is less than this behind. The frontier summary reports a
-/// stalled worker within this time.
-const MAX_CACHE_LAG_MS: Timestamp = 150;
-
 /// What a session remembers between transactions.
 pub struct SessionTimeline {
-    /// The highest timestamp that the session has observed or written.
-    floor: Timestamp,
-    /// The read timestamp when the client connected. It stands in for what the client observed on
-    /// earlier connections, until the client states that with `min_timestamp`.
-    connection_floor: Timestamp,
-    /// The highest `min_timestamp` that is not part of `floor` yet.
-    requested_floor: Timestamp,
+    floor: SessionFloor,
     /// The oracle's latest answer, with the connection's receive count when it was asked.
     oracle_answer: Option<(u64, ReadSnapshot)>,
     /// The collections of the previous transaction in a stale mode, which predict those of the next.
@@ -47,29 +36,22 @@ pub struct SessionTimeline {
 impl SessionTimeline {
     /// Starts the timeline of a client that connected at `read_timestamp`.
     pub fn new(read_timestamp: Timestamp, min_timestamp: Option<Timestamp>) -> Self {
-        let mut timeline = Self {
-            floor: 0,
-            connection_floor: read_timestamp,
-            requested_floor: 0,
+        Self {
+            floor: SessionFloor::new(PublishedTimestamp::from_oracle_answer(read_timestamp), min_timestamp),
             oracle_answer: None,
             predicted_inputs: BTreeSet::new(),
             last_commit_timestamp: None,
-        };
-        timeline.request_floor(min_timestamp);
-        timeline
+        }
     }
 
     /// Records that the client has observed `timestamp`.
     pub fn raise_floor(&mut self, timestamp: Timestamp) {
-        self.floor = self.floor.max(timestamp);
+        self.floor.record_observation(timestamp);
     }
 
     /// Records a value of `min_timestamp`, so that no reset forgets it.
     pub fn request_floor(&mut self, min_timestamp: Option<Timestamp>) {
-        if let Some(min_timestamp) = min_timestamp {
-            self.connection_floor = 0;
-            self.requested_floor = self.requested_floor.max(min_timestamp);
-        }
+        self.floor.record_min_timestamp(min_timestamp);
     }
 
     /// Records a write or DDL at `timestamp`.
@@ -236,10 +218,9 @@ impl Session {
         loop {
             let Decision { oracle_answer: mut snapshot, result, .. } = self.decide_timestamp(request).await?;
             match result {
-                Ok(Selection { timestamp, .. }) => {
+                Ok(selection @ Selection { timestamp, .. }) => {
                     if timestamp != snapshot.timestamp {
-                        if request.as_of.is_none() && timestamp + MAX_CACHE_LAG_MS < snapshot.timestamp {
-                            // The next stale read needs the other inputs at this time, or a little later.
+                        if selection.needs_range_holds(snapshot.timestamp) {
                             self.frontend.reads.renew_ranges(request.collections.iter().copied(), timestamp);
                         }
                         (snapshot.timestamp, snapshot.hold) = (timestamp, self.frontend.reads.hold_snapshot(timestamp));
@@ -257,12 +238,8 @@ impl Session {
 
     async fn decide_timestamp(&mut self, request: &TimestampRequest<'_>) -> SqlResult<Decision> {
         let oracle_answer = self.ask_oracle().await?;
-        let read_timestamp = oracle_answer.timestamp;
-        // A requested time that is still in the future binds only for as long as the setting does.
-        let requested_floor = std::mem::take(&mut self.timeline.requested_floor);
-        self.timeline.raise_floor(requested_floor.min(read_timestamp));
-        let floor =
-            self.timeline.floor.max(self.timeline.connection_floor).max(self.settings.min_timestamp.unwrap_or(0));
+        let read_timestamp = PublishedTimestamp::from_oracle_answer(oracle_answer.timestamp);
+        let floor = self.timeline.floor.advance_floor(read_timestamp, self.settings.min_timestamp);
         let mut inputs = self.estimate_inputs(&oracle_answer, request.collections);
         if request.isolation == Isolation::Serializable {
             inputs.iter_mut().for_each(|input| self.apply_cached_uppers(input, &oracle_answer));
@@ -270,11 +247,11 @@ impl Session {
         let TimestampRequest { isolation, as_of, .. } = *request;
         let staleness_floor = match isolation {
             Isolation::BoundedStaleness { max_staleness_ms } => {
-                self.frontend.reads.find_timestamp_of_age(max_staleness_ms).unwrap_or(read_timestamp)
+                self.frontend.reads.find_timestamp_of_age(max_staleness_ms)
             }
-            _ => 0,
+            _ => Some(0),
         };
-        let mut result = select_timestamp(&SelectionRequest {
+        let result = select_timestamp(&SelectionRequest {
             isolation,
             read_timestamp,
             session_floor: floor,
@@ -282,10 +259,6 @@ impl Session {
             as_of,
             inputs: &inputs,
         });
-        if let Ok(Selection { bound: bound @ Bound::Since(_), .. }) = result {
-            // The read must wait for a lagging input, and the since would pass this time meanwhile.
-            result = Ok(Selection { timestamp: read_timestamp, bound });
-        }
         Ok(Decision { oracle_answer, floor, inputs, result })
     }
 
@@ -308,14 +281,12 @@ impl Session {
         items.map(|item| estimate_frontier(&self.frontend.node.control, item, snapshot.timestamp)).collect()
     }
 
-    /// Lowers the upper of `input` to that of its cached partitions, unless they are far behind. They then
-    /// answer a stale read at once, also before the frontier summary reports that their worker has stalled.
     fn apply_cached_uppers(&self, input: &mut InputFrontier, snapshot: &ReadSnapshot) {
-        let partition_count = snapshot.catalog.get_item(input.collection).map_or(0, |item| item.get_partition_count());
-        let partitions = (0..partition_count).map(|index| PartitionId { collection: input.collection, index });
+        let collection = input.collection;
+        let partition_count = snapshot.catalog.get_item(collection).map_or(0, |item| item.get_partition_count());
+        let partitions = (0..partition_count).map(|index| PartitionId { collection, index });
         let uppers = partitions.filter_map(|partition| self.frontend.cache.get_upper(partition));
-        let is_recent = |upper: &Timestamp| upper.saturating_add(MAX_CACHE_LAG_MS) > snapshot.timestamp;
-        input.upper = uppers.filter(is_recent).fold(input.upper, Ord::min);
+        input.apply_cached_uppers(uppers, snapshot.timestamp);
     }
 
     /// Returns the text of `EXPLAIN TIMESTAMP`. It pins no snapshot and waits for no input.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use tidemark_protocol::write::PartitionWrites;
 use tidemark_repr::{LogPosition, PartitionId, Timestamp};
-use tidemark_timeline::{LostCuts, TransactionId};
+use tidemark_timeline::{LostCuts, TransactionId, get_cut_upper};
 
 use super::record::{Record, RecordKind};
 
@@ -81,7 +81,7 @@ impl LogState {
     /// Returns the first time that the applied cuts leave open. A cut closes its own timestamp and
     /// the next one.
     pub fn get_upper(&self) -> Timestamp {
-        self.timestamp + 2
+        get_cut_upper(self.timestamp)
     }
 
     /// Returns the prepares that a cut has covered and none has decided.

@@ -13,7 +13,6 @@
 //! starts at once for a view that the frontier summary lists as behind, and after the peek client's hedge delay for
 //! any other. Every step gives the same answer, so a wrong or stale summary costs only time.
 
-mod changes;
 mod error_check;
 mod prefetch;
 mod recompute;
@@ -22,6 +21,10 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+pub use self::prefetch::SessionPrefetch;
+use self::recompute::{LookupPlan, Recomputer};
+use crate::source::require_result;
+use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::Catalog;
@@ -29,14 +32,8 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_client::ControlClient;
 use tidemark_dataplane::{PartitionCache, Peek, PeekCall, PeekClient};
 use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
-use tidemark_timeline::{Cut, FrontierSummary};
+use tidemark_timeline::{ChangeTracker, Cut, FrontierSummary};
 use tokio::sync::broadcast;
-
-use self::changes::ChangeTracker;
-pub use self::prefetch::SessionPrefetch;
-use self::recompute::{LookupPlan, Recomputer};
-use crate::source::require_result;
-use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 
 /// A delayed call checks this many times whether step 1 or 3 has come to apply, at doubling intervals.
 const MAX_CHECK_COUNT: u32 = 8;

@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use tidemark_protocol::write::{Submission, SubmissionKind, WriteOperation, WriteResponse};
 use tidemark_repr::{LogPosition, Timestamp};
 use tidemark_store::{Retention, Selection};
-use tidemark_timeline::TransactionId;
+use tidemark_timeline::{TransactionId, get_closed_timestamp};
 
 use self::model::{Database, LOG_COUNT, Program, get_partition, pack_row};
 use super::{AdmissionLimits, BatchDecoder, LogState, Record, Sequencer, encode_batch};
@@ -157,7 +157,7 @@ impl Simulation {
 
     fn start_transaction(&mut self) {
         let read_cut = &self.cuts[self.cuts.len().saturating_sub(self.random.random_range(1..4))];
-        let program = Program::generate(&mut self.random, read_cut.timestamp + 1);
+        let program = Program::generate(&mut self.random, get_closed_timestamp(read_cut.timestamp));
         let id = TransactionId { deadline: read_cut.timestamp + LIFETIME_MS, nonce: self.random.random() };
         let requests = program.build_requests();
         let is_blind = program.reads.is_empty();
@@ -354,9 +354,9 @@ impl Simulation {
         }
         let store = tables.ensure_table(get_partition(index), &[0]).store.clone();
         let retained_cuts = self.cuts[..*applied_cut_count].iter().rev().take(3);
-        for cut in retained_cuts.filter(|cut| cut.timestamp + 1 >= store.get_since()) {
+        for cut in retained_cuts.filter(|cut| get_closed_timestamp(cut.timestamp) >= store.get_since()) {
             let mut rows = Vec::new();
-            store.read(cut.timestamp + 1, &Selection::All, |row, _| rows.push(row.to_row())).unwrap();
+            store.read(get_closed_timestamp(cut.timestamp), &Selection::All, |row, _| rows.push(row.to_row())).unwrap();
             rows.sort_by_key(|row| tidemark_repr::Key::from_columns(row, &[0]));
             if !rows.iter().cloned().eq(cut.database[index].iter().map(|(&key, &value)| pack_row(key, value))) {
                 return Err(format!("log {index} has {rows:?} at {}, not {:?}", cut.timestamp, cut.database[index]));
@@ -378,7 +378,8 @@ impl Simulation {
     /// Compacts everything but one held snapshot, so validation runs without the changelog.
     fn compact_replica(&mut self, log: usize, replica: usize) {
         let tables = &self.logs[log].replicas[replica].tables;
-        let snapshots = self.cuts.iter().rev().nth(1).map(|cut| cut.timestamp + 1).into_iter().collect();
+        let snapshots =
+            self.cuts.iter().rev().nth(1).map(|cut| get_closed_timestamp(cut.timestamp)).into_iter().collect();
         let retention = Retention { since: tables.get_upper(), index_since: tables.get_upper(), snapshots };
         tables.iter().for_each(|(_, table)| table.store.compact(&retention));
     }

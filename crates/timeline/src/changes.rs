@@ -6,13 +6,15 @@
 use std::collections::HashMap;
 
 use tidemark_repr::{CollectionId, Timestamp};
-use tidemark_timeline::Cut;
+
+use crate::Cut;
 
 /// Bounds the memory that dropped tables occupy. Reaching it is treated like a gap.
 const MAX_TABLE_COUNT: usize = 100_000;
 
+/// The last change of each table. A lagging view whose tables have not changed may answer from an earlier time.
 #[derive(Debug, Default)]
-pub(super) struct ChangeTracker {
+pub struct ChangeTracker {
     known_since: Timestamp,
     latest_cut: Option<Timestamp>,
     /// The first time that the received cuts do not cover.
@@ -21,7 +23,8 @@ pub(super) struct ChangeTracker {
 }
 
 impl ChangeTracker {
-    pub(super) fn record_cut(&mut self, cut: &Cut) {
+    /// Records `cut`. Cuts may be repeated or omitted.
+    pub fn record_cut(&mut self, cut: &Cut) {
         if self.latest_cut.is_some_and(|latest| cut.timestamp <= latest) {
             return;
         }
@@ -35,7 +38,7 @@ impl ChangeTracker {
     }
 
     /// Returns a time from which `tables` have the same contents through `timestamp`, if one is known.
-    pub(super) fn find_unchanged_since(&self, tables: &[CollectionId], timestamp: Timestamp) -> Option<Timestamp> {
+    pub fn find_unchanged_since(&self, tables: &[CollectionId], timestamp: Timestamp) -> Option<Timestamp> {
         let changes = tables.iter().filter_map(|table| self.last_changes.get(table).copied());
         let since = changes.fold(self.known_since, Timestamp::max);
         (since <= timestamp && timestamp < self.upper).then_some(since)
@@ -45,9 +48,9 @@ impl ChangeTracker {
 #[cfg(test)]
 mod tests {
     use tidemark_repr::{LogId, LogPosition};
-    use tidemark_timeline::LogAdvance;
 
     use super::*;
+    use crate::LogAdvance;
 
     const FIRST: CollectionId = CollectionId(1);
     const SECOND: CollectionId = CollectionId(2);
