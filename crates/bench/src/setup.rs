@@ -26,7 +26,8 @@ pub async fn install_workload(target: &Target, profile: &Profile) -> anyhow::Res
     if profile.mix == Mix::Operations {
         // The schedules of all runs, from which a later run derives the `event_ms` of their rows.
         let definition = "CREATE TABLE feed_schedules (writer int, first_batch bigint, start_ms bigint NOT NULL, \
-                          changes_per_second bigint NOT NULL, PRIMARY KEY (writer, first_batch))";
+                          changes_per_second bigint NOT NULL, overload_start_seconds bigint, \
+                          PRIMARY KEY (writer, first_batch))";
         connection.query_rows(definition).await?;
     }
     let generator = Arc::new(Generator::new(profile));

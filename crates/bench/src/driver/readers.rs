@@ -17,6 +17,7 @@ use super::{RECONNECT_DELAY, REQUEST_TIMEOUT, Run, RunOptions, Workload, limit_d
 use crate::Mix;
 use crate::freight::hash_values;
 use crate::freight::reads::{ReadKeys, Statement};
+use crate::freight::schedule::apply_overload;
 use crate::record::{Digest, Measure, ReadSample};
 use crate::wire::{Connection, TextRow, parse_number};
 
@@ -251,6 +252,7 @@ fn schedule_requests(run: &Run, options: &RunOptions, sender: &async_channel::Se
     let read_rate = profile.reads_per_second as f64 / options.process_count as f64;
     let total_rate = read_rate + NOISE_FLOOR_PER_SECOND;
     let mut scheduled_at = run.started_at;
+    let mut offset_seconds = 0.0;
     while scheduled_at < run.measured.end {
         std::thread::sleep(scheduled_at.saturating_duration_since(Instant::now()));
         let measure = match random.random::<f64>() * total_rate / read_rate {
@@ -264,7 +266,9 @@ fn schedule_requests(run: &Run, options: &RunOptions, sender: &async_channel::Se
             run.record_latency(measure, scheduled_at, None);
         }
         run.record_latency(Measure::SchedulerDelay, scheduled_at, Some(Instant::now()));
-        scheduled_at += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / total_rate);
+        offset_seconds += -(1.0 - random.random::<f64>()).ln() / total_rate;
+        scheduled_at =
+            run.started_at + Duration::from_secs_f64(apply_overload(offset_seconds, run.get_overload_start_seconds()));
     }
 }
 

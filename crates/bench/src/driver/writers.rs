@@ -31,7 +31,8 @@ pub(super) async fn read_positions(workload: &Workload) -> anyhow::Result<BTreeM
     for row in offsets.context("the workload is not installed")? {
         positions.entry(row[0].parse()?).or_default().next_batch = row[1].parse()?;
     }
-    let sql = "SELECT writer, first_batch, start_ms, changes_per_second FROM feed_schedules ORDER BY first_batch";
+    let sql = "SELECT writer, first_batch, start_ms, changes_per_second, overload_start_seconds \
+               FROM feed_schedules ORDER BY first_batch";
     let schedules = match connection.query_rows(sql).await {
         Err(error) if error.downcast_ref::<ServerError>().is_some_and(|error| error.state == "42P01") => {
             anyhow::ensure!(workload.profile.mix == Mix::Rollups, "the installed workload needs --mix rollups");
@@ -41,8 +42,12 @@ pub(super) async fn read_positions(workload: &Workload) -> anyhow::Result<BTreeM
     };
     anyhow::ensure!(workload.profile.mix == Mix::Operations, "the installed workload needs --mix operations");
     for row in schedules {
-        let schedule =
-            Schedule { first_batch: row[1].parse()?, start_ms: row[2].parse()?, changes_per_second: row[3].parse()? };
+        let schedule = Schedule {
+            first_batch: row[1].parse()?,
+            start_ms: row[2].parse()?,
+            changes_per_second: row[3].parse()?,
+            overload_start_seconds: row[4].parse().ok(),
+        };
         positions.entry(row[0].parse()?).or_default().schedules.push(schedule);
     }
     Ok(positions)
@@ -55,8 +60,9 @@ pub(super) async fn save_positions(workload: &Workload, record: &RunRecord) -> a
     let mut batch = vec![("feed_offsets", data.into_bytes())];
     if workload.profile.mix == Mix::Operations {
         let lines = record.operations.schedules.iter().filter_map(|(writer, schedules)| {
-            let Schedule { first_batch, start_ms, changes_per_second } = schedules.last()?;
-            Some(format!("U\t{writer}\t{first_batch}\t{start_ms}\t{changes_per_second}\n"))
+            let Schedule { first_batch, start_ms, changes_per_second, overload_start_seconds } = schedules.last()?;
+            let overload_start = overload_start_seconds.map_or("\\N".into(), |seconds| seconds.to_string());
+            Some(format!("U\t{writer}\t{first_batch}\t{start_ms}\t{changes_per_second}\t{overload_start}\n"))
         });
         batch.push(("feed_schedules", lines.collect::<String>().into_bytes()));
     }
@@ -153,7 +159,12 @@ impl Writer {
 pub(super) async fn run_writer(run: Arc<Run>, id: u64, mut position: WriterPosition) -> Vec<(Instant, u64)> {
     let profile = &run.workload.profile;
     let first_batch = position.next_batch;
-    let schedule = Schedule { first_batch, start_ms: run.start_ms, changes_per_second: profile.changes_per_second };
+    let schedule = Schedule {
+        first_batch,
+        start_ms: run.start_ms,
+        changes_per_second: profile.changes_per_second,
+        overload_start_seconds: run.get_overload_start_seconds(),
+    };
     if profile.mix == Mix::Operations {
         position.schedules.push(schedule);
         run.record.lock().operations.schedules.insert(id, position.schedules);

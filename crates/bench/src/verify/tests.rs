@@ -30,7 +30,8 @@ fn build_record() -> RunRecord {
     let mut record = RunRecord::new(&parse_profile(flags));
     let commits = (0..BATCH_COUNT).map(|batch| BatchCommit { timestamp: START_MS + batch * 1000, is_repeated: false });
     record.writers.insert(0, WriterHistory { commits: commits.collect(), ..WriterHistory::default() });
-    let schedule = Schedule { first_batch: 0, start_ms: START_MS, changes_per_second: 2000 };
+    let schedule =
+        Schedule { first_batch: 0, start_ms: START_MS, changes_per_second: 2000, overload_start_seconds: None };
     record.operations.schedules.insert(0, vec![schedule]);
     record
 }

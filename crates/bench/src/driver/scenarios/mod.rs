@@ -11,6 +11,8 @@ use crate::record::Measure;
 
 /// The time between two reconnect storms.
 const STORM_INTERVAL: Duration = Duration::from_secs(10);
+/// The measured seconds before an overload, which give the latency that the system must return to.
+const SECONDS_BEFORE_OVERLOAD: u64 = 10;
 
 /// A disturbance that runs beside the main load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -29,9 +31,17 @@ pub enum Scenario {
     Hydrate,
     /// An analyst aggregates a whole feed table in a loop.
     Scan,
+    /// Reads and row changes arrive at three times their rates from the 10th to the 20th measured second.
+    Overload,
 }
 
 impl Run {
+    /// Returns the seconds from the start of the run until its overload, if it has one.
+    pub(super) fn get_overload_start_seconds(&self) -> Option<u64> {
+        let start_seconds = self.workload.profile.warmup_seconds + SECONDS_BEFORE_OVERLOAD;
+        (self.scenario == Some(Scenario::Overload)).then_some(start_seconds)
+    }
+
     /// Returns when all clients next drop their connections.
     pub(super) fn find_next_storm(&self) -> Option<Instant> {
         self.scenario.filter(|scenario| *scenario == Scenario::Reconnect)?;
@@ -48,7 +58,7 @@ impl Run {
 pub(super) async fn run_scenario(run: Arc<Run>) -> anyhow::Result<()> {
     tokio::time::sleep_until(run.started_at.into()).await;
     match run.scenario {
-        None | Some(Scenario::Reconnect) => Ok(()),
+        None | Some(Scenario::Reconnect | Scenario::Overload) => Ok(()),
         Some(scenario @ (Scenario::LagQuery | Scenario::LagFiveSeconds | Scenario::LagPause)) => {
             lag::run_lag(run, scenario).await
         }
