@@ -2,7 +2,8 @@
 """Installs the freight workload once, then runs each case on the same cluster and prints one line for it.
 
 A case is a string of `tidemark bench run` flags, which override those of --workload. `--drivers=N` in a case
-spreads its load over N driver processes. Latencies are p99 in milliseconds, and `role=cores/MiB`.
+spreads its load over N driver processes, and `--competing-load=SHARE` takes that share of each core in bursts (see
+competing_load.py). Latencies are `p50/p99/p99.9` in milliseconds, and `role=cores/MiB`.
 
     benchmarks/sweep.py --cluster=--clusters=7 -- target/release/tidemark '' --scenario=lag-pause
 """
@@ -19,6 +20,7 @@ import tempfile
 import time
 from typing import Any
 
+from competing_load import run_competing_load
 from local_cluster import LocalCluster
 
 DEFAULT_CLUSTER = "--clusters=6 --ingest-workers=4"
@@ -32,6 +34,7 @@ LABELS = {
     "WriteAcknowledged": "write",
     "WriteToProgress": "progress",
     "NoiseFloor": "select1",
+    "SchedulerDelay": "driver_delay",
     "LaggingKeyed": "keyed",
     "LaggingScan": "whole",
     "LaggingStale": "stale",
@@ -50,15 +53,17 @@ def format_flags(flags: dict[str, str]) -> list[str]:
 
 
 def format_latency(latency_ms: float | None) -> str:
-    return "inf" if latency_ms is None else f"{latency_ms:.1f}" if latency_ms < 100 else f"{latency_ms:.0f}"
+    return "inf" if latency_ms is None else f"{latency_ms:.3g}" if latency_ms < 100 else f"{latency_ms:.0f}"
+
+
+def format_quantiles(quantiles: dict[str, Any]) -> str:
+    return "/".join(format_latency(quantiles[name]) for name in ("p50_ms", "p99_ms", "p999_ms"))
 
 
 def format_report(report: dict[str, Any]) -> str:
     latencies, seconds = report["latencies"], report["profile"]["seconds"]
     fields = [f"reads={report['reads_per_second']:.0f}", f"changes={report['changes_per_second']:.0f}"]
-    fields += [
-        f"{label}={format_latency(latencies[name]['p99_ms'])}" for name, label in LABELS.items() if name in latencies
-    ]
+    fields += [f"{label}={format_quantiles(latencies[name])}" for name, label in LABELS.items() if name in latencies]
     per_second = (quantiles["p99_ms"] for quantiles in report["timeline"].get("Dashboard", {}).values())
     fields.append("dashboard_by_second=" + ",".join("inf" if p99 is None else f"{p99:.0f}" for p99 in per_second))
     fields += [
@@ -66,6 +71,7 @@ def format_report(report: dict[str, Any]) -> str:
         for role, usage in report["usage"].items()
     ]
     fields.append(f"failed={sum(quantiles['failed_count'] for quantiles in latencies.values())}")
+    fields.append(f"checked={report['verification']['statement_count']}")
     fields.append(f"wrong={sum(report['verification']['violations'].values())}")
     if report["errors"]:
         fields.append(
@@ -99,14 +105,16 @@ def enable_tls(binary: str, directory: str) -> list[str]:
 def run_case(binary: str, cluster: LocalCluster, flags: dict[str, str], directory: str, report_path: str) -> Any:
     """Returns the report of one case, or None if a driver failed."""
     driver_count = int(flags.pop("--drivers", 1))
+    competing_share = float(flags.pop("--competing-load", 0))
     if driver_count > 1:
         flags |= {"--process-count": str(driver_count), "--start-at": str(int(time.time()) + CONNECT_SECONDS)}
     records, drivers = [f"{directory}/record-{index}" for index in range(driver_count)], []
-    for index, record in enumerate(records):
-        command = [binary, "bench", "run", *format_flags(flags), f"--process-index={index}", f"--record={record}"]
-        command += [f"--cluster-json={cluster.manifest_path}"] if index == 0 else []
-        drivers.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
-    messages = [driver.communicate()[1] for driver in drivers]
+    with run_competing_load(competing_share):
+        for index, record in enumerate(records):
+            command = [binary, "bench", "run", *format_flags(flags), f"--process-index={index}", f"--record={record}"]
+            command += [f"--cluster-json={cluster.manifest_path}"] if index == 0 else []
+            drivers.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        messages = [driver.communicate()[1] for driver in drivers]
     for driver, message in zip(drivers, messages):
         if driver.returncode != 0:
             print(f"a driver exited with status {driver.returncode}: {message[-300:]}")
