@@ -13,10 +13,11 @@ use std::time::{Duration, Instant};
 use fixture::{AS_OF, Deployment, build_lookup, load_partition, rewrite_rows};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_dataplane::{PeekClient, Selection, StreamClient, StreamSource, StreamStart};
+use tidemark_dataplane::{PeekClient, StreamClient};
 use tidemark_expr::{Comparison, Mfp, ScalarExpr};
+use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{Datum, Key, Row};
-use tidemark_store::{Change, Partition, Retention};
+use tidemark_store::{Change, Partition, Retention, Selection};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

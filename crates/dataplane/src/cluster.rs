@@ -7,12 +7,11 @@ use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::{Metadata, NodeStatus};
 use tidemark_client::NodeContext;
+use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Timestamp};
 use tidemark_runtime::Network;
 use tidemark_timeline::{Compaction, FallbackBudget, FrontierSummary, Lane, OracleValue, Pace};
 use tokio::sync::watch;
-
-use crate::host::Refusal;
 
 /// The parts of a [`NodeContext`] that hosts and clients use. Tests build one without a coordinator.
 #[derive(Clone)]

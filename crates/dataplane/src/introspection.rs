@@ -3,36 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{NodeDescriptor, NodeStatus, Role};
-use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_protocol::replica::PartitionStatus;
+use tidemark_repr::NodeId;
 use tidemark_runtime::{RpcPool, Service};
 
 use crate::ClusterView;
 
 /// A worker that does not answer within this time is left out.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// The state of one replica of a partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartitionStatus {
-    /// The partition.
-    pub partition: PartitionId,
-    /// The worker.
-    pub node: NodeId,
-    /// The first readable time.
-    pub since: Timestamp,
-    /// The first incomplete time.
-    pub upper: Timestamp,
-    /// The number of distinct current rows.
-    pub row_count: usize,
-    /// The bytes of the current rows.
-    pub live_bytes: usize,
-    /// The bytes of superseded versions and of the changelog.
-    pub history_bytes: usize,
-    /// The size of the changes of the last second before the upper.
-    pub change_bytes_per_second: usize,
-}
 
 /// Asks workers for the state of their partitions.
 #[derive(Clone)]

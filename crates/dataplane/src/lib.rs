@@ -21,9 +21,6 @@ mod stream;
 pub use cache::{CacheConfig, PartitionCache};
 pub use cluster::{ClusterView, Fallbacks};
 pub use host::{HostConfig, HostedPartition, PartitionHost};
-pub use introspection::{IntrospectionClient, PartitionStatus};
-pub use peek::{Peek, PeekCall, PeekClient, PeekPlan, Prefetch, Reducer, Reduction, evaluate_peek};
-pub use stream::{
-    SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, StreamSource, StreamStart, UpdateStream,
-};
-pub use tidemark_store::{Columns, KeyRange, ScanOrder, Selection};
+pub use introspection::IntrospectionClient;
+pub use peek::{PeekCall, PeekClient, Prefetch, Reducer, evaluate_peek};
+pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream};

@@ -12,11 +12,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tidemark_catalog::RoleIdentity;
 use tidemark_catalog::metadata::{NodeStatus, Role};
 use tidemark_client::NodeContext;
-use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_protocol::sessions::{Activity, PeerRequest, PeerResponse, SessionDescription, Signal, SignalAuthority};
+use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState};
 use tidemark_runtime::{RpcPool, Service, serve_requests};
 
 /// Each frontend owns a range of this many process identifiers.
@@ -26,63 +26,6 @@ const RANGE_COUNT: u32 = (i32::MAX / PROCESS_ID_RANGE) as u32;
 /// A frontend that does not answer within this time is skipped.
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const EMPTY_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-/// An interruption of a session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Signal {
-    /// Ends the running statement.
-    Cancel = 1,
-    /// Ends the session.
-    Terminate = 2,
-    /// Ends the session once that interrupts no transaction other than a subscription.
-    Drain = 4,
-}
-
-/// What entitles the sender of a signal.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SignalAuthority {
-    /// The key that the target session gave its client.
-    SecretKey(i32),
-    /// A role, which may signal its own sessions.
-    Role(RoleIdentity),
-    /// A superuser.
-    Superuser,
-}
-
-/// The `state` column of `pg_stat_activity`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SessionState {
-    #[default]
-    Idle,
-    Active,
-    IdleInTransaction,
-    IdleInFailedTransaction,
-}
-
-/// What a session is doing. Times are microseconds since the Unix epoch.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Activity {
-    pub state: SessionState,
-    pub application_name: String,
-    /// The running or the latest statement.
-    pub query: Option<Arc<str>>,
-    pub query_start_us: Option<i64>,
-    pub transaction_start_us: Option<i64>,
-    pub state_change_us: i64,
-    /// The timestamp of the transaction's snapshot hold.
-    pub held_timestamp: Option<Timestamp>,
-}
-
-/// One row of `pg_stat_activity`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SessionDescription {
-    pub frontend: String,
-    pub process_id: i32,
-    pub user: RoleIdentity,
-    pub client_address: SocketAddr,
-    pub start_us: i64,
-    pub activity: Activity,
-}
 
 /// The part of a session that other tasks can reach.
 pub struct SessionHandle {
@@ -148,18 +91,6 @@ impl Drop for Registration {
     fn drop(&mut self) {
         self.unregister();
     }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-enum PeerRequest {
-    ListSessions,
-    Signal { process_id: i32, signal: Signal, authority: SignalAuthority },
-}
-
-#[derive(Serialize, Deserialize)]
-enum PeerResponse {
-    Sessions(Vec<SessionDescription>),
-    Signaled(SqlResult<bool>),
 }
 
 #[derive(Default)]

@@ -8,10 +8,11 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use tidemark_protocol::sessions::Signal;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
-use crate::activity::{Registration, SessionHandle, Signal};
+use crate::activity::{Registration, SessionHandle};
 use crate::protocol::{Frame, Output, Severity, Socket};
 use crate::threads::{SessionThread, move_task};
 

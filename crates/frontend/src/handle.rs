@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_catalog::RoleIdentity;
+use tidemark_protocol::sessions::Signal;
 use tidemark_repr::{Row, SqlResult};
 use tokio::task::AbortHandle;
 
-use crate::activity::Signal;
 use crate::introspection::build_runtime_rows;
 use crate::server::Frontend;
 

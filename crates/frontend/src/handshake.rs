@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_catalog::DATABASE_NAME;
+use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, decode_utf8};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::activity::{Registration, Signal, SignalAuthority};
+use crate::activity::Registration;
 use crate::connection::Connection;
 use crate::protocol::{AuthenticationStep, Output, Reader, Severity, Socket, StartupRequest, build_violation};
 use crate::security::scram::{Exchange, MECHANISM, Verifier};

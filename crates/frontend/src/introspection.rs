@@ -9,12 +9,12 @@ use std::collections::HashMap;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, RoleIdentity};
 use tidemark_client::ControlClient;
-use tidemark_dataplane::PartitionStatus;
 use tidemark_protocol::control::ClusterDescription;
+use tidemark_protocol::replica::PartitionStatus;
+use tidemark_protocol::sessions::{SessionDescription, SessionState};
 use tidemark_repr::{CollectionId, Column, Datum, NodeId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_timeline::InputFrontier;
 
-use crate::activity::{SessionDescription, SessionState};
 use crate::server::Frontend;
 use crate::settings::Definition;
 

@@ -1,5 +1,14 @@
-//! The messages between nodes.
+//! The messages between nodes, except Raft's, which are generic over `openraft` and belong to `tidemark-consensus`.
+//!
+//! They are encoded by position, so the order of fields and variants is part of the protocol. `tests/golden` has the
+//! bytes of each message under the current [`PROTOCOL_VERSION`](tidemark_runtime::PROTOCOL_VERSION). Once that version
+//! is released, a change to any of them needs a new one.
 
 pub mod control;
+pub mod node;
 pub mod oracle;
+pub mod peek;
+pub mod replica;
+pub mod sessions;
+pub mod stream;
 pub mod write;

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
-use tidemark_dataplane::Peek;
 use tidemark_expr::{Context, ScalarExpr};
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::{Datum, Row, RowBatch, SqlError, SqlResult, Timestamp};
 use tidemark_sql::optimizer::scalar::is_unbound;
 use tidemark_store::Columns;

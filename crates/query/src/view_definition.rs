@@ -7,8 +7,9 @@
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_dataplane::{Peek, PeekPlan, Reducer, Reduction};
+use tidemark_dataplane::Reducer;
 use tidemark_expr::{ContextValue, Finishing, Mfp, MfpEvaluator, RelationExpr, ScalarExpr};
+use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{CollectionId, Datum, PartitionId, Row, RowBatch, SqlError, SqlResult};
 use tidemark_sql::optimizer::optimize;
 use tidemark_store::Selection;

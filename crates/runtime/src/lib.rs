@@ -7,6 +7,6 @@ mod transport;
 pub use identity::{DeploymentIdentity, Superseded};
 pub use thread_priority::ThreadPriority;
 pub use transport::{
-    Connection, DeferredWrites, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, Receiver, RpcClient,
-    RpcError, RpcPool, Sender, Service, batch_writes, create_crypto_provider, serve_requests,
+    Connection, DeferredWrites, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, PROTOCOL_VERSION,
+    Receiver, RpcClient, RpcError, RpcPool, Sender, Service, batch_writes, create_crypto_provider, serve_requests,
 };

@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::Role;
 use tidemark_client::{ControlClient, ControlConfig, NodeContext};
 use tidemark_protocol::control::Registration;
+use tidemark_protocol::node::Deployment;
 use tidemark_runtime::{Network, NetworkConfig, NodeCredentials, RpcClient, Service};
 
 /// The default data directory of `tidemark up`.
@@ -15,29 +15,17 @@ pub const DEFAULT_DATA_DIRECTORY: &str = "tidemark-data";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const CERTIFICATES_HINT: &str = "a deployment with certificates requires --certificates-dir";
 
-/// The name and the coordinators of a deployment. Every node serves it and stores it in its data directory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Deployment {
-    /// The value of `--deployment-id`.
-    pub deployment_id: String,
-    /// The addresses of all coordinators, in a fixed order.
-    pub coordinator_addresses: Vec<String>,
+/// Returns the path of the stored [`Deployment`] in `data_directory`.
+pub fn get_deployment_path(data_directory: &Path) -> PathBuf {
+    data_directory.join("deployment.json")
 }
 
-impl Deployment {
-    /// Returns the path of the copy in `data_directory`.
-    pub fn get_path(data_directory: &Path) -> PathBuf {
-        data_directory.join("deployment.json")
-    }
-
-    /// Asks the node at `address`.
-    pub async fn discover(address: &str, credentials: Option<NodeCredentials>) -> anyhow::Result<Self> {
-        let network =
-            Network::bind(NetworkConfig { credentials, ..NetworkConfig::for_loopback("discovery", "") }).await?;
-        let client = RpcClient::<(), Self>::new(&network, address, Service::Discovery);
-        let result = tokio::time::timeout(CONNECT_TIMEOUT, client.call(())).await.context("discovery timed out")?;
-        result.with_context(|| format!("no node answered at {address}; {CERTIFICATES_HINT}"))
-    }
+/// Asks the node at `address` for its deployment.
+pub async fn discover_deployment(address: &str, credentials: Option<NodeCredentials>) -> anyhow::Result<Deployment> {
+    let network = Network::bind(NetworkConfig { credentials, ..NetworkConfig::for_loopback("discovery", "") }).await?;
+    let client = RpcClient::<(), Deployment>::new(&network, address, Service::Discovery);
+    let result = tokio::time::timeout(CONNECT_TIMEOUT, client.call(())).await.context("discovery timed out")?;
+    result.with_context(|| format!("no node answered at {address}; {CERTIFICATES_HINT}"))
 }
 
 /// Selects the deployment that a tool acts on.
@@ -59,8 +47,8 @@ impl TargetOptions {
     pub async fn bind_network(&self) -> anyhow::Result<(Network, Deployment)> {
         let credentials = self.certificates_dir.as_deref().map(NodeCredentials::load).transpose()?;
         let deployment = match &self.address {
-            Some(address) => Deployment::discover(address, credentials.clone()).await?,
-            None => crate::files::read_json(&Deployment::get_path(&self.data_dir))
+            Some(address) => discover_deployment(address, credentials.clone()).await?,
+            None => crate::files::read_json(&get_deployment_path(&self.data_dir))
                 .context("no deployment found; pass --data-dir or --address")?,
         };
         let config = NetworkConfig { credentials, ..NetworkConfig::for_loopback("tool", &deployment.deployment_id) };

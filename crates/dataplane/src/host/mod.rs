@@ -15,6 +15,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::Report;
+use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Partition};
@@ -22,11 +23,13 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 
 pub(crate) use old_reads::is_old_read;
-pub(crate) use replica::{Refusal, Replica, StreamHold};
+pub(crate) use replica::{Replica, StreamHold};
 pub(crate) use scan_pool::{ScanPool, Urgency};
 
-use crate::stream::StreamResponse;
-use crate::{ClusterView, PartitionStatus, peek, stream};
+use tidemark_protocol::replica::PartitionStatus;
+use tidemark_protocol::stream::StreamResponse;
+
+use crate::{ClusterView, peek, stream};
 
 /// A request for an unknown partition waits this long for it, because a client can learn of a
 /// placement before its worker does.

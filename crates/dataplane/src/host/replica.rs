@@ -6,29 +6,17 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tidemark_catalog::Catalog;
-use tidemark_repr::{NodeId, PartitionId, SqlError, Timestamp, WorkingSet};
+use tidemark_protocol::replica::{PartitionStatus, Refusal};
+use tidemark_repr::{NodeId, PartitionId, Timestamp, WorkingSet};
 use tidemark_store::{Partition, ReadError, Scan, Selection};
 use tokio::sync::watch;
 
 use super::old_reads::OldReads;
-use crate::PartitionStatus;
 use crate::stream::{CatchUpQueue, Fanout, LiveStream};
 
 /// The hold of a stream that is behind expires after this long without progress.
 const STREAM_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Why a replica does not serve a request. Another replica may.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Refusal {
-    /// The partition is not here, or not ready for this request.
-    Unavailable,
-    /// The requested time is below `since`.
-    Compacted { since: Timestamp },
-    /// The worker cannot compute the partition until its next attempt.
-    Failed(SqlError),
-}
 
 /// The since of a hold, and when it was last renewed.
 type HoldState = Mutex<(Timestamp, Instant)>;

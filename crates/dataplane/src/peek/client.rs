@@ -12,23 +12,21 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tidemark_client::{ControlClient, OracleClient};
 use tidemark_protocol::control::Report;
+use tidemark_protocol::peek::{Peek, PeekRequest, ReadMode};
+use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
-use tidemark_store::Selection;
 use tidemark_timeline::Pace;
 use tokio::time::Instant;
 
+use super::Prefetch;
 use super::mailbox::{Delivery, Event, Mailbox};
 use super::prefetch::Replies;
 use super::requests::{Assignment, ClientState, Request, Target, assign_peek};
-use super::{Peek, PeekRequest, Prefetch, ReadMode, Reduction};
 use crate::ClusterView;
 use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_final_refusal};
-use crate::host::Refusal;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(160);
-/// Peeks that may return more rows use separate connections, so that lookups never queue behind them.
-const MAX_LOOKUP_ROW_COUNT: usize = 1024;
 
 /// Reads partitions wherever they are. Clones share the connections.
 #[derive(Clone)]
@@ -92,19 +90,9 @@ impl PeekClient {
     }
 }
 
-impl Peek {
-    pub(super) fn is_scan(&self) -> bool {
-        match (&self.selection, self.plan.as_ref().map(|plan| &plan.reduction)) {
-            (Selection::Keys { keys, .. }, _) => keys.len() > MAX_LOOKUP_ROW_COUNT,
-            (Selection::Range(_), Some(Reduction::Limit(limit))) => *limit > MAX_LOOKUP_ROW_COUNT,
-            _ => true,
-        }
-    }
-
-    /// A scan's delay counts from its latest report of progress.
-    fn get_hedge_delay(&self, pace: &Pace) -> Duration {
-        Duration::from_millis(if self.is_scan() { pace.get_stall_timeout_ms() } else { pace.get_hedge_delay_ms() })
-    }
+/// A scan's delay counts from its latest report of progress.
+fn get_hedge_delay(peek: &Peek, pace: &Pace) -> Duration {
+    Duration::from_millis(if peek.is_scan() { pace.get_stall_timeout_ms() } else { pace.get_hedge_delay_ms() })
 }
 
 /// The state of a peek whose first request did not answer it promptly.
@@ -225,7 +213,7 @@ impl PeekCall {
     fn create_retries(&mut self, now: Instant) {
         self.retries = vec![Retry { due_at: now, delay: MIN_RETRY_DELAY, refusals: SmallVec::new() }; self.peeks.len()];
         for &index in self.requests.iter().filter(|request| request.is_primary).flat_map(|request| &request.indexes) {
-            let hedge_delay = self.peeks[index as usize].get_hedge_delay(&self.pace);
+            let hedge_delay = get_hedge_delay(&self.peeks[index as usize], &self.pace);
             self.retries[index as usize].due_at = self.started_at.unwrap_or(now) + hedge_delay;
         }
     }
@@ -287,7 +275,7 @@ impl PeekCall {
         let retry = &mut self.retries[index as usize];
         if node.is_some() {
             metrics::counter!("tidemark_peek_retries_total").increment(1);
-            retry.due_at = now + peek.get_hedge_delay(&self.pace);
+            retry.due_at = now + get_hedge_delay(peek, &self.pace);
             self.requests.iter_mut().for_each(|request| request.is_hedged |= request.is_waiting_for(index));
         } else {
             retry.refusals.clear();

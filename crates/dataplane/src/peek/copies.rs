@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_catalog::metadata::Metadata;
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Shard};
 use tidemark_store::Selection;
 use tidemark_timeline::Lane;
 
-use super::Peek;
 use crate::cluster::Routing;
 
 /// The serving workers of each lane that has any, in the order of their ranges.

@@ -2,12 +2,11 @@
 
 use hashbrown::HashMap;
 use tidemark_expr::{Accumulator, AggregateExpr, ColumnOrder, MfpEvaluator, ScalarExpr};
+use tidemark_protocol::peek::{PeekPlan, Reduction};
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Diff, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError,
     SqlResult, SqlState,
 };
-
-use super::{PeekPlan, Reduction};
 
 /// No result is larger, whatever the peek allows, so that it fits a frame.
 const MAX_RESULT_BYTES: usize = 512 << 20;

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::{NodeStatus, Role};
+use tidemark_protocol::peek::{PeekRequest, PeekResponse};
 use tidemark_repr::NodeId;
 use tidemark_runtime::{Sender, batch_writes};
 
-use super::{PeekRequest, PeekResponse};
 use crate::cluster::Routing;
 use crate::link::{Link, Route};
 

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
+use tidemark_protocol::peek::{Outcome, Outcomes, PeekRequest, PeekResponse};
+use tidemark_protocol::replica::Refusal;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{RowBatch, SqlError, SqlResult};
 
-use super::{Outcome, Outcomes, PeekRequest, PeekResponse};
-use crate::host::Refusal;
 use crate::link::{Link, Route};
 
 /// Something that the caller must react to before it has all results.

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
+use tidemark_protocol::peek::{Outcome, Outcomes, Peek};
 use tidemark_repr::{RowBatch, Timestamp};
 use tidemark_timeline::Versions;
 use tokio::time::Instant;
 
 use super::mailbox::Recipient;
 use super::requests::Request;
-use super::{Outcome, Outcomes, Peek};
 
 #[derive(Default)]
 struct Reply {

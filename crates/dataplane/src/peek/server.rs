@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hashbrown::HashMap;
+use tidemark_protocol::peek::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
+use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_runtime::{Connection, Sender, Service, batch_writes};
 use tidemark_store::{Partition, Scan, Selection};
@@ -17,8 +19,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::evaluate::{PlanEvaluator, check_size};
 use super::gateway::ResponseBatch;
-use super::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
-use crate::host::{HostState, Refusal, Replica, Urgency, is_old_read};
+use crate::host::{HostState, Replica, Urgency, is_old_read};
 use crate::link::LinkPool;
 
 /// The most index entries that one peek reads at a time, and on a network thread.
@@ -196,13 +197,6 @@ fn serve_request(
         while peeks.next().await.is_some() {}
         id
     })
-}
-
-impl Peek {
-    /// Returns the first time whose contents are a right answer at `timestamp`.
-    pub(super) fn get_earliest_time(&self, timestamp: Timestamp) -> Timestamp {
-        self.unchanged_since.map_or(timestamp, |since| since.min(timestamp))
-    }
 }
 
 /// Returns the time that `replica` must complete before it can answer `peek` at `timestamp`.

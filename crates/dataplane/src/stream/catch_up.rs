@@ -12,6 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
+use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_store::Changes;
 use tokio::sync::oneshot;
@@ -19,7 +20,7 @@ use tokio::sync::oneshot;
 use super::server::StreamTask;
 use super::transformation::{CHUNK_BYTES, Transformation};
 use super::transformer::has_builtin;
-use crate::host::{HostState, Refusal, Replica, Urgency};
+use crate::host::{HostState, Replica, Urgency};
 
 /// The size of the changelog that one pass covers, unless a message is full earlier.
 const PASS_BYTES: usize = 2 << 20;

@@ -7,12 +7,13 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::Timestamp;
 use tidemark_runtime::Service;
 
 use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
 use super::route::StreamRoute;
-use super::{StreamAdvance, StreamError, StreamSource, StreamStart};
+use super::{StreamAdvance, StreamError};
 use crate::ClusterView;
 use crate::link::LinkPool;
 

@@ -6,16 +6,15 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tidemark_protocol::replica::Refusal;
+use tidemark_protocol::stream::{StreamRequest, StreamSource, StreamStart, measure_credit_bytes};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{NodeId, Timestamp, UpdateBatch, prefetch_value};
 
 use super::merger::Merger;
 use super::route::StreamRoute;
-use super::{
-    StreamAdvance, StreamError, StreamOptions, StreamRequest, StreamSource, StreamStart, measure_credit_bytes,
-};
+use super::{StreamAdvance, StreamError, StreamOptions};
 use crate::cluster::{ClusterView, Routing, find_final_refusal};
-use crate::host::Refusal;
 use crate::link::{Link, LinkPool};
 
 /// The most bytes of one source that are in flight or buffered, apart from one message and a snapshot.

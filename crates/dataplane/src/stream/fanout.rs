@@ -11,13 +11,13 @@ use std::time::{Duration, Instant};
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
+use tidemark_protocol::stream::{StreamGroup, StreamResponse, measure_credit_bytes};
 use tidemark_repr::{Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::Sender;
 use tidemark_store::{Changes, Partition};
 use tokio::sync::{Notify, oneshot};
 
 use super::transformer::{BatchTransformer, LimitExceeded};
-use super::{StreamGroup, StreamResponse, measure_credit_bytes};
 
 /// A stream is evicted if its functions take longer than this for one batch.
 const EVALUATION_TIME_LIMIT: Duration = Duration::from_millis(2);

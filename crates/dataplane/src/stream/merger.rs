@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use tidemark_protocol::stream::StreamStart;
 use tidemark_repr::{SqlError, SqlResult, Timestamp, UpdateBatch, prefetch_value};
 
-use super::{SourceUpdate, StreamAdvance, StreamStart};
+use super::{SourceUpdate, StreamAdvance};
 
 #[derive(Default)]
 struct Source {

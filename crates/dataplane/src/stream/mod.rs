@@ -21,14 +21,8 @@ mod snapshot;
 mod transformation;
 mod transformer;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use tidemark_catalog::Catalog;
-use tidemark_expr::Mfp;
-use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlState, Timestamp, UpdateBatch};
+use tidemark_repr::{CollectionId, SqlError, SqlState, Timestamp, UpdateBatch};
 
 pub(crate) use catch_up::CatchUpQueue;
 pub use client::{StreamClient, StreamOptions, UpdateStream};
@@ -36,47 +30,6 @@ pub(crate) use fanout::{Fanout, LiveStream};
 pub(crate) use server::serve_connection;
 
 use crate::cluster::{build_compacted_error, build_dropped_error};
-use crate::host::Refusal;
-
-/// One input of an [`UpdateStream`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StreamSource {
-    /// The partition.
-    pub partition: PartitionId,
-    /// Applied by the worker that holds the partition. Evaluation errors become error updates, and the
-    /// output is not consolidated.
-    pub mfp: Option<Arc<Mfp>>,
-}
-
-/// Where a stream begins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum StreamStart {
-    /// The contents at `as_of`, as updates at that time, and then every later change.
-    Snapshot {
-        /// The time of the snapshot.
-        as_of: Timestamp,
-    },
-    /// Like `Snapshot` without its rows, for a consumer that must know whether its input fails. The worker
-    /// scans the partition only if the source's transformation can fail.
-    Errors {
-        /// The time of the errors.
-        as_of: Timestamp,
-    },
-    /// Every change after `time`. It can retract errors, so the consumer must have those at `time`.
-    After {
-        /// The last time that the consumer already has.
-        time: Timestamp,
-    },
-}
-
-impl StreamStart {
-    /// Returns the time after which the stream needs every change.
-    fn get_since(self) -> Timestamp {
-        match self {
-            Self::Snapshot { as_of: time } | Self::Errors { as_of: time } | Self::After { time } => time,
-        }
-    }
-}
 
 /// The changes of one source at one timestamp. A timestamp may have several.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -139,51 +92,4 @@ impl StreamError {
             Self::Dropped { collection } => build_dropped_error(catalog, collection),
         }
     }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum StreamRequest {
-    Open {
-        id: u64,
-        source: StreamSource,
-        start: StreamStart,
-        credit_bytes: i64,
-        /// The stream is refused instead of receiving a larger message.
-        max_message_bytes: usize,
-    },
-    /// The consumers of this connection need nothing before it is published, so writes may wait for
-    /// `delay`, or until the worker reports its upper.
-    AllowDelay {
-        delay: Duration,
-    },
-    Grant {
-        id: u64,
-        credit_bytes: i64,
-    },
-    /// Always answered, which shows that the worker responds again.
-    Close {
-        id: u64,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum StreamResponse {
-    /// A part of the snapshot, possibly empty. The next `Advance` completes it.
-    SnapshotChunk { id: u64, batch: UpdateBatch },
-    /// Moves the frontier of streams of one partition from `lower` to `upper`.
-    Advance { lower: Timestamp, upper: Timestamp, groups: SmallVec<[StreamGroup; 1]> },
-    /// Ends the stream.
-    Refused { id: u64, refusal: Refusal },
-}
-
-/// Streams that receive the same batches.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StreamGroup {
-    ids: SmallVec<[u64; 2]>,
-    batches: SmallVec<[UpdateBatch; 1]>,
-}
-
-/// Returns the credit that `batches` consume. Both ends compute it.
-fn measure_credit_bytes(batches: &[UpdateBatch]) -> i64 {
-    batches.iter().map(|batch| batch.get_byte_size() as i64).sum()
 }

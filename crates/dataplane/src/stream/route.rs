@@ -7,12 +7,12 @@
 use std::sync::Arc;
 use std::task::Waker;
 
+use tidemark_protocol::replica::Refusal;
+use tidemark_protocol::stream::{StreamRequest, StreamResponse};
 use tidemark_repr::prefetch_value;
 use tidemark_runtime::batch_writes;
 
 use super::consumer::{Consumer, SourceEvent};
-use super::{StreamRequest, StreamResponse};
-use crate::host::Refusal;
 use crate::link::{Link, Route};
 
 /// The number of streams whose cache misses overlap.

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
+use tidemark_protocol::replica::Refusal;
+use tidemark_protocol::stream::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
 use tidemark_runtime::Connection;
 use tokio::sync::Notify;
@@ -20,8 +22,7 @@ use super::catch_up::read_changes;
 use super::fanout::{LiveStream, OpenStream};
 use super::snapshot::{SnapshotContents, SnapshotQueue};
 use super::transformation::{CHUNK_BYTES, check_message_size};
-use super::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
-use crate::host::{HostState, Refusal, Replica, StreamHold};
+use crate::host::{HostState, Replica, StreamHold};
 
 /// How long a stream that the fan-out has evicted is served by its task.
 const EVICTION_DURATION: Duration = Duration::from_secs(10);

@@ -14,6 +14,8 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_expr::ScalarExpr;
+use tidemark_protocol::replica::Refusal;
+use tidemark_protocol::stream::{StreamResponse, measure_credit_bytes};
 use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
 use tidemark_store::{Scan, Selection};
 use tokio::sync::oneshot;
@@ -21,8 +23,7 @@ use tokio::sync::oneshot;
 use super::server::StreamTask;
 use super::transformation::Transformation;
 use super::transformer::has_builtin;
-use super::{StreamResponse, measure_credit_bytes};
-use crate::host::{Refusal, Urgency};
+use crate::host::Urgency;
 
 /// How long a snapshot waits for others to share its scan.
 const GATHER_DELAY: Duration = Duration::from_millis(10);

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
+use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{SqlError, SqlState, UpdateBatch};
 
 use super::transformer::{BatchTransformer, LimitExceeded, MAX_EXPANSION_BYTES};
-use crate::host::Refusal;
 
 /// The target size of a message of a snapshot or of a stream that is behind.
 pub(super) const CHUNK_BYTES: usize = 256 << 10;

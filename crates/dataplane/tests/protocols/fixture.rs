@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
 use tidemark_catalog::{CatalogOp, ItemKind, MaterializedView, QualifiedName};
-use tidemark_dataplane::{ClusterView, HostConfig, HostedPartition, PartitionHost, Peek, Selection};
+use tidemark_dataplane::{ClusterView, HostConfig, HostedPartition, PartitionHost};
 use tidemark_expr::RelationExpr;
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::{
     CollectionId, Column, Datum, Diff, Key, NodeId, PartitionId, Row, RowBatch, ScalarType, Timestamp, UpdateBatch,
 };
 use tidemark_runtime::{Network, NetworkConfig};
+use tidemark_store::Selection;
 use tidemark_timeline::{Compaction, FrontierSummary, OracleValue};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};

@@ -1,6 +1,8 @@
 //! Lookups in both lanes, prefetches, gateways, and the lanes of streams.
 
-use tidemark_dataplane::{ClusterView, Peek, PeekClient, Prefetch, StreamClient, StreamSource, StreamStart};
+use tidemark_dataplane::{ClusterView, PeekClient, Prefetch, StreamClient};
+use tidemark_protocol::peek::Peek;
+use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{NodeId, SqlError, Timestamp, UpdateBatch};
 use tidemark_timeline::{Lane, Pace};
 use tokio::sync::watch;

@@ -3,9 +3,11 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use tidemark_dataplane::{HostConfig, KeyRange, Peek, PeekClient, PeekPlan, Reduction, ScanOrder, Selection};
+use tidemark_dataplane::{HostConfig, PeekClient};
 use tidemark_expr::{AggregateExpr, AggregateKind, ColumnOrder, Comparison, Mfp, ScalarExpr};
+use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{Datum, Diff, Key, NodeId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch};
+use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use crate::fixture::*;
 

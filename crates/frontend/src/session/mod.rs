@@ -23,6 +23,7 @@ mod write;
 
 use std::sync::Arc;
 
+use tidemark_protocol::sessions::SessionState;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
 use self::pipeline::PendingRead;
@@ -30,7 +31,6 @@ use self::portal::Portals;
 use self::prepare::PreparedStatements;
 use self::snapshot::SessionTimeline;
 use self::transaction::{Block, TransactionState};
-use crate::activity::SessionState;
 use crate::connection::Connection;
 use crate::protocol::{Frame, Request, Severity, TransactionStatus};
 use crate::server::Frontend;

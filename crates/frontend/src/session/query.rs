@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use tidemark_catalog::Catalog;
+use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
@@ -14,7 +15,6 @@ use super::parked_reads::narrow_holds;
 use super::portal::RowSource;
 use super::prepare::Prepared;
 use super::snapshot::{StatementSnapshot, TimestampRequest};
-use crate::activity::{Signal, SignalAuthority};
 use crate::introspection::build_runtime_rows;
 use crate::protocol::CommandTag;
 use crate::security::access::ReadAccess;

@@ -2,8 +2,8 @@
 
 use tidemark_catalog::Catalog;
 use tidemark_dataflow::{Dataflow, Limits, Source};
-use tidemark_dataplane::StreamStart;
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
+use tidemark_protocol::stream::StreamStart;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, planted};
 use tidemark_sql::optimizer::{can_operator_fail, find_unique_key};
 use tidemark_sql::plan::SubscribePlan;

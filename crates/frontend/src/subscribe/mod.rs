@@ -17,8 +17,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_dataplane::{StreamAdvance, StreamSource, UpdateStream};
+use tidemark_dataplane::{StreamAdvance, UpdateStream};
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
+use tidemark_protocol::stream::StreamSource;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, PartitionId, Row, RowPacker, SqlError, SqlResult, Timestamp};
 use tidemark_sql::plan::SubscribePlan;

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
 use tidemark_dataflow::{Dataflow, Limits};
-use tidemark_dataplane::{Peek, Selection};
 use tidemark_expr::{MfpEvaluator, RelationExpr};
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::{CollectionId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp, UpdateBatch};
 use tidemark_sql::optimizer::{can_plan_fail, optimize};
+use tidemark_store::Selection;
 
 use crate::executor::run_dataflow_on_pool;
 use crate::view_definition::{find_definition, probe_views};

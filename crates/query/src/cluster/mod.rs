@@ -22,18 +22,20 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use self::prefetch::SessionPrefetch;
-use self::recompute::{LookupPlan, Recomputer};
-use crate::source::require_result;
-use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_client::ControlClient;
-use tidemark_dataplane::{PartitionCache, Peek, PeekCall, PeekClient};
+use tidemark_dataplane::{PartitionCache, PeekCall, PeekClient};
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
 use tidemark_timeline::{ChangeTracker, Cut, FrontierSummary};
 use tokio::sync::broadcast;
+
+use self::recompute::{LookupPlan, Recomputer};
+use crate::source::require_result;
+use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
 
 /// A delayed call checks this many times whether step 1 or 3 has come to apply, at doubling intervals.
 const MAX_CHECK_COUNT: u32 = 8;

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidemark_dataplane::{Peek, Prefetch};
+use tidemark_dataplane::Prefetch;
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::{PartitionId, RowBatch, RowRef, SqlResult};
 use tidemark_store::Selection;
 

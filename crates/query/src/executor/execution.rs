@@ -5,8 +5,8 @@ use std::collections::HashSet;
 
 use smallvec::SmallVec;
 use tidemark_dataflow::evaluate_operator_with_limits;
-use tidemark_dataplane::Reduction;
 use tidemark_expr::{AggregateExpr, ContextValue, RelationExpr, ScalarExpr};
+use tidemark_protocol::peek::Reduction;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
 use tidemark_sql::optimizer::scalar::is_unbound;

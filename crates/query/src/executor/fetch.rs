@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_catalog::Item;
-use tidemark_dataplane::{Peek, PeekPlan, Reduction};
 use tidemark_expr::{Mfp, ScalarExpr};
+use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{
     Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, RowBatchBuilder, SqlResult, compute_partition,
 };

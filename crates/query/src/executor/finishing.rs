@@ -1,7 +1,7 @@
 //! The final sort, offset, limit and projection of a query.
 
-use tidemark_dataplane::Reduction;
 use tidemark_expr::{ColumnOrder, Finishing, ScalarExpr};
+use tidemark_protocol::peek::Reduction;
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, Row, RowBatch, RowPacker, RowRef, SqlError, SqlResult, SqlState};
 
 use super::budget::{Budget, MemoryAccount};

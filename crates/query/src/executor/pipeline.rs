@@ -3,8 +3,9 @@
 //! All stages share one array of registers. Each source row is decoded once and flows through the
 //! stages depth first, so a join of 30 inputs builds no intermediate row.
 
-use tidemark_dataplane::{Reducer, Reduction};
+use tidemark_dataplane::Reducer;
 use tidemark_expr::{JoinKey, JoinKind, ScalarExpr, TableFunction};
+use tidemark_protocol::peek::Reduction;
 use tidemark_repr::{Arena, Datum, Diff, RowBatch, RowRef, SqlError, SqlResult, SqlState};
 
 use super::budget::{Budget, MemoryAccount};

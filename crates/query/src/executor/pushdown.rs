@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use tidemark_dataplane::{PeekPlan, Reduction};
 use tidemark_expr::{AggregateExpr, AggregateKind, Mfp, RelationExpr, ScalarExpr};
+use tidemark_protocol::peek::{PeekPlan, Reduction};
 use tidemark_repr::{CollectionId, ScalarType, SqlError, SqlResult};
 use tidemark_sql::optimizer::scalar::{Constraint, is_unbound, reads_only, remap_columns};
 

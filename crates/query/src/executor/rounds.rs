@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidemark_dataplane::Peek;
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::{Datum, Row, SqlError, SqlResult};
 
 use super::budget::{Budget, INLINE_ROW_COUNT, run_inline, run_on_pool};

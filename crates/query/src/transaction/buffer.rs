@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_catalog::Item;
-use tidemark_dataplane::Peek;
+use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::{DELETE, PartitionWrites};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tidemark_catalog::{Catalog, CatalogDependencies};
-use tidemark_dataplane::Peek;
+use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::CommitRequest;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
 

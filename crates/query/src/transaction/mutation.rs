@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use tidemark_catalog::{Catalog, Item};
-use tidemark_dataplane::Peek;
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Key, KeyPacker, PartitionId, Row, RowRef, SqlError, SqlResult, SqlState,
     compute_partition,

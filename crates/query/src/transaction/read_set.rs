@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::{Catalog, Item};
-use tidemark_dataplane::Peek;
 use tidemark_expr::Mfp;
+use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::PartitionReads;
 use tidemark_repr::{CollectionId, PartitionId, Timestamp};
 use tidemark_store::Selection;

@@ -8,11 +8,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_dataplane::{Peek, PeekPlan, Reduction, Selection};
 use tidemark_expr::{Comparison, Mfp, RelationExpr, ScalarExpr};
+use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult};
 use tidemark_sql::optimizer::scalar::Constraint;
 use tidemark_sql::optimizer::{can_plan_fail, copies_stored_column, optimize};
+use tidemark_store::Selection;
 
 use super::{WrittenViewSource, build_constraint};
 use crate::executor::MAX_KEYS_PER_PEEK;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_catalog::{Catalog, CatalogOp};
-use tidemark_dataplane::{Peek, evaluate_peek};
+use tidemark_dataplane::evaluate_peek;
 use tidemark_expr::ContextValue;
+use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::{CommitRequest, DELETE};
 use tidemark_query::{
     PreparedMutation, PreparedQuery, ReadSource, RebuildPeeks, StatementContext, Transaction, WaitReport,

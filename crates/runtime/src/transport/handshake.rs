@@ -17,7 +17,9 @@ pub(super) struct VersionRange {
     pub max: u32,
 }
 
-pub(super) const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 2, max: 2 };
+/// The latest protocol version of this build. The tests of `tidemark-protocol` pin the bytes of its messages.
+pub const PROTOCOL_VERSION: u32 = 2;
+pub(super) const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 2, max: PROTOCOL_VERSION };
 
 impl VersionRange {
     fn find_highest_common(self, other: Self) -> Option<u32> {

@@ -16,6 +16,7 @@ mod tls;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use handshake::PROTOCOL_VERSION;
 pub use network::{Connection, Listener, Network, NetworkConfig};
 pub use receiver::Receiver;
 pub use request::{RpcClient, RpcPool, serve_requests};

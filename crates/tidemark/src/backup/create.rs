@@ -12,9 +12,11 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_catalog::Item;
 use tidemark_client::ReadCoordinator;
-use tidemark_dataplane::{KeyRange, Peek, PeekClient, PeekPlan, Reduction, ScanOrder, Selection};
+use tidemark_dataplane::PeekClient;
 use tidemark_expr::{Mfp, RelationExpr};
+use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{Key, PartitionId, RowBatch, RowBatchBuilder, SqlError, SqlState, Timestamp};
+use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use super::format::{self, CATALOG_FILE, FileSummary, Manifest, RecordWriter};
 use crate::deployment::TargetOptions;

@@ -22,11 +22,11 @@ use tidemark_catalog::metadata::Role;
 use tidemark_client::ControlClient;
 use tidemark_frontend::FrontendHandle;
 use tidemark_protocol::control::ClusterDescription;
+use tidemark_protocol::node::NodeHealth;
 use tidemark_runtime::{Network, RpcPool, Service, serve_requests};
 
 use self::access::AccessPolicy;
 use self::exporter::Exporter;
-use self::overview::NodeHealth;
 
 /// A request to another node is left out of a response after this time.
 const PEER_TIMEOUT: Duration = Duration::from_millis(750);
@@ -88,7 +88,7 @@ impl Monitor {
         tracing::info!(address = %listener.local_addr()?, "serving HTTP");
         tokio::spawn(http::accept_connections(monitor.clone(), listener));
         let served = monitor.clone();
-        tokio::spawn(serve_requests(network, Service::Health, move |()| NodeHealth::collect(served.clone())));
+        tokio::spawn(serve_requests(network, Service::Health, move |()| overview::collect_health(served.clone())));
         Ok(monitor)
     }
 

@@ -2,18 +2,18 @@
 //!
 //! A part that needs an unreachable node is left empty, and the rest is still returned.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use tidemark_catalog::metadata::{Metadata, NodeDescriptor, NodeStatus};
 use tidemark_catalog::{DEFAULT_SCHEMA, Item, RoleIdentity};
 use tidemark_client::ControlClient;
 use tidemark_frontend::FrontendHandle;
 use tidemark_protocol::control::ClusterDescription;
+use tidemark_protocol::node::NodeHealth;
 use tidemark_repr::{CollectionId, Datum, Row};
 
 use super::exporter::BUCKET_BOUNDS_SECONDS;
@@ -25,18 +25,9 @@ const MAX_LISTED_HOLDS_PER_KIND: usize = 5;
 
 type Record = Map<String, Value>;
 
-/// A node's answer on `Service::Health`.
-#[derive(Serialize, Deserialize)]
-pub struct NodeHealth {
-    unready_reason: Option<String>,
-    histograms: BTreeMap<String, Vec<u64>>,
-}
-
-impl NodeHealth {
-    /// Returns the health of the local node.
-    pub async fn collect(monitor: Arc<Monitor>) -> Self {
-        Self { unready_reason: monitor.check_readiness().await.err(), histograms: monitor.exporter.read_histograms() }
-    }
+/// Returns the health of the local node.
+pub async fn collect_health(monitor: Arc<Monitor>) -> NodeHealth {
+    NodeHealth { unready_reason: monitor.check_readiness().await.err(), histograms: monitor.exporter.read_histograms() }
 }
 
 /// Returns the state of the deployment as `user` may see it.

@@ -22,14 +22,16 @@ use tidemark_runtime::{
 };
 use tracing_subscriber::EnvFilter;
 
+use crate::deployment::{discover_deployment, get_deployment_path};
+
 pub use identity::fetch_identity;
 use identity::{CoordinatorOptions, DirectoryIdentity};
 pub use options::parse_role;
 use options::{NodeCommand, NodeOptions};
 use standby::SupersededMarker;
+use tidemark_protocol::node::Deployment;
 
 use crate::certificates::{SERVER_CERTIFICATE_FILE, SERVER_KEY_FILE};
-use crate::deployment::Deployment;
 use crate::files;
 use crate::monitoring::{Monitor, MonitorConfig};
 use crate::signals::StopSignals;
@@ -220,7 +222,7 @@ impl BoundNode {
         };
         let vacancy = async { _ = control.watch_metadata().wait_for(is_vacant).await };
         SupersededMarker::new(&options.data_dir).wait_if_marked("the other process is down", vacancy).await?;
-        if let Err(error) = files::write_json(&Deployment::get_path(&options.data_dir), &deployment) {
+        if let Err(error) = files::write_json(&get_deployment_path(&options.data_dir), &deployment) {
             tracing::warn!("{error:#}");
         }
         let registration = Registration {
@@ -246,13 +248,13 @@ impl BoundNode {
 
 /// A node that joined before restarts from its stored copy if the node that it joined is gone.
 async fn find_deployment(options: &NodeOptions, credentials: Option<NodeCredentials>) -> anyhow::Result<Deployment> {
-    let path = Deployment::get_path(&options.data_dir);
+    let path = get_deployment_path(&options.data_dir);
     Ok(match &options.join {
         None => Deployment {
             deployment_id: options.deployment_id.clone(),
             coordinator_addresses: options.coordinators.clone(),
         },
-        Some(address) => match Deployment::discover(address, credentials).await {
+        Some(address) => match discover_deployment(address, credentials).await {
             Err(_) if path.exists() => files::read_json(&path)?,
             result => result.with_context(|| format!("cannot join {address}"))?,
         },

@@ -19,8 +19,11 @@ use tokio::sync::SetOnce;
 
 use self::supervisor::Supervisor;
 pub use self::topology::Topology;
+use crate::deployment::get_deployment_path;
+use tidemark_protocol::node::Deployment;
+
 use self::topology::{NodeCounts, NodeProcess, PortAllocator};
-use crate::deployment::{DEFAULT_DATA_DIRECTORY, Deployment};
+use crate::deployment::DEFAULT_DATA_DIRECTORY;
 use crate::files;
 use crate::signals::StopSignals;
 
@@ -98,7 +101,7 @@ impl LocalCluster {
         let directory = std::path::absolute(&options.data_dir)?;
         let directory_lock = files::lock_directory(&directory)?;
         std::fs::remove_file(supervisor::get_manifest_path(&directory)).ok();
-        let path = Deployment::get_path(&directory);
+        let path = get_deployment_path(&directory);
         let mut ports = PortAllocator::default();
         let stored = prepare_deployment(&path, &options.topology, &mut ports)?;
         let nodes = topology::list_nodes(stored.counts, &stored.deployment, &directory, options, &mut ports)?;

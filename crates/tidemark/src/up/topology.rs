@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::Role;
+use tidemark_protocol::node::Deployment;
 use tokio::net::TcpSocket;
 
 use super::UpOptions;
-use crate::deployment::Deployment;
 
 /// The number of nodes of each role. A restart keeps the counts that it does not name.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tidemark_protocol::node::CoordinatorList;
 
 /// Which coordinator of how many a data directory belongs to.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,32 +19,23 @@ impl fmt::Display for CoordinatorPosition {
     }
 }
 
-/// The list of a coordinator, with its own index.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct CoordinatorList {
-    pub addresses: Vec<String>,
-    pub index: usize,
-}
-
-impl CoordinatorList {
-    /// Checks the `addresses` of a node that got this list from `addresses[dialed_index]`. A node may
-    /// know a coordinator under another name.
-    pub fn check_addresses(&self, addresses: &[String], dialed_index: usize) -> anyhow::Result<()> {
-        let is_moved = |(index, address): (usize, &String)| {
-            self.addresses.get(index) != Some(address) && self.addresses.contains(address)
-        };
-        anyhow::ensure!(
-            addresses.len() == self.addresses.len()
-                && dialed_index == self.index
-                && !addresses.iter().enumerate().any(is_moved),
-            "--coordinators is {} here, but {} on the coordinator at {}; list all coordinators in the same order \
+/// Checks the `addresses` of a node that got `list` from `addresses[dialed_index]`. A node may
+/// know a coordinator under another name.
+pub fn check_addresses(list: &CoordinatorList, addresses: &[String], dialed_index: usize) -> anyhow::Result<()> {
+    let is_moved = |(index, address): (usize, &String)| {
+        list.addresses.get(index) != Some(address) && list.addresses.contains(address)
+    };
+    anyhow::ensure!(
+        addresses.len() == list.addresses.len()
+            && dialed_index == list.index
+            && !addresses.iter().enumerate().any(is_moved),
+        "--coordinators is {} here, but {} on the coordinator at {}; list all coordinators in the same order \
              on every node",
-            addresses.join(","),
-            self.addresses.join(","),
-            addresses[dialed_index]
-        );
-        Ok(())
-    }
+        addresses.join(","),
+        list.addresses.join(","),
+        addresses[dialed_index]
+    );
+    Ok(())
 }
 
 #[cfg(test)]
@@ -54,7 +46,7 @@ mod tests {
     fn a_list_may_differ_only_in_the_names_of_the_coordinators() {
         let split = |text: &str| text.split(',').map(String::from).collect::<Vec<_>>();
         let list = CoordinatorList { addresses: split("a,b,c"), index: 0 };
-        let is_accepted = |text, dialed_index| list.check_addresses(&split(text), dialed_index).is_ok();
+        let is_accepted = |text, dialed_index| check_addresses(&list, &split(text), dialed_index).is_ok();
         assert!(is_accepted("a,b,c", 0) && is_accepted("x,y,c", 0));
         for (text, dialed_index) in [("a", 0), ("a,c,b", 0), ("a,a,c", 0), ("a,b,c,d", 0), ("y,x,z", 1)] {
             assert!(!is_accepted(text, dialed_index), "{text}");

@@ -6,29 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
+use tidemark_protocol::node::DirectoryState;
 use tidemark_runtime::DeploymentIdentity;
-
-/// What a coordinator's data directory says about its deployment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DirectoryState {
-    Empty,
-    /// It has a log from a release without identities.
-    Unidentified,
-    /// Other coordinators may not have stored this identity yet.
-    Adopted(DeploymentIdentity),
-    /// The coordinator has run Raft under this identity.
-    Established(DeploymentIdentity),
-}
-
-impl DirectoryState {
-    pub fn get_identity(self) -> Option<DeploymentIdentity> {
-        match self {
-            Self::Empty | Self::Unidentified => None,
-            Self::Adopted(identity) | Self::Established(identity) => Some(identity),
-        }
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -96,7 +75,8 @@ pub fn decide_identity(options: CoordinatorOptions, states: &[Option<DirectorySt
 
 #[cfg(test)]
 mod tests {
-    use super::DirectoryState::{Adopted, Empty, Established, Unidentified};
+    use tidemark_protocol::node::DirectoryState::{Adopted, Empty, Established, Unidentified};
+
     use super::*;
 
     const OWN: DeploymentIdentity = DeploymentIdentity(1);

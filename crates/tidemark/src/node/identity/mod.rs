@@ -9,14 +9,17 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, Role};
+use tidemark_protocol::node::{CoordinatorList, IdentityQuery, IdentityResponse, IdentityStatus};
 use tidemark_runtime::{DeploymentIdentity, Network, RpcClient, Service, serve_requests};
 use tidemark_timeline::Lineage;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use self::coordinator_list::{CoordinatorList, CoordinatorPosition};
+use self::coordinator_list::{CoordinatorPosition, check_addresses};
 pub use self::decision::CoordinatorOptions;
-use self::decision::{Decision, DirectoryState, decide_identity};
+use tidemark_protocol::node::DirectoryState;
+
+use self::decision::{Decision, decide_identity};
 use super::lineage_file::read_lineage;
 use crate::files;
 
@@ -47,31 +50,6 @@ impl IdentityRecord {
             DirectoryState::Adopted(self.deployment)
         }
     }
-}
-
-/// The part of a coordinator's response that changes while it starts.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct IdentityStatus {
-    state: DirectoryState,
-    /// Set once this process has seen its identity on a majority.
-    confirmed: Option<DeploymentIdentity>,
-    /// A random number of this process.
-    process_nonce: u64,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum IdentityQuery {
-    WithLineage,
-    WithoutLineage,
-}
-
-/// A coordinator's answer on [`Service::Identity`].
-#[derive(Serialize, Deserialize)]
-struct IdentityResponse {
-    status: IdentityStatus,
-    list: CoordinatorList,
-    /// The cuts that its directory has seen, or an empty lineage.
-    lineage: Lineage,
 }
 
 /// The identity of a node's data directory.
@@ -233,7 +211,7 @@ impl DirectoryIdentity {
         });
         for (index, response) in futures::future::join_all(queries).await {
             let Ok(Ok(IdentityResponse { status, list, mut lineage })) = response else { continue };
-            match list.check_addresses(addresses, index) {
+            match check_addresses(&list, addresses, index) {
                 Ok(()) => states[index] = Some(status.state),
                 // A majority shares the list of a coordinator that has confirmed, so the local list is the wrong one.
                 Err(error) if status.confirmed.is_some() => return Err(error),
@@ -271,7 +249,7 @@ pub async fn fetch_identity(network: &Network, addresses: &[String]) -> anyhow::
         loop {
             let reason = match query_coordinator(network, address, IdentityQuery::WithoutLineage).await {
                 Ok(IdentityResponse { status: IdentityStatus { confirmed: Some(identity), .. }, list, .. }) => {
-                    return list.check_addresses(addresses, index).map(|()| identity);
+                    return check_addresses(&list, addresses, index).map(|()| identity);
                 }
                 Ok(_) => format!("the coordinator at {address} waits for the others"),
                 Err(error) => format!("the coordinator at {address} does not answer: {error}"),

@@ -1,0 +1,129 @@
+//! The messages of update streams.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidemark_expr::Mfp;
+use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
+
+use crate::replica::Refusal;
+
+/// One input of an update stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamSource {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Applied by the worker that holds the partition. Evaluation errors become error updates, and the
+    /// output is not consolidated.
+    pub mfp: Option<Arc<Mfp>>,
+}
+
+/// Where a stream begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StreamStart {
+    /// The contents at `as_of`, as updates at that time, and then every later change.
+    Snapshot {
+        /// The time of the snapshot.
+        as_of: Timestamp,
+    },
+    /// Like `Snapshot` without its rows, for a consumer that must know whether its input fails. The worker
+    /// scans the partition only if the source's transformation can fail.
+    Errors {
+        /// The time of the errors.
+        as_of: Timestamp,
+    },
+    /// Every change after `time`. It can retract errors, so the consumer must have those at `time`.
+    After {
+        /// The last time that the consumer already has.
+        time: Timestamp,
+    },
+}
+
+impl StreamStart {
+    /// Returns the time after which the stream needs every change.
+    pub fn get_since(self) -> Timestamp {
+        match self {
+            Self::Snapshot { as_of: time } | Self::Errors { as_of: time } | Self::After { time } => time,
+        }
+    }
+}
+
+/// What a consumer sends to a worker.
+#[derive(Serialize, Deserialize)]
+pub enum StreamRequest {
+    /// Starts a stream.
+    Open {
+        /// The stream, among those of the connection.
+        id: u64,
+        /// The partition and its transformation.
+        source: StreamSource,
+        /// Where the stream begins.
+        start: StreamStart,
+        /// The bytes that are added to the stream's credit.
+        credit_bytes: i64,
+        /// The stream is refused instead of receiving a larger message.
+        max_message_bytes: usize,
+    },
+    /// The consumers of this connection need nothing before it is published, so writes may wait for
+    /// `delay`, or until the worker reports its upper.
+    AllowDelay {
+        /// The longest wait.
+        delay: Duration,
+    },
+    /// Allows a stream to send more.
+    Grant {
+        /// The stream, among those of the connection.
+        id: u64,
+        /// The bytes that are added to the stream's credit.
+        credit_bytes: i64,
+    },
+    /// Always answered, which shows that the worker responds again.
+    Close {
+        /// The stream, among those of the connection.
+        id: u64,
+    },
+}
+
+/// What a worker sends to its consumers.
+#[derive(Serialize, Deserialize)]
+pub enum StreamResponse {
+    /// A part of the snapshot, possibly empty. The next `Advance` completes it.
+    SnapshotChunk {
+        /// The stream, among those of the connection.
+        id: u64,
+        /// The rows and errors.
+        batch: UpdateBatch,
+    },
+    /// Moves the frontier of streams of one partition from `lower` to `upper`.
+    Advance {
+        /// The previous frontier.
+        lower: Timestamp,
+        /// The new frontier.
+        upper: Timestamp,
+        /// The streams with their updates.
+        groups: SmallVec<[StreamGroup; 1]>,
+    },
+    /// Ends the stream.
+    Refused {
+        /// The stream, among those of the connection.
+        id: u64,
+        /// The reason.
+        refusal: Refusal,
+    },
+}
+
+/// Streams that receive the same batches.
+#[derive(Serialize, Deserialize)]
+pub struct StreamGroup {
+    /// The streams.
+    pub ids: SmallVec<[u64; 2]>,
+    /// The updates, in timestamp order.
+    pub batches: SmallVec<[UpdateBatch; 1]>,
+}
+
+/// Returns the credit that `batches` consume. Both ends compute it.
+pub fn measure_credit_bytes(batches: &[UpdateBatch]) -> i64 {
+    batches.iter().map(|batch| batch.get_byte_size() as i64).sum()
+}

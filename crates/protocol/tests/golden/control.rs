@@ -1,0 +1,244 @@
+//! The messages of the control plane.
+
+use std::sync::Arc;
+
+use tidemark_catalog::metadata::*;
+use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, DEFAULT_ROLE};
+use tidemark_protocol::control::{CommitDecision, *};
+use tidemark_protocol::node::*;
+use tidemark_protocol::oracle::*;
+use tidemark_protocol::sessions::*;
+use tidemark_repr::{Incarnation, LogId};
+use tidemark_runtime::DeploymentIdentity;
+use tidemark_timeline::*;
+
+use crate::{COLLECTION, Encodings, NODE, PARTITION, POSITION, TRANSACTION, build_error};
+
+const VALUE: OracleValue = OracleValue { timestamp: 21, metadata_version: 22 };
+const EXCEPTION: FrontierException = FrontierException { partition: PARTITION, upper: 23, is_hydrated: true };
+
+fn build_advance() -> LogAdvance {
+    LogAdvance {
+        log: LogId(1),
+        position: POSITION,
+        tables: vec![COLLECTION],
+        commits: vec![TRANSACTION],
+        min_catalog_version: 2,
+    }
+}
+
+fn build_frontiers() -> FrontierReport {
+    FrontierReport { metadata_version: 1, upper: 2, median_upper: 3, exceptions: vec![EXCEPTION] }
+}
+
+fn build_operations() -> Vec<CatalogOp> {
+    vec![CatalogOp::DropSchema { name: "s".into(), cascade: true }, CatalogOp::DropRole { name: "r".into() }]
+}
+
+fn list_metadata_changes() -> Vec<MetadataChange> {
+    let node = NodeDescriptor {
+        id: NODE,
+        name: "n".into(),
+        role: Role::Compute,
+        address: "a".into(),
+        cluster: Some("c".into()),
+        incarnation: 2,
+        status: NodeStatus::Down,
+        is_draining: false,
+        lane: Some(Lane::First),
+        has_stored_identity: true,
+        lost_cut: Some(3),
+    };
+    let log = LogDescriptor {
+        replicas: vec![NODE],
+        retiring: Vec::new(),
+        created_at: 2,
+        is_initialized: true,
+        avoided_leaders: vec![NODE],
+    };
+    vec![
+        MetadataChange::Catalog(build_operations()),
+        MetadataChange::SetNode(node),
+        MetadataChange::RemoveNode(NODE),
+        MetadataChange::SetLog(LogId(2), log),
+        MetadataChange::SetPlacement(COLLECTION, vec![NODE]),
+        MetadataChange::SetThrottles(NODE, vec![COLLECTION]),
+        MetadataChange::SetCopy(
+            COLLECTION,
+            Some(CopyDescriptor { generation: 2, created_at: 3, columns: vec![4], column_count: 5 }),
+        ),
+    ]
+}
+
+fn build_metadata() -> Metadata {
+    let mut changes = list_metadata_changes();
+    changes.retain(|change| !matches!(change, MetadataChange::Catalog(_) | MetadataChange::RemoveNode(_)));
+    Metadata::default().apply_update(&MetadataUpdate { version: 1, timestamp: 2, changes }).unwrap()
+}
+
+#[test]
+fn feed_messages_keep_their_bytes() {
+    let mut lineage = Lineage::default();
+    lineage.enter_epoch(7);
+    let compaction = Compaction {
+        index_since: 2,
+        snapshots: vec![3],
+        default_since: 4,
+        sinces: [(COLLECTION, 5)].into(),
+        revocable_before: 6,
+        retained: [(COLLECTION, 7)].into(),
+    };
+    let summary =
+        FrontierSummary { lagging_nodes: [(NODE, 1)].into(), exceptions: [((PARTITION, NODE), EXCEPTION)].into() };
+    let events = [
+        FeedEvent::Lineage(Arc::new(lineage)),
+        FeedEvent::Snapshot(Arc::new(build_metadata())),
+        FeedEvent::Update(Arc::new(MetadataUpdate { version: 1, timestamp: 2, changes: list_metadata_changes() })),
+        FeedEvent::Cut(Arc::new(Cut { previous: 1, timestamp: 3, metadata_version: 4, logs: vec![build_advance()] })),
+        FeedEvent::Published(VALUE),
+        FeedEvent::Pace(Pace { latest: 1, overdue: 2, expected: 3, interval_ms: 4, lane: Lane::First }),
+        FeedEvent::Compaction(Arc::new(compaction)),
+        FeedEvent::Summary(Arc::new(summary)),
+    ];
+    let holds =
+        HoldSummary { since: 2, snapshots: vec![3], ranges: [(COLLECTION, 4)].into(), subscribed: vec![COLLECTION] };
+    let reports = [
+        Report::Heartbeat { memory_bytes: 1 },
+        Report::Frontiers(build_frontiers()),
+        Report::Upper(1),
+        Report::LogHead(LogHead { log: LogId(1), position: POSITION, tables: vec![(COLLECTION, 2)] }),
+        Report::LogStatus(LogStatus { log: LogId(1), checkpoint: 2, leader_voters: Some(vec![NODE]) }),
+        Report::Holds(holds),
+        Report::Throttles(vec![COLLECTION]),
+        Report::RoundTrips([(NODE, 1)].into()),
+        Report::Lookups([(COLLECTION, (vec![2], 3))].into()),
+    ];
+    let reports = reports.map(|report| FeedRequest::Reports(vec![NodeReport { node: NODE, sequence: (1, 2), report }]));
+    let mut encodings = Encodings::default();
+    encodings
+        .add_messages("FeedMessage", events.map(|event| FeedMessage { term: 1, leader: NODE, sequence: 2, event }));
+    encodings.add_messages("FeedRequest", [FeedRequest::Subscribe { metadata_version: 1 }, FeedRequest::Unsubscribe]);
+    encodings.add_messages("FeedRequest", reports);
+    encodings.assert_pinned("feed");
+}
+
+#[test]
+fn control_messages_keep_their_bytes() {
+    let registration = Registration {
+        name: "n".into(),
+        role: Role::Ingest,
+        address: "a".into(),
+        coordinator_index: Some(2),
+        cluster: Some(("c".into(), 3)),
+    };
+    let dependencies = CatalogDependencies { relations: vec![COLLECTION], is_restore: true };
+    let decision =
+        CommitDecision { id: TRANSACTION, prepares: vec![(LogId(1), POSITION)], tables: Vec::new(), dependencies };
+    let requests = [
+        ControlRequest::Register { request_id: 9, registration },
+        ControlRequest::ExecuteDdl { request_id: 9, operations: build_operations() },
+        ControlRequest::Drain { request_id: 9, name: "n".into() },
+        ControlRequest::Commit(decision),
+        ControlRequest::FetchCuts { log: LogId(1), after: 2 },
+        ControlRequest::Describe,
+        ControlRequest::AdvanceTimeline(1),
+        ControlRequest::ReportLostCut { request_id: 9, name: "n".into(), seen: 2 },
+    ];
+    let nodes = vec![NodeDescription {
+        id: NODE,
+        memory_bytes: 2,
+        led_logs: vec![LogId(3)],
+        frontiers: Some(build_frontiers()),
+    }];
+    let holds =
+        vec![HoldDescription { owner: "o".into(), kind: "k".into(), collection: Some(COLLECTION), timestamp: 2 }];
+    let cuts = CutHistory::Cuts {
+        advances: vec![(2, build_advance())],
+        through: 3,
+        metadata_version: 4,
+        position: Some(POSITION),
+    };
+    let responses = [
+        ControlResponse::NotLeader,
+        ControlResponse::Changed(Ok(VALUE)),
+        ControlResponse::Changed(Err(build_error())),
+        ControlResponse::Commit(CommitOutcome::Committed(1)),
+        ControlResponse::Commit(CommitOutcome::Expired),
+        ControlResponse::Commit(CommitOutcome::Unknown),
+        ControlResponse::Cuts(cuts),
+        ControlResponse::Cuts(CutHistory::Compacted { through: 2 }),
+        ControlResponse::Description(Box::new(ClusterDescription {
+            leader: NODE,
+            term: 2,
+            published: 3,
+            nodes,
+            holds,
+        })),
+    ];
+    let mut encodings = Encodings::default();
+    encodings.add_messages("ControlRequest", requests);
+    encodings.add_messages("ControlResponse", responses);
+    encodings.assert_pinned("control");
+}
+
+#[test]
+fn oracle_messages_keep_their_bytes() {
+    let message = OracleMessage { round: 1, value: VALUE };
+    let description =
+        RegisterDescription { index: 1, incarnations: vec![None, Some(Incarnation { number: 3, nonce: 4 })] };
+    let mut encodings = Encodings::default();
+    encodings.add_messages("OracleMessage", [message]);
+    encodings.add_messages::<OracleReply>("OracleReply", [(message, None), (message, Some(description))]);
+    encodings.assert_pinned("oracle");
+}
+
+#[test]
+fn node_messages_keep_their_bytes() {
+    let identity = DeploymentIdentity(0xabc);
+    let states = [
+        DirectoryState::Empty,
+        DirectoryState::Unidentified,
+        DirectoryState::Adopted(identity),
+        DirectoryState::Established(identity),
+    ];
+    let responses = states.map(|state| IdentityResponse {
+        status: IdentityStatus { state, confirmed: Some(identity), process_nonce: 2 },
+        list: CoordinatorList { addresses: vec!["a".into()], index: 3 },
+        lineage: Lineage::default(),
+    });
+    let deployment = Deployment { deployment_id: "d".into(), coordinator_addresses: vec!["a".into()] };
+    let health = NodeHealth { unready_reason: Some("r".into()), histograms: [("h".into(), vec![2])].into() };
+    let mut encodings = Encodings::default();
+    encodings.add_messages("Deployment", [deployment]);
+    encodings.add_messages("IdentityResponse", responses);
+    encodings.add_messages("IdentityQuery", [IdentityQuery::WithLineage, IdentityQuery::WithoutLineage]);
+    encodings.add_messages("NodeHealth", [health]);
+    encodings.assert_pinned("node");
+}
+
+#[test]
+fn session_messages_keep_their_bytes() {
+    let user = Catalog::default().identify_role(DEFAULT_ROLE).unwrap();
+    let requests = [
+        PeerRequest::ListSessions,
+        PeerRequest::Signal { process_id: 5, signal: Signal::Cancel, authority: SignalAuthority::Superuser },
+        PeerRequest::Signal { process_id: 5, signal: Signal::Terminate, authority: SignalAuthority::SecretKey(6) },
+        PeerRequest::Signal { process_id: 5, signal: Signal::Drain, authority: SignalAuthority::Role(user.clone()) },
+    ];
+    let activity = Activity {
+        state: SessionState::IdleInFailedTransaction,
+        application_name: "a".into(),
+        query: Some("q".into()),
+        query_start_us: Some(1),
+        transaction_start_us: Some(2),
+        state_change_us: 3,
+        held_timestamp: Some(4),
+    };
+    let client_address = "127.0.0.1:5".parse().unwrap();
+    let session =
+        SessionDescription { frontend: "f".into(), process_id: 1, user, client_address, start_us: 2, activity };
+    let mut encodings = Encodings::default();
+    encodings.add_messages("PeerRequest", requests);
+    encodings.add_messages("PeerResponse", [PeerResponse::Sessions(vec![session]), PeerResponse::Signaled(Ok(true))]);
+    encodings.assert_pinned("sessions");
+}
