@@ -1,14 +1,26 @@
-//! The clients of the coordinator, the oracle and the logs: the connections and timers around the state machines of
-//! `tidemark-timeline`.
+//! The clients of the coordinator, the oracle, the logs, peeks and update streams.
+//!
+//! They own connections and timers; the rules of timestamps are in `tidemark-timeline`. Every replica gives the same
+//! answer or none, so a client is free to choose, retry and switch replicas on stale metadata and on timeouts. A bad
+//! choice costs time and nothing else.
 
+mod cluster;
 mod control;
+mod introspection;
+mod link;
+mod peek;
+mod stream;
 mod write;
 
 use std::path::PathBuf;
 
 use tidemark_runtime::{DeploymentIdentity, Network};
 
+pub use cluster::{ClusterView, Fallbacks};
 pub use control::{ControlClient, ControlConfig, FeedHub, OracleClient, ReadCoordinator, ReadSnapshot};
+pub use introspection::IntrospectionClient;
+pub use peek::{PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch};
+pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream};
 pub use write::WriteClient;
 
 /// What a role needs from its process.

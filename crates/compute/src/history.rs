@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tidemark_dataplane::{HostedPartition, StreamError};
+use tidemark_client::StreamError;
+use tidemark_dataplane::HostedPartition;
 use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_timeline::Compaction;
 

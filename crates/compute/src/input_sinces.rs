@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tidemark_dataplane::IntrospectionClient;
+use tidemark_client::IntrospectionClient;
 use tidemark_repr::{CollectionId, Timestamp};
 use tokio::sync::Mutex;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::vec::Drain;
 
+use tidemark_client::{SourceUpdate, StreamAdvance, StreamError, UpdateStream};
 use tidemark_dataflow::{Dataflow, Limits};
-use tidemark_dataplane::{SourceUpdate, StreamAdvance, StreamError, UpdateStream};
 use tidemark_expr::RelationExpr;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};

@@ -12,7 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tidemark_catalog::{Catalog, Item};
-use tidemark_dataplane::{HostedPartition, StreamAdvance, StreamError};
+use tidemark_client::{StreamAdvance, StreamError};
+use tidemark_dataplane::HostedPartition;
 use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_timeline::{WorkerFrontiers, get_cut_upper};
 

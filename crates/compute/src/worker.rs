@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 
 use anyhow::Context;
 use tidemark_catalog::metadata::Metadata;
-use tidemark_client::{ControlClient, NodeContext};
-use tidemark_dataplane::{IntrospectionClient, PartitionHost, StreamClient};
+use tidemark_client::{ControlClient, IntrospectionClient, NodeContext, StreamClient};
+use tidemark_dataplane::PartitionHost;
 use tidemark_repr::PartitionId;
 use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use fixture::{AS_OF, Deployment, build_lookup, load_partition, rewrite_rows};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_dataplane::{PeekClient, StreamClient};
+use tidemark_client::{PeekClient, StreamClient};
 use tidemark_expr::{Comparison, Mfp, ScalarExpr};
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{Datum, Key, Row};

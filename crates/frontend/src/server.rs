@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidemark_client::{NodeContext, ReadCoordinator, WriteClient};
-use tidemark_dataplane::{IntrospectionClient, PartitionCache, PeekClient, StreamClient};
+use tidemark_client::{IntrospectionClient, NodeContext, PeekClient, ReadCoordinator, StreamClient, WriteClient};
+use tidemark_dataplane::PartitionCache;
 use tidemark_query::ClusterSource;
 use tidemark_repr::memory::PROCESS_MEMORY;
 use tidemark_runtime::ThreadPriority;

@@ -1,4 +1,13 @@
-//! The messages of update streams.
+//! Update streams: the changes of partitions, in timestamp order, exactly once.
+//!
+//! A stream has a frontier `f`: it has delivered every update below `f` and none at or above it. Each
+//! message carries whole timestamps and the new frontier, so a stream can be reopened on any replica
+//! that has the changes after `f - 1`. A snapshot counts as the updates at its time; the client keeps
+//! it back until it is complete, and discards a partial one when it switches replicas.
+//! It checks that each message starts at its frontier, and fails the stream otherwise.
+//!
+//! Flow control is by credit in bytes, per stream. A stream without credit costs its worker no memory:
+//! it is only a position in the changelog.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use hashbrown::{HashMap, HashSet};
 use tidemark_catalog::metadata::Metadata;
+use tidemark_client::{ClusterView, IntrospectionClient, StreamClient, StreamOptions};
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::PartitionId;
@@ -15,7 +16,6 @@ use tokio::task::JoinHandle;
 use super::policy::{Candidate, Coverage, get_partition_limit_bytes, select_partitions};
 use super::writer::{CopyWriter, HISTORY_LIMIT_FACTOR, HISTORY_MS};
 use super::{CacheConfig, Entries, Entry, Usage};
-use crate::{ClusterView, IntrospectionClient, StreamClient, StreamOptions};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// The weight of the latest round in the moving averages of rates.

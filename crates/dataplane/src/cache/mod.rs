@@ -15,12 +15,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use arc_swap::ArcSwap;
 use hashbrown::HashMap;
+use tidemark_client::ClusterView;
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
 use tidemark_store::{Partition, Selection};
 
-use crate::ClusterView;
 use crate::peek::read_bounded;
 
 /// A peek with more keys, or a higher limit, goes to a worker, so that it does not occupy the caller's thread.

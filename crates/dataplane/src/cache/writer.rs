@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidemark_client::{StreamAdvance, UpdateStream};
 use tidemark_repr::{Timestamp, WorkingSet};
 use tidemark_store::{Partition, Retention};
 use tidemark_timeline::OracleValue;
 use tokio::sync::watch;
-
-use crate::{StreamAdvance, UpdateStream};
 
 /// A copy stays readable this far behind the published timestamp. Older transactions read from the workers.
 pub(super) const HISTORY_MS: Timestamp = 100;
@@ -95,11 +94,11 @@ impl CopyWriter {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_client::SourceUpdate;
     use tidemark_repr::{Datum, Row, UpdateBatch};
     use tidemark_store::Selection;
 
     use super::*;
-    use crate::SourceUpdate;
 
     const LIMIT_BYTES: usize = 10_000;
 

@@ -26,10 +26,11 @@ pub(crate) use old_reads::is_old_read;
 pub(crate) use replica::{Replica, StreamHold};
 pub(crate) use scan_pool::{ScanPool, Urgency};
 
+use tidemark_client::ClusterView;
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::stream::StreamResponse;
 
-use crate::{ClusterView, peek, stream};
+use crate::{peek, stream};
 
 /// A request for an unknown partition waits this long for it, because a client can learn of a
 /// placement before its worker does.

@@ -1,16 +1,8 @@
-//! Peeks: reads of one partition at one timestamp.
+//! The evaluation and the server of [peeks](tidemark_protocol::peek).
 
-mod client;
-mod copies;
 mod evaluate;
-mod gateway;
-mod mailbox;
-mod prefetch;
-mod requests;
 mod server;
 
-pub use client::{PeekCall, PeekClient};
 pub use evaluate::Reducer;
-pub use prefetch::Prefetch;
 pub use server::evaluate_peek;
 pub(crate) use server::{read_bounded, serve_connection};

@@ -9,18 +9,17 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hashbrown::HashMap;
+use tidemark_client::{PeekGateway, ResponseBatch};
 use tidemark_protocol::peek::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
-use tidemark_runtime::{Connection, Sender, Service, batch_writes};
+use tidemark_runtime::{Connection, Sender, batch_writes};
 use tidemark_store::{Partition, Scan, Selection};
 use tidemark_timeline::Versions;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::evaluate::{PlanEvaluator, check_size};
-use super::gateway::ResponseBatch;
 use crate::host::{HostState, Replica, Urgency, is_old_read};
-use crate::link::LinkPool;
 
 /// The most index entries that one peek reads at a time, and on a network thread.
 const CHUNK_ENTRY_COUNT: usize = 512;
@@ -42,7 +41,7 @@ pub(crate) async fn serve_connection(
     host: Arc<HostState>,
     (sender, mut receiver): Connection<PeekResponse, PeekRequest>,
 ) {
-    let neighbours = LinkPool::new(&host.cluster, Service::Peek);
+    let neighbours = PeekGateway::new(&host.cluster);
     let mut server = Server {
         host,
         sender,
@@ -70,7 +69,7 @@ struct Server {
     host: Arc<HostState>,
     sender: Sender<PeekResponse>,
     /// The workers for which this one is the client's gateway.
-    neighbours: LinkPool<Arc<ResponseBatch>>,
+    neighbours: PeekGateway,
     lookup_count: metrics::Counter,
     tasks: JoinSet<u64>,
     deferred_requests: HashMap<u64, AbortHandle>,
@@ -95,10 +94,8 @@ impl Server {
                     self.deferred_requests.insert(id, self.tasks.spawn(task));
                 }
             }
-            PeekRequest::Read { id, node, .. } if node != host.cluster.node_id => {
-                if let Some(link) = self.neighbours.get_link(&host.cluster.get_metadata(), node) {
-                    link.open_route(id, batch.clone(), &request).ok();
-                }
+            PeekRequest::Read { node, .. } if node != host.cluster.node_id => {
+                self.neighbours.forward_read(&host.cluster.get_metadata(), &request, batch);
             }
             PeekRequest::Read { id, timestamp, mode, peeks: PeekList::Decoded(peeks), .. } => {
                 self.lookup_count.increment(peeks.len() as u64);

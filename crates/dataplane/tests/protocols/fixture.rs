@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
 use tidemark_catalog::{CatalogOp, ItemKind, MaterializedView, QualifiedName};
-use tidemark_dataplane::{ClusterView, HostConfig, HostedPartition, PartitionHost};
+use tidemark_client::ClusterView;
+use tidemark_dataplane::{HostConfig, HostedPartition, PartitionHost};
 use tidemark_expr::RelationExpr;
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::{

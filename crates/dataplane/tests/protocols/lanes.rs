@@ -1,6 +1,6 @@
 //! Lookups in both lanes, prefetches, gateways, and the lanes of streams.
 
-use tidemark_dataplane::{ClusterView, PeekClient, Prefetch, StreamClient};
+use tidemark_client::{ClusterView, PeekClient, Prefetch, StreamClient};
 use tidemark_protocol::peek::Peek;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{NodeId, SqlError, Timestamp, UpdateBatch};

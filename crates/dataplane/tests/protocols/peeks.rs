@@ -3,7 +3,8 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use tidemark_dataplane::{HostConfig, PeekClient};
+use tidemark_client::PeekClient;
+use tidemark_dataplane::HostConfig;
 use tidemark_expr::{AggregateExpr, AggregateKind, ColumnOrder, Comparison, Mfp, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{Datum, Diff, Key, NodeId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch};

@@ -1,6 +1,7 @@
 //! Compaction, snapshot holds and the history budget.
 
-use tidemark_dataplane::{HostConfig, IntrospectionClient, PeekClient, StreamClient, StreamError};
+use tidemark_client::{IntrospectionClient, PeekClient, StreamClient, StreamError};
+use tidemark_dataplane::HostConfig;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::SqlState;
 use tidemark_timeline::Compaction;

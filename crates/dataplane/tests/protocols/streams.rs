@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_dataplane::{HostConfig, StreamClient, StreamError, StreamOptions, UpdateStream};
+use tidemark_client::{StreamClient, StreamError, StreamOptions, UpdateStream};
+use tidemark_dataplane::HostConfig;
 use tidemark_expr::{Comparison, Mfp, ScalarExpr, resolve_function};
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{Datum, Diff, NodeId, PartitionId, ScalarType, SqlState, TimeZone, Timestamp};

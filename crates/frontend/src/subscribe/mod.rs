@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_dataplane::{StreamAdvance, UpdateStream};
+use tidemark_client::{StreamAdvance, UpdateStream};
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_protocol::stream::StreamSource;
 use tidemark_repr::memory::MemoryReservation;

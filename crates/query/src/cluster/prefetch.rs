@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidemark_dataplane::Prefetch;
+use tidemark_client::Prefetch;
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::{PartitionId, RowBatch, RowRef, SqlResult};
 use tidemark_store::Selection;

@@ -6,12 +6,13 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::{Metadata, NodeStatus};
-use tidemark_client::NodeContext;
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Timestamp};
 use tidemark_runtime::Network;
 use tidemark_timeline::{Compaction, FallbackBudget, FrontierSummary, Lane, OracleValue, Pace};
 use tokio::sync::watch;
+
+use crate::NodeContext;
 
 /// The parts of a [`NodeContext`] that hosts and clients use. Tests build one without a coordinator.
 #[derive(Clone)]
@@ -79,7 +80,8 @@ impl From<&NodeContext> for ClusterView {
 }
 
 impl ClusterView {
-    pub(crate) fn get_metadata(&self) -> Arc<Metadata> {
+    /// Returns the latest metadata.
+    pub fn get_metadata(&self) -> Arc<Metadata> {
         self.metadata.borrow().clone()
     }
 
@@ -99,7 +101,8 @@ impl ClusterView {
         is_allowed
     }
 
-    pub(crate) fn get_published_timestamp(&self) -> Timestamp {
+    /// Returns the latest timestamp that is known to be published.
+    pub fn get_published_timestamp(&self) -> Timestamp {
         self.published.borrow().timestamp
     }
 }

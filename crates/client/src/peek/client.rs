@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tidemark_client::{ControlClient, OracleClient};
 use tidemark_protocol::control::Report;
 use tidemark_protocol::peek::{Peek, PeekRequest, ReadMode};
 use tidemark_protocol::replica::Refusal;
@@ -22,8 +21,8 @@ use super::Prefetch;
 use super::mailbox::{Delivery, Event, Mailbox};
 use super::prefetch::Replies;
 use super::requests::{Assignment, ClientState, Request, Target, assign_peek};
-use crate::ClusterView;
 use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_final_refusal};
+use crate::{ClusterView, ControlClient, OracleClient};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(160);

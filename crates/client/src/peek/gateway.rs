@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
-use tidemark_catalog::metadata::{NodeStatus, Role};
+use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_protocol::peek::{PeekRequest, PeekResponse};
 use tidemark_repr::NodeId;
-use tidemark_runtime::{Sender, batch_writes};
+use tidemark_runtime::{Sender, Service, batch_writes};
 
-use crate::cluster::Routing;
-use crate::link::{Link, Route};
+use crate::cluster::{ClusterView, Routing};
+use crate::link::{Link, LinkPool, Route};
 
 /// Returns the gateway of each live worker on another machine than `client`. Different clients use different ones.
 pub(super) fn choose_gateways(routing: &Routing, client: NodeId) -> HashMap<NodeId, NodeId> {
@@ -33,17 +33,38 @@ pub(super) fn choose_gateways(routing: &Routing, client: NodeId) -> HashMap<Node
     machines.into_values().flat_map(list_pairs).collect()
 }
 
+/// A gateway's connections to the other workers of its machine.
+pub struct PeekGateway(LinkPool<Arc<ResponseBatch>>);
+
+impl PeekGateway {
+    /// Creates a gateway whose connections do their I/O on the current runtime.
+    pub fn new(cluster: &ClusterView) -> Self {
+        Self(LinkPool::new(cluster, Service::Peek))
+    }
+
+    /// Sends a read to the worker that it names, and adds the response to `batch`.
+    pub fn forward_read(&self, metadata: &Metadata, request: &PeekRequest, batch: &Arc<ResponseBatch>) {
+        if let PeekRequest::Read { id, node, .. } = *request
+            && let Some(link) = self.0.get_link(metadata, node)
+        {
+            link.open_route(id, batch.clone(), request).ok();
+        }
+    }
+}
+
 /// The responses to the requests of one packet. They are sent together when the last reference is dropped.
-pub(super) struct ResponseBatch {
+pub struct ResponseBatch {
     sender: Sender<PeekResponse>,
     responses: Mutex<Vec<PeekResponse>>,
 }
 
 impl ResponseBatch {
+    /// Creates an empty batch for the connection of `sender`.
     pub fn new(sender: Sender<PeekResponse>) -> Arc<Self> {
         Arc::new(Self { sender, responses: Mutex::default() })
     }
 
+    /// Adds `response`.
     pub fn push_response(&self, response: PeekResponse) {
         self.responses.lock().push(response);
     }

@@ -33,7 +33,7 @@ impl IntrospectionClient {
     }
 
     /// Like [`IntrospectionClient::fetch_statuses`], for the workers that satisfy `is_selected`.
-    pub(crate) async fn fetch_node_statuses(&self, is_selected: impl Fn(NodeId) -> bool) -> Vec<PartitionStatus> {
+    pub async fn fetch_node_statuses(&self, is_selected: impl Fn(NodeId) -> bool) -> Vec<PartitionStatus> {
         let metadata = self.cluster.get_metadata();
         let workers = metadata.list_nodes(Role::Ingest).chain(metadata.list_nodes(Role::Compute));
         let mut calls = Vec::new();

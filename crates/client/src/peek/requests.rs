@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwapOption;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
-use tidemark_client::OracleClient;
 use tidemark_protocol::peek::{Peek, PeekList, PeekRequest, ReadMode};
 use tidemark_repr::{NodeId, Timestamp};
 use tidemark_runtime::Service;
@@ -14,6 +13,7 @@ use tidemark_runtime::Service;
 use super::copies::{LookupCounts, ShardMap};
 use super::gateway::choose_gateways;
 use super::mailbox::{PeekRoute, Recipient};
+use crate::OracleClient;
 use crate::cluster::{ClusterView, Routing};
 use crate::link::{Link, LinkPool, Route};
 

@@ -1,0 +1,12 @@
+//! The client of [peeks](tidemark_protocol::peek).
+
+mod client;
+mod copies;
+mod gateway;
+mod mailbox;
+mod prefetch;
+mod requests;
+
+pub use client::{PeekCall, PeekClient};
+pub use gateway::{PeekGateway, ResponseBatch};
+pub use prefetch::Prefetch;
