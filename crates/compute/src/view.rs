@@ -15,15 +15,15 @@ use tidemark_catalog::{Catalog, Item};
 use tidemark_client::{StreamAdvance, StreamError};
 use tidemark_dataplane::HostedPartition;
 use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
-use tidemark_timeline::{WorkerFrontiers, get_cut_upper};
+use tidemark_timeline::{Backoff, WorkerFrontiers, get_cut_upper};
 
 use crate::history::restore_history;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::scheduler::Priority;
 use crate::worker::Worker;
 
-/// The first and the longest delay before a view that exceeded a limit is rebuilt.
-const RETRY_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+/// The delays before a view that exceeded a limit is rebuilt.
+const REBUILD_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
 
 /// The delay before a view whose input was compacted is rebuilt.
 pub(crate) const COMPACTED_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -100,7 +100,7 @@ impl View {
     pub async fn maintain_view(self: Arc<Self>) {
         let name = &self.item.name;
         let mut min_as_of = 0;
-        let mut retry_delay = RETRY_DELAYS.0;
+        let mut backoff = REBUILD_BACKOFF;
         loop {
             let Err(error) = self.run_build(self.select_as_of(min_as_of)).await;
             if self.is_cancelled.load(Ordering::Relaxed) {
@@ -113,14 +113,15 @@ impl View {
                     min_as_of = since.max(min_as_of);
                     (COMPACTED_RETRY_DELAY, None)
                 }
-                PipelineError::Input(StreamError::Failed(cause)) => (RETRY_DELAYS.0, Some(Arc::new(cause))),
+                PipelineError::Input(StreamError::Failed(cause)) => {
+                    (REBUILD_BACKOFF.get_delay(), Some(Arc::new(cause)))
+                }
                 // The view is dropped with its input, so its cancellation follows.
-                PipelineError::Input(_) => (RETRY_DELAYS.0, None),
+                PipelineError::Input(_) => (REBUILD_BACKOFF.get_delay(), None),
                 PipelineError::Evaluation(cause) => {
+                    let retry_delay = backoff.record_failure();
                     tracing::error!(view = %name, error = %cause, ?retry_delay, "the view has stopped");
-                    let delay = retry_delay;
-                    retry_delay = RETRY_DELAYS.1.min(2 * delay);
-                    (delay, Some(Arc::new(self.describe_failure(&cause, delay))))
+                    (retry_delay, Some(Arc::new(self.describe_failure(&cause, retry_delay))))
                 }
             };
             if let Some(failure) = &failure {

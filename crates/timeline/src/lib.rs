@@ -64,6 +64,7 @@
 //! - A replica checks `since <= t < upper` itself on every read, and advances its upper only over applied cuts.
 //! - Neither an acknowledgment nor a subscription's update leaves a frontend before its time is published.
 
+mod backoff;
 mod budget;
 mod changes;
 mod clock;
@@ -87,6 +88,7 @@ mod staleness;
 mod versions;
 mod worker_frontiers;
 
+pub use backoff::Backoff;
 pub use budget::FallbackBudget;
 pub use changes::ChangeTracker;
 pub use clock::{CutClock, CutTime, SkippedTime};

@@ -14,7 +14,7 @@ use tidemark_protocol::control::Report;
 use tidemark_protocol::peek::{Peek, PeekRequest, ReadMode};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
-use tidemark_timeline::Pace;
+use tidemark_timeline::{Backoff, Pace};
 use tokio::time::Instant;
 
 use super::Prefetch;
@@ -24,8 +24,7 @@ use super::requests::{Assignment, ClientState, Request, Target, assign_peek};
 use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_final_refusal};
 use crate::{ClusterView, ControlClient, OracleClient};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(160);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(160));
 
 /// Reads partitions wherever they are. Clones share the connections.
 #[derive(Clone)]
@@ -98,7 +97,7 @@ fn get_hedge_delay(peek: &Peek, pace: &Pace) -> Duration {
 #[derive(Clone)]
 struct Retry {
     due_at: Instant,
-    delay: Duration,
+    backoff: Backoff,
     /// The replicas that have refused since every replica was last tried.
     refusals: SmallVec<[(NodeId, Refusal); 2]>,
 }
@@ -195,7 +194,7 @@ impl PeekCall {
         events.into_iter().for_each(|event| self.apply_event(event, now));
         let routing = self.client.cluster.load_routing();
         let mut assignments = Vec::new();
-        self.deadline = now + MAX_RETRY_DELAY;
+        self.deadline = now + RETRY_BACKOFF.get_max_delay();
         for index in self.mailbox.list_missing_indexes() {
             if self.retries[index as usize].due_at <= now
                 && let Some(node) = self.plan_retry(&routing, index, now)?
@@ -210,7 +209,7 @@ impl PeekCall {
     }
 
     fn create_retries(&mut self, now: Instant) {
-        self.retries = vec![Retry { due_at: now, delay: MIN_RETRY_DELAY, refusals: SmallVec::new() }; self.peeks.len()];
+        self.retries = vec![Retry { due_at: now, backoff: RETRY_BACKOFF, refusals: SmallVec::new() }; self.peeks.len()];
         for &index in self.requests.iter().filter(|request| request.is_primary).flat_map(|request| &request.indexes) {
             let hedge_delay = get_hedge_delay(&self.peeks[index as usize], &self.pace);
             self.retries[index as usize].due_at = self.started_at.unwrap_or(now) + hedge_delay;
@@ -278,8 +277,7 @@ impl PeekCall {
             self.requests.iter_mut().for_each(|request| request.is_hedged |= request.is_waiting_for(index));
         } else {
             retry.refusals.clear();
-            retry.due_at = now + retry.delay;
-            retry.delay = MAX_RETRY_DELAY.min(2 * retry.delay);
+            retry.due_at = now + retry.backoff.record_failure();
         }
         Ok(node)
     }

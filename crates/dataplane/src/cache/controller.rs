@@ -11,6 +11,7 @@ use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::PartitionId;
 use tidemark_store::Partition;
+use tidemark_timeline::Backoff;
 use tokio::task::JoinHandle;
 
 use super::policy::{Candidate, Coverage, get_partition_limit_bytes, select_partitions};
@@ -22,10 +23,9 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const RATE_WEIGHT: f64 = 0.2;
 /// A rate that is not measured counts as this fraction of its average in each round.
 const STALE_RATE_FACTOR: f64 = 0.95;
-/// A partition that was evicted, or exceeded a limit, is considered again after this long.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval doubles with each refusal or eviction, up to this. It resets after this long without one.
-const MAX_RECHECK_INTERVAL: Duration = Duration::from_secs(32);
+/// A partition that was evicted, or exceeded a limit, is considered again after these delays. They reset once the
+/// longest has passed without a refusal or an eviction.
+const RECHECK_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(32));
 /// The snapshots that one round requests have about this size together, which spreads the load of admission.
 const ADMISSION_BYTES_PER_ROUND: usize = 16 << 20;
 /// The entries that one round adds to the ordered index of a copy.
@@ -57,7 +57,7 @@ struct PartitionState {
     change_bytes_per_second: f64,
     cached: Option<CachedPartition>,
     next_check_at: Instant,
-    recheck_interval: Duration,
+    backoff: Backoff,
 }
 
 impl PartitionState {
@@ -69,7 +69,7 @@ impl PartitionState {
             change_bytes_per_second: 0.0,
             cached: None,
             next_check_at: Instant::now(),
-            recheck_interval: RECHECK_INTERVAL,
+            backoff: RECHECK_BACKOFF,
         }
     }
 
@@ -104,11 +104,10 @@ impl PartitionState {
     /// Drops the copy, if there is one, and postpones the next check.
     fn reject_partition(&mut self, now: Instant) {
         self.cached = None;
-        if now > self.next_check_at + MAX_RECHECK_INTERVAL {
-            self.recheck_interval = RECHECK_INTERVAL;
+        if now > self.next_check_at + RECHECK_BACKOFF.get_max_delay() {
+            self.backoff = RECHECK_BACKOFF;
         }
-        self.next_check_at = now + self.recheck_interval;
-        self.recheck_interval = MAX_RECHECK_INTERVAL.min(2 * self.recheck_interval);
+        self.next_check_at = now + self.backoff.record_failure();
     }
 
     /// Returns the measurements of the copy, or else those of a worker's `status`.
@@ -288,6 +287,6 @@ mod tests {
             (state.next_check_at - now).as_secs()
         };
         assert_eq!([ROUND_INTERVAL; 7].map(&mut reject_after), [1, 2, 4, 8, 16, 32, 32]);
-        assert_eq!([2 * MAX_RECHECK_INTERVAL, ROUND_INTERVAL].map(reject_after), [1, 2]);
+        assert_eq!([2 * RECHECK_BACKOFF.get_max_delay(), ROUND_INTERVAL].map(reject_after), [1, 2]);
     }
 }

@@ -9,6 +9,7 @@ use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
+use tidemark_timeline::Backoff;
 use tokio::time::Instant;
 
 use super::Session;
@@ -26,8 +27,8 @@ use crate::threads::run_computation;
 
 /// An autocommit statement that still conflicts after this time fails with 40001.
 pub(super) const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
-/// The longest random pause between attempts. It spreads the sessions that contend for one row.
-const MAX_BACKOFF_MS: u64 = 32;
+/// The bound of the random pause between attempts. It spreads the sessions that contend for one row.
+const CONFLICT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(32));
 
 impl Session {
     /// Runs `INSERT`, `UPDATE` or `DELETE`. Returns the rows of `RETURNING`, if it has that clause.
@@ -121,7 +122,7 @@ impl Session {
             return self.buffer_write(prepared, parameters, copy_data).await;
         }
         let retry_deadline = Instant::now() + MAX_RETRY_TIME;
-        let mut backoff_ms = 1;
+        let mut backoff = CONFLICT_BACKOFF;
         loop {
             let result = self.buffer_write(prepared, parameters, copy_data).await?;
             let read_timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
@@ -130,11 +131,9 @@ impl Session {
                 outcome => return outcome.map(|()| result),
             }
             metrics::counter!("tidemark_sql_commit_retries_total").increment(1);
-            self.connection
-                .wait_for(tokio::time::sleep(Duration::from_millis(rand::random_range(0..backoff_ms))))
-                .await?;
+            let pause_ms = rand::random_range(0..backoff.record_failure().as_millis() as u64);
+            self.connection.wait_for(tokio::time::sleep(Duration::from_millis(pause_ms))).await?;
             self.wait_until_published(read_timestamp + 1).await?;
-            backoff_ms = (backoff_ms * 2).min(MAX_BACKOFF_MS);
         }
     }
 

@@ -8,6 +8,7 @@ use tidemark_catalog::metadata::{Metadata, NodeStatus};
 use tidemark_consensus::GroupStatus;
 use tidemark_protocol::control::LogStatus;
 use tidemark_repr::NodeId;
+use tidemark_timeline::Backoff;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::ReplicaContext;
@@ -18,8 +19,7 @@ use crate::worker::list_tables;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a successor must have been healthy before the first handover. It doubles with each
 /// recent attempt, so a preferred leader that keeps failing causes few interruptions.
-const MIN_HANDOVER_DELAY: Duration = Duration::from_secs(2);
-const MAX_HANDOVER_DELAY: Duration = Duration::from_secs(120);
+const HANDOVER_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(120));
 
 /// Runs until it is aborted.
 pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
@@ -27,7 +27,7 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
     let mut metadata_updates = control.watch_metadata();
     let mut status_updates = context.group.watch_status();
     let mut checkpoints = context.checkpoint_timestamp.subscribe();
-    let mut handover = Handover { candidate: None, delay: MIN_HANDOVER_DELAY, attempted_at: Instant::now() };
+    let mut handover = Handover { candidate: None, backoff: HANDOVER_BACKOFF, attempted_at: Instant::now() };
     let (mut members, mut reported) = (Vec::new(), None);
     let (mut takeover, mut applied_timestamp) = (Takeover::default(), 0);
     // Unlike a sleep in the loop, an interval is not postponed by frequent changes to the metadata.
@@ -94,20 +94,20 @@ fn find_successor(context: &ReplicaContext, metadata: &Metadata, status: &GroupS
 struct Handover {
     /// The successor, and since when it has been fit.
     candidate: Option<(NodeId, Instant)>,
-    delay: Duration,
+    backoff: Backoff,
     attempted_at: Instant,
 }
 
 impl Handover {
     /// Returns `successor` once it has been the same for the current delay.
     fn observe_candidate(&mut self, successor: Option<NodeId>) -> Option<NodeId> {
-        if self.attempted_at.elapsed() > 2 * MAX_HANDOVER_DELAY {
-            self.delay = MIN_HANDOVER_DELAY;
+        if self.attempted_at.elapsed() > 2 * HANDOVER_BACKOFF.get_max_delay() {
+            self.backoff = HANDOVER_BACKOFF;
         }
         match self.candidate.filter(|(candidate, _)| Some(*candidate) == successor) {
-            Some((_, since)) if since.elapsed() >= self.delay => {
+            Some((_, since)) if since.elapsed() >= self.backoff.get_delay() => {
                 (self.candidate, self.attempted_at) = (None, Instant::now());
-                self.delay = MAX_HANDOVER_DELAY.min(2 * self.delay);
+                self.backoff.record_failure();
                 return successor;
             }
             Some(_) => {}

@@ -13,6 +13,7 @@ use tidemark_catalog::Catalog;
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, Timestamp, planted};
 use tidemark_store::Columns;
+use tidemark_timeline::Backoff;
 use tokio::sync::{OnceCell, Semaphore};
 
 use super::error_check::ErrorCheck;
@@ -28,8 +29,7 @@ const MEMORY_LIMIT_BYTES: usize = 16 << 20;
 const TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a task that failed or exceeded a budget is not run again. The delay doubles with each further
 /// failure, so a task that never fits its budget uses less than 1% of a core.
-const MIN_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_BACKOFF: Duration = Duration::from_secs(32);
+const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(32));
 const MAX_CONCURRENT_KEY_COUNT: usize = 64;
 /// Evaluations of whole views are costly, and many views are delayed at once when the cluster is short of CPU.
 const MAX_CONCURRENT_VIEW_COUNT: usize = 2;
@@ -59,14 +59,14 @@ pub(super) struct LookupPlan {
     error_check: ErrorCheck,
 }
 
-struct Backoff {
-    failed_at: Instant,
-    delay: Duration,
+struct Suspension {
+    ends_at: Instant,
+    backoff: Backoff,
 }
 
-impl Backoff {
+impl Suspension {
     fn is_active(&self) -> bool {
-        self.failed_at.elapsed() < self.delay
+        Instant::now() < self.ends_at
     }
 }
 
@@ -74,7 +74,7 @@ pub(super) struct Recomputer {
     /// `None` if some input cannot be read by key.
     plans: Mutex<HashMap<PlanKey, Option<Arc<LookupPlan>>>>,
     results: Mutex<BTreeMap<Timestamp, HashMap<Task, SharedResult>>>,
-    backoffs: Mutex<HashMap<Task, Backoff>>,
+    suspensions: Mutex<HashMap<Task, Suspension>>,
     key_permits: Semaphore,
     view_permits: Semaphore,
 }
@@ -104,7 +104,7 @@ impl Recomputer {
         Self {
             plans: Mutex::default(),
             results: Mutex::default(),
-            backoffs: Mutex::default(),
+            suspensions: Mutex::default(),
             key_permits: Semaphore::new(MAX_CONCURRENT_KEY_COUNT),
             view_permits: Semaphore::new(MAX_CONCURRENT_VIEW_COUNT),
         }
@@ -164,7 +164,7 @@ impl Recomputer {
         timestamp: Timestamp,
         work: impl Future<Output = SqlResult<RowBatch>>,
     ) -> Option<RowBatch> {
-        if self.backoffs.lock().get(&task).is_some_and(Backoff::is_active) {
+        if self.suspensions.lock().get(&task).is_some_and(Suspension::is_active) {
             return None;
         }
         let cell = self.find_shared_result(&task, timestamp);
@@ -184,18 +184,19 @@ impl Recomputer {
     fn record_outcome(&self, task: &Task, has_succeeded: bool) {
         let outcome = if has_succeeded { "answered" } else { "failed" };
         metrics::counter!("tidemark_view_recomputations_total", "outcome" => outcome).increment(1);
-        let mut backoffs = self.backoffs.lock();
+        let mut suspensions = self.suspensions.lock();
         if has_succeeded {
-            backoffs.remove(task);
+            suspensions.remove(task);
             return;
         }
-        let delay = match backoffs.get(task) {
+        let mut backoff = match suspensions.get(task) {
             // The runs for several timestamps that fail together count once.
-            Some(backoff) if backoff.is_active() => return,
-            Some(backoff) => MAX_BACKOFF.min(2 * backoff.delay),
-            None => MIN_BACKOFF,
+            Some(suspension) if suspension.is_active() => return,
+            Some(suspension) => suspension.backoff,
+            None => FAILURE_BACKOFF,
         };
-        insert_bounded(&mut backoffs, task.clone(), Backoff { failed_at: Instant::now(), delay });
+        let ends_at = Instant::now() + backoff.record_failure();
+        insert_bounded(&mut suspensions, task.clone(), Suspension { ends_at, backoff });
     }
 
     fn find_shared_result(&self, task: &Task, timestamp: Timestamp) -> SharedResult {
