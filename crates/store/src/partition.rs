@@ -329,7 +329,7 @@ impl Partition {
         entry_limit: usize,
     ) -> Result<Option<RowBatch>, ReadError> {
         let state = self.state.read();
-        if self.check_readable(&state, timestamp)? != timestamp || !state.errors.is_empty() {
+        if self.check_readable(&state, timestamp)? != timestamp || !state.errors.is_empty_from(timestamp) {
             return Ok(None);
         }
         let mut cursor = Cursor::new(&state.table, selection);
@@ -357,7 +357,7 @@ impl Partition {
             Selection::Keys { columns, keys }
                 if **columns == *self.key_columns
                     && !columns.is_empty()
-                    && state.errors.is_empty()
+                    && state.errors.is_empty_from(timestamp)
                     && timestamp >= state.retention.index_since =>
             {
                 let slots = keys.iter().flat_map(|key| state.table.iter_slots(key));
@@ -404,7 +404,7 @@ impl Partition {
         let mut state = self.state.write();
         state.retention.advance(target, self.get_upper());
         let Retention { since, index_since, mut snapshots } = state.retention.clone();
-        state.errors.compact(snapshots.first().copied().unwrap_or(index_since));
+        state.errors.compact(index_since, &snapshots);
         snapshots.extend(self.pins.lock().iter());
         snapshots.sort_unstable();
         let truncated_batches = state.changelog.truncate(since);
