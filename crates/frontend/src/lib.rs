@@ -7,9 +7,11 @@
 //! at least `t` is published. Every later strict read, on any frontend, therefore sees at least `t`.
 
 mod activity;
+mod allocation;
 mod config;
 mod connection;
 mod copy;
+mod descriptors;
 mod handle;
 mod handshake;
 mod introspection;
@@ -20,10 +22,12 @@ mod server;
 mod session;
 mod settings;
 mod statement;
+mod statement_cache;
 mod subscribe;
 mod template;
 mod threads;
 
+pub use allocation::CountingAllocator;
 pub use config::Config;
 pub use handle::FrontendHandle;
 pub use security::tls::load_acceptor;

@@ -66,10 +66,18 @@ pub fn grow_descriptor_table(listener: &TcpListener, descriptor_count: usize) {
 }
 
 /// Starts a session for each connection, and assigns it to the one of `threads` that has the fewest.
-pub async fn accept_clients(frontend: Arc<Frontend>, threads: Vec<Arc<SessionThread>>, listener: TcpListener) {
+/// At most `max_socket_count` connections are open at once.
+pub async fn accept_clients(
+    frontend: Arc<Frontend>,
+    threads: Vec<Arc<SessionThread>>,
+    listener: TcpListener,
+    max_socket_count: usize,
+) {
+    let socket_permits = Arc::new(Semaphore::new(max_socket_count.min(Semaphore::MAX_PERMITS)));
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     let fast_permits = Arc::new(Semaphore::new(MAX_FAST_HANDSHAKE_COUNT));
-    while let Ok(permit) = handshake_permits.clone().acquire_owned().await
+    while let Ok(socket_permit) = socket_permits.clone().acquire_owned().await
+        && let Ok(permit) = handshake_permits.clone().acquire_owned().await
         && let Ok(fast_permit) = fast_permits.clone().acquire_owned().await
     {
         let (stream, peer) = match listener.accept().await {
@@ -94,6 +102,7 @@ pub async fn accept_clients(frontend: Arc<Frontend>, threads: Vec<Arc<SessionThr
             if let Some(session) = session {
                 session.run().await;
             }
+            drop(socket_permit);
         });
     }
 }

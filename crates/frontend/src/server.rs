@@ -12,9 +12,10 @@ use tidemark_runtime::ThreadPriority;
 use tokio::runtime::Handle;
 
 use crate::activity::SessionRegistry;
+use crate::descriptors::ConnectionLimits;
 use crate::listener::{accept_clients, bind_listener, grow_descriptor_table};
 use crate::security::Security;
-use crate::statement::StatementCache;
+use crate::statement_cache::StatementCache;
 use crate::subscribe::EncodingCache;
 use crate::threads::{OwnedRuntime, SessionThread};
 use crate::{Config, FrontendHandle};
@@ -50,7 +51,7 @@ pub struct Frontend {
 }
 
 /// Starts serving SQL on the current runtime, and returns once the listener is bound.
-pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<FrontendHandle> {
+pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<FrontendHandle> {
     PROCESS_MEMORY.set_limit_bytes(config.max_memory_bytes);
     let security = Security::load(&config, &node.control.get_metadata().catalog, node.deployment_identity)?;
     let node_runtime = Handle::current();
@@ -74,6 +75,12 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         (PartitionCache::start(&node, config.cache), reads, peeks)
     };
     tokio::spawn(peeks.clone().report_lookups(node.control.clone()));
+    let thread_count = config.session_threads.map_or(worker_count, usize::from);
+    let threads = (0..thread_count).map(|_| SessionThread::start().map(Arc::new));
+    let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;
+    let node_count = node.control.get_metadata().nodes.len();
+    let limits = ConnectionLimits::for_process(config.max_connections, node_count)?;
+    config.max_connections = limits.session_count;
     let frontend = Arc::new(Frontend {
         node_runtime,
         handshake_runtime,
@@ -95,10 +102,7 @@ pub async fn start(node: NodeContext, config: Config) -> anyhow::Result<Frontend
         node,
     });
     tracing::info!(address = %listener.local_addr()?, "serving SQL");
-    let thread_count = frontend.config.session_threads.map_or(worker_count, usize::from);
-    let threads = (0..thread_count).map(|_| SessionThread::start().map(Arc::new));
-    let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;
-    let accept_loop = accept_clients(frontend.clone(), threads, listener);
+    let accept_loop = accept_clients(frontend.clone(), threads, listener, limits.socket_count);
     let listener_task = frontend.handshake_runtime.handle.spawn(accept_loop).abort_handle();
     Ok(FrontendHandle { frontend, listener_task })
 }

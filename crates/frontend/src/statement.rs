@@ -17,74 +17,41 @@ use tidemark_sql::plan::{
 };
 use tidemark_sql::{BindContext, BoundStatement, Footprint, Plan, Statement};
 
+use crate::allocation::measure_retained_bytes;
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
+use crate::statement_cache::ScriptAccount;
 use crate::threads::run_computation;
 
-/// The total size of the cached SQL strings. Their plans take about a hundred times as much memory.
-const CACHE_TEXT_BYTES: u64 = 4 << 20;
-/// A string counts as at least this large, for the fixed size of its plan.
-const MIN_WEIGHT_BYTES: usize = 200;
-/// A longer string is not cached.
-const MAX_CACHED_TEXT_BYTES: usize = 16 << 10;
 /// The plans kept per statement, for different users, search paths and parameter types.
 const MAX_VARIANT_COUNT: usize = 8;
 /// `pg_stat_activity` shows this much of a statement.
 const MAX_ACTIVITY_TEXT_BYTES: usize = 1024;
 /// Parsing or compiling one byte of SQL costs about as much as processing this many bytes of rows.
-const SQL_COST_FACTOR: usize = 16;
-
-/// The statements of one SQL string.
-pub type Script = Arc<[Arc<Parsed>]>;
-
-#[derive(Clone)]
-struct TextWeighter;
-
-impl quick_cache::Weighter<String, Script> for TextWeighter {
-    fn weight(&self, text: &String, _script: &Script) -> u64 {
-        text.len().max(MIN_WEIGHT_BYTES) as u64
-    }
-}
-
-/// Recently used SQL strings. A stream of strings that never repeat does not evict those that do.
-pub struct StatementCache(quick_cache::sync::Cache<String, Script, TextWeighter>);
-
-impl Default for StatementCache {
-    fn default() -> Self {
-        Self(quick_cache::sync::Cache::with_weighter(4096, CACHE_TEXT_BYTES, TextWeighter))
-    }
-}
-
-impl StatementCache {
-    /// Returns the statements of `text`.
-    pub fn parse_script(&self, text: &str) -> SqlResult<Script> {
-        if let Some(script) = self.0.get(text) {
-            return Ok(script);
-        }
-        let statements = run_computation(text.len() * SQL_COST_FACTOR, || tidemark_sql::parse(text))?;
-        let script: Script = statements.into_iter().map(|statement| Parsed::new(Arc::new(statement))).collect();
-        if text.len() <= MAX_CACHED_TEXT_BYTES {
-            self.0.insert(text.to_owned(), script.clone());
-        }
-        Ok(script)
-    }
-}
+pub const SQL_COST_FACTOR: usize = 16;
 
 /// One statement with its recent plans.
 pub struct Parsed {
     statement: Arc<Statement>,
     variants: Mutex<Vec<Variant>>,
+    /// The cache entry that is charged for `variants`.
+    account: Option<Arc<ScriptAccount>>,
 }
 
 struct Variant {
     parameter_hints: Vec<Option<ScalarType>>,
     compiled: Arc<Compiled>,
+    byte_count: usize,
 }
 
 impl Parsed {
     /// Wraps a statement that has no plan yet.
-    pub fn new(statement: Arc<Statement>) -> Arc<Self> {
-        Arc::new(Self { statement, variants: Mutex::default() })
+    pub fn new(statement: Arc<Statement>, account: Option<Arc<ScriptAccount>>) -> Arc<Self> {
+        Arc::new(Self { statement, variants: Mutex::default(), account })
+    }
+
+    pub fn get_account(&self) -> Option<&Arc<ScriptAccount>> {
+        self.account.as_ref()
     }
 
     /// Returns the command if the statement concerns only the session.
@@ -106,10 +73,13 @@ impl Parsed {
             return Ok(variant.compiled.clone());
         }
         let text = self.statement.get_text();
-        let compiled = run_computation(text.len() * SQL_COST_FACTOR, || {
+        let compile_statement = || {
             let bound = tidemark_sql::bind(catalog, context, &self.statement, parameter_hints)?;
-            Compiler { catalog, context, text }.compile_statement(bound)
-        })?;
+            Compiler { catalog, context, text, account: &self.account }.compile_statement(bound)
+        };
+        let (compiled, byte_count) =
+            run_computation(text.len() * SQL_COST_FACTOR, || measure_retained_bytes(compile_statement));
+        let compiled = compiled?;
         // DDL is rarely repeated, and its plan can depend on the time or on a random salt.
         if !matches!(compiled.action, Action::Ddl(_)) {
             let mut variants = self.variants.lock();
@@ -119,9 +89,15 @@ impl Parsed {
                     && bound_context == context
                     && catalog.load().strong_count() == 0
             };
+            let sum_bytes = |variants: &[Variant]| variants.iter().map(|variant| variant.byte_count).sum();
+            let previous_bytes = sum_bytes(&variants);
             variants.retain(|variant| !is_replaced(variant));
             variants.truncate(MAX_VARIANT_COUNT - 1);
-            variants.insert(0, Variant { parameter_hints: parameter_hints.to_vec(), compiled: compiled.clone() });
+            let parameter_hints = parameter_hints.to_vec();
+            variants.insert(0, Variant { parameter_hints, compiled: compiled.clone(), byte_count });
+            if let Some(account) = &self.account {
+                account.replace_charge(previous_bytes, sum_bytes(&variants));
+            }
         }
         Ok(compiled)
     }
@@ -275,6 +251,7 @@ struct Compiler<'a> {
     catalog: &'a Arc<Catalog>,
     context: &'a Arc<BindContext>,
     text: &'a str,
+    account: &'a Option<Arc<ScriptAccount>>,
 }
 
 impl Compiler<'_> {
@@ -343,7 +320,7 @@ impl Compiler<'_> {
             Plan::Session(command) => Action::Session(command),
             Plan::Declare { name, statement } => Action::Declare { name, source: compile_source(statement)? },
             Plan::Prepare { name, statement, parameter_types } => {
-                Action::Prepare { name, statement: Parsed::new(statement), parameter_types }
+                Action::Prepare { name, statement: Parsed::new(statement, self.account.clone()), parameter_types }
             }
             Plan::Execute { name, arguments } => Action::Execute { name, arguments },
         })

@@ -22,9 +22,10 @@ mod up;
 use std::process::ExitCode;
 
 use clap::Parser;
+use tidemark_frontend::CountingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator<mimalloc::MiMalloc> = CountingAllocator(mimalloc::MiMalloc);
 
 /// A distributed streaming SQL database on the PostgreSQL wire protocol.
 #[derive(Parser)]
