@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -169,7 +170,7 @@ impl Group {
 
     /// Creates a temporary file for [`Group::register_snapshot`] in the replica's directory.
     pub fn create_snapshot_file(&self) -> Result<SnapshotWriter> {
-        Ok(SnapshotWriter::new(self.replica.snapshots.create_temporary_file()?))
+        Ok(SnapshotWriter::new(self.replica.snapshots.create_temporary_file()?, self.replica.wal.get_disk_space()))
     }
 
     /// Fsyncs `file`, makes it the snapshot of the log through the committed
@@ -193,14 +194,21 @@ impl Group {
                 io::Error::other(format!("the log does not contain the snapshot's position {position:?}")).into()
             );
         };
-        Ok(run_blocking(move || replica.snapshots.replace_current(StagedSnapshot::new(file, position, membership)?))
-            .await?)
+        run_blocking(move || replica.snapshots.replace_current(StagedSnapshot::new(file, position, membership)?))
+            .await?;
+        self.replica.is_snapshot_requested.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Returns whether the current snapshot was found to be corrupt. Peers that need it wait until the user registers
     /// another one.
     pub fn is_snapshot_corrupt(&self) -> bool {
         self.replica.snapshots.get_corruption().is_some()
+    }
+
+    /// Returns whether the host needs the memory or the disk space that a later snapshot would free.
+    pub fn is_snapshot_requested(&self) -> bool {
+        self.replica.is_snapshot_requested.load(Ordering::Relaxed)
     }
 
     /// Opens the current snapshot.

@@ -14,6 +14,8 @@ use tidemark_runtime::{Network, Service, Superseded, serve_requests};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 
+use crate::budget::enforce_budgets;
+use crate::disk_space::DiskSpace;
 use crate::replica::Replica;
 use crate::supervisor::supervise_replica;
 use crate::transport::{Envelope, Response, Transport};
@@ -48,13 +50,14 @@ pub struct HostConfig {
 #[derive(Clone)]
 pub struct RaftHost(Arc<HostState>);
 
-type Replicas = Arc<Mutex<HashMap<GroupId, Arc<Replica>>>>;
+pub(crate) type Replicas = Arc<Mutex<HashMap<GroupId, Arc<Replica>>>>;
 
 struct HostState {
     node_id: NodeId,
     deployment_id: String,
     transport: Arc<Transport>,
     replicas: Replicas,
+    disk_space: Arc<DiskSpace>,
     handle: Handle,
     runtime: Option<Runtime>,
 }
@@ -88,11 +91,14 @@ impl RaftHost {
         };
         runtime.spawn(serve_requests(&network, Service::Raft, handler));
         runtime.spawn(probe_voters(node_id, transport.clone(), replicas.clone()));
+        let disk_space = Arc::<DiskSpace>::default();
+        runtime.spawn(enforce_budgets(replicas.clone(), disk_space.clone()));
         Ok(Self(Arc::new(HostState {
             node_id,
             deployment_id,
             transport,
             replicas,
+            disk_space,
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
         })))
@@ -118,13 +124,13 @@ impl RaftHost {
     }
 
     fn start_replica(&self, config: GroupConfig) -> Result<Group> {
-        let HostState { node_id, deployment_id, transport, replicas, handle, .. } = &*self.0;
+        let HostState { node_id, deployment_id, transport, replicas, disk_space, handle, .. } = &*self.0;
         let (id, directory) = (config.id, config.directory.clone());
         let is_open = replicas.lock().get(&id).is_some_and(|replica| !replica.is_closed.initialized());
         let replica = if is_open {
             Err(io::Error::other("the group is already open"))
         } else {
-            Replica::open(config, *node_id, deployment_id, transport.clone())
+            Replica::open(config, *node_id, deployment_id, transport.clone(), disk_space.clone())
         };
         let replica = Arc::new(replica.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open {id} in {}: {error}", directory.display()))

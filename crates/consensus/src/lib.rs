@@ -10,9 +10,12 @@
 //! restarts from an empty, rolled-back or corrupt disk, or while its earlier process still runs. The
 //! `rejoin` and `incarnation` modules have the argument.
 
+mod budget;
+mod compaction;
 mod config;
 mod directory;
 pub mod disk;
+mod disk_space;
 mod error;
 mod group;
 mod host;

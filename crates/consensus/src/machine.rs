@@ -208,8 +208,9 @@ impl<Machine: StateMachine> Applier<Machine> {
         }
         if let Some(last) = entries.last() {
             self.state.applied.send_replace(Some(last.position));
-            let is_due =
-                last.position.index - self.snapshot_index >= self.snapshot_interval || self.group.is_snapshot_corrupt();
+            let is_due = last.position.index - self.snapshot_index >= self.snapshot_interval
+                || self.group.is_snapshot_corrupt()
+                || self.group.is_snapshot_requested();
             if is_due && self.snapshot_task.as_ref().is_none_or(JoinHandle::is_finished) {
                 self.start_snapshot(last.position);
             }

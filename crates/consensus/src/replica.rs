@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use openraft::ReadPolicy;
 use openraft::raft::{SnapshotResponse, VoteRequest};
@@ -13,6 +14,7 @@ use tidemark_repr::{LogPosition, NodeId};
 use tokio::sync::{SetOnce, watch};
 
 use crate::directory::{create_private_directory, restrict_permissions};
+use crate::disk_space::DiskSpace;
 use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot};
 use crate::rejoin::Report;
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
@@ -29,6 +31,8 @@ pub struct Replica {
     pub known_committed: Option<LogPosition>,
     pub wal: Arc<Wal>,
     pub snapshots: SnapshotStore,
+    /// Set while the host needs the memory or the disk space that a snapshot would free.
+    pub is_snapshot_requested: AtomicBool,
     /// The target membership.
     pub members: Mutex<Vec<NodeId>>,
     /// Set from the end of the rejoin until the replica is closed.
@@ -63,6 +67,7 @@ impl Replica {
         node_id: NodeId,
         deployment_id: &str,
         transport: Arc<Transport>,
+        disk_space: Arc<DiskSpace>,
     ) -> io::Result<Self> {
         let GroupConfig { id, directory, members, may_initialize, known_committed, options } = config;
         create_private_directory(&directory)?;
@@ -76,6 +81,7 @@ impl Replica {
             directory,
             identity: FileIdentity::new(deployment_id, id),
             options: options.clone(),
+            disk_space,
             has_peers: members.iter().any(|member| *member != node_id),
         };
         let snapshots = SnapshotStore::open(&wal_config)?;
@@ -88,6 +94,7 @@ impl Replica {
             known_committed,
             wal: Wal::open(wal_config, snapshot)?,
             snapshots,
+            is_snapshot_requested: AtomicBool::new(false),
             members: Mutex::new(members),
             raft: watch::Sender::new(None),
             floor: Mutex::default(),
@@ -276,7 +283,8 @@ impl Replica {
     ) -> Result<StagedSnapshot> {
         let SnapshotDescriptor { id, position, membership, length, checksum } = descriptor;
         let replica = self.clone();
-        let mut file = SnapshotWriter::new(run_blocking(move || replica.snapshots.create_temporary_file()).await?);
+        let file = run_blocking(move || replica.snapshots.create_temporary_file()).await?;
+        let mut file = SnapshotWriter::new(file, self.wal.get_disk_space());
         let mut offset = 0;
         while offset < length {
             let chunk = match self.call_peer(peer, Request::ReadChunk { id, offset }).await? {

@@ -15,6 +15,7 @@ use tempfile::NamedTempFile;
 use tidemark_repr::LogPosition;
 use tokio::sync::watch;
 
+use crate::disk_space::StagedBytes;
 use crate::snapshot_manifest::Manifest;
 use crate::snapshot_transfer::Transfers;
 use crate::wal::{
@@ -42,6 +43,7 @@ pub struct SnapshotDescriptor {
 pub struct StagedSnapshot {
     pub descriptor: SnapshotDescriptor,
     pub file: NamedTempFile,
+    _staged_bytes: StagedBytes,
 }
 
 impl StagedSnapshot {
@@ -50,7 +52,7 @@ impl StagedSnapshot {
         let (length, checksum, file) = (writer.get_length(), writer.hasher.finalize(), writer.file);
         file.as_file().sync_all()?;
         let descriptor = SnapshotDescriptor { id: rand::random(), position, membership, length, checksum };
-        Ok(Self { descriptor, file })
+        Ok(Self { descriptor, file, _staged_bytes: writer.staged_bytes })
     }
 }
 
@@ -163,7 +165,7 @@ impl SnapshotStore {
 
     /// Makes `staged` the current snapshot, unless the current one is later. Blocks.
     pub fn replace_current(&self, staged: StagedSnapshot) -> io::Result<()> {
-        let StagedSnapshot { descriptor, file } = staged;
+        let StagedSnapshot { descriptor, file, _staged_bytes } = staged;
         let frame = encode_header_frame(&Manifest::new(&self.identity, &descriptor))?;
         let mut manifest = self.create_temporary_file()?;
         manifest.write_all(&frame)?;

@@ -2,9 +2,12 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tempfile::NamedTempFile;
+
+use crate::disk_space::{DiskSpace, StagedBytes};
 
 /// The file is synced after every so many bytes. One large sync would stall the syncs of the logs.
 const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
@@ -15,6 +18,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(60);
 pub struct SnapshotWriter {
     pub(crate) file: NamedTempFile,
     pub(crate) hasher: crc32fast::Hasher,
+    pub(crate) staged_bytes: StagedBytes,
     length: u64,
     synced_length: u64,
     pause_ratio: u32,
@@ -23,9 +27,9 @@ pub struct SnapshotWriter {
 }
 
 impl SnapshotWriter {
-    pub(crate) fn new(file: NamedTempFile) -> Self {
-        let hasher = crc32fast::Hasher::new();
-        Self { file, hasher, length: 0, synced_length: 0, pause_ratio: 0, resumed_at: Instant::now() }
+    pub(crate) fn new(file: NamedTempFile, disk_space: &Arc<DiskSpace>) -> Self {
+        let (hasher, staged_bytes) = (crc32fast::Hasher::new(), StagedBytes::new(disk_space));
+        Self { file, hasher, staged_bytes, length: 0, synced_length: 0, pause_ratio: 0, resumed_at: Instant::now() }
     }
 
     /// Makes the writer pause `pause_ratio` times as long as it and its caller have worked, which
@@ -52,6 +56,7 @@ impl Write for SnapshotWriter {
         let written_bytes = self.file.write(&bytes[..bytes.len().min(SYNC_INTERVAL_BYTES as usize)])?;
         self.hasher.update(&bytes[..written_bytes]);
         self.length += written_bytes as u64;
+        self.staged_bytes.add_bytes(written_bytes as u64);
         Ok(written_bytes)
     }
 

@@ -5,18 +5,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, LogIdOptionExt};
 use tidemark_repr::NodeId;
 use tokio::time::sleep;
 
 use crate::Term;
+use crate::compaction::{compact_log, reclaim_disk_space};
 use crate::raft::{Raft, RaftMetrics, start_raft, to_position, to_term};
-use crate::replica::{Replica, run_blocking};
+use crate::replica::Replica;
 use crate::startup::{Rejoin, announce_to_voters, has_reached_floor, refresh_floor, rejoin_group};
 use crate::succession::choose_successor;
 
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs `replica` until it is closed, and then releases its directory.
 pub async fn supervise_replica(replica: Arc<Replica>) {
@@ -39,7 +41,10 @@ pub async fn supervise_replica(replica: Arc<Replica>) {
 }
 
 async fn run_replica(replica: &Arc<Replica>) -> anyhow::Result<()> {
-    let Rejoin { is_creator, informed_nodes } = rejoin_group(replica).await?;
+    let Rejoin { is_creator, informed_nodes } = tokio::select! {
+        rejoin = rejoin_group(replica) => rejoin?,
+        never = reclaim_disk_space(replica) => match never {},
+    };
     let raft = start_raft(replica).await?;
     replica.raft.send_replace(Some(raft.clone()));
     if is_creator {
@@ -52,6 +57,7 @@ async fn run_replica(replica: &Arc<Replica>) -> anyhow::Result<()> {
         follow_advice(replica),
         maintain_membership(replica, &raft),
         compact_log(replica, &raft),
+        reclaim_disk_space(replica).map(|_| Ok(())),
     )?;
     Ok(())
 }
@@ -74,8 +80,11 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
         let leading_term = (is_leader && committed_term == Some(term)).then_some(term);
         let is_caught_up = has_reached_floor(replica);
         let storage_error = replica.wal.get_error();
+        // A leader would try to replicate entries that `reclaim_disk_space` has purged without Raft.
+        let purged = replica.wal.lock_index().purged;
+        let knows_purge = raft.metrics().borrow_watched().purged.map(to_position) >= purged;
         // Vote requests are checked against the floor, but a sole voter elects itself without one.
-        let may_campaign = is_caught_up && storage_error.is_none();
+        let may_campaign = is_caught_up && knows_purge && storage_error.is_none();
         if raft.runtime_config().is_elect_enabled() != may_campaign {
             raft.runtime_config().elect(may_campaign);
         }
@@ -171,34 +180,5 @@ fn plan_membership_change(
         Some(ChangeMembers::ReplaceAllVoters(members))
     } else {
         None
-    }
-}
-
-/// Tells Raft about registered snapshots, purges the log below them and deletes its segments.
-async fn compact_log(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
-    let mut compacted_snapshot = None;
-    loop {
-        sleep(MAINTENANCE_INTERVAL).await;
-        replica.snapshots.transfers.expire_transfers();
-        let snapshot = replica.snapshots.get_position();
-        if let Some(position) = snapshot.filter(|_| snapshot != compacted_snapshot) {
-            let raft_snapshot = raft.metrics().borrow_watched().snapshot.map(to_position);
-            if raft_snapshot < snapshot {
-                raft.trigger().snapshot().await?;
-                continue;
-            }
-            let retained_bytes = replica.options.retained_bytes;
-            let purge_index = replica.wal.lock_index().find_purge_index(position.index, retained_bytes);
-            if let Some(index) = purge_index {
-                raft.trigger().purge_log(index).await?;
-            }
-            compacted_snapshot = snapshot;
-        }
-        if replica.wal.find_obsolete_segment().is_some() {
-            let wal = replica.wal.clone();
-            if let Err(error) = run_blocking(move || wal.delete_obsolete_segments()).await {
-                tracing::warn!(group = %replica.id, %error, "cannot delete a log segment; retrying");
-            }
-        }
     }
 }

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
+use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, RETAINED_CUT_BUDGET, Role};
 use tidemark_protocol::control::LogStatus;
 use tidemark_repr::{CollectionId, LogId, NodeId, Timestamp};
 
 use crate::state::State;
 
-/// Past this many retained cuts of a log, a live replica with an old checkpoint no longer keeps them.
+/// Past this many retained cuts of a log, a live replica with an old checkpoint no longer keeps them, provided
+/// that all logs together have more than [`MAX_TOTAL_RETAINED_CUTS`].
 const MAX_RETAINED_CUTS: usize = 100_000;
+/// Healthy replicas exceed the budget by their random factor, which is below 2.
+const MAX_TOTAL_RETAINED_CUTS: usize = 2 * RETAINED_CUT_BUDGET as usize;
 
 #[derive(Default)]
 pub(crate) struct NodeRecord {
@@ -108,6 +111,7 @@ impl NodeMonitor {
 
     /// Returns, for each log, the cuts that the checkpoints of a majority and of all live replicas cover.
     pub(crate) fn find_truncations(&self, state: &State) -> Vec<(LogId, Timestamp)> {
+        let total_count: usize = state.logs.values().map(|cuts| cuts.advances.len()).sum();
         let truncations = state.logs.iter().filter_map(|(&id, cuts)| {
             let log = state.metadata.logs.get(&id)?;
             let is_up = |node: &&NodeId| state.metadata.get_node(**node).is_some_and(|n| n.status == NodeStatus::Up);
@@ -115,7 +119,8 @@ impl NodeMonitor {
             let mut checkpoints: Vec<Timestamp> = log.replicas.iter().filter(is_up).map(get_checkpoint).collect();
             checkpoints.sort_unstable_by(|left, right| right.cmp(left));
             let of_majority = *checkpoints.get(log.replicas.len() / 2)?;
-            let through = if cuts.advances.len() > MAX_RETAINED_CUTS { of_majority } else { *checkpoints.last()? };
+            let is_over_limit = cuts.advances.len() > MAX_RETAINED_CUTS && total_count > MAX_TOTAL_RETAINED_CUTS;
+            let through = if is_over_limit { of_majority } else { *checkpoints.last()? };
             (cuts.advances.front()?.0 <= through).then_some((id, through))
         });
         truncations.collect()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use anyhow::Context;
 use parking_lot::RwLock;
@@ -31,6 +32,8 @@ pub struct WorkerContext {
     pub host: PartitionHost,
     /// Reports the tables' uppers.
     pub frontiers: FrontierReporter,
+    /// The sum over the replicas of the cuts that named their log since their last checkpoint.
+    pub retained_cut_count: AtomicU64,
     /// Receives the errors that stop the worker.
     pub failures: mpsc::Sender<anyhow::Error>,
 }
@@ -61,7 +64,8 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
     tokio::spawn(host.report_throttles(control.clone()));
     let (failures, mut failure) = mpsc::channel(1);
     let frontiers = FrontierReporter::new(control.clone(), host.clone());
-    let context = Arc::new(WorkerContext { config, control, host, frontiers, failures });
+    let retained_cut_count = AtomicU64::new(0);
+    let context = Arc::new(WorkerContext { config, control, host, frontiers, retained_cut_count, failures });
     let log_directory = node.data_directory.join("logs");
     let worker = Arc::new(Worker { context: context.clone(), raft, log_directory, replicas: RwLock::default() });
     let (router, administered) = (worker.clone(), worker.clone());

@@ -46,7 +46,10 @@ impl RaftLogReader<Types> for LogStore {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<EntryOf<Types>>> {
-        self.read_range(start..end, READ_BATCH_BYTES).await
+        let entries = self.read_range(start..end, READ_BATCH_BYTES).await?;
+        // On a full disk, a deposed leader purges before its replication has stopped, which must not skip entries.
+        let has_gap = entries.first().is_some_and(|entry| entry.log_id.index() != start);
+        Ok(if has_gap { Vec::new() } else { entries })
     }
 
     /// `openraft` passes this stream only to the commit tracker, which ignores payloads. Leaving

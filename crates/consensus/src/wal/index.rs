@@ -1,7 +1,7 @@
 //! The in-memory view of the log.
 //!
-//! Invariant: the slots are consecutive and follow `purged`. A slot's body is dropped from memory
-//! only once its location on disk is known.
+//! Invariant: the slots are consecutive and follow `purged`. The bodies in memory are those of the last
+//! slots, and a body is dropped only once its location on disk is known.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -11,16 +11,19 @@ use tidemark_repr::LogPosition;
 use super::record::{Body, LogEntry, MembershipEntry, Vote};
 use super::segment::Location;
 
+/// The limits on entry counts assume this size.
+const _: () = assert!(size_of::<Slot>() <= 56);
+
 struct Slot {
     position: LogPosition,
-    byte_count: u64,
-    source: Source,
+    /// The sum of [`LogEntry::get_byte_count`] over the earlier entries, purged ones included.
+    start_bytes: u64,
+    location: Option<Location>,
 }
 
 /// Where the contents of an entry are.
-#[derive(Clone)]
 pub enum Source {
-    Memory(LogEntry, Option<Location>),
+    Memory(LogEntry),
     Disk(Location),
 }
 
@@ -32,9 +35,9 @@ pub struct LogIndex {
     pub purged: Option<LogPosition>,
     slots: VecDeque<Slot>,
     memberships: Vec<MembershipEntry>,
-    cached_bytes: u64,
-    /// The bodies of all entries below this index have been dropped from memory.
-    first_cached_index: u64,
+    bodies: VecDeque<Body>,
+    /// The `start_bytes` of the next slot.
+    end_bytes: u64,
 }
 
 impl LogIndex {
@@ -66,73 +69,100 @@ impl LogIndex {
         if let Body::Membership(membership) = &entry.body {
             self.memberships.push((position, membership.clone()));
         }
-        self.cached_bytes += byte_count;
-        self.first_cached_index = self.first_cached_index.min(position.index);
-        let source = Source::Memory(entry, location);
-        self.slots.push_back(Slot { position, byte_count, source });
+        self.slots.push_back(Slot { position, start_bytes: self.end_bytes, location });
+        self.bodies.push_back(entry.body);
+        self.end_bytes += byte_count;
     }
 
     /// Records where the entry at `position` was written, unless it has been removed since.
     pub fn set_location(&mut self, position: LogPosition, location: Location) {
         if let Some(offset) = self.get_offset(position.index)
-            && let Source::Memory(entry, stored_location) = &mut self.slots[offset].source
-            && entry.position == position
+            && self.slots[offset].position == position
         {
-            *stored_location = Some(location);
+            self.slots[offset].location = Some(location);
         }
     }
 
-    /// Drops the oldest written bodies from memory until at most `limit_bytes` remain.
-    pub fn evict_bodies(&mut self, limit_bytes: u64) {
-        let first_index = self.get_first().map_or(0, |first| first.index);
-        self.first_cached_index = self.first_cached_index.max(first_index);
-        while self.cached_bytes > limit_bytes
-            && let Some(offset) = self.get_offset(self.first_cached_index)
-            && let slot = &mut self.slots[offset]
-            && let Source::Memory(_, Some(location)) = &slot.source
+    fn get_first_cached_offset(&self) -> usize {
+        self.slots.len() - self.bodies.len()
+    }
+
+    /// Drops the oldest written bodies below `end_index` from memory until at most `limit_bytes` remain.
+    pub fn evict_bodies(&mut self, limit_bytes: u64, end_index: u64) {
+        while let Some(slot) = self.slots.get(self.get_first_cached_offset())
+            && self.end_bytes - slot.start_bytes > limit_bytes
+            && slot.position.index < end_index
+            && slot.location.is_some()
         {
-            slot.source = Source::Disk(location.clone());
-            self.cached_bytes -= slot.byte_count;
-            self.first_cached_index += 1;
+            self.bodies.pop_front();
         }
+    }
+
+    /// Frees the capacity of queues that are less than a quarter full. Half of it stays free, so that a queue whose
+    /// length varies is not copied repeatedly.
+    pub fn release_capacity(&mut self) {
+        fn shrink_queue<T>(queue: &mut VecDeque<T>) {
+            if queue.len() < queue.capacity() / 4 {
+                queue.shrink_to(2 * queue.len());
+            }
+        }
+        shrink_queue(&mut self.slots);
+        shrink_queue(&mut self.bodies);
+    }
+
+    /// Returns the memory of the slots and the cached bodies.
+    pub fn get_memory_bytes(&self) -> u64 {
+        let cached_bytes = self.end_bytes - self.get_start_bytes(self.get_first_cached_offset());
+        (self.slots.capacity() * size_of::<Slot>()) as u64 + cached_bytes
+    }
+
+    fn get_start_bytes(&self, offset: usize) -> u64 {
+        self.slots.get(offset).map_or(self.end_bytes, |slot| slot.start_bytes)
+    }
+
+    /// Returns the number of slots below `index`.
+    fn count_slots_below(&self, index: u64) -> usize {
+        let first_index = self.get_first().map_or(0, |first| first.index);
+        index.saturating_sub(first_index).min(self.slots.len() as u64) as usize
+    }
+
+    /// Returns the size of the entries in `range` that are in the log.
+    pub fn sum_entry_bytes(&self, range: Range<u64>) -> u64 {
+        let [start, end] = [range.start, range.end].map(|index| self.get_start_bytes(self.count_slots_below(index)));
+        end - start
     }
 
     /// Removes the entries at and after `first_index`.
     pub fn truncate_entries(&mut self, first_index: u64) {
         while let Some(slot) = self.slots.pop_back_if(|slot| slot.position.index >= first_index) {
-            self.release_slot(&slot);
+            self.end_bytes = slot.start_bytes;
+            self.bodies.pop_back();
         }
         self.memberships.retain(|(position, _)| position.index < first_index);
     }
 
     /// Removes the entries at and before `through`.
     pub fn purge_entries(&mut self, through: LogPosition) {
-        while let Some(slot) = self.slots.pop_front_if(|slot| slot.position.index <= through.index) {
-            self.release_slot(&slot);
-        }
+        self.slots.drain(..self.count_slots_below(through.index + 1));
+        self.bodies.drain(..self.bodies.len().saturating_sub(self.slots.len()));
         self.memberships.retain(|(position, _)| position.index > through.index);
         self.purged = Some(through);
     }
 
-    fn release_slot(&mut self, slot: &Slot) {
-        if matches!(slot.source, Source::Memory(..)) {
-            self.cached_bytes -= slot.byte_count;
-        }
-    }
-
     /// Returns the entries in `range` that are in the log, stopping once they reach `limit_bytes`.
     pub fn get_sources(&self, range: Range<u64>, limit_bytes: u64) -> Vec<Source> {
-        let first_index = self.get_first().map_or(0, |first| first.index);
-        let Some(offset) = self.get_offset(range.start.max(first_index)) else {
-            return Vec::new();
-        };
-        let mut byte_count = 0;
-        let slots = self.slots.range(offset..).take_while(|slot| {
-            let is_included = slot.position.index < range.end && byte_count < limit_bytes;
-            byte_count += slot.byte_count;
-            is_included
-        });
-        slots.map(|slot| slot.source.clone()).collect()
+        let offsets = self.count_slots_below(range.start)..self.count_slots_below(range.end);
+        let start_bytes = self.get_start_bytes(offsets.start);
+        let included = offsets.take_while(|offset| self.get_start_bytes(*offset) - start_bytes < limit_bytes);
+        included.map(|offset| self.get_source(offset)).collect()
+    }
+
+    fn get_source(&self, offset: usize) -> Source {
+        let Slot { position, location, .. } = &self.slots[offset];
+        match offset.checked_sub(self.get_first_cached_offset()) {
+            Some(offset) => Source::Memory(LogEntry { position: *position, body: self.bodies[offset].clone() }),
+            None => Source::Disk(location.clone().expect("only written bodies are evicted")),
+        }
     }
 
     /// Returns the entry at `index` with a blank body in place of a payload. It never needs the disk.
@@ -147,11 +177,9 @@ impl LogIndex {
 
     /// Returns the lowest index whose purge keeps at most `retained_bytes` through `snapshot_index`.
     pub fn find_purge_index(&self, snapshot_index: u64, retained_bytes: u64) -> Option<u64> {
-        let mut byte_count = 0;
-        let slot = self.slots.range(..=self.get_offset(snapshot_index)?).rfind(|slot| {
-            byte_count += slot.byte_count;
-            byte_count > retained_bytes
-        });
-        slot.map(|slot| slot.position.index)
+        let end_bytes = self.get_start_bytes(self.get_offset(snapshot_index)? + 1);
+        let min_start_bytes = end_bytes.saturating_sub(retained_bytes);
+        let purged_count = self.slots.partition_point(|slot| slot.start_bytes < min_start_bytes);
+        Some(self.slots[purged_count.checked_sub(1)?].position.index)
     }
 }

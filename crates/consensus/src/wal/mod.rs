@@ -21,6 +21,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_repr::LogPosition;
@@ -31,14 +32,17 @@ use self::index::{LogIndex, Source};
 use self::record::Record;
 pub use self::record::{Body, ENTRY_OVERHEAD_BYTES, FileIdentity, LogEntry, Membership, MembershipEntry, Vote};
 pub use self::recovery::RESTORE_HINT;
-use self::segment::{Location, Segment, get_segment_path};
+use self::segment::{Location, Segment, SegmentReader, get_segment_path};
 pub use self::segment::{TEMPORARY_EXTENSION, build_copy_path, create_temporary_file, sync_directory};
 pub use self::stored::{StoredIdentity, StoredMembership};
 use self::writer::Writer;
 use crate::GroupOptions;
+use crate::disk_space::DiskSpace;
 
 /// The approximate limit on the entries of one read or one replication request.
 pub const READ_BATCH_BYTES: u64 = 4 << 20;
+/// The pause before a failed file operation is repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The parameters of a replica's files.
 #[derive(Clone)]
@@ -46,6 +50,7 @@ pub struct WalConfig {
     pub directory: PathBuf,
     pub identity: FileIdentity,
     pub options: GroupOptions,
+    pub disk_space: Arc<DiskSpace>,
     /// Whether corrupt data may be discarded because other replicas hold it.
     pub has_peers: bool,
 }
@@ -151,6 +156,17 @@ impl Wal {
         self.error.lock().clone()
     }
 
+    pub fn get_disk_space(&self) -> &Arc<DiskSpace> {
+        &self.config.disk_space
+    }
+
+    /// Calls [`DiskSpace::measure_spare_bytes`] outside the runtime's worker threads.
+    pub async fn measure_spare_bytes(self: &Arc<Self>) -> u64 {
+        let wal = self.clone();
+        let measure = move || wal.config.disk_space.measure_spare_bytes(&wal.config.directory);
+        tokio::task::spawn_blocking(measure).await.unwrap_or(u64::MAX)
+    }
+
     pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
         self.lock_index().vote = Some(vote);
         self.enqueue(|batch| batch.records.push(Record::Vote(vote)));
@@ -211,18 +227,20 @@ impl Wal {
     pub async fn read_entries(&self, range: Range<u64>, limit_bytes: u64) -> io::Result<Vec<LogEntry>> {
         let sources = self.lock_index().get_sources(range, limit_bytes);
         let needs_disk = sources.iter().any(|source| matches!(source, Source::Disk(_)));
-        let entries = sources.into_iter().map(|source| match source {
-            Source::Memory(entry, _) => Ok(entry),
-            Source::Disk(location) => location.read_entry(),
+        let mut reader = SegmentReader::default();
+        let entries = sources.into_iter().map(move |source| match source {
+            Source::Memory(entry) => Ok(entry),
+            Source::Disk(location) => reader.read_entry(&location),
         });
         if needs_disk { tokio::task::spawn_blocking(|| entries.collect()).await? } else { entries.collect() }
     }
 
-    /// Returns the oldest segment if all its entries are purged and it is not the last one.
+    /// Returns the oldest segment if all its entries are purged, it has no reader, and it is not the last one.
     pub fn find_obsolete_segment(&self) -> Option<u64> {
         let end_index = self.lock_index().purged?.index + 1;
         let segments = self.segments.lock();
-        (segments.len() > 1 && segments[0].end_index <= end_index).then(|| segments[0].sequence)
+        let oldest = segments.front().filter(|_| segments.len() > 1)?;
+        (oldest.end_index <= end_index && Arc::strong_count(&oldest.file) == 1).then_some(oldest.sequence)
     }
 
     /// Deletes the segments whose entries are all purged. Blocks.
@@ -285,7 +303,7 @@ impl Wal {
         for (position, location) in locations {
             index.set_location(position, location);
         }
-        index.evict_bodies(self.config.options.cache_bytes);
+        index.evict_bodies(self.config.options.cache_bytes, u64::MAX);
     }
 
     fn finish_batch(&self, batch: Batch) {

@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -90,9 +90,8 @@ fn is_unwritten_segment(path: &Path) -> io::Result<bool> {
 impl Recovered {
     /// Replays the valid frames of a segment. Returns false, without an effect, unless its header continues `self.end`.
     fn replay_segment(&mut self, config: &WalConfig, sequence: u64) -> io::Result<bool> {
-        let mut file = File::open(get_segment_path(&config.directory, sequence))?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
+        let path = get_segment_path(&config.directory, sequence);
+        let bytes = fs::read(&path)?;
         let Some((header, mut offset)) = decode_header_frame::<SegmentHeader>(&bytes)? else {
             return Ok(false);
         };
@@ -102,7 +101,7 @@ impl Recovered {
             return Ok(false);
         }
         self.index.vote = self.index.vote.max(header.vote.map(Into::into));
-        let segment = Arc::new(SegmentFile { file, framing });
+        let segment = Arc::new(SegmentFile { path, framing });
         let mut end_index = 0;
         while let Some((body, length)) = framing.split_frame(&bytes[offset..], offset as u64) {
             match framing.get_format().decode_value::<StoredRecord>(body)?.into() {
@@ -119,12 +118,12 @@ impl Recovered {
                     end_index = end_index.max(index + 1);
                     let location = Location { segment: segment.clone(), offset: offset as u64, length };
                     self.index.push_entry(entry, Some(location));
-                    self.index.evict_bodies(config.options.cache_bytes);
+                    self.index.evict_bodies(config.options.cache_bytes, u64::MAX);
                 }
             }
             offset += length;
         }
-        self.segments.push_back(Segment { sequence, end_index });
+        self.segments.push_back(Segment { sequence, end_index, file: segment });
         self.end = SyncMark { sequence, length: offset as u64 };
         let tail_length = bytes[offset..].iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
         self.invalid_tail = bytes[offset..][..tail_length].to_vec();

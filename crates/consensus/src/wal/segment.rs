@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tempfile::NamedTempFile;
 
@@ -15,17 +16,21 @@ use super::stored::StoredRecord;
 const EXTENSION: &str = "wal";
 /// Files with this extension are deleted when a replica opens.
 pub const TEMPORARY_EXTENSION: &str = "tmp";
+/// A failed read stops the replica, so it outlasts a burst of connections that takes all descriptors.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A segment that exists on disk.
 pub struct Segment {
     pub sequence: u64,
     /// One more than the highest index that was ever written to the segment.
     pub end_index: u64,
+    /// The file is not deleted while a reader shares this.
+    pub file: Arc<SegmentFile>,
 }
 
-/// An open segment.
+/// How to read a segment. It holds no descriptor, because a log can have any number of segments.
 pub struct SegmentFile {
-    pub file: File,
+    pub path: PathBuf,
     pub framing: Framing,
 }
 
@@ -37,10 +42,42 @@ pub struct Location {
     pub length: usize,
 }
 
+/// Reads entries with one descriptor, which it keeps for as long as they are in the same segment.
+#[derive(Default)]
+pub struct SegmentReader {
+    current: Option<(Arc<SegmentFile>, File)>,
+}
+
+impl SegmentReader {
+    pub fn read_entry(&mut self, location: &Location) -> io::Result<LogEntry> {
+        let current = self.current.take().filter(|(segment, _)| Arc::ptr_eq(segment, &location.segment));
+        let (_, file) = self.current.insert(match current {
+            Some(current) => current,
+            None => (location.segment.clone(), open_with_retries(&location.segment.path)?),
+        });
+        location.read_entry(file)
+    }
+}
+
+/// Opens `path`, waiting up to [`OPEN_TIMEOUT`] for a free descriptor.
+fn open_with_retries(path: &Path) -> io::Result<File> {
+    let deadline = Instant::now() + OPEN_TIMEOUT;
+    loop {
+        let error = match File::open(path) {
+            Ok(file) => return Ok(file),
+            Err(error) => error,
+        };
+        if !matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) || Instant::now() >= deadline {
+            return Err(io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display())));
+        }
+        std::thread::sleep(super::RETRY_INTERVAL);
+    }
+}
+
 impl Location {
-    pub fn read_entry(&self) -> io::Result<LogEntry> {
+    fn read_entry(&self, file: &File) -> io::Result<LogEntry> {
         let mut frame = vec![0; self.length];
-        let SegmentFile { file, framing } = &*self.segment;
+        let framing = &self.segment.framing;
         file.read_exact_at(&mut frame, self.offset)?;
         let decode_record = |(body, _)| framing.get_format().decode_value::<StoredRecord>(body).map(Record::from);
         match framing.split_frame(&frame, self.offset).map(decode_record) {

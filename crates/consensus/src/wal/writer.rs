@@ -8,19 +8,20 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tidemark_repr::LogPosition;
 
 use super::frame::{Framing, Salt, encode_header_frame};
-use super::record::{Record, Vote};
+use super::record::{Body, LogEntry, Record, Vote};
 use super::segment::{Location, Segment, SegmentFile, create_temporary_file, get_segment_path, sync_directory};
 use super::stored::{SegmentHeader, StoredRecord};
 use super::sync_mark::SyncMark;
-use super::{Batch, Wal};
+use super::{Batch, RETRY_INTERVAL, Wal};
 use crate::snapshot_writer::release_page_cache;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Segments shrink to this size as the disk fills. Smaller ones would consist mostly of padding.
+const MIN_SEGMENT_BYTES: u64 = 1 << 20;
 /// Small batches are written into a zero-filled region of this size, so that their `fdatasync`
 /// needs no file system journal commit (journal/consensus.md).
 const PADDING_BYTES: usize = 256 << 10;
@@ -33,6 +34,7 @@ const RETAINED_BUFFER_BYTES: usize = 8 << 20;
 
 /// The files to which a batch is written.
 struct Output {
+    file: File,
     segment: Arc<SegmentFile>,
     salt: Salt,
     mark_file: File,
@@ -60,28 +62,53 @@ impl Writer {
     /// Writes batches until the log is closed. The callbacks of unwritten records are dropped.
     pub fn write_batches(mut self) {
         while let Some(batch) = self.wal.take_batch() {
-            while let Err(error) = self.write_batch(&batch) {
-                self.wal.set_error(Some(&error));
-                if self.wal.is_closed() {
-                    return;
-                }
-                std::thread::sleep(RETRY_INTERVAL);
+            if !batch.records.is_empty() {
+                // A failed write can leave valid frames, so it must be repeated in the same segment.
+                let Some(output) = self.retry_until_closed(|writer| writer.prepare_output(&batch)) else { return };
+                let Some(()) = self.retry_until_closed(|writer| writer.write_batch(&batch, &output)) else { return };
             }
             self.wal.set_error(None);
             self.wal.finish_batch(batch);
         }
     }
 
-    fn write_batch(&mut self, batch: &Batch) -> io::Result<()> {
-        if batch.records.is_empty() {
-            return Ok(());
+    fn retry_until_closed<T>(&mut self, operation: impl Fn(&mut Self) -> io::Result<T>) -> Option<T> {
+        loop {
+            match operation(self) {
+                Ok(result) => return Some(result),
+                Err(error) => self.wal.set_error(Some(&error)),
+            }
+            if self.wal.is_closed() {
+                return None;
+            }
+            std::thread::sleep(RETRY_INTERVAL);
         }
+    }
+
+    /// Returns the segment for `batch`. Fails if its payloads would use the disk's reserve. Other records may, so that
+    /// a leader can be elected. A full segment is closed first, because only then can a snapshot free it.
+    fn prepare_output(&mut self, batch: &Batch) -> io::Result<Arc<Output>> {
+        let config = &self.wal.config;
+        let is_allocated = self.length + batch.byte_count <= self.padded_length;
+        let spare_bytes =
+            if is_allocated { u64::MAX } else { config.disk_space.measure_spare_bytes(&config.directory) };
+        let share_bytes = config.disk_space.compute_share_bytes(spare_bytes).max(MIN_SEGMENT_BYTES);
         let output = match &self.output {
-            Some(output) if self.length < self.wal.config.options.segment_bytes => output.clone(),
+            Some(output) if self.length < config.options.segment_bytes.min(share_bytes) => output.clone(),
             _ => self.create_segment()?,
         };
-        let file = &output.segment.file;
-        let locations = self.encode_records(&batch.records, &output)?;
+        let is_payload = |record: &Record| matches!(record, Record::Entry(LogEntry { body: Body::Payload(_), .. }));
+        if batch.byte_count > spare_bytes && batch.records.iter().any(is_payload) {
+            let reserve_bytes = self.wal.config.disk_space.get_reserve_bytes();
+            let message = format!("the disk is full, except for at most {reserve_bytes} bytes kept for a checkpoint");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(output)
+    }
+
+    fn write_batch(&mut self, batch: &Batch, output: &Output) -> io::Result<()> {
+        let file = &output.file;
+        let locations = self.encode_records(&batch.records, output)?;
         let byte_count = self.buffer.len();
         let end = self.length + byte_count as u64;
         if end > self.padded_length && byte_count <= MAX_PADDED_BATCH_BYTES {
@@ -135,13 +162,14 @@ impl Writer {
         let file = create_temporary_file(&config.directory)?;
         file.as_file().write_all_at(&frame, 0)?;
         file.as_file().sync_data()?;
-        let file = file.persist(get_segment_path(&config.directory, sequence))?;
+        let path = get_segment_path(&config.directory, sequence);
+        let file = file.persist(&path)?;
         sync_directory(&config.directory)?;
-        self.wal.segments.lock().push_back(Segment { sequence, end_index: 0 });
+        let segment = Arc::new(SegmentFile { path, framing: Framing::Version2 { salt } });
+        self.wal.segments.lock().push_back(Segment { sequence, end_index: 0, file: segment.clone() });
         self.sequence = sequence;
         self.length = frame.len() as u64;
         self.padded_length = self.length;
-        let segment = Arc::new(SegmentFile { file, framing: Framing::Version2 { salt } });
-        Ok(self.output.insert(Arc::new(Output { segment, salt, mark_file })).clone())
+        Ok(self.output.insert(Arc::new(Output { file, segment, salt, mark_file })).clone())
     }
 }

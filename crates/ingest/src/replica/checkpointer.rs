@@ -1,10 +1,8 @@
-//! Decides when a replica takes a checkpoint, and writes it in the background.
-//!
-//! A checkpoint is due once the log has grown by the size of the previous one, so checkpoints at most
-//! double the bytes written and a restart replays no more than it loads.
+//! Tracks the growth of a log, and writes its checkpoints in the background.
 
 use std::io::BufWriter;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -12,57 +10,67 @@ use tidemark_runtime::ThreadPriority;
 use tokio::task::JoinSet;
 
 use super::ReplicaContext;
+use super::checkpoint_policy::{CheckpointPolicy, LogGrowth};
 use super::cut_reader::LoadedCheckpoint;
 use crate::checkpoint::{CheckpointHeader, PinnedCheckpoint};
 use crate::protocol::LogState;
 use crate::tables::Tables;
 
-/// A checkpoint is also due after this many cuts named the log, because the coordinator keeps them
-/// until then.
-const MAX_ADVANCE_COUNT: u64 = 20_000;
 /// The writer pauses this many times as long as it works, which leaves the disk and a core to the logs.
 const PAUSE_RATIO: u32 = 3;
 /// The pause after a failed checkpoint.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A disk that stays full is rewritten rarely enough not to wear it.
+const MAX_REWRITE_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(super) struct Checkpointer {
     context: Arc<ReplicaContext>,
-    /// The log bytes that were applied since the last checkpoint started.
-    applied_bytes: u64,
-    /// The cuts that named the log since then.
-    advance_count: u64,
-    last_file_bytes: u64,
-    /// Scales the thresholds, so that the replicas of a log do not write at the same time.
-    threshold_factor: f64,
+    growth: LogGrowth,
+    policy: CheckpointPolicy,
     /// Whether the state on disk is missing or too old, whatever the thresholds say.
     is_overdue: bool,
+    last_started_at: Instant,
+    /// On a full disk, a checkpoint of an unchanged log is rewritten after this time, because its history may have
+    /// expired. Each rewrite doubles it.
+    rewrite_interval: Duration,
     /// The running checkpoint, if any. It yields the size of the file, or `None` after a failure.
     running: JoinSet<Option<u64>>,
 }
 
 impl Checkpointer {
     pub fn new(context: Arc<ReplicaContext>) -> Self {
-        Self {
-            context,
-            applied_bytes: 0,
-            advance_count: 0,
+        let policy = CheckpointPolicy {
+            min_growth_bytes: context.worker.config.checkpoint_bytes,
             last_file_bytes: 0,
             threshold_factor: draw_threshold_factor(),
+        };
+        Self {
+            context,
+            growth: LogGrowth::default(),
+            policy,
             is_overdue: false,
+            last_started_at: Instant::now(),
+            rewrite_interval: RETRY_INTERVAL,
             running: JoinSet::new(),
         }
     }
 
     /// Counts a cut that covered `byte_size` new bytes of the log.
     pub fn record_advance(&mut self, byte_size: u64) {
-        self.applied_bytes += byte_size;
-        self.advance_count += 1;
+        self.growth.byte_count += byte_size;
+        self.growth.cut_count += 1;
+        self.context.worker.retained_cut_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn reset_growth(&mut self) {
+        self.context.worker.retained_cut_count.fetch_sub(self.growth.cut_count, Ordering::Relaxed);
+        self.growth = LogGrowth::default();
     }
 
     /// Restarts the counts from `checkpoint`.
     pub fn record_restore(&mut self, checkpoint: &LoadedCheckpoint) {
-        (self.applied_bytes, self.advance_count) = (0, 0);
-        self.last_file_bytes = checkpoint.file_bytes;
+        self.reset_growth();
+        self.policy.last_file_bytes = checkpoint.file_bytes;
         self.is_overdue = !checkpoint.is_local;
         if checkpoint.is_local {
             self.context.checkpoint_timestamp.send_replace(checkpoint.header.state.get_timestamp());
@@ -72,15 +80,22 @@ impl Checkpointer {
     /// Starts a checkpoint of `state` and `tables` if one is due and none is running.
     pub fn start_if_due(&mut self, state: &LogState, tables: &Tables) {
         match self.running.try_join_next() {
-            Some(Ok(Some(file_bytes))) => self.last_file_bytes = file_bytes,
+            Some(Ok(Some(file_bytes))) => self.policy.last_file_bytes = file_bytes,
             Some(_) => self.is_overdue = true,
             None => {}
         }
-        if !self.running.is_empty() || !self.is_due() {
+        if !self.running.is_empty() || state.get_position().is_none() || !self.is_due() {
             return;
         }
-        (self.applied_bytes, self.advance_count, self.is_overdue) = (0, 0, false);
-        self.threshold_factor = draw_threshold_factor();
+        self.last_started_at = Instant::now();
+        self.rewrite_interval = if self.growth.cut_count > 0 {
+            RETRY_INTERVAL
+        } else {
+            MAX_REWRITE_INTERVAL.min(2 * self.rewrite_interval)
+        };
+        self.reset_growth();
+        self.is_overdue = false;
+        self.policy.threshold_factor = draw_threshold_factor();
         let context = self.context.clone();
         let metadata_version = context.worker.control.get_metadata().version;
         let checkpoint = PinnedCheckpoint::new(CheckpointHeader { metadata_version, state: state.clone() }, tables);
@@ -96,12 +111,25 @@ impl Checkpointer {
     }
 
     fn is_due(&self) -> bool {
-        let threshold_bytes = self.context.worker.config.checkpoint_bytes.max(self.last_file_bytes);
-        let exceeds = |value: u64, threshold: u64| value as f64 >= threshold as f64 * self.threshold_factor;
+        let may_free_space = self.growth.cut_count > 0 || self.last_started_at.elapsed() >= self.rewrite_interval;
         self.is_overdue
             || self.context.group.is_snapshot_corrupt()
-            || exceeds(self.applied_bytes, threshold_bytes)
-            || exceeds(self.advance_count, MAX_ADVANCE_COUNT)
+            || (may_free_space && self.context.group.is_snapshot_requested())
+            || self.policy.is_due(self.growth, || self.estimate_retained_cuts())
+    }
+
+    /// Extrapolates the cuts that the coordinators keep from the logs of this worker.
+    fn estimate_retained_cuts(&self) -> u64 {
+        let worker = &self.context.worker;
+        let (metadata, node) = (worker.control.get_metadata(), worker.control.get_node_id());
+        let local_log_count = metadata.logs.values().filter(|log| log.replicas.contains(&node)).count().max(1);
+        worker.retained_cut_count.load(Ordering::Relaxed) * metadata.logs.len() as u64 / local_log_count as u64
+    }
+}
+
+impl Drop for Checkpointer {
+    fn drop(&mut self) {
+        self.reset_growth();
     }
 }
 

@@ -1,6 +1,7 @@
 //! One replica of a log. It runs on a thread of its own, so a large cut delays neither other logs
 //! nor the node's network tasks.
 
+mod checkpoint_policy;
 mod checkpointer;
 mod cut_reader;
 mod leadership;
@@ -11,7 +12,7 @@ mod takeover;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::StreamExt;
@@ -127,6 +128,9 @@ impl ReplicaHandle {
     }
 }
 
+/// A replica on a full disk applies no cuts, so a timer has to start the checkpoint that frees its log.
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
 struct Replica {
     context: Arc<ReplicaContext>,
     state: LogState,
@@ -158,6 +162,8 @@ impl Replica {
         let mut background_tasks = tokio::task::JoinSet::new();
         background_tasks.spawn(membership::follow_membership(self.context.clone()));
         let mut request_batch = Vec::new();
+        let mut checkpoint_timer = tokio::time::interval(CHECKPOINT_POLL_INTERVAL);
+        checkpoint_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Some(input) = inputs.next() => {
@@ -165,6 +171,9 @@ impl Replica {
                     self.follow_term();
                 }
                 Ok(()) = status.changed() => self.follow_term(),
+                _ = checkpoint_timer.tick(), if self.tables.is_served() => {
+                    self.checkpointer.start_if_due(&self.state, self.tables.get_tables());
+                }
                 () = &mut closed => {
                     let cause = group.get_status().storage_error.unwrap_or_default();
                     anyhow::bail!("its Raft group has stopped: {cause}");

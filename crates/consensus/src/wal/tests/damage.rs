@@ -175,7 +175,7 @@ proptest! {
         let directory = tempfile::tempdir().unwrap();
         let open_store = |has_peers| SnapshotStore::open(&create_config(directory.path(), has_peers));
         let store = open_store(false).unwrap();
-        let mut writer = SnapshotWriter::new(store.create_temporary_file().unwrap());
+        let mut writer = SnapshotWriter::new(store.create_temporary_file().unwrap(), &Arc::default());
         writer.write_all(&contents).unwrap();
         store.replace_current(StagedSnapshot::new(writer, LogPosition::default(), Default::default()).unwrap()).unwrap();
         let (name, mut bytes) = read_files(directory.path()).into_iter().nth(file_choice.index(2)).unwrap();

@@ -82,6 +82,7 @@ fn create_config(directory: &Path, has_peers: bool) -> WalConfig {
         directory: directory.to_owned(),
         identity: FileIdentity::new("test", GroupId::Coordinator),
         options: GroupOptions { segment_bytes: 600, cache_bytes: 500, ..GroupOptions::default() },
+        disk_space: Arc::default(),
         has_peers,
     }
 }
@@ -90,6 +91,27 @@ fn close_wal(wal: &Wal) {
     block_on(wal.flush_records()).unwrap();
     wal.close();
     wal.wait_until_stopped();
+}
+
+#[test]
+fn a_segment_is_not_deleted_before_its_reader_opens_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let wal = Wal::open(create_config(directory.path(), false), None).unwrap();
+    let mut model = Model::default();
+    for _ in 0..10 {
+        model.append_entry(&wal, 300);
+        block_on(wal.flush_records()).unwrap();
+    }
+    let source = wal.lock_index().get_sources(0..1, u64::MAX).pop();
+    let Some(Source::Disk(location)) = source else { panic!("the first entry is still cached") };
+    wal.purge_entries(model.entries[9].position);
+    wal.delete_obsolete_segments().unwrap();
+    assert_eq!(SegmentReader::default().read_entry(&location).unwrap(), model.entries[0]);
+
+    drop(location);
+    wal.delete_obsolete_segments().unwrap();
+    assert_eq!(list_segments(directory.path()).unwrap().len(), 1);
+    close_wal(&wal);
 }
 
 proptest! {

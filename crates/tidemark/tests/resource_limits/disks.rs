@@ -1,0 +1,145 @@
+//! Checkpoints on small and full disks, and their frequency.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, query_rows, wait_until};
+use crate::{build_flags, restart_node};
+
+const NAMESPACE_VARIABLE: &str = "TIDEMARK_TEST_IN_MOUNT_NAMESPACE";
+
+/// Returns true if this process may mount. Otherwise it runs the current test in a process that may, and returns false.
+fn enter_mount_namespace() -> bool {
+    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
+        return true;
+    }
+    let create_command = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]).env(NAMESPACE_VARIABLE, "1");
+        command
+    };
+    let thread = std::thread::current();
+    let test_name = thread.name().unwrap();
+    if !create_command().arg("true").status().is_ok_and(|status| status.success()) {
+        // The test harness would capture `eprintln!`.
+        writeln!(std::io::stderr(), "skipping {test_name}: this host allows no user namespaces").ok();
+        return false;
+    }
+    let executable = std::env::current_exe().unwrap();
+    let output = create_command().arg(executable).args(["--exact", test_name]).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains("1 passed"), "{report}");
+    false
+}
+
+/// Starts a cluster in which the logs of `ingest-0` are on a file system of `size_mib`. Returns that directory too.
+async fn start_with_small_disk(size_mib: u64, flags: &[&str]) -> (TestCluster, Client, PathBuf) {
+    let directory = tempfile::tempdir().unwrap();
+    let mount_point = directory.path().join("ingest-0/logs");
+    std::fs::create_dir_all(&mount_point).unwrap();
+    let options = format!("size={size_mib}m");
+    assert!(
+        Command::new("mount")
+            .args(["-t", "tmpfs", "-o", &options, "tmpfs"])
+            .arg(&mount_point)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let cluster = TestCluster::start_in(directory, &build_flags(flags));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY, body text)").await;
+    (cluster, client, mount_point)
+}
+
+/// Replaces the only row by `body`, an SQL expression, retrying while the log is unavailable.
+async fn replace_row(client: &Client, body: &str) {
+    let sql = format!("INSERT INTO pages VALUES (1, {body}) ON CONFLICT (id) DO UPDATE SET body = excluded.body");
+    wait_until(async || client.batch_execute(&sql).await.map_err(|error| format!("{error:?}"))).await;
+}
+
+/// Writes `size_mb` of log that leaves one row and no history.
+async fn write_obsolete_entries(client: &Client, size_mb: usize) {
+    for _ in 0..4 * size_mb {
+        replace_row(client, "repeat('x', 250000)").await;
+    }
+}
+
+/// Writes `marker` and waits until a file of log 0 under `mount_point` contains it.
+async fn wait_until_stored(client: &Client, mount_point: &Path, marker: &str) {
+    replace_row(client, &format!("'{marker}'")).await;
+    wait_until(async || {
+        let status = Command::new("grep").args(["-rqsF", marker]).arg(mount_point.join("0")).status().unwrap();
+        status.success().then_some(()).ok_or(format!("the replica has not stored {marker:?}"))
+    })
+    .await;
+}
+
+fn fill_disk(mount_point: &Path) {
+    let mut file = std::fs::File::options().create(true).append(true).open(mount_point.join("filler")).unwrap();
+    let error = std::io::copy(&mut std::io::repeat(1), &mut file).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+}
+
+fn unmount_disk(mount_point: &Path) {
+    assert!(Command::new("umount").arg("--lazy").arg(mount_point).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_log_takes_a_checkpoint_before_it_fills_its_disk() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let (_cluster, client, mount_point) = start_with_small_disk(40, &["--ingest-workers=1"]).await;
+    write_obsolete_entries(&client, 60).await;
+    // These leave history, so the first attempts at a checkpoint do not fit.
+    for index in 0..160 {
+        replace_row(&client, &format!("repeat('x', 250000) || '{index}'")).await;
+    }
+    wait_until_stored(&client, &mount_point, "after 100 MB").await;
+    unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+async fn a_replica_on_a_full_disk_deletes_the_segments_below_its_checkpoint() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    for is_restarted in [false, true] {
+        let flags = ["--ingest-workers=3", "--set=ingest.checkpoint-bytes=2000000"];
+        let (cluster, client, mount_point) = start_with_small_disk(300, &flags).await;
+        write_obsolete_entries(&client, 45).await;
+        wait_until_stored(&client, &mount_point, "before the disk is full").await;
+        let worker = cluster.get_node("ingest-0");
+        worker.send_signal(libc::SIGSTOP);
+        fill_disk(&mount_point);
+        if is_restarted {
+            restart_node(&cluster, "ingest-0").await;
+        } else {
+            worker.send_signal(libc::SIGCONT);
+        }
+        write_obsolete_entries(&client, 5).await;
+        wait_until_stored(&client, &mount_point, "after the disk was full").await;
+        unmount_disk(&mount_point);
+    }
+}
+
+#[tokio::test]
+#[ignore = "31,000 cuts take several minutes"]
+async fn updates_of_one_row_do_not_rewrite_a_large_table() {
+    let flags = ["--ingest-workers=1", "--set=coordinator.tick=2ms", "--set=ingest.checkpoint-bytes=30000000"];
+    let cluster = TestCluster::start(&build_flags(&flags));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY, body text)").await;
+    query_rows(&client, "INSERT INTO pages SELECT id, repeat('x', 100000) FROM generate_series(1, 600) id").await;
+    let manifest_path = cluster.get_node("ingest-0").data_dir.join("logs/0/snapshot.manifest");
+    let manifest = wait_until(async || std::fs::read(&manifest_path).map_err(|error| error.to_string())).await;
+    // Each write waits for its cut.
+    for index in 0..31_000 {
+        replace_row(&client, &format!("'{index}'")).await;
+    }
+    assert!(std::fs::read(&manifest_path).unwrap() == manifest, "4 MB of log rewrote a checkpoint of 60 MB");
+}
