@@ -113,7 +113,7 @@ struct GapOptions {
     /// The faults to measure.
     #[arg(long, value_delimiter = ',', default_value = "kill,pause,partition,inbound-partition,outbound-partition")]
     kinds: Vec<FaultKind>,
-    /// The nodes to measure [default: all but frontends, whose clients reconnect].
+    /// The nodes to measure [default: all but frontends, whose clients reconnect, and the optional serving workers].
     #[arg(long, value_delimiter = ',')]
     targets: Vec<Target>,
     /// Leave out the writes of megabytes, to separate their stalls from those of the faults.
@@ -222,7 +222,7 @@ async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
 async fn measure_gaps(options: GapOptions) -> anyhow::Result<bool> {
     let mut types = list_fault_types();
     types.retain(|(kind, target)| {
-        let is_default = options.targets.is_empty() && *target != Target::Frontend;
+        let is_default = options.targets.is_empty() && ![Target::Frontend, Target::Serving].contains(target);
         options.kinds.contains(kind) && (is_default || options.targets.contains(target))
     });
     types.push((FaultKind::NoFault, Target::Frontend));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Item, ItemKind, MaterializedView};
 use tidemark_expr::{Function, ScalarExpr};
-use tidemark_repr::{ClusterId, NodeId, PartitionId, Shard};
+use tidemark_repr::{ClusterId, NodeId, PartitionId, Shard, planted};
 
 fn find_shard(metadata: &Metadata, node: NodeId) -> Option<Shard> {
     let shards = metadata.list_shards(metadata.get_lane(node)?);
@@ -23,12 +23,14 @@ pub(crate) fn list_copies(metadata: &Metadata, node: NodeId) -> Vec<PartitionId>
 pub(crate) fn define_copy(metadata: &Metadata, node: NodeId, partition: PartitionId) -> Option<Arc<Item>> {
     let (item, copy) = (metadata.catalog.get_item(partition.collection)?, metadata.find_copy(partition.collection)?);
     let key = copy.columns.iter().copied().map(ScalarExpr::Column).collect();
+    let mut shard = find_shard(metadata, node)?;
+    if planted::is_active("stale-copy-range") {
+        shard.count = shard.count.max(2);
+    }
     let view = MaterializedView {
         columns: item.get_columns().to_vec(),
         key_columns: item.get_key_columns().to_vec(),
-        plan: item
-            .build_get()
-            .filter(vec![ScalarExpr::new_call(Function::IsInShard(find_shard(metadata, node)?), key)]),
+        plan: item.build_get().filter(vec![ScalarExpr::new_call(Function::IsInShard(shard), key)]),
         query_sql: String::new(),
         environment: None,
         is_temporal: false,

@@ -65,6 +65,11 @@ async fn promises_hold_without_a_coordinator_quorum() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_while_serving_ranges_move() {
+    check_faults(&[KillOtherServingWorkers, Pause, KillAllServingWorkers].map(|kind| (kind, Serving))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_under_a_seeded_schedule() {
     check_schedule(&generate_schedule(SEED, 6)).await;
 }

@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 
-use super::cluster::{ALL_NODES, Cluster, get_node_name};
+use super::cluster::{Cluster, SERVING_WORKERS, get_node_name};
 use super::http::fetch_page;
 use super::network::HTTP_PORT;
 
 const CACHE_HITS: &str = "cache hits";
 const PREFETCH_HITS: &str = "prefetch hits";
 const RECOMPUTED_READS: &str = "recomputed reads";
+const SERVING_LOOKUPS: &str = "lookups on serving workers";
 const THROTTLED_COMMITS: &str = "throttled commits";
+/// Workers of all roles have it. It includes refused lookups, so only the planted bug `stale-copy-range` shows that the
+/// answers of serving workers reach clients.
+const LOOKUP_METRIC: &str = "tidemark_immediate_lookups_total";
 /// The name of each count, with its metric and the end of its labels.
 const COUNTERS: &[(&str, &str, &str)] = &[
     (CACHE_HITS, "tidemark_cache_lookups_total", "outcome=\"hit\"}"),
@@ -19,10 +23,29 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     ("hold revocations", "tidemark_hold_revocations_total", ""),
     (PREFETCH_HITS, "tidemark_prefetched_reads_total", "outcome=\"hit\"}"),
     (RECOMPUTED_READS, "tidemark_view_recomputations_total", ""),
+    (SERVING_LOOKUPS, LOOKUP_METRIC, ""),
     (THROTTLED_COMMITS, "tidemark_sql_throttled_commits_total", ""),
 ];
 /// A shorter run can end before a frontend has cached a partition.
 const MIN_CHECKED_STEP_COUNT: usize = 10;
+
+async fn fetch_metrics(cluster: &Cluster, node: usize) -> anyhow::Result<String> {
+    let page = fetch_page(cluster.network.get_address(node, HTTP_PORT), "/metrics").await;
+    page.with_context(|| format!("cannot read the metrics of {}", get_node_name(node)))
+}
+
+fn sum_samples(page: &str, metric: &str, label_suffix: &str) -> usize {
+    let samples = page.lines().filter_map(|line| line.strip_prefix(metric)?.rsplit_once(' '));
+    samples
+        .filter(|(labels, _)| labels.ends_with(label_suffix))
+        .filter_map(|(_, value)| value.parse::<usize>().ok())
+        .sum()
+}
+
+/// Returns the number of lookups that the current process of `node` has received.
+pub async fn fetch_lookup_count(cluster: &Cluster, node: usize) -> anyhow::Result<usize> {
+    Ok(sum_samples(&fetch_metrics(cluster, node).await?, LOOKUP_METRIC, ""))
+}
 
 /// The counters of every process of a run. They omit what a killed process counted in its last step.
 #[derive(Default)]
@@ -30,32 +53,37 @@ pub struct Coverage {
     values: BTreeMap<(&'static str, libc::pid_t), usize>,
     step_count: usize,
     steps_with_hits: usize,
+    /// `None` in a run without serving workers.
+    steps_with_serving_lookups: Option<usize>,
 }
 
 impl Coverage {
     /// Reads the metrics of all nodes, which must be running.
     pub async fn record_step(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let mut pages = Vec::new();
-        for node in ALL_NODES {
-            let page = fetch_page(cluster.network.get_address(node, HTTP_PORT), "/metrics").await;
-            let page = page.with_context(|| format!("cannot read the metrics of {}", get_node_name(node)))?;
-            pages.push((cluster.get_pid(node)?, page));
+        for node in cluster.list_nodes() {
+            pages.push((node, cluster.get_pid(node)?, fetch_metrics(cluster, node).await?));
         }
         self.record_pages(&pages);
         Ok(())
     }
 
-    fn record_pages(&mut self, pages: &[(libc::pid_t, String)]) {
+    fn record_pages(&mut self, pages: &[(usize, libc::pid_t, String)]) {
         let earlier_hit_count = self.get_count(CACHE_HITS);
-        for (pid, page) in pages {
+        let earlier_lookup_count = self.get_count(SERVING_LOOKUPS);
+        for (node, pid, page) in pages {
             for (name, metric, labels) in COUNTERS {
-                let samples = page.lines().filter_map(|line| line.strip_prefix(metric)?.rsplit_once(' '));
-                let values = samples.filter(|sample| sample.0.ends_with(labels));
-                self.values.insert((name, *pid), values.filter_map(|sample| sample.1.parse::<usize>().ok()).sum());
+                if *name != SERVING_LOOKUPS || SERVING_WORKERS.contains(node) {
+                    self.values.insert((name, *pid), sum_samples(page, metric, labels));
+                }
             }
         }
         self.step_count += 1;
         self.steps_with_hits += usize::from(self.get_count(CACHE_HITS) > earlier_hit_count);
+        if pages.iter().any(|(node, ..)| SERVING_WORKERS.contains(node)) {
+            let has_lookups = self.get_count(SERVING_LOOKUPS) > earlier_lookup_count;
+            *self.steps_with_serving_lookups.get_or_insert(0) += usize::from(has_lookups);
+        }
     }
 
     fn get_count(&self, name: &str) -> usize {
@@ -67,12 +95,15 @@ impl Coverage {
         COUNTERS.iter().map(|(name, ..)| (*name, self.get_count(name)))
     }
 
-    /// Fails if a long run had cache hits in at most half of its steps, if it `should_throttle` and did not, or if one
-    /// of its `feature_counts` is 0.
+    /// Fails if a long run had cache hits, or lookups on its serving workers, in at most half of its steps, if it
+    /// `should_throttle` and did not, or if one of its `feature_counts` is 0.
     pub fn check_paths(&self, should_throttle: bool, feature_counts: &[(&str, usize)]) -> anyhow::Result<()> {
         let Self { step_count, steps_with_hits, .. } = *self;
         if step_count >= MIN_CHECKED_STEP_COUNT {
             ensure!(2 * steps_with_hits > step_count, "only {steps_with_hits} of {step_count} steps had a cache hit");
+            if let Some(count) = self.steps_with_serving_lookups {
+                ensure!(2 * count > step_count, "only {count} of {step_count} steps had {SERVING_LOOKUPS}");
+            }
             ensure!(!should_throttle || self.get_count(THROTTLED_COMMITS) > 0, "no commit was throttled");
             let path_counts = [PREFETCH_HITS, RECOMPUTED_READS].map(|name| (name, self.get_count(name)));
             for (name, count) in path_counts.iter().chain(feature_counts) {
@@ -86,6 +117,7 @@ impl Coverage {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::harness::cluster::{FRONTENDS, REPLICATED_WORKERS};
 
     /// Each step is the process of a frontend and its hit count.
     fn record_steps(steps: impl IntoIterator<Item = (libc::pid_t, usize)>) -> Coverage {
@@ -94,9 +126,26 @@ mod tests {
             let metric = "tidemark_cache_lookups_total";
             let page = format!("{metric}{{outcome=\"hit\"}} {hit_count}\n{metric}{{outcome=\"miss\"}} 1000\n");
             let paths = "tidemark_view_recomputations_total 1\ntidemark_prefetched_reads_total{outcome=\"hit\"} 1\n";
-            coverage.record_pages(&[(pid, page + paths)]);
+            coverage.record_pages(&[(FRONTENDS.start, pid, page + paths)]);
         }
         coverage
+    }
+
+    #[test]
+    fn a_long_run_needs_lookups_on_its_serving_workers_in_most_steps() {
+        for (last_step_with_lookups, should_pass) in [(0, false), (5, false), (6, true)] {
+            let mut coverage = Coverage::default();
+            for step in 1..=10 {
+                let format_page = |value: usize| -> String {
+                    COUNTERS.iter().map(|(_, metric, labels)| format!("{metric}{labels} {value}\n")).collect()
+                };
+                coverage.record_pages(&[
+                    (REPLICATED_WORKERS.start, 1, format_page(step)),
+                    (SERVING_WORKERS.start, 2, format_page(step.min(last_step_with_lookups))),
+                ]);
+            }
+            assert_eq!(coverage.check_paths(false, &[]).is_ok(), should_pass, "{last_step_with_lookups}");
+        }
     }
 
     #[test]

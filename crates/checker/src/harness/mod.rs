@@ -24,10 +24,10 @@ use rand::rngs::StdRng;
 use crate::gaps::Gaps;
 use crate::history::Promise;
 use crate::workload::{RECOVERY_TIMEOUT, Report, Workload};
-use cluster::{ALL_NODES, Cluster, get_node_name};
+use cluster::{Cluster, get_node_name};
 use coverage::Coverage;
 use injector::{Injector, choose_node};
-use schedule::Step;
+use schedule::{Step, Target};
 
 /// The parameters of one run.
 #[derive(Clone, Debug)]
@@ -103,10 +103,10 @@ struct Run {
 }
 
 impl Run {
-    async fn start(options: &RunOptions) -> anyhow::Result<Self> {
+    async fn start(options: &RunOptions, has_serving_workers: bool) -> anyhow::Result<Self> {
         let mut directory = tempfile::Builder::new().prefix(&format!("tidemark-faults-{}-", options.seed)).tempdir()?;
         let start = async |path: &Path| {
-            let cluster = Cluster::start(options, path).await?;
+            let cluster = Cluster::start(options, path, has_serving_workers).await?;
             let workload = Workload::start(cluster.get_frontends()?, options.seed, options.backlog_row_count.into());
             anyhow::Ok((workload.await?, cluster))
         };
@@ -172,7 +172,7 @@ impl Run {
     /// A node that notices the loss of a committed cut exits, so that no client sees a wrong answer. No schedule
     /// destroys enough disks to excuse that loss.
     fn report_lost_cuts(&self) {
-        for node in ALL_NODES {
+        for node in self.cluster.list_nodes() {
             let log = std::fs::read_to_string(self.cluster.get_log_path(node)).unwrap_or_default();
             if let Some(line) = log.lines().find(|line| line.contains("the coordinators have lost cuts")) {
                 self.workload.report_violation(Promise::Durability, format!("{}: {line}", get_node_name(node)));
@@ -196,9 +196,10 @@ impl Run {
 }
 
 /// Starts a cluster, runs `schedule` under load, and checks the history. The schedule ends at the first
-/// step from which the cluster does not recover.
+/// step from which the cluster does not recover. The cluster has serving workers if a fault targets one.
 pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Result<RunResult> {
-    let mut run = Run::start(options).await?;
+    let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
+    let mut run = Run::start(options, has_serving_workers).await?;
     let result = async {
         for step in schedule {
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;

@@ -20,7 +20,7 @@ pub struct PlantedBug {
 }
 
 /// All planted bugs.
-pub const PLANTED_BUGS: [PlantedBug; 15] = [
+pub const PLANTED_BUGS: [PlantedBug; 16] = [
     PlantedBug {
         name: "ack-before-publication",
         faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
@@ -39,6 +39,7 @@ pub const PLANTED_BUGS: [PlantedBug; 15] = [
     PlantedBug { name: "progress-in-failed-interval", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "skipped-error-check", faults: &[(DelayedInputs, UnreplicatedCompute); 6] },
     PlantedBug { name: "staleness-from-oracle", faults: &[(QuorumPartition, CoordinatorLeader); 3] },
+    PlantedBug { name: "stale-copy-range", faults: &[(KillOtherServingWorkers, Serving)] },
 ];
 
 impl PlantedBug {

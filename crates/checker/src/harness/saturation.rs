@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
-use super::cluster::{ALL_NODES, get_node_name};
+use super::cluster::get_node_name;
 use super::schedule::{Fault, FaultKind, Target};
 use super::{Run, RunOptions, RunResult};
 
@@ -17,7 +17,7 @@ const PLACEMENTS_SQL: &str =
 
 fn list_failover_events(run: &Run) -> anyhow::Result<Vec<String>> {
     let mut events = Vec::new();
-    for node in ALL_NODES {
+    for node in run.cluster.list_nodes() {
         let log = std::fs::read_to_string(run.cluster.get_log_path(node))?;
         let lines = log.lines().filter(|line| FAILOVER_MESSAGES.iter().any(|message| line.contains(message)));
         events.extend(lines.map(|line| format!("{}: {line}", get_node_name(node))));
@@ -46,7 +46,7 @@ async fn observe_saturation(run: &mut Run, duration: Duration) -> anyhow::Result
 /// Runs the workload for `duration` beside busy threads on every core. An election or a re-placement is
 /// a violation.
 pub async fn run_saturated(options: &RunOptions, duration: Duration) -> anyhow::Result<RunResult> {
-    let mut run = Run::start(options).await?;
+    let mut run = Run::start(options, false).await?;
     // Logs move their leadership to the preferred replica just after they are created.
     tokio::time::sleep(Duration::from_secs(5)).await;
     let result = observe_saturation(&mut run, duration).await;

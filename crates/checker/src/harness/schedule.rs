@@ -95,6 +95,10 @@ pub enum FaultKind {
     QuorumPartition,
     /// The other two coordinators are killed or paused for longer than a table retains its history.
     QuorumLoss,
+    /// The other serving workers are killed, and restarted once the node has all key ranges.
+    KillOtherServingWorkers,
+    /// All serving workers are killed, and restarted once every session has succeeded without them.
+    KillAllServingWorkers,
 }
 
 impl FaultKind {
@@ -124,17 +128,20 @@ pub enum Target {
     UnreplicatedCompute,
     /// A frontend.
     Frontend,
+    /// A serving worker.
+    Serving,
 }
 
 impl Target {
     /// All targets.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::CoordinatorLeader,
         Self::CoordinatorFollower,
         Self::Ingest,
         Self::ReplicatedCompute,
         Self::UnreplicatedCompute,
         Self::Frontend,
+        Self::Serving,
     ];
 
     /// Returns the longest acceptable gap of `probe` when this node is killed, paused or partitioned.
@@ -194,20 +201,28 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[ForeignDirectory], &Target::ALL[..3]);
     add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);
+    add_types(&[KillOtherServingWorkers, KillAllServingWorkers], &[Target::Serving]);
     types
 }
 
 /// Returns at least `fault_count` faults, without repeating a type before all have occurred.
 ///
-/// A quarter of the steps overlap two faults. No step destroys data on two members of one group.
+/// A quarter of the steps overlap two faults. No step destroys data on two members of one group. An even `seed`
+/// targets no serving worker, so that it runs the default deployment, in which compute workers answer the lookups.
 pub fn generate_schedule(seed: u64, fault_count: usize) -> Vec<Step> {
+    let mut types = list_fault_types();
+    types.retain(|(_, target)| *target != Target::Serving || !seed.is_multiple_of(2));
+    generate_steps(&types, seed, fault_count)
+}
+
+fn generate_steps(types: &[(FaultKind, Target)], seed: u64, fault_count: usize) -> Vec<Step> {
     let mut random = StdRng::seed_from_u64(seed);
     let (mut steps, mut pending) = (Vec::<Step>::new(), Vec::new());
-    let mut overlapping = list_fault_types();
+    let mut overlapping = types.to_vec();
     overlapping.retain(|(kind, _)| kind.is_local() && !kind.loses_data());
     while steps.iter().map(Vec::len).sum::<usize>() < fault_count {
         let Some(first) = pending.pop() else {
-            pending = list_fault_types();
+            pending = types.to_vec();
             pending.shuffle(&mut random);
             continue;
         };
@@ -224,9 +239,9 @@ pub fn generate_schedule(seed: u64, fault_count: usize) -> Vec<Step> {
 
 /// Returns the first steps of the schedule of `seed`, in which every type of fault occurs.
 pub fn generate_complete_schedule(seed: u64) -> Vec<Step> {
-    let type_count = list_fault_types().len();
-    let mut steps = generate_schedule(seed, 2 * type_count);
-    steps.truncate(type_count);
+    let types = list_fault_types();
+    let mut steps = generate_steps(&types, seed, 2 * types.len());
+    steps.truncate(types.len());
     steps
 }
 

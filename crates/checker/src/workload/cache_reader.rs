@@ -51,6 +51,7 @@ impl Session {
         for _ in 0..PIPELINES_PER_PREPARATION {
             self.run_pipeline(connection, &pipeline).await?;
         }
+        self.switch_frontend_randomly();
         Ok(())
     }
 

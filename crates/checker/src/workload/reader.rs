@@ -231,6 +231,7 @@ impl Session {
             self.record_success();
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
+        self.switch_frontend_randomly();
         Ok(())
     }
 

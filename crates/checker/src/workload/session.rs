@@ -261,6 +261,11 @@ impl Session {
         }
     }
 
+    /// Moves to the next frontend at times, because only one of them may have a cache.
+    pub fn switch_frontend_randomly(&mut self) {
+        self.should_reconnect = self.random.random_bool(0.1);
+    }
+
     pub async fn pause_randomly(&mut self, max_pause_ms: u64) {
         tokio::time::sleep(Duration::from_millis(self.random.random_range(0..max_pause_ms))).await;
     }

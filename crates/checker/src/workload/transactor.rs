@@ -23,6 +23,8 @@ const WRITTEN_RELATIONS: [Relation; 5] = [
 const MAX_DIVISOR_PAUSE_MS: u64 = 150;
 const ZERO_DIVISOR_PROBABILITY: f64 = 0.1;
 const CORRECTION_PROBABILITY: f64 = 0.5;
+/// An alarm with this offset from the next id starts in 70 s, which is longer than the timeout for a recovery.
+const DISTANT_ALARM_OFFSET: i64 = 100;
 
 /// An open transaction.
 struct OpenTransaction<'a> {
@@ -155,19 +157,23 @@ impl Session {
     }
 
     /// Writes after a read whose result time alone changes, in about a quarter of the transactions before the commit.
+    ///
+    /// On a slow machine all of those can miss their deadline, so some transactions read a distant alarm and must commit.
     pub async fn write_after_clock_read(&mut self, connection: &Connection) -> Result<(), Failure> {
         let mut transaction = self.begin_transaction(connection).await?;
         let relation = self.choose_query(&Relation::TEMPORAL).relation;
         let next_alarm_id = transaction.snapshot.timestamp / ALARM_INTERVAL_MS + 1;
-        let id = self.random.random_bool(0.3).then_some(next_alarm_id);
+        let id = match self.random.random_range(0..4) {
+            0 => Some(next_alarm_id),
+            1 => Some(next_alarm_id + DISTANT_ALARM_OFFSET),
+            _ => None,
+        };
         transaction.read_rows(Query { id, ..Query::for_relation(relation) }).await?;
         // The alarms are in the log of the unpartitioned table, so only a write of the other table needs a prepare.
         let table = self.choose_key().table;
         let key = self.choose_owned_key(table, 0, transaction.id);
         transaction.execute_writes(vec![(format_upsert(transaction.id, key, 1), (key, Some(1)))]).await?;
         self.pause_randomly(ALARM_INTERVAL_MS as u64 / 2).await;
-        // On a slow machine most of these commits rightly miss their deadline.
-        self.record_success();
         self.finish_transaction(transaction).await
     }
 

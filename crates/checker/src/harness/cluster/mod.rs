@@ -25,7 +25,8 @@ pub const INGEST_WORKERS: Range<usize> = 3..7;
 pub const REPLICATED_WORKERS: Range<usize> = 7..11;
 pub const UNREPLICATED_WORKERS: Range<usize> = 11..13;
 pub const FRONTENDS: Range<usize> = 13..15;
-pub const ALL_NODES: Range<usize> = 0..15;
+/// Two in each lane, so that a range can move within its lane. They are last, because a run may omit them.
+pub const SERVING_WORKERS: Range<usize> = 15..19;
 pub const LANE_COUNT: usize = 2;
 const SHARED_HOST_PORT: u16 = 7404;
 
@@ -33,7 +34,12 @@ const SHARED_HOST_PORT: u16 = 7404;
 const SMALL_HISTORY_BUDGET_BYTES: usize = 24 << 20;
 
 fn get_role(node: usize) -> (&'static str, usize) {
-    let roles = [("frontend", FRONTENDS), ("compute", REPLICATED_WORKERS), ("ingest", INGEST_WORKERS)];
+    let roles = [
+        ("serving", SERVING_WORKERS),
+        ("frontend", FRONTENDS),
+        ("compute", REPLICATED_WORKERS),
+        ("ingest", INGEST_WORKERS),
+    ];
     let role = roles.into_iter().find(|(_, nodes)| node >= nodes.start);
     role.map_or(("coordinator", node), |(role, nodes)| (role, node - nodes.start))
 }
@@ -74,15 +80,16 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts all nodes, with their data and logs under `directory`, and waits until they are up.
-    pub async fn start(options: &RunOptions, directory: &Path) -> anyhow::Result<Self> {
+    pub async fn start(options: &RunOptions, directory: &Path, has_serving_workers: bool) -> anyhow::Result<Self> {
         ensure!(options.binary.is_file(), "the executable {} does not exist", options.binary.display());
+        let node_count = if has_serving_workers { SERVING_WORKERS.end } else { SERVING_WORKERS.start };
         let mut cluster = Self {
             host_forwarders: JoinSet::new(),
             options: options.clone(),
             directory: directory.into(),
-            processes: ALL_NODES.map(|_| Mutex::default()).collect(),
+            processes: (0..node_count).map(|_| Mutex::default()).collect(),
             clock_offsets_ms: Mutex::default(),
-            network: Network::start(ALL_NODES.len()).await?,
+            network: Network::start(node_count).await?,
         };
         for node in REPLICATED_WORKERS {
             let (address, proxy_address) =
@@ -93,7 +100,7 @@ impl Cluster {
                     .spawn(shared_host::forward_to_proxy(TcpListener::bind(address).await?, proxy_address));
             }
         }
-        for node in ALL_NODES {
+        for node in cluster.list_nodes() {
             let process_options =
                 ProcessOptions { should_initialize: COORDINATORS.contains(&node), ..cluster.get_process_options(node) };
             *cluster.processes[node].lock() = Some(cluster.spawn_process(node, &process_options)?);
@@ -102,9 +109,17 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Starts another deployment with the same flags and names, in `directory`.
+    /// Starts another deployment with the same flags and names but no serving workers, in `directory`.
     pub async fn start_other_deployment(&self, directory: &Path) -> anyhow::Result<Self> {
-        Self::start(&self.options, directory).await
+        Self::start(&self.options, directory, false).await
+    }
+
+    pub fn list_nodes(&self) -> Range<usize> {
+        0..self.processes.len()
+    }
+
+    pub fn has_serving_workers(&self) -> bool {
+        self.list_nodes().contains(&SERVING_WORKERS.start)
     }
 
     pub fn get_frontends(&self) -> anyhow::Result<Frontends> {
@@ -153,14 +168,24 @@ impl Cluster {
         // Short history and small checkpoints make faults coincide with compaction and checkpoints.
         arguments.extend(match role {
             "coordinator" => {
-                [format!("--clock-offset-file={}", self.get_clock_path(node).display()), "--default-history=3s".into()]
+                vec![
+                    format!("--clock-offset-file={}", self.get_clock_path(node).display()),
+                    "--default-history=3s".into(),
+                ]
             }
-            "ingest" => ["--checkpoint-bytes=16384".into(), "--threads=2".into()],
-            "frontend" => [format!("--sql-listen={}", get_listen_address(SQL_PORT)), "--threads=2".into()],
-            _ if REPLICATED_WORKERS.contains(&node) => ["--cluster=replicated".into(), "--replication-factor=2".into()],
-            _ => ["--cluster=unreplicated".into(), "--replication-factor=1".into()],
+            "ingest" => vec!["--checkpoint-bytes=16384".into(), "--threads=2".into()],
+            "frontend" => vec![format!("--sql-listen={}", get_listen_address(SQL_PORT)), "--threads=2".into()],
+            "serving" => vec!["--threads=1".into()],
+            _ if REPLICATED_WORKERS.contains(&node) => {
+                vec!["--cluster=replicated".into(), "--replication-factor=2".into()]
+            }
+            _ => vec!["--cluster=unreplicated".into(), "--replication-factor=1".into()],
         });
         arguments.extend((role == "compute").then(|| "--threads=2".into()));
+        // A frontend's cache would answer most of the lookups that are meant for serving workers.
+        if self.has_serving_workers() && node == FRONTENDS.end - 1 {
+            arguments.push("--cache-bytes=0".into());
+        }
         if role == "ingest" && self.options.exceeds_history_budget {
             arguments.push(format!("--history-budget-bytes={SMALL_HISTORY_BUDGET_BYTES}"));
         }
@@ -267,7 +292,7 @@ impl Cluster {
     pub async fn query_nodes(&self, frontend_index: usize, sql: &str) -> anyhow::Result<Vec<usize>> {
         let connection = self.get_frontends()?.connect(frontend_index, "public", Duration::from_secs(1)).await?;
         let names = connection.query_text(sql).await?.concat();
-        Ok(ALL_NODES.filter(|node| names.contains(&get_node_name(*node))).collect())
+        Ok(self.list_nodes().filter(|node| names.contains(&get_node_name(*node))).collect())
     }
 
     /// Waits until every frontend lists every node as up. Fails if a node has exited by itself.
@@ -275,10 +300,10 @@ impl Cluster {
         let started_at = Instant::now();
         for frontend_index in 0..FRONTENDS.len() {
             loop {
-                ALL_NODES.into_iter().try_for_each(|node| self.check_running(node))?;
+                self.list_nodes().try_for_each(|node| self.check_running(node))?;
                 let nodes =
                     self.query_nodes(frontend_index, "SELECT name FROM tidemark.nodes WHERE status = 'up'").await;
-                if nodes.as_ref().is_ok_and(|nodes| nodes.len() == ALL_NODES.len()) {
+                if nodes.as_ref().is_ok_and(|nodes| nodes.len() == self.list_nodes().len()) {
                     break;
                 }
                 ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "the nodes that are up are only {nodes:?}");

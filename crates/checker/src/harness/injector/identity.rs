@@ -114,7 +114,7 @@ impl Injector<'_> {
             for statement in sql.split(';') {
                 connection.execute_sql(statement).await?;
             }
-            futures::future::try_join_all(ALL_NODES.map(|node| foreign.kill_node(node))).await?;
+            futures::future::try_join_all(foreign.list_nodes().map(|node| foreign.kill_node(node))).await?;
         }
         Ok(directory.join(get_node_name(self.node)))
     }

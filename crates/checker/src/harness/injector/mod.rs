@@ -2,6 +2,7 @@
 
 mod identity;
 mod quorum;
+mod serving;
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -52,6 +53,7 @@ pub async fn choose_node(
             (UNREPLICATED_WORKERS, "SELECT node FROM tidemark.placements WHERE name = 'backlog'")
         }
         Target::Frontend => (FRONTENDS, "SELECT name FROM tidemark.nodes"),
+        Target::Serving => (SERVING_WORKERS, "SELECT name FROM tidemark.nodes"),
     };
     let started_at = Instant::now();
     loop {
@@ -78,7 +80,7 @@ impl Injector<'_> {
     /// Returns once the fault is undone.
     pub async fn inject_fault(mut self, kind: FaultKind) -> anyhow::Result<()> {
         let (cluster, node) = (self.cluster, self.node);
-        let [outbound, inbound] = list_links(node, ALL_NODES);
+        let [outbound, inbound] = list_links(node, cluster.list_nodes());
         let mut links = [outbound.as_slice(), &inbound].concat();
         match kind {
             FaultKind::NoFault => sleep(self.duration).await,
@@ -160,7 +162,8 @@ impl Injector<'_> {
                 self.impair_links(&list_links(node, [peer]).concat(), Condition::Blocked).await?;
             }
             FaultKind::SlowNetwork => {
-                let links = list_links(node, ALL_NODES.filter(|peer| !INGEST_WORKERS.contains(peer))).concat();
+                let links =
+                    list_links(node, cluster.list_nodes().filter(|peer| !INGEST_WORKERS.contains(peer))).concat();
                 self.impair_links(&links, Condition::Delayed(SLOW_NETWORK_DELAY)).await?;
             }
             FaultKind::SlowProcessor => self.slow_processor().await?,
@@ -186,7 +189,7 @@ impl Injector<'_> {
                 self.workload.set_idle(false);
                 result?;
             }
-            FaultKind::ClusterRestart => self.restart_nodes(ALL_NODES.collect()).await?,
+            FaultKind::ClusterRestart => self.restart_nodes(cluster.list_nodes().collect()).await?,
             FaultKind::DuplicateProcess => self.duplicate_process(false).await?,
             FaultKind::DuplicateOfPausedProcess => self.duplicate_process(true).await?,
             FaultKind::ForeignDirectory => self.start_with_foreign_directory().await?,
@@ -195,6 +198,8 @@ impl Injector<'_> {
                 sleep(self.duration).await;
                 self.set_view_lag(false);
             }
+            FaultKind::KillOtherServingWorkers => self.restart_serving_workers(Some(node)).await?,
+            FaultKind::KillAllServingWorkers => self.restart_serving_workers(None).await?,
             FaultKind::QuorumPartition => self.partition_coordinators().await,
             FaultKind::QuorumLoss => self.stop_other_coordinators().await?,
         }
@@ -377,7 +382,7 @@ impl Injector<'_> {
         self.save_disk(rolled_back).await?;
         sleep(FAILOVER_WAIT).await;
         let result = last_write.await?;
-        let leader_links = list_links(leader, ALL_NODES).concat();
+        let leader_links = list_links(leader, cluster.list_nodes()).concat();
         cluster.network.set_condition(&leader_links, Some(Condition::Blocked));
         cluster.kill_node(rolled_back).await?;
         self.restore_disk(rolled_back)?;
