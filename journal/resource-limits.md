@@ -45,7 +45,8 @@ busy logs gain nothing; that needs replicas that store their cuts themselves, or
 
 Plans were weighed by their text. A walk over the plan types would have to follow every new operator and constant, and the serialized
 relation omits the lowered program. A per-thread counter in the allocator measures what compiling retains, for one thread-local
-addition per call. 1,500 distinct queries of a view with 500 columns now grow a frontend by 150 MiB under a limit of 128 MiB. Programs
+addition per call. On a busy machine, a loop of allocations took 3.8 to 6.5 ns each without it and 4.1 to 6.6 ns with it.
+1,500 distinct queries of a view with 500 columns now grow a frontend by 150 MiB under a limit of 128 MiB. Programs
 that are lowered on first use, for a transaction's own writes or for clock bounds, are not counted.
 
 ## Errors under a held snapshot

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tidemark_runtime::ThreadPriority;
+use tidemark_timeline::Backoff;
 use tokio::task::JoinSet;
 
 use super::ReplicaContext;
@@ -21,7 +22,7 @@ const PAUSE_RATIO: u32 = 3;
 /// The pause after a failed checkpoint.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A disk that stays full is rewritten rarely enough not to wear it.
-const MAX_REWRITE_INTERVAL: Duration = Duration::from_secs(600);
+const REWRITE_BACKOFF: Backoff = Backoff::new(RETRY_INTERVAL, Duration::from_secs(600));
 
 pub(super) struct Checkpointer {
     context: Arc<ReplicaContext>,
@@ -30,9 +31,9 @@ pub(super) struct Checkpointer {
     /// Whether the state on disk is missing or too old, whatever the thresholds say.
     is_overdue: bool,
     last_started_at: Instant,
-    /// On a full disk, a checkpoint of an unchanged log is rewritten after this time, because its history may have
+    /// On a full disk, a checkpoint of an unchanged log is rewritten after this delay, because its history may have
     /// expired. Each rewrite doubles it.
-    rewrite_interval: Duration,
+    rewrite_backoff: Backoff,
     /// The running checkpoint, if any. It yields the size of the file, or `None` after a failure.
     running: JoinSet<Option<u64>>,
 }
@@ -50,7 +51,7 @@ impl Checkpointer {
             policy,
             is_overdue: false,
             last_started_at: Instant::now(),
-            rewrite_interval: RETRY_INTERVAL,
+            rewrite_backoff: REWRITE_BACKOFF,
             running: JoinSet::new(),
         }
     }
@@ -88,11 +89,11 @@ impl Checkpointer {
             return;
         }
         self.last_started_at = Instant::now();
-        self.rewrite_interval = if self.growth.cut_count > 0 {
-            RETRY_INTERVAL
+        if self.growth.cut_count > 0 {
+            self.rewrite_backoff = REWRITE_BACKOFF;
         } else {
-            MAX_REWRITE_INTERVAL.min(2 * self.rewrite_interval)
-        };
+            self.rewrite_backoff.record_failure();
+        }
         self.reset_growth();
         self.is_overdue = false;
         self.policy.threshold_factor = draw_threshold_factor();
@@ -111,7 +112,8 @@ impl Checkpointer {
     }
 
     fn is_due(&self) -> bool {
-        let may_free_space = self.growth.cut_count > 0 || self.last_started_at.elapsed() >= self.rewrite_interval;
+        let may_free_space =
+            self.growth.cut_count > 0 || self.last_started_at.elapsed() >= self.rewrite_backoff.get_delay();
         self.is_overdue
             || self.context.group.is_snapshot_corrupt()
             || (may_free_space && self.context.group.is_snapshot_requested())
