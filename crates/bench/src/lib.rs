@@ -20,4 +20,4 @@ pub use record::RunRecord;
 pub use report::Report;
 pub use resources::{MonitoredProcess, measure_fsync_ms};
 pub use setup::install_workload;
-pub use wire::Target;
+pub use wire::{Connection, Target, TextRow};

@@ -49,7 +49,7 @@ impl Target {
     }
 
     /// Connects to the frontend `index`, or to the next one that accepts.
-    pub(crate) async fn connect(&self, index: usize) -> anyhow::Result<Connection> {
+    pub async fn connect(&self, index: usize) -> anyhow::Result<Connection> {
         self.connect_with_options(index, "").await
     }
 
@@ -86,11 +86,11 @@ impl fmt::Display for ServerError {
 impl std::error::Error for ServerError {}
 
 /// A row in text format.
-pub(crate) struct TextRow(DataRowBody);
+pub struct TextRow(DataRowBody);
 
 impl TextRow {
     /// Lists the values, with NULL spelled as in `COPY`.
-    pub(crate) fn list_values(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn list_values(&self) -> impl Iterator<Item = &[u8]> {
         let ranges = self.0.ranges().iterator().map_while(Result::ok);
         ranges.map(|range| range.map_or(&b"\\N"[..], |range| &self.0.buffer()[range]))
     }
@@ -103,7 +103,7 @@ pub(crate) fn parse_number<T: std::str::FromStr>(value: Option<&[u8]>) -> anyhow
 }
 
 /// After any error the connection is in an unknown state and must be dropped.
-pub(crate) struct Connection {
+pub struct Connection {
     stream: Either<TcpStream, Box<tokio_rustls::client::TlsStream<TcpStream>>>,
     input: BytesMut,
     output: BytesMut,
@@ -152,22 +152,21 @@ impl Connection {
         Ok(frontend::query(sql, &mut self.output)?)
     }
 
-    pub(crate) fn queue_copy(&mut self, sql: &str, data: &[u8]) -> anyhow::Result<()> {
+    /// Queues the `COPY FROM STDIN` statement `sql` with all its `data`.
+    pub fn queue_copy(&mut self, sql: &str, data: &[u8]) -> anyhow::Result<()> {
         self.queue_query(sql)?;
         frontend::CopyData::new(data)?.write(&mut self.output);
         frontend::copy_done(&mut self.output);
         Ok(())
     }
 
-    pub(crate) fn queue_prepare(&mut self, name: &str, sql: &str) -> anyhow::Result<()> {
+    /// Queues the preparation of `sql` as the statement `name`.
+    pub fn queue_prepare(&mut self, name: &str, sql: &str) -> anyhow::Result<()> {
         Ok(frontend::parse(name, sql, [], &mut self.output)?)
     }
 
-    pub(crate) fn queue_execute(
-        &mut self,
-        name: &str,
-        parameters: impl IntoIterator<Item = u64>,
-    ) -> anyhow::Result<()> {
+    /// Queues the execution of the prepared statement `name`.
+    pub fn queue_execute(&mut self, name: &str, parameters: impl IntoIterator<Item = u64>) -> anyhow::Result<()> {
         let write_value = |value: u64, output: &mut BytesMut| {
             output.put_slice(itoa::Buffer::new().format(value).as_bytes());
             Ok(IsNull::No)
@@ -179,7 +178,7 @@ impl Connection {
     }
 
     /// Queues `sql` as the unnamed statement, which unlike a simple query can be part of a pipeline.
-    pub(crate) fn queue_unprepared(&mut self, sql: &str) -> anyhow::Result<()> {
+    pub fn queue_unprepared(&mut self, sql: &str) -> anyhow::Result<()> {
         self.queue_prepare("", sql)?;
         self.queue_execute("", [])
     }
@@ -192,7 +191,8 @@ impl Connection {
         self.output.put_slice(messages);
     }
 
-    pub(crate) fn queue_sync(&mut self) {
+    /// Queues the end of a pipeline.
+    pub fn queue_sync(&mut self) {
         frontend::sync(&mut self.output);
     }
 
@@ -223,7 +223,7 @@ impl Connection {
 
     /// Flushes and reads up to the next `ReadyForQuery`. Each row comes with the number of statements
     /// that completed before it.
-    pub(crate) async fn read_response(
+    pub async fn read_response(
         &mut self,
         mut handle_row: impl FnMut(usize, TextRow) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
@@ -240,7 +240,7 @@ impl Connection {
     }
 
     /// Runs `sql` and returns its rows.
-    pub(crate) async fn query_rows(&mut self, sql: &str) -> anyhow::Result<Vec<Vec<String>>> {
+    pub async fn query_rows(&mut self, sql: &str) -> anyhow::Result<Vec<Vec<String>>> {
         let mut rows = Vec::new();
         self.queue_query(sql)?;
         let collect_row = |_, row: TextRow| {

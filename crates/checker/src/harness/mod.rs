@@ -7,7 +7,7 @@ mod coverage;
 mod disk;
 mod http;
 mod injector;
-mod network;
+pub mod network;
 pub mod planted;
 pub mod saturation;
 pub mod schedule;

@@ -17,10 +17,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-/// These ports are below the ephemeral range, so they stay free while a node is down.
+/// The node port. All these ports are below the ephemeral range, so they stay free while a node is down.
 pub const NODE_PORT: u16 = 7400;
+/// The port of the proxy, which a node advertises.
 pub const PROXY_PORT: u16 = 7401;
+/// The SQL port of a frontend.
 pub const SQL_PORT: u16 = 7402;
+/// The HTTP port of a node.
 pub const HTTP_PORT: u16 = 7403;
 /// A second process of a node adds this to each port.
 pub const DUPLICATE_PORT_OFFSET: u16 = 10;
@@ -93,6 +96,7 @@ impl Network {
         self.target_ports[node].store(NODE_PORT + port_offset, Ordering::Relaxed);
     }
 
+    /// Returns `port` on the IP address of `node`.
     pub fn get_address(&self, node: usize, port: u16) -> SocketAddr {
         (Ipv4Addr::new(127, self.subnet[0], self.subnet[1], node as u8 + 1), port).into()
     }
@@ -190,7 +194,8 @@ async fn forward_bytes(
     let write_chunks = async {
         while let Some((due_at, chunk)) = receiver.recv().await {
             if let Some(due_at) = due_at {
-                tokio::time::sleep_until(due_at).await;
+                // Tokio's own timers round up to a millisecond.
+                tokio_timerfd::Delay::new(due_at.into_std())?.await?;
             }
             wait_until_open(&mut conditions, link).await?;
             writer.write_all(&chunk).await?;
