@@ -1,7 +1,10 @@
 //! When the leader commits a cut, and when it publishes one.
 
+mod delay_trend;
+
 use std::collections::VecDeque;
 
+use delay_trend::DelayTrend;
 use tidemark_repr::Timestamp;
 
 use crate::cut::MIN_CUT_STEP_MS;
@@ -21,11 +24,12 @@ const INTERVAL_PER_WORKER_US: u64 = 250;
 /// Holds committed cuts back until one lane has passed them, or until they are older than the lag bound.
 ///
 /// The bound follows the delay of the median view. If all views are slow, writers therefore wait and readers do not,
-/// and a view that is much slower than its peers delays writers once.
+/// and a view that is much slower than its peers delays writers once. The bound does not follow a delay that diverges.
 #[derive(Debug)]
 pub struct Pacer {
     pace_limit_ms: Option<u64>,
     lag_bound_ms: u64,
+    trend: DelayTrend,
     /// The cuts within the greatest lag bound and the one before them, each with the time of its commit.
     cuts: VecDeque<(OracleValue, u64)>,
     released: Timestamp,
@@ -37,13 +41,23 @@ impl Pacer {
     /// Creates a pacer that holds no cut for longer than `pace_limit_ms`, if that is given.
     pub fn new(pace_limit_ms: Option<u64>) -> Self {
         let Pace { interval_ms, lane, .. } = Pace::default();
-        Self { pace_limit_ms, lag_bound_ms: MAX_LAG_BOUND_MS, cuts: VecDeque::new(), released: 0, interval_ms, lane }
+        Self {
+            pace_limit_ms,
+            lag_bound_ms: MAX_LAG_BOUND_MS,
+            trend: DelayTrend::default(),
+            cuts: VecDeque::new(),
+            released: 0,
+            interval_ms,
+            lane,
+        }
     }
 
     /// Adds a committed cut. `median_upper` is the upper of the median view.
     pub fn record_cut(&mut self, value: OracleValue, median_upper: Timestamp, interval_ms: u64, now_ms: u64) {
         let passed = self.cuts.iter().rfind(|(cut, _)| cut.timestamp < median_upper);
         let delay_ms = passed.map_or(MAX_LAG_BOUND_MS, |(_, committed_ms)| now_ms - committed_ms);
+        self.trend.record_delay(delay_ms.min(MAX_LAG_BOUND_MS), interval_ms, now_ms);
+        let delay_ms = self.trend.find_delay_before_divergence().unwrap_or(delay_ms);
         self.lag_bound_ms = MAX_LAG_BOUND_MS.min(OUTLIER_FACTOR * delay_ms).max(OUTLIER_FACTOR * interval_ms);
         self.interval_ms = interval_ms;
         self.cuts.push_back((value, now_ms));
