@@ -221,7 +221,7 @@ impl Leader {
         if command.update.is_some() {
             self.track_nodes(&state.metadata);
         }
-        let (median_upper, interval_ms) = (self.frontiers.get_median_upper(), self.schedule.get_tick_ms());
+        let (median_upper, interval_ms) = (self.frontiers.get_median_upper(), self.schedule.get_interval_ms());
         self.pacer.record_cut(command.cut.get_oracle_value(), median_upper, interval_ms, now_ms);
         let pace = self.classify_workers(now_ms);
         command.update.map(FeedEvent::Update).into_iter().chain([FeedEvent::Cut(command.cut), pace]).collect()
@@ -237,7 +237,7 @@ impl Leader {
     /// Adapts the interval between cuts to the median round trip between the coordinators.
     pub(crate) fn record_round_trip(&mut self, round_trip_us: u64) {
         let worker_count = self.frontiers.get_paced_worker_count();
-        self.schedule.set_tick_ms(compute_cut_interval_ms(to_millis(self.config.tick), round_trip_us, worker_count));
+        self.schedule.set_timing(compute_cut_interval_ms(to_millis(self.config.tick), worker_count), round_trip_us);
     }
 
     /// Returns the latest cut that pacing allows to be published now.

@@ -20,7 +20,7 @@ pub struct Pace {
     pub overdue: Timestamp,
     /// The same for half of the lag bound. Whatever has passed it keeps up.
     pub expected: Timestamp,
-    /// The interval between cuts under load, which is at least two round trips.
+    /// The longest interval between cuts under load, which is at least two round trips.
     pub interval_ms: u64,
     /// A lane that has passed the published timestamp.
     pub lane: Lane,

@@ -18,6 +18,8 @@ const IDLE_DELAY_MS: u64 = 1000;
 const MAX_LAG_BOUND_MS: u64 = 1000;
 /// The lag bound is this multiple of the median view's delay: a chain of four views, each twice as slow as that one.
 const OUTLIER_FACTOR: u64 = 8;
+/// A longer interval would leave a healthy chain of views no room below the greatest lag bound.
+const MAX_INTERVAL_MS: u64 = MAX_LAG_BOUND_MS / OUTLIER_FACTOR;
 /// A log replica spends about 25 microseconds per cut on each worker that follows it. This keeps that to a tenth.
 const INTERVAL_PER_WORKER_US: u64 = 250;
 
@@ -106,13 +108,11 @@ impl Pacer {
     }
 }
 
-/// Returns the interval between cuts for a median round trip of `round_trip_us` and `worker_count` workers with views.
+/// Returns the least interval between cuts under load, for `worker_count` workers with views.
 ///
 /// It does not depend on how long cuts take to complete. A step's time grows with its size, so that would diverge.
-pub fn compute_cut_interval_ms(min_interval_ms: u64, round_trip_us: u64, worker_count: usize) -> u64 {
-    let interval_us = (2 * round_trip_us).max(worker_count as u64 * INTERVAL_PER_WORKER_US);
-    // A longer interval would leave a healthy chain of views no room below the greatest lag bound.
-    (interval_us / 1000).min(MAX_LAG_BOUND_MS / OUTLIER_FACTOR).max(min_interval_ms)
+pub fn compute_cut_interval_ms(min_interval_ms: u64, worker_count: usize) -> u64 {
+    (worker_count as u64 * INTERVAL_PER_WORKER_US / 1000).min(MAX_INTERVAL_MS).max(min_interval_ms)
 }
 
 /// Cuts once per tick, and earlier for a write that waits on an otherwise idle system.
@@ -120,10 +120,14 @@ pub fn compute_cut_interval_ms(min_interval_ms: u64, round_trip_us: u64, worker_
 /// Every cut costs work on every worker, so concurrent writes share one tick. They are recognized by
 /// arriving before the previous write is published, which a lone sequential client never does. Cuts
 /// without work only move time forward, and become less frequent.
+///
+/// One cut commits at a time, which takes a round trip. If that exceeds the tick, cuts with work follow each other
+/// directly, and the others leave a round trip between them in which a write is cut at once.
 #[derive(Debug)]
 pub struct CutSchedule {
     tick_ms: u64,
     idle_tick_ms: u64,
+    round_trip_us: u64,
     last_work_ms: u64,
     last_cut_ms: u64,
     busy_until_ms: u64,
@@ -137,6 +141,7 @@ impl CutSchedule {
         Self {
             tick_ms,
             idle_tick_ms,
+            round_trip_us: 0,
             last_work_ms: 0,
             last_cut_ms: 0,
             busy_until_ms: 0,
@@ -145,14 +150,14 @@ impl CutSchedule {
         }
     }
 
-    /// Returns the interval between cuts under load.
-    pub fn get_tick_ms(&self) -> u64 {
-        self.tick_ms
+    /// Returns the longest interval between cuts under load.
+    pub fn get_interval_ms(&self) -> u64 {
+        (2 * self.round_trip_us / 1000).min(MAX_INTERVAL_MS).max(self.tick_ms)
     }
 
-    /// Changes the interval between cuts under load.
-    pub fn set_tick_ms(&mut self, tick_ms: u64) {
-        self.tick_ms = tick_ms;
+    /// Changes the least interval between cuts under load, and the median round trip between the coordinators.
+    pub fn set_timing(&mut self, tick_ms: u64, round_trip_us: u64) {
+        (self.tick_ms, self.round_trip_us) = (tick_ms, round_trip_us);
     }
 
     /// Notes that a write or a metadata change waits for the next cut.
@@ -181,12 +186,11 @@ impl CutSchedule {
 
     /// Returns when the next cut is due.
     pub fn get_deadline_ms(&self) -> u64 {
-        let tick_ms = self.last_cut_ms + self.tick_ms;
         if !self.has_pending_work {
             let is_idle = self.last_cut_ms >= self.last_work_ms + IDLE_DELAY_MS;
-            return if is_idle { tick_ms.max(self.last_cut_ms + self.idle_tick_ms) } else { tick_ms };
+            return self.last_cut_ms + self.get_interval_ms().max(if is_idle { self.idle_tick_ms } else { 0 });
         }
-        (self.last_cut_ms + MIN_CUT_STEP_MS).max(self.busy_until_ms).min(tick_ms)
+        (self.last_cut_ms + MIN_CUT_STEP_MS).max(self.busy_until_ms).min(self.last_cut_ms + self.tick_ms)
     }
 }
 
@@ -229,10 +233,15 @@ mod tests {
     #[test]
     fn the_interval_grows_with_the_round_trip_and_the_workers() {
         let cases = [(200, 12), (3_000, 80), (30_000, 12), (200, 5_000)];
-        assert_eq!(
-            cases.map(|(round_trip_us, count)| compute_cut_interval_ms(10, round_trip_us, count)),
-            [10, 20, 60, 125]
-        );
+        let deadlines_ms = cases.map(|(round_trip_us, worker_count)| {
+            let mut schedule = CutSchedule::new(10, 40);
+            schedule.set_timing(compute_cut_interval_ms(10, worker_count), round_trip_us);
+            schedule.record_cut(1000, 0);
+            let without_work_ms = schedule.get_deadline_ms();
+            schedule.record_work(1);
+            (without_work_ms, schedule.get_deadline_ms())
+        });
+        assert_eq!(deadlines_ms, [(10, 10), (20, 20), (60, 10), (125, 125)]);
     }
 
     #[test]
