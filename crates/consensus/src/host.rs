@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_repr::NodeId;
 use tidemark_runtime::{Network, Service, Superseded, serve_requests};
@@ -18,7 +19,7 @@ use crate::budget::enforce_budgets;
 use crate::disk_space::DiskSpace;
 use crate::replica::Replica;
 use crate::supervisor::supervise_replica;
-use crate::transport::{Envelope, Response, Transport};
+use crate::transport::{Envelope, Request, Response, Transport};
 use crate::{Error, Group, GroupConfig, GroupId, IncarnationSource, Incarnations, Result};
 
 /// One commit passes through about ten small tasks. With a second thread, most hops between them wake
@@ -85,9 +86,20 @@ impl RaftHost {
         let replicas = Replicas::default();
         let transport = Arc::new(Transport::new(node_id, incarnations, &network, resolve_address));
         let shared = (transport.clone(), replicas.clone());
-        let handler = move |envelope| {
+        let handler = move |envelope: Envelope| {
             let (transport, replicas) = shared.clone();
-            async move { transport.answer_envelope(envelope, |envelope| dispatch_request(replicas, envelope)).await }
+            let is_append = matches!(envelope.request, Request::Append(_) | Request::AppendNext(_));
+            let mut reply = Box::pin(async move {
+                transport.answer_envelope(envelope, |envelope| dispatch_request(replicas, envelope)).await
+            });
+            // Tasks start in any order. The first poll queues an append in Raft, so it happens here, in the order of arrival.
+            let early_reply = if is_append { tokio::task::unconstrained(&mut reply).now_or_never() } else { None };
+            async move {
+                match early_reply {
+                    Some(reply) => reply,
+                    None => reply.await,
+                }
+            }
         };
         runtime.spawn(serve_requests(&network, Service::Raft, handler));
         runtime.spawn(probe_voters(node_id, transport.clone(), replicas.clone()));

@@ -201,7 +201,7 @@ impl Replica {
 
     pub async fn handle_request(self: Arc<Self>, sender: NodeId, request: Request) -> anyhow::Result<Response> {
         Ok(match request {
-            Request::Append(request) => {
+            Request::Append(request) | Request::AppendNext(request) => {
                 let result = self.get_raft().await?.append_entries(request).await?;
                 Response::Append(result.map_err(Into::into), self.take_advice(sender))
             }

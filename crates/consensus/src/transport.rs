@@ -48,6 +48,8 @@ pub enum Request {
     Announce,
     GetReport,
     ConfirmCommitted,
+    /// An `Append` that must not overtake the previous one, even if it has no entries.
+    AppendNext(AppendEntriesRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -169,6 +171,7 @@ impl Transport {
     async fn exchange_messages(&self, target: NodeId, group: GroupId, request: Request) -> Result<Response, Refusal> {
         let (pool, timeout) = match &request {
             Request::Append(request) if !request.entries.is_empty() => (&self.entries, BULK_TIMEOUT),
+            Request::AppendNext(_) => (&self.entries, BULK_TIMEOUT),
             Request::ReadChunk { .. } => (&self.snapshots, BULK_TIMEOUT),
             // Bounded by the timeouts of the follower's chunk requests and by connection heartbeats.
             Request::InstallSnapshot { .. } => (&self.snapshots, Duration::MAX),

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -9,12 +12,19 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
-use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use tidemark_repr::NodeId;
+use tokio::sync::Semaphore;
 
 use super::{SnapshotData, Types};
 use crate::replica::Replica;
 use crate::transport::{Request, Response};
+use crate::wal::READ_BATCH_BYTES;
+
+/// The requests in flight to one follower. With more writes per round trip than this, entries share requests.
+const MAX_PIPELINED_REQUESTS: usize = 8;
+/// Two full requests keep both the link and the follower's disk busy. More would time out in the queue of a slow link.
+const MAX_PIPELINED_BYTES: usize = 2 * READ_BATCH_BYTES as usize;
 
 pub struct NetworkFactory(pub Arc<Replica>);
 
@@ -22,19 +32,44 @@ impl RaftNetworkFactory<Types> for NetworkFactory {
     type Network = Peer;
 
     async fn new_client(&mut self, target: NodeId, _: &EmptyNode) -> Peer {
-        Peer { replica: self.0.clone(), target }
+        Peer { replica: self.0.clone(), target, window: Semaphore::new(MAX_PIPELINED_BYTES) }
     }
 }
 
 pub struct Peer {
     replica: Arc<Replica>,
     target: NodeId,
+    /// One permit per payload byte that may still be sent. Requests get theirs in order.
+    window: Semaphore,
 }
 
 impl Peer {
     async fn send_request(&self, request: Request) -> Result<Response, Unreachable<Types>> {
         let result = self.replica.call_peer(self.target, request).await;
         result.map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn send_append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        is_first: bool,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let sizes = request.entries.iter().map(|entry| match &entry.payload {
+            EntryPayload::Normal(payload) => payload.0.len(),
+            _ => 0,
+        });
+        // An entry above the limit is sent alone.
+        let _permits = self.window.acquire_many(sizes.sum::<usize>().min(MAX_PIPELINED_BYTES) as u32).await;
+        let request = if is_first { Request::Append(request) } else { Request::AppendNext(request) };
+        match self.send_request(request).await? {
+            Response::Append(result, advice) => {
+                if let Some(advice) = advice {
+                    self.replica.advice.lock().insert(self.target, advice);
+                }
+                Ok(result.map_err(Into::into))
+            }
+            other => Err(Unreachable::new(&other.into_mismatch_error()).into()),
+        }
     }
 
     async fn request_vote(
@@ -58,15 +93,22 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.send_request(Request::Append(request)).await? {
-            Response::Append(result, advice) => {
-                if let Some(advice) = advice {
-                    self.replica.advice.lock().insert(self.target, advice);
-                }
-                Ok(result.map_err(Into::into))
-            }
-            other => Err(Unreachable::new(&other.into_mismatch_error()).into()),
-        }
+        self.send_append(request, true).await
+    }
+
+    /// Sends each request without waiting for the previous response, and yields the responses in order. `openraft`
+    /// ignores all after a failure, so a request that is lost or overtaken only costs a new stream.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let peer = &*self;
+        let responses = input.enumerate().map(move |(index, request)| peer.send_append(request, index == 0));
+        Box::pin(std::future::ready(Ok(responses.buffered(MAX_PIPELINED_REQUESTS).boxed())))
     }
 
     async fn vote(
