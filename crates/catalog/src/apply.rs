@@ -212,7 +212,7 @@ impl Catalog {
         {
             self.check_no_restore()?;
         }
-        let previous_item_count = self.items.len();
+        let may_invalidate_writes = self.may_invalidate_writes(operation);
         match operation {
             CatalogOp::Restore { backup_timestamp, step } => {
                 self.apply_restore_step(*backup_timestamp, step, timestamp)?
@@ -299,10 +299,8 @@ impl Catalog {
             }
         }
         self.version += 1;
-        if self.items.len() < previous_item_count
-            || matches!(operation, CatalogOp::Restore { step: RestoreStep::Finish, .. })
-        {
-            self.last_drop_version = self.version;
+        if may_invalidate_writes {
+            self.last_invalidation_version = self.version;
         }
         Ok(())
     }

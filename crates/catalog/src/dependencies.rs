@@ -6,13 +6,13 @@
 //!
 //! - The coordinator checks them when it decides a cross-log transaction.
 //! - A log has no catalog of the time of a cut. So the client checks them, and its record names the catalog version that
-//!   it checked. Each cut names the oldest version since which nothing was dropped, and aborts the records of older ones.
-//!   The client then checks again and lets the coordinator decide, so unrelated drops cost a transaction one retry at most.
+//!   it checked. Each cut names the oldest version since which no plan was invalidated, and aborts the records of older ones.
+//!   The client then checks again and lets the coordinator decide, so unrelated DDL costs a transaction one retry at most.
 
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
 
-use crate::Catalog;
+use crate::{Catalog, CatalogOp};
 
 /// What a transaction needs from the catalog. Once it does not hold, it never holds again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,11 +21,17 @@ pub struct CatalogDependencies {
     pub relations: Vec<CollectionId>,
     /// Whether it loads rows of a backup, which must not replace what is written after the restore.
     pub is_restore: bool,
+    /// The catalog version of its plan, if the oracle has not confirmed that it was current.
+    pub plan_version: Option<u64>,
 }
 
 impl CatalogDependencies {
     /// Fails unless the dependencies hold in `catalog`, which must not be older than the transaction's.
     pub fn check_catalog(&self, catalog: &Catalog) -> SqlResult<()> {
+        // This comes first, because the name of a dropped relation may have a new meaning.
+        if let Some(version) = self.plan_version {
+            catalog.check_plan_version(version)?;
+        }
         if let Some(id) = self.relations.iter().find(|id| catalog.get_item(**id).is_none()) {
             let message = format!("the relation with id {id} was dropped or replaced during the transaction");
             return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
@@ -35,5 +41,27 @@ impl CatalogDependencies {
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
         Ok(())
+    }
+}
+
+impl Catalog {
+    /// Fails with 40001 if a write that was planned in `version` may have another plan in this catalog.
+    pub fn check_plan_version(&self, version: u64) -> SqlResult<()> {
+        if version < self.last_invalidation_version {
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "the catalog changed during the statement"));
+        }
+        Ok(())
+    }
+
+    /// Returns false for the frequent operations that are known to leave the effect of every write unchanged.
+    pub(crate) fn may_invalidate_writes(&self, operation: &CatalogOp) -> bool {
+        match operation {
+            // A new item can hide one of the same name later in a search path.
+            CatalogOp::CreateItem { name, .. } => {
+                self.schemas.keys().any(|schema| self.find_item(schema, &name.item).is_some())
+            }
+            CatalogOp::CreateCluster { .. } | CatalogOp::AlterCluster { .. } => false,
+            _ => true,
+        }
     }
 }

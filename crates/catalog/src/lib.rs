@@ -62,7 +62,7 @@ const FIRST_USER_OID: u32 = 10_000;
 pub struct Catalog {
     version: u64,
     #[serde(default)]
-    last_drop_version: u64,
+    last_invalidation_version: u64,
     next_item_id: u32,
     next_cluster_id: u32,
     next_oid: u32,
@@ -100,7 +100,7 @@ impl Default for Catalog {
             });
         Self {
             version: 0,
-            last_drop_version: 0,
+            last_invalidation_version: 0,
             next_item_id: 1,
             next_cluster_id: 1,
             next_oid: FIRST_USER_OID,
@@ -120,9 +120,9 @@ impl Catalog {
         self.version
     }
 
-    /// Returns the version that resulted from the last drop of an item or the last end of a restore.
-    pub fn get_last_drop_version(&self) -> u64 {
-        self.last_drop_version
+    /// Returns the version that resulted from the last change that could invalidate the plan of a write.
+    pub fn get_last_invalidation_version(&self) -> u64 {
+        self.last_invalidation_version
     }
 
     /// Returns the item with identifier `id`.

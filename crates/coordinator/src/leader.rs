@@ -174,9 +174,10 @@ impl Leader {
             }
         }
         let catalog = &state.metadata.catalog;
-        let logs = self.cut_builder.build_advances(time.timestamp, catalog.get_last_drop_version(), |decision| {
-            state.find_outcome(decision.id).is_none() && decision.dependencies.check_catalog(catalog).is_ok()
-        });
+        let logs =
+            self.cut_builder.build_advances(time.timestamp, catalog.get_last_invalidation_version(), |decision| {
+                state.find_outcome(decision.id).is_none() && decision.dependencies.check_catalog(catalog).is_ok()
+            });
         draft.push_changes(mark_logs_initialized(&state.metadata, &logs));
         if now_ms >= self.next_maintenance_ms {
             self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;

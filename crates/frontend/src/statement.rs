@@ -184,6 +184,16 @@ impl Compiled {
         !self.dependencies.is_empty() || self.as_select().is_ok_and(|select| select.query.needs_timestamp())
     }
 
+    /// Returns whether the statement only writes rows that the client supplies.
+    pub fn may_skip_oracle(&self) -> bool {
+        let writes_input = match &self.action {
+            Action::Mutate { mutation, .. } => mutation.is_insert_of_values(),
+            action => matches!(action, Action::CopyFrom(_)),
+        };
+        // A plan without a footprint can depend on any change to the catalog.
+        writes_input && self.footprint.is_some()
+    }
+
     /// Returns whether the result is the same for every catalog and timestamp, as for `SELECT 1`.
     pub fn is_constant(&self) -> bool {
         match &self.action {

@@ -92,6 +92,16 @@ impl ReadCoordinator {
         self.resolve_catalog(value).await
     }
 
+    /// Returns the last publication that this node has heard of, which may miss acknowledged writes. Returns `None` while the
+    /// oracle does not answer: a write that waits for it can fail without an unknown outcome.
+    pub fn hold_published_snapshot(&self) -> Option<ReadSnapshot> {
+        // The oracle is sampled at this interval, and the stall timeout covers the round trips.
+        let max_age_ms = HOLD_REPORT_INTERVAL.as_millis() as u64 + self.control.get_pace().get_stall_timeout_ms();
+        self.find_timestamp_of_age(max_age_ms)?;
+        let published = self.control.get_published();
+        self.state.lock().build_snapshot(published)
+    }
+
     /// Returns a timestamp that reflects every write which was acknowledged more than `age_ms` ago, if one is known.
     pub fn find_timestamp_of_age(&self, age_ms: u64) -> Option<Timestamp> {
         self.state.lock().samples.find_timestamp(age_ms, self.get_now_ms())

@@ -13,8 +13,8 @@ use crate::settings::{Values, format_boolean};
 #[derive(Clone, Copy)]
 pub struct SessionContext<'a> {
     pub settings: &'a Values,
-    /// The value of `mz_now()`.
-    pub timestamp: Timestamp,
+    /// The value of `mz_now()`, unless the snapshot is unconfirmed.
+    pub timestamp: Option<Timestamp>,
     pub process_id: i32,
     pub transaction_start_us: i64,
     pub statement_start_us: i64,
@@ -28,7 +28,7 @@ macro_rules! borrow_context {
     ($session:expr, $timestamp:expr) => {
         $crate::session::context::SessionContext {
             settings: &$session.settings,
-            timestamp: $timestamp,
+            timestamp: (!$session.transaction.is_snapshot_unconfirmed).then_some($timestamp),
             process_id: $session.connection.get_handle().process_id,
             transaction_start_us: $session.transaction.start_us.unwrap_or($session.statement_start_us),
             statement_start_us: $session.statement_start_us,
@@ -55,7 +55,10 @@ impl<'a> SessionContext<'a> {
 impl Context for SessionContext<'_> {
     fn get_value(&self, value: &ContextValue) -> SqlResult<Row> {
         Ok(Row::pack([match value {
-            ContextValue::MzNow => Datum::Int(self.timestamp as i64),
+            ContextValue::MzNow => match self.timestamp {
+                Some(timestamp) => Datum::Int(timestamp as i64),
+                None => return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "mz_now() needs the oracle")),
+            },
             ContextValue::Now => Datum::TimestampTz(self.transaction_start_us),
             ContextValue::StatementTimestamp => Datum::TimestampTz(self.statement_start_us),
             ContextValue::CurrentUser => Datum::Text(&self.settings.bind_context.user.name),

@@ -19,6 +19,7 @@ mod query;
 mod simple;
 mod snapshot;
 mod transaction;
+mod unconfirmed_write;
 mod write;
 
 use std::sync::Arc;

@@ -97,9 +97,12 @@ impl Session {
             Some(catalog) => parsed.compile(catalog, &context, parameter_hints)?,
             None => {
                 // Almost always this is the current catalog, and the plan is reused below.
-                let catalog = self.frontend.node.control.get_metadata().catalog.clone();
-                match parsed.compile(&catalog, &context, parameter_hints) {
+                let metadata = self.frontend.node.control.get_metadata();
+                let is_published = metadata.version <= self.frontend.node.control.get_published().metadata_version;
+                match parsed.compile(&metadata.catalog, &context, parameter_hints) {
                     Ok(compiled) if compiled.is_constant() => compiled,
+                    // This plan fixes no types, and is resolved again when the input has arrived.
+                    Ok(compiled) if is_published && matches!(compiled.action, Action::CopyFrom(_)) => compiled,
                     _ => parsed.compile(&self.ask_oracle().await?.catalog, &context, parameter_hints)?,
                 }
             }

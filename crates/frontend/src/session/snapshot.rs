@@ -192,7 +192,8 @@ impl Session {
         Ok(StatementSnapshot { timestamp, catalog })
     }
 
-    fn pin_snapshot(&mut self, snapshot: ReadSnapshot) {
+    /// Makes `snapshot` that of the transaction.
+    pub(super) fn pin_snapshot(&mut self, snapshot: ReadSnapshot) {
         self.connection.get_handle().activity.lock().held_timestamp = Some(snapshot.timestamp);
         self.transaction.snapshot = Some(snapshot);
         self.update_idle_timeout();

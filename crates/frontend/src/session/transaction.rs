@@ -49,6 +49,8 @@ pub struct TransactionState {
     pub is_read_only: Option<bool>,
     /// The time of all reads.
     pub snapshot: Option<ReadSnapshot>,
+    /// Whether `snapshot` was taken without asking the oracle.
+    pub is_snapshot_unconfirmed: bool,
     /// The collections read so far, in a stale mode.
     pub inputs: BTreeSet<CollectionId>,
     /// The reads and writes of rows so far.
@@ -166,11 +168,13 @@ impl Session {
         let snapshot = self.transaction.snapshot.take();
         (self.transaction.has_read, self.transaction.has_written) = (false, false);
         self.connection.get_handle().activity.lock().held_timestamp = None;
-        let Some(request) =
-            work.zip(snapshot.as_ref()).and_then(|(work, snapshot)| work.into_commit_request(&snapshot.catalog))
-        else {
-            return Ok(());
-        };
+        let mut request =
+            work.zip(snapshot.as_ref()).and_then(|(work, snapshot)| work.into_commit_request(&snapshot.catalog));
+        if self.transaction.is_snapshot_unconfirmed {
+            self.transaction.is_snapshot_unconfirmed = false;
+            self.guard_or_confirm_plan(request.as_mut()).await?;
+        }
+        let Some(request) = request else { return Ok(()) };
         self.connection.check_interruptions()?;
         let start = Instant::now();
         let outcome = self.connection.wait_for(self.frontend.writes.commit(request)).await;

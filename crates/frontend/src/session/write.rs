@@ -123,8 +123,12 @@ impl Session {
         }
         let retry_deadline = Instant::now() + MAX_RETRY_TIME;
         let mut backoff = CONFLICT_BACKOFF;
+        let mut unconfirmed = self.buffer_unconfirmed_write(prepared, parameters, copy_data).await?;
         loop {
-            let result = self.buffer_write(prepared, parameters, copy_data).await?;
+            let result = match unconfirmed.take() {
+                Some(result) => result,
+                None => self.buffer_write(prepared, parameters, copy_data).await?,
+            };
             let read_timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
             match self.commit_changes().await {
                 Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && Instant::now() < retry_deadline => {}
@@ -153,7 +157,7 @@ impl Session {
         }
     }
 
-    async fn buffer_write_at_snapshot(
+    pub(super) async fn buffer_write_at_snapshot(
         &mut self,
         prepared: &Prepared,
         parameters: &Row,

@@ -131,7 +131,7 @@ fn control_messages_keep_their_bytes() {
         coordinator_index: Some(2),
         cluster: Some(("c".into(), 3)),
     };
-    let dependencies = CatalogDependencies { relations: vec![COLLECTION], is_restore: true };
+    let dependencies = CatalogDependencies { relations: vec![COLLECTION], is_restore: true, plan_version: Some(7) };
     let decision =
         CommitDecision { id: TRANSACTION, prepares: vec![(LogId(1), POSITION)], tables: Vec::new(), dependencies };
     let requests = [

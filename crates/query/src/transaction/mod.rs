@@ -182,7 +182,7 @@ impl Transaction {
                 writes.iter().map(|writes| writes.partition.collection).chain(read_set.list_relations()).collect();
             relations.sort_unstable();
             relations.dedup();
-            let dependencies = CatalogDependencies { relations, is_restore: false };
+            let dependencies = CatalogDependencies { relations, ..CatalogDependencies::default() };
             let (read_timestamp, reads) = read_set.into_partition_reads(catalog);
             let deadline = self.clock_reads.get_deadline().filter(|_| !planted::is_active("skipped-clock-deadline"));
             CommitRequest {

@@ -98,6 +98,13 @@ impl PreparedMutation {
         &self.query
     }
 
+    /// Returns whether this is an `INSERT` whose source reads no relation, and which is not meant to skip rows.
+    pub fn is_insert_of_values(&self) -> bool {
+        matches!(&self.kind, MutationKind::Insert(on_conflict) if *on_conflict != OnConflict::DoNothing)
+            && !self.query.needs_timestamp()
+            && self.query.get_system_relations().is_empty()
+    }
+
     /// Returns the first word of the statement, such as `INSERT`.
     pub fn get_command(&self) -> &'static str {
         match self.kind {

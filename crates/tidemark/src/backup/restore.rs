@@ -146,7 +146,8 @@ async fn load_partition(
             changes,
             kept_columns: Vec::new(),
         };
-        let dependencies = CatalogDependencies { relations: vec![partition.collection], is_restore: true };
+        let dependencies =
+            CatalogDependencies { relations: vec![partition.collection], is_restore: true, plan_version: None };
         let request = CommitRequest { writes: vec![rows], dependencies, ..CommitRequest::default() };
         for attempt in 1.. {
             match writes.commit(request.clone()).await {

@@ -1,0 +1,64 @@
+//! Autocommit writes that do not ask the oracle.
+//!
+//! Such a write runs at the last publication that the frontend has heard of. That snapshot is *unconfirmed*: it may miss
+//! acknowledged writes and DDL. A commit is still correct, because its timestamp follows all of those, the log validates
+//! its reads up to that timestamp, and the cut [aborts](tidemark_catalog::CatalogDependencies) it if its plan may have
+//! changed. Nothing else is validated. So a statement that fails, writes nothing or reads `mz_now()` runs again with
+//! the oracle's answer, and an aborted one does so only once the abort is certain.
+
+use std::collections::BTreeSet;
+
+use tidemark_protocol::write::{CommitError, CommitRequest};
+use tidemark_query::MutationResult;
+use tidemark_repr::{Row, SqlResult, SqlState};
+
+use super::Session;
+use super::prepare::Prepared;
+
+impl Session {
+    /// Runs a write at an unconfirmed snapshot. If it returns `None`, the transaction is still fresh.
+    pub(super) async fn buffer_unconfirmed_write(
+        &mut self,
+        prepared: &Prepared,
+        parameters: &Row,
+        copy_data: &[u8],
+    ) -> SqlResult<Option<MutationResult>> {
+        if !prepared.compiled.may_skip_oracle() || self.find_oracle_answer().is_some() {
+            return Ok(None);
+        }
+        let snapshot = self.frontend.reads.hold_published_snapshot().filter(|snapshot| {
+            self.settings.min_timestamp.is_none_or(|min_timestamp| min_timestamp <= snapshot.timestamp)
+                && self.resolve_plan(prepared, &snapshot.catalog).is_ok_and(|compiled| compiled.may_skip_oracle())
+        });
+        let Some(snapshot) = snapshot else { return Ok(None) };
+        self.pin_snapshot(snapshot);
+        self.transaction.is_snapshot_unconfirmed = true;
+        metrics::counter!("tidemark_sql_unconfirmed_writes_total").increment(1);
+        match self.buffer_write_at_snapshot(prepared, parameters, copy_data).await {
+            Ok(result) if result.row_count > 0 => Ok(Some(result)),
+            Err(error) if error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal() => Err(error),
+            _ => {
+                (self.transaction.snapshot, self.transaction.work) = (None, None);
+                (self.transaction.is_snapshot_unconfirmed, self.transaction.has_written) = (false, false);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Makes the commit of an unconfirmed write depend on its plan, or waits until the oracle confirms that. Fails with
+    /// 40001 if the statement must run again.
+    pub(super) async fn guard_or_confirm_plan(&mut self, request: Option<&mut CommitRequest>) -> SqlResult<()> {
+        let request = request.filter(|request| request.writes.iter().any(|writes| !writes.changes.is_empty()));
+        let request = request.ok_or(CommitError::Conflict)?;
+        let metadata = self.frontend.node.control.get_metadata();
+        let read_partitions = request.reads.iter().map(|reads| reads.partition);
+        let partitions = request.writes.iter().map(|writes| writes.partition).chain(read_partitions);
+        let logs: BTreeSet<_> = partitions.map(|partition| metadata.get_log(partition)).collect();
+        if logs.len() > 1 {
+            // The coordinator refuses a transaction by letting it expire, so each unrelated GRANT would cost it 2 s.
+            return self.ask_oracle().await?.catalog.check_plan_version(request.catalog_version);
+        }
+        request.dependencies.plan_version = Some(request.catalog_version);
+        Ok(())
+    }
+}
