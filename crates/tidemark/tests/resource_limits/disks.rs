@@ -1,6 +1,5 @@
 //! Checkpoints on small and full disks, and their frequency.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -16,22 +15,18 @@ fn enter_mount_namespace() -> bool {
     if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
         return true;
     }
-    let create_command = || {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount"]).env(NAMESPACE_VARIABLE, "1");
-        command
-    };
     let thread = std::thread::current();
     let test_name = thread.name().unwrap();
-    if !create_command().arg("true").status().is_ok_and(|status| status.success()) {
-        // The test harness would capture `eprintln!`.
-        writeln!(std::io::stderr(), "skipping {test_name}: this host allows no user namespaces").ok();
-        return false;
-    }
     let executable = std::env::current_exe().unwrap();
-    let output = create_command().arg(executable).args(["--exact", test_name]).output().unwrap();
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount"]).env(NAMESPACE_VARIABLE, "1");
+    let output = command.arg(executable).args(["--ignored", "--exact", test_name]).output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && report.contains("1 passed"), "{report}");
+    assert!(
+        output.status.success() && report.contains("1 passed"),
+        "{report}{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     false
 }
 
@@ -89,6 +84,7 @@ fn unmount_disk(mount_point: &Path) {
 }
 
 #[tokio::test]
+#[ignore = "needs user namespaces"]
 async fn a_log_takes_a_checkpoint_before_it_fills_its_disk() {
     if !enter_mount_namespace() {
         return;
@@ -104,6 +100,7 @@ async fn a_log_takes_a_checkpoint_before_it_fills_its_disk() {
 }
 
 #[tokio::test]
+#[ignore = "needs user namespaces"]
 async fn a_replica_on_a_full_disk_deletes_the_segments_below_its_checkpoint() {
     if !enter_mount_namespace() {
         return;
