@@ -45,6 +45,12 @@ impl Pace {
     pub fn get_stall_timeout_ms(&self) -> u64 {
         10 * self.interval_ms
     }
+
+    /// Returns how far behind the published timestamp a reader's copy stays readable: the lag bound, and at least the
+    /// stall timeout. Whatever delays all views also prolongs transactions, which must not then fall back to the workers.
+    pub fn get_copy_history_ms(&self) -> u64 {
+        self.latest.saturating_sub(self.overdue).max(self.get_stall_timeout_ms())
+    }
 }
 
 /// Whether pacing waits for a partition or a worker.

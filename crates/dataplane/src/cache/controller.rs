@@ -15,10 +15,12 @@ use tidemark_timeline::Backoff;
 use tokio::task::JoinHandle;
 
 use super::policy::{Candidate, Coverage, get_partition_limit_bytes, select_partitions};
-use super::writer::{CopyWriter, HISTORY_LIMIT_FACTOR, HISTORY_MS};
+use super::writer::{CopyWriter, HISTORY_LIMIT_FACTOR};
 use super::{CacheConfig, Entries, Entry, Usage};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// A copy's rate of changes is measured over the history that it has at every pace.
+const CHANGE_RATE_WINDOW_MS: u64 = 100;
 /// The weight of the latest round in the moving averages of rates.
 const RATE_WEIGHT: f64 = 0.2;
 /// A rate that is not measured counts as this fraction of its average in each round.
@@ -77,7 +79,7 @@ impl PartitionState {
         let rate = f64::from(self.usage.lookup_count.swap(0, Ordering::Relaxed)) / elapsed.as_secs_f64();
         self.lookups_per_second += RATE_WEIGHT * (rate - self.lookups_per_second);
         let rate = match &self.cached {
-            Some(cached) => cached.store.get_change_bytes_per_second(HISTORY_MS) as f64,
+            Some(cached) => cached.store.get_change_bytes_per_second(CHANGE_RATE_WINDOW_MS) as f64,
             None if self.is_worthwhile() => self.change_bytes_per_second,
             None => self.change_bytes_per_second * STALE_RATE_FACTOR,
         };
@@ -255,7 +257,8 @@ impl Controller {
         let source = StreamSource { partition: status.partition, mfp: None };
         let stream = self.streams.open_with_snapshot_limit(vec![source], StreamStart::Snapshot { as_of }, limit_bytes);
         let store = Arc::new(Partition::new(state.key_columns.to_vec(), as_of));
-        let writer = CopyWriter::new(store.clone(), limit_bytes, self.cluster.published.clone());
+        let writer =
+            CopyWriter::new(store.clone(), limit_bytes, self.cluster.published.clone(), self.cluster.pace.clone());
         state.cached = Some(CachedPartition {
             task: tokio::spawn(writer.follow_stream(stream)),
             store,

@@ -6,11 +6,9 @@ use parking_lot::Mutex;
 use tidemark_client::{StreamAdvance, UpdateStream};
 use tidemark_repr::{Timestamp, WorkingSet};
 use tidemark_store::{Partition, Retention};
-use tidemark_timeline::OracleValue;
+use tidemark_timeline::{OracleValue, Pace};
 use tokio::sync::watch;
 
-/// A copy stays readable this far behind the published timestamp. Older transactions read from the workers.
-pub(super) const HISTORY_MS: Timestamp = 100;
 /// A copy with its history, and so one message to it, may have this multiple of the limit on its rows.
 pub(super) const HISTORY_LIMIT_FACTOR: usize = 2;
 /// A copy that has history is compacted whenever its upper has advanced by this much.
@@ -25,6 +23,7 @@ pub(super) struct CopyWriter {
     /// The limit on the rows, without their history.
     limit_bytes: usize,
     published: watch::Receiver<OracleValue>,
+    pace: watch::Receiver<Pace>,
     compacted_upper: Timestamp,
     compacted_since: Timestamp,
     working_set: WorkingSet,
@@ -35,9 +34,14 @@ fn measure_advance(advance: &StreamAdvance) -> usize {
 }
 
 impl CopyWriter {
-    pub fn new(store: Arc<Partition>, limit_bytes: usize, published: watch::Receiver<OracleValue>) -> Self {
+    pub fn new(
+        store: Arc<Partition>,
+        limit_bytes: usize,
+        published: watch::Receiver<OracleValue>,
+        pace: watch::Receiver<Pace>,
+    ) -> Self {
         let working_set = WorkingSet::default();
-        Self { store, limit_bytes, published, compacted_upper: 0, compacted_since: 0, working_set }
+        Self { store, limit_bytes, published, pace, compacted_upper: 0, compacted_since: 0, working_set }
     }
 
     /// Fills the copy until `stream` fails or an advance does not fit.
@@ -85,7 +89,9 @@ impl CopyWriter {
         advance.updates.into_iter().for_each(|update| self.store.append(update.batch));
         self.store.advance_upper(advance.upper);
         if self.is_compaction_due(advance.upper) {
-            let since = self.published.borrow().timestamp.min(advance.upper).saturating_sub(HISTORY_MS);
+            let history_ms = self.pace.borrow().get_copy_history_ms();
+            let read_timestamp = self.published.borrow().timestamp.min(advance.upper);
+            let since = read_timestamp.saturating_sub(history_ms).max(self.compacted_since);
             (self.compacted_upper, self.compacted_since) = (advance.upper, since);
             self.store.compact(&Retention { since, index_since: since, snapshots: Vec::new() });
         }
@@ -104,7 +110,12 @@ mod tests {
 
     fn create_writer(as_of: Timestamp, published: Timestamp) -> CopyWriter {
         let (_, published) = watch::channel(OracleValue { timestamp: published, ..OracleValue::default() });
-        CopyWriter::new(Arc::new(Partition::new(vec![0], as_of)), LIMIT_BYTES, published)
+        CopyWriter::new(
+            Arc::new(Partition::new(vec![0], as_of)),
+            LIMIT_BYTES,
+            published,
+            watch::channel(Pace::default()).1,
+        )
     }
 
     /// Changes the multiplicity of one row, which has about `byte_count` bytes, by `diff`.
@@ -136,10 +147,24 @@ mod tests {
     }
 
     #[test]
+    fn the_history_follows_the_lag_bound_and_the_cut_interval() {
+        let mut writer = create_writer(0, Timestamp::MAX);
+        let mut latest = 0;
+        let history_ms = [(80, 10), (800, 10), (480, 60), (80, 10)].map(|(lag_bound_ms, interval_ms)| {
+            latest += 1000;
+            let pace = Pace { latest, overdue: latest - lag_bound_ms, interval_ms, ..Pace::default() };
+            writer.pace = watch::channel(pace).1;
+            writer.apply_advance(build_advance(latest, 1, 1));
+            writer.store.get_upper() - writer.store.get_since()
+        });
+        assert_eq!(history_ms, [100, 800, 600, 100]);
+    }
+
+    #[test]
     fn the_copy_of_a_constant_view_is_readable_at_any_later_time() {
         let mut writer = create_writer(1000, 1000);
         writer.apply_advance(StreamAdvance { upper: Timestamp::MAX, ..build_advance(1000, 1, 1) });
-        assert_eq!(writer.store.get_change_bytes_per_second(HISTORY_MS), 0);
+        assert_eq!(writer.store.get_change_bytes_per_second(100), 0);
         for timestamp in [1000, Timestamp::MAX - 1] {
             assert_eq!(writer.store.try_lookup(timestamp, &Selection::All, 1).unwrap().unwrap().len(), 1);
         }
