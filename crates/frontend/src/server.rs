@@ -76,7 +76,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
     };
     tokio::spawn(peeks.clone().report_lookups(node.control.clone()));
     let thread_count = config.session_threads.map_or(worker_count, usize::from);
-    let threads = (0..thread_count).map(|_| SessionThread::start().map(Arc::new));
+    let threads = (0..thread_count).map(|_| SessionThread::start(&node).map(Arc::new));
     let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;
     let node_count = node.control.get_metadata().nodes.len();
     let limits = ConnectionLimits::for_process(config.max_connections, node_count)?;

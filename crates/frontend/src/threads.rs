@@ -2,7 +2,7 @@
 //!
 //! | Runtime | Work |
 //! |---|---|
-//! | One [`SessionThread`] per session | Reading requests, and queries with small results |
+//! | One [`SessionThread`] per session | Reading requests, queries with small results, and the oracle's replies for cached reads |
 //! | The node's runtime | Writes, DDL, introspection and large requests |
 //! | The handshake runtime, at a lower priority | Handshakes, and a session's first request, which often prepares many statements |
 //! | The background runtime, at a lower priority | Subscriptions, large results and closing sessions |
@@ -18,6 +18,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
+use tidemark_client::{NodeContext, OracleClient};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_runtime::ThreadPriority;
 use tokio::runtime::{Builder, Handle, RuntimeFlavor};
@@ -62,14 +63,21 @@ impl OwnedRuntime {
 /// A single-threaded runtime for sessions.
 pub struct SessionThread {
     pub runtime: OwnedRuntime,
+    /// Serves reads that the cache answers. They have no peeks to send with the frontend's rounds, and a reply on
+    /// this thread saves them a wake-up (`journal/noisy-host.md`).
+    pub oracle: OracleClient,
 }
 
 impl SessionThread {
     /// Starts the thread.
-    pub fn start() -> std::io::Result<Self> {
+    pub fn start(node: &NodeContext) -> std::io::Result<Self> {
         let runtime = OwnedRuntime::start(Builder::new_current_thread(), "session")?;
         runtime.handle.spawn(async { ThreadPriority::Interactive.apply_to_current_thread() });
-        Ok(Self { runtime })
+        let oracle = {
+            let _context = runtime.handle.enter();
+            OracleClient::start(&node.network, node.control.get_coordinator_addresses())
+        };
+        Ok(Self { runtime, oracle })
     }
 }
 

@@ -166,6 +166,7 @@ impl OracleClient {
     }
 
     async fn resend_overdue_rounds(self) {
+        let mut reported_round_trip_us = None;
         loop {
             let interval_us = {
                 let mut oracle = self.0.oracle.lock();
@@ -173,7 +174,12 @@ impl OracleClient {
                 oracle.perform_action(action);
                 oracle.rounds.get_resend_interval_us()
             };
-            metrics::gauge!("tidemark_oracle_round_trip_seconds").set(self.get_round_trip_us() as f64 / 1e6);
+            // An idle client of the same process must not overwrite the gauge with an old estimate.
+            let round_trip_us = self.get_round_trip_us();
+            if reported_round_trip_us != Some(round_trip_us) {
+                reported_round_trip_us = Some(round_trip_us);
+                metrics::gauge!("tidemark_oracle_round_trip_seconds").set(round_trip_us as f64 / 1e6);
+            }
             // A caller that was cancelled may have left its messages queued.
             self.start_due_round();
             tokio::time::sleep(Duration::from_micros(interval_us)).await;

@@ -83,11 +83,16 @@ impl ReadCoordinator {
     /// acknowledged before this call. Concurrent calls share a round trip. It waits for as long as no
     /// majority of the coordinators answers; cancel it by dropping the future.
     pub async fn acquire_read_snapshot(&self) -> ReadSnapshot {
+        self.acquire_read_snapshot_from(&self.oracle).await
+    }
+
+    /// Like [`ReadCoordinator::acquire_read_snapshot`], but joins the rounds of `oracle`.
+    pub async fn acquire_read_snapshot_from(&self, oracle: &OracleClient) -> ReadSnapshot {
         let published = self.control.get_published();
         if planted::is_active("cached-oracle-answer") {
             return self.resolve_catalog(published).await;
         }
-        let value = self.oracle.advance(published).await;
+        let value = oracle.advance(published).await;
         self.control.get_feed().record_published(value);
         self.resolve_catalog(value).await
     }

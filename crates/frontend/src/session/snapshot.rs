@@ -129,7 +129,9 @@ impl Session {
             return Ok(answer.clone());
         }
         let receive_count = self.connection.get_receive_count();
-        let answer = self.connection.wait_for(self.frontend.reads.acquire_read_snapshot()).await;
+        let reads = &self.frontend.reads;
+        let oracle = if self.prefetch.is_fully_cached() { &self.thread.oracle } else { reads.get_oracle() };
+        let answer = self.connection.wait_for(reads.acquire_read_snapshot_from(oracle)).await;
         let answer = answer
             .map_err(|error| error.with_detail("The statement was waiting for a majority of the coordinators."))?;
         self.timeline.oracle_answer = Some((receive_count, answer.clone()));

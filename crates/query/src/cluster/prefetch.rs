@@ -24,6 +24,7 @@ const MAX_SEQUENCE_COUNT: usize = 4;
 #[derive(Default)]
 pub struct SessionPrefetch {
     current: Option<Prefetch>,
+    is_fully_cached: bool,
     /// The catalog version for which `current` was sent. A serving copy lacks the columns that a later one adds.
     catalog_version: u64,
     /// The first lookup of the current transaction, and the later ones with the same keys.
@@ -70,6 +71,7 @@ impl SessionPrefetch {
         let is_cached = source.state.cache.build_readable_test(context.timestamp);
         let mut collections = queries.iter().flatten().flat_map(|(query, _)| query.get_collections());
         if collections.all(|collection| is_cached(PartitionId { collection: *collection, index: 0 })) {
+            self.is_fully_cached = true;
             return;
         }
         let recorder = PeekRecorder::default();
@@ -84,6 +86,11 @@ impl SessionPrefetch {
             self.catalog_version = context.catalog.get_version();
             self.current = source.peeks.prefetch_peeks(context.timestamp, peeks);
         }
+    }
+
+    /// Returns whether the cache holds every collection of the current transaction's first statements.
+    pub fn is_fully_cached(&self) -> bool {
+        self.is_fully_cached
     }
 
     fn predict_lookups(&self, first: &Peek) -> Vec<Peek> {
@@ -112,6 +119,7 @@ impl SessionPrefetch {
     /// Discards the replies, and remembers the transaction's lookups.
     pub fn finish_transaction(&mut self) {
         self.current = None;
+        self.is_fully_cached = false;
         let sequence = std::mem::take(self.sequence.get_mut());
         let Some(first) = sequence.first() else { return };
         self.sequences.retain(|known| known[0].partition != first.partition);
