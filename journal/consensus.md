@@ -12,7 +12,7 @@ happens when a member restarts from an old or empty disk.
 |---|---|---|
 | Who applies entries? | Raft's state machine only publishes the committed position. Users read the log, and `ReplicatedMachine` is one such user. | A callback from Raft's apply. Tables follow cuts, and a follower would wait one more round trip to learn of a commit that the cut already proves. |
 | Storage | Append-only segments of votes, entries and truncations; one thread, one write and one `fdatasync` per batch | An LSM tree rewrites entries that are deleted soon after. A separate vote file needs its own ordering against the log. |
-| Replication | One request in flight per follower, of up to 4 MiB | Pipelining. It would hide the network round trip, so it matters only where that exceeds the `fdatasync` time. |
+| Replication | One request in flight per follower, of up to 4 MiB | Pipelining, which [came later](write-trips.md). It would hide the network round trip, so it matters only where that exceeds the `fdatasync` time. |
 | Heartbeats | A two-thread runtime for Raft, and three connections per peer | Sharing the node's runtime or one connection queues heartbeats behind queries or entries. |
 | Write errors | Rewrite the whole batch every 100 ms; a leader transfers leadership | Retrying only `fdatasync` can report success for pages that the kernel dropped. |
 | Corruption | Cut the log at the first bad frame and rejoin as with an old disk | Skipping the frame can skip a truncation and splice two histories. |
