@@ -85,6 +85,11 @@ pub struct NodeDescriptor {
 }
 
 impl NodeDescriptor {
+    /// Returns whether the node belongs to a deployment on one machine.
+    pub fn has_loopback_address(&self) -> bool {
+        self.address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    }
+
     /// Returns the host of the node's address.
     pub fn get_host(&self) -> &str {
         self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)

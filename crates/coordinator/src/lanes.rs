@@ -5,7 +5,6 @@
 //! when most of a new deployment has registered.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, Role};
 use tidemark_timeline::Lane;
@@ -13,8 +12,7 @@ use tidemark_timeline::Lane;
 /// Returns what identifies the machine of `node`. Each compute or serving worker of a local deployment stands for a machine, so that
 /// a replicated cluster has two lanes there too.
 fn get_machine(node: &NodeDescriptor) -> &str {
-    let is_local = node.address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
-    if is_local && node.role != Role::Ingest { &node.name } else { node.get_host() }
+    if node.has_loopback_address() && node.role != Role::Ingest { &node.name } else { node.get_host() }
 }
 
 /// Returns the changes that give a lane to each worker that needs one.

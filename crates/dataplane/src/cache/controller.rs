@@ -125,14 +125,22 @@ impl PartitionState {
     }
 }
 
+/// Returns whether all replicas of `partition` are on the machine of `reader`. Between machines, every frontend would
+/// receive every change, and a prefetch costs a read no round trip. `journal/serving-copies.md` has the measurements.
+fn is_local(metadata: &Metadata, reader: tidemark_repr::NodeId, partition: PartitionId) -> bool {
+    let own_host = metadata.get_node(reader).map(|node| node.get_host());
+    let mut replicas = metadata.get_replicas(partition).iter().filter_map(|node| metadata.get_node(*node));
+    replicas.all(|node| node.has_loopback_address() || Some(node.get_host()) == own_host)
+}
+
 struct Controller {
     cluster: ClusterView,
     config: CacheConfig,
     streams: StreamClient,
     workers: IntrospectionClient,
-    /// The partitions that have a primary key, as of `catalog_version`.
+    /// The partitions that have a primary key and are on this machine, as of `metadata_version`.
     partitions: HashMap<PartitionId, PartitionState>,
-    catalog_version: Option<u64>,
+    metadata_version: Option<u64>,
     coverage: Coverage,
     /// Whether readers have yet to see a change of `partitions`.
     has_changed: bool,
@@ -147,7 +155,7 @@ pub(super) async fn run_controller(cluster: ClusterView, config: CacheConfig, en
         ),
         workers: IntrospectionClient::new(cluster.clone()),
         partitions: HashMap::new(),
-        catalog_version: None,
+        metadata_version: None,
         coverage: Coverage::default(),
         has_changed: false,
         cluster,
@@ -168,7 +176,7 @@ pub(super) async fn run_controller(cluster: ClusterView, config: CacheConfig, en
 impl Controller {
     async fn run_round(&mut self, elapsed: Duration) {
         let (metadata, now) = (self.cluster.get_metadata(), Instant::now());
-        self.follow_catalog(&metadata);
+        self.follow_metadata(&metadata);
         for state in self.partitions.values_mut() {
             state.update_rates(elapsed);
             state.build_key_index();
@@ -226,16 +234,18 @@ impl Controller {
             .set(copies.map(|state| state.change_bytes_per_second).sum::<f64>());
     }
 
-    fn follow_catalog(&mut self, metadata: &Metadata) {
-        let version = Some(metadata.catalog.get_version());
-        if std::mem::replace(&mut self.catalog_version, version) == version {
+    fn follow_metadata(&mut self, metadata: &Metadata) {
+        if self.metadata_version == Some(metadata.version) {
             return;
         }
-        self.has_changed = true;
-        self.partitions.retain(|partition, _| metadata.catalog.get_item(partition.collection).is_some());
+        (self.metadata_version, self.has_changed) = (Some(metadata.version), true);
+        let mut previous = std::mem::take(&mut self.partitions);
         for item in metadata.catalog.list_collections().filter(|item| !item.get_key_columns().is_empty()) {
-            for partition in metadata.list_partitions(item.id) {
-                self.partitions.entry(partition).or_insert_with(|| PartitionState::new(item.get_key_columns()));
+            for partition in
+                metadata.list_partitions(item.id).filter(|id| is_local(metadata, self.cluster.node_id, *id))
+            {
+                let state = previous.remove(&partition).unwrap_or_else(|| PartitionState::new(item.get_key_columns()));
+                self.partitions.insert(partition, state);
             }
         }
     }
