@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 
+use crate::SMALL_CLUSTER;
 use crate::common::http::HttpClient;
 use crate::common::proxied_frontend::ProxiedFrontend;
-use crate::common::{TestCluster, wait_until_rows};
-use crate::{SMALL_CLUSTER, expect_success};
+use crate::common::{TestCluster, query_rows, wait_until};
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
@@ -31,18 +31,39 @@ async fn a_coordinator_that_cannot_write_is_not_ready() {
 async fn a_frontend_that_is_cut_off_from_the_leader_is_not_ready() {
     let cluster = TestCluster::start(&SMALL_CLUSTER[1..]);
     let frontend = ProxiedFrontend::start(&cluster).await;
-    let status = expect_success(cluster.run_tool(&["status"]));
-    let mut coordinator_lines = status.lines().filter(|line| line.contains("coordinator-"));
-    frontend.set_link_blocked(coordinator_lines.position(|line| line.ends_with("coordinators")).unwrap(), true);
-    wait_until_rows(&cluster.connect(0).await, "SELECT status FROM tidemark.nodes WHERE name = 'proxied'", &["down"])
-        .await;
+    let client = cluster.connect(0).await;
+    // After an election, the frontend reaches the new leader, so each iteration blocks the link to the current one.
+    wait_until(async || {
+        let leader_index = fetch_leader_index(&cluster)?;
+        for index in 0..3 {
+            frontend.set_link_blocked(index, index == leader_index);
+        }
+        let node_status = query_rows(&client, "SELECT status FROM tidemark.nodes WHERE name = 'proxied'").await;
+        if node_status != ["down"] {
+            return Err(format!("the status of the frontend is {node_status:?}, expected down"));
+        }
 
-    // Each attempt to connect gets a new read timestamp from the other coordinators, and then waits for its catalog.
-    let mut attempts = JoinSet::new();
-    for _ in 0..4 {
-        let url = frontend.url.clone();
-        attempts.spawn(async move { tokio_postgres::connect(&url, tokio_postgres::NoTls).await.is_ok() });
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        assert_eq!(frontend.http.fetch_path("/readyz").await.0, 503);
-    }
+        // Each attempt to connect gets a new read timestamp from the other coordinators, then waits for its catalog.
+        let mut attempts = JoinSet::new();
+        for _ in 0..4 {
+            let url = frontend.url.clone();
+            attempts.spawn(async move { tokio_postgres::connect(&url, tokio_postgres::NoTls).await.is_ok() });
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            let status_code = frontend.http.fetch_path("/readyz").await.0;
+            if status_code == 200 && fetch_leader_index(&cluster)? != leader_index {
+                return Err(format!("coordinator-{leader_index} is no longer the leader"));
+            }
+            assert_eq!(status_code, 503);
+        }
+        Ok(())
+    })
+    .await;
+}
+
+/// Returns the index of the coordinator leader, or the output of `tidemark status` if it names none.
+fn fetch_leader_index(cluster: &TestCluster) -> Result<usize, String> {
+    let output = cluster.run_tool(&["status"]);
+    let status = String::from_utf8_lossy(&output.stdout);
+    let leader_line = status.lines().find(|line| line.ends_with("coordinators")).unwrap_or_default();
+    (0..3).find(|index| leader_line.contains(&format!("coordinator-{index}"))).ok_or_else(|| format!("{output:?}"))
 }
