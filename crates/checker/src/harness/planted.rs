@@ -11,7 +11,7 @@ use crate::history::{Promise, Violation};
 
 const FAULT_DURATION: Duration = Duration::from_secs(4);
 
-/// A deliberate bug, with the faults of the ordinary schedules that expose it.
+/// A deliberate bug, with the faults that expose it.
 #[derive(Clone, Copy, Debug)]
 pub struct PlantedBug {
     /// The value of `TIDEMARK_PLANTED_BUG`.
@@ -28,7 +28,8 @@ pub const PLANTED_BUGS: [PlantedBug; 16] = [
     PlantedBug { name: "cached-oracle-answer", faults: &[(OracleSkew, CoordinatorLeader)] },
     PlantedBug { name: "missing-write-back", faults: &[(OracleSkew, CoordinatorLeader); 3] },
     PlantedBug { name: "minimum-of-majority", faults: &[(StaleRegister, CoordinatorLeader); 3] },
-    PlantedBug { name: "skipped-reply-upper-check", faults: &[(DelayedInputs, UnreplicatedCompute); 3] },
+    // With serving workers, one frontend has no cache and so prefetches every lookup.
+    PlantedBug { name: "skipped-reply-upper-check", faults: &[(DelayedOracleRequests, Serving); 6] },
     PlantedBug { name: "skipped-since-check", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "skipped-upper-check", faults: &[(Delay, UnreplicatedCompute)] },
     PlantedBug { name: "resume-off-by-one", faults: &[(Kill, Frontend); 3] },

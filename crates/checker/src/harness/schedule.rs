@@ -55,6 +55,9 @@ pub enum FaultKind {
     OracleSkew,
     /// Delays under which the quorum of one frontend includes a register that lacks the latest read timestamp.
     StaleRegister,
+    /// One frontend's requests reach the coordinators 100 ms late, so that timestamps are later than the uppers of
+    /// prefetched replies. DDL is suspended, because it discards those replies. No seeded schedule has this fault.
+    DelayedOracleRequests,
     /// Entries commit without one follower. Then the leader is cut off and the other follower's disk is
     /// rolled back, so that a majority lacks them.
     StaleMajority,

@@ -49,6 +49,7 @@ struct Recorder {
     has_bulk_feed: AtomicBool,
     /// Suspends the sessions that write or run DDL.
     is_idle: AtomicBool,
+    is_ddl_suspended: AtomicBool,
     /// Workers above their history budget may revoke the holds of subscriptions.
     exceeds_history_budget: AtomicBool,
     next_id: AtomicI64,
@@ -101,6 +102,7 @@ impl Workload {
             is_stopping: AtomicBool::new(false),
             has_bulk_feed: AtomicBool::new(true),
             is_idle: AtomicBool::new(false),
+            is_ddl_suspended: AtomicBool::new(false),
             exceeds_history_budget: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
             history: Mutex::new(History { constants, ..History::default() }),
@@ -126,6 +128,12 @@ impl Workload {
     /// Suspends or resumes the sessions that write or run DDL. Running operations finish.
     pub fn set_idle(&self, is_idle: bool) {
         self.recorder.is_idle.store(is_idle, Ordering::Relaxed);
+        self.set_ddl_suspended(is_idle);
+    }
+
+    /// Suspends or resumes the sessions that run DDL. Running operations finish.
+    pub fn set_ddl_suspended(&self, is_suspended: bool) {
+        self.recorder.is_ddl_suspended.store(is_suspended, Ordering::Relaxed);
     }
 
     /// Retains 8 s of the writes of megabytes, about 50 MiB. From then on a resume may fail with 72000.

@@ -137,7 +137,7 @@ impl Session {
             let pause = Duration::from_millis(self.random.random_range(STEP_PAUSE_MS));
             tokio::time::sleep(pause).await;
             // A whole scenario would outlast the wait for an idle cluster.
-            while self.recorder.is_idle.load(Ordering::Relaxed) && !self.recorder.is_stopping() {
+            while self.recorder.is_ddl_suspended.load(Ordering::Relaxed) && !self.recorder.is_stopping() {
                 tokio::time::sleep(pause).await;
             }
         }

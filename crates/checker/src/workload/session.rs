@@ -78,7 +78,11 @@ impl Activity {
             self,
             Feed(..) | BulkFeed | Transactor | OwnWriteReader | ClockWriter | DivisorWriter | Incrementer
         );
-        !writes_rows && !matches!(self, SchemaChanger | ViewReplacer | PlanReuser)
+        !writes_rows && !self.runs_ddl()
+    }
+
+    fn runs_ddl(self) -> bool {
+        matches!(self, Self::SchemaChanger | Self::ViewReplacer | Self::PlanReuser)
     }
 }
 
@@ -209,7 +213,8 @@ impl Session {
     }
 
     async fn run_operation(&mut self, connection: &Connection, activity: Activity) -> Result<(), Failure> {
-        if !activity.is_read_only() && self.recorder.is_idle.load(Ordering::Relaxed) {
+        let is_suspended = if activity.runs_ddl() { &self.recorder.is_ddl_suspended } else { &self.recorder.is_idle };
+        if !activity.is_read_only() && is_suspended.load(Ordering::Relaxed) {
             tokio::time::sleep(RETRY_DELAY).await;
             return Ok(());
         }

@@ -143,6 +143,13 @@ impl Injector<'_> {
                 let (follower, near, far) = ((node + 1) % COORDINATORS.end, FRONTENDS.start, FRONTENDS.start + 1);
                 self.delay_links(vec![(vec![(node, follower), (near, follower), (node, far)], 150)]).await;
             }
+            FaultKind::DelayedOracleRequests => {
+                // The writers of the other frontend keep their rate.
+                let [links, _] = list_links(FRONTENDS.end - 1, COORDINATORS);
+                self.workload.set_ddl_suspended(true);
+                self.delay_links(vec![(links, 100)]).await;
+                self.workload.set_ddl_suspended(false);
+            }
             FaultKind::StaleMajority => {
                 let (leader_links, ()) = self.create_stale_majority(async { Ok(()) }).await?;
                 self.block_links(&leader_links).await;
