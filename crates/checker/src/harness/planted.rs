@@ -34,11 +34,12 @@ pub const PLANTED_BUGS: [PlantedBug; 16] = [
     PlantedBug { name: "skipped-upper-check", faults: &[(Delay, UnreplicatedCompute)] },
     PlantedBug { name: "resume-off-by-one", faults: &[(Kill, Frontend); 3] },
     PlantedBug { name: "skipped-validation", faults: &[(NoFault, Frontend)] },
-    PlantedBug { name: "stale-disk-vote", faults: &[(StaleCatalog, CoordinatorLeader); 2] },
+    PlantedBug { name: "stale-disk-vote", faults: &[(StaleCatalog, CoordinatorLeader); 4] },
     PlantedBug { name: "skipped-clock-deadline", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "stored-view-after-write", faults: &[(NoFault, Frontend)] },
-    PlantedBug { name: "progress-in-failed-interval", faults: &[(NoFault, Frontend); 3] },
-    PlantedBug { name: "skipped-error-check", faults: &[(DelayedInputs, UnreplicatedCompute); 6] },
+    PlantedBug { name: "progress-in-failed-interval", faults: &[(NoFault, Frontend); 6] },
+    // Six steps yield as few as two violations, so a short schedule can miss it.
+    PlantedBug { name: "skipped-error-check", faults: &[(DelayedInputs, UnreplicatedCompute); 24] },
     PlantedBug { name: "staleness-from-oracle", faults: &[(QuorumPartition, CoordinatorLeader); 3] },
     PlantedBug { name: "stale-copy-range", faults: &[(KillOtherServingWorkers, Serving)] },
 ];
