@@ -10,7 +10,7 @@ spins for 20 ms of CPU time once in every 100 ms, at an independent random offse
 
 ## Options
 
-Two runs of 10 s per case, in the order of the rows, from b846fd8 with switches (f0b8a27). One of the ten seconds has twice the write rate. The host wait
+Two runs of 10 s per case, in the order of the rows, from b846fd8 with switches that were not kept. One of the ten seconds has twice the write rate. The host wait
 was 96 and 14 s over the first two rows together, and 4 and 2 s over the last two. Latencies in ms.
 
 | Thread that receives the oracle's reply | Quiet: dashboard p50 | p99 | Competing: dashboard p50 | p99 | `SELECT 1` p99 | Write p99 |

@@ -43,3 +43,11 @@ The next gain is in the frontends' scheduling, not in the protocol.
 ## Not built
 
 Subscriptions to one key from a copy, spreading a hot key over more workers, copies of partitioned tables, and a memory limit for copies.
+
+## Repeated runs
+
+docs/benchmarks.md has them. Serving copies took the dashboards' p99 from 37 ms to 21 to 26, and the writes' p99 from 200 to 244 ms to 261 to 354: pacing
+waits for one more hop, on four machines that receive the output of every view. The same layout had 51 to 55 ms ten minutes earlier, at a commit with the same
+read path. A comparison of single runs that differ by less than a factor of two, as several above do, therefore shows little.
+
+One run of failures killed two coordinators by mistake: the script asked each whether it led, and the second had won the election by then. Reads stopped until one returned, as they must.

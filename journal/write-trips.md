@@ -7,7 +7,7 @@ With 30 ms between nodes, a write through views four deep took 12.1 round trips 
 ## Each step by itself
 
 `latency requests --round-trip-ms 30` (measured: 30.1 to 30.3 ms), 16 writers, 12 s, three runs on an otherwise idle 32-core VM, five
-clusters at a time. Commit `c52d383`, on the branch `latency-experiment`, has a switch for each step. Figures are of the prepared upsert, in ms;
+clusters at a time. An experimental build, which was not kept, had a switch for each step. Figures are of the prepared upsert, in ms;
 `COPY` was within 7 ms.
 
 | Steps | p50 | p95 | Gain at p95 |
