@@ -8,7 +8,7 @@ use rand::RngExt;
 use tokio_postgres::Statement;
 
 use super::connection::{Connection, Failure, ReadScope};
-use super::reader::{UNDEFINED_TABLE, set_isolation};
+use super::reader::{UNDEFINED_TABLE, join_transaction, set_isolation};
 use super::session::Session;
 use super::writer::ID_COUNT;
 use crate::history::{Promise, ReadMode, Snapshot};
@@ -98,14 +98,14 @@ impl Session {
             }
             Ok((*query, Ok(rows)))
         };
-        let responses = try_join4(
+        let responses = join_transaction(
             connection.query_prepared::<0>(begin, &[]),
-            try_join_all(reads.iter().enumerate().map(run_read).collect::<Vec<_>>()),
+            reads.iter().enumerate().map(run_read).collect(),
             connection.query_prepared(read_timestamp, &[]),
             connection.query_prepared::<0>(commit, &[]),
         );
         let (span, result) = self.measure_span(responses).await;
-        let (_, results, timestamps, _) = result?;
+        let (results, timestamps) = result?;
         let [[timestamp]] = timestamps[..] else { return Err(Failure::from_malformed(timestamps)) };
         self.record_snapshot(Snapshot::new(span, *mode, timestamp, results));
         self.record_success();

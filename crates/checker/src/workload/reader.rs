@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::{join_all, join4};
 use rand::RngExt;
 
 use super::connection::{Connection, Failure, ReadScope};
@@ -52,6 +53,23 @@ pub async fn extend_snapshot(connection: &Connection, snapshot: &mut Snapshot, q
     let response = connection.query_integers(&format!("{savepoint}{}", query.format_sql())).await;
     snapshot.results.push((query, recover_from_view_error(connection, response).await?));
     Ok(())
+}
+
+/// Runs the statements as one pipeline, and returns the results of `reads` and `read_timestamp`, or the failure of the
+/// earliest statement. `try_join` could instead return the 25P02 of a later one, if both responses arrive during a poll.
+pub async fn join_transaction<R, T>(
+    begin: impl Future<Output = Result<Vec<[i64; 0]>, Failure>>,
+    reads: Vec<impl Future<Output = Result<R, Failure>>>,
+    read_timestamp: impl Future<Output = Result<T, Failure>>,
+    commit: impl Future<Output = Result<Vec<[i64; 0]>, Failure>>,
+) -> Result<(Vec<R>, T), Failure> {
+    let (begin_result, read_results, timestamp_result, commit_result) =
+        join4(begin, join_all(reads), read_timestamp, commit).await;
+    begin_result?;
+    let results = read_results.into_iter().collect::<Result<_, _>>()?;
+    let timestamp = timestamp_result?;
+    commit_result?;
+    Ok((results, timestamp))
 }
 
 impl Session {
@@ -215,14 +233,14 @@ impl Session {
                 let rows = connection.query_prepared(lookup, &bucket).await;
                 rows.map_err(|failure| failure.with_scope(ReadScope::from_read_index(index)))
             };
-            let pipeline = futures::future::try_join4(
+            let pipeline = join_transaction(
                 connection.query_prepared::<0>(&begin, &[]),
-                futures::future::try_join_all(lookups.iter().enumerate().map(run_lookup).collect::<Vec<_>>()),
+                lookups.iter().enumerate().map(run_lookup).collect(),
                 connection.query_prepared(&read_timestamp, &[]),
                 connection.query_prepared::<0>(&commit, &[]),
             );
             let (span, result) = self.measure_span(pipeline).await;
-            let (_, mut results, timestamps, _) = result?;
+            let (mut results, timestamps) = result?;
             let [[timestamp]] = timestamps[..] else { return Err(Failure::from_malformed(timestamps)) };
             results.iter_mut().for_each(|rows| rows.sort_unstable());
             let queries = relations.iter().map(|&relation| Query::for_bucket(relation, bucket[0]));
@@ -278,5 +296,23 @@ impl Session {
             Err(failure) => return Err(failure),
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_pipeline_returns_the_failure_of_its_earliest_statement() {
+        let read = async {
+            tokio::task::yield_now().await;
+            Err::<(), _>(Failure::new("57014", "statement timeout"))
+        };
+        let read_timestamp = ready(Err::<(), _>(Failure::new("25P02", "current transaction is aborted")));
+        let result = join_transaction(ready(Ok(vec![])), vec![read], read_timestamp, ready(Ok(vec![]))).await;
+        assert_eq!(result.unwrap_err().code, "57014");
     }
 }
