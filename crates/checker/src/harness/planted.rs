@@ -11,7 +11,7 @@ use crate::history::{Promise, Violation};
 
 const FAULT_DURATION: Duration = Duration::from_secs(4);
 /// A schedule does not fix the timing of the processes, so a history can lack a wrong answer, or fail before it.
-/// That happened once in 16 histories of the least reliable bug.
+/// The least exposed bug has about six wrong answers per history, so three without any are no accident.
 const MAX_HISTORY_COUNT: usize = 3;
 
 /// A deliberate bug, with the faults that expose it.

@@ -283,6 +283,8 @@ impl Session {
             .any(|prefix| failure.code.starts_with(prefix));
         if failure.code == UNDEFINED_TABLE {
             self.report_violation(Promise::Durability, format!("an acknowledged CREATE is not visible: {failure}"));
+        } else if failure.code == "malformed" {
+            self.report_violation(Promise::Recomputation, format!("no state of the data has this result: {failure}"));
         } else if !is_documented {
             self.report_violation(Promise::Availability, format!("undocumented error {failure}"));
         } else if failure.code == "72000" && matches!(failure.scope, Some(ReadScope::Autocommit | ReadScope::FirstRead))
