@@ -144,3 +144,10 @@ Each setting ran twice for 30 s, alternately, on a 32-core VM at a load of 39 to
 | `MIMALLOC_ALLOW_THP=0` | 4, 3 | 25, 16 ms |
 
 The cost in throughput of running without huge pages was not measured.
+
+## Planted bugs that were missed at times
+
+| Bug | Missed | Wrong guess | Cause and fix |
+|---|---|---|---|
+| `skipped-reply-upper-check` | 2 of 3 runs | Random delays on a frontend's links: still 1 of 4 | A lagging view gets no prefetch, and DDL discards replies. Its fault now delays only the oracle requests, without DDL: 53 to 87 violations. |
+| `skipped-since-check` | 4 of about 24 runs | That the race was absent, so I allowed three histories per bug | The streams deleted keys that did not exist, which counted as a loss of availability. It now counts as a wrong answer, and each bug has one history again. |

@@ -10,9 +10,6 @@ use super::{RunOptions, run_schedule};
 use crate::history::{Promise, Violation};
 
 const FAULT_DURATION: Duration = Duration::from_secs(4);
-/// A schedule does not fix the timing of the processes, so a history can lack a wrong answer, or fail before it.
-/// The least exposed bug has about six wrong answers per history, so three without any are no accident.
-const MAX_HISTORY_COUNT: usize = 3;
 
 /// A deliberate bug, with the faults that expose it.
 #[derive(Clone, Copy, Debug)]
@@ -48,21 +45,9 @@ pub const PLANTED_BUGS: [PlantedBug; 16] = [
 ];
 
 impl PlantedBug {
-    /// Returns the first wrong answer in up to [`MAX_HISTORY_COUNT`] histories, and reports each history without one.
-    pub async fn find_violation(self, binary: &Path) -> anyhow::Result<Option<Violation>> {
-        for history_number in 1..=MAX_HISTORY_COUNT {
-            let violation = self.run_history(binary).await?;
-            if violation.is_some() {
-                return Ok(violation);
-            }
-            eprintln!("{}: no wrong answer in history {history_number} of {MAX_HISTORY_COUNT}", self.name);
-        }
-        Ok(None)
-    }
-
     /// Runs the bug's faults with the bug selected, and returns the first wrong answer. A loss of
     /// availability does not count as one.
-    async fn run_history(self, binary: &Path) -> anyhow::Result<Option<Violation>> {
+    pub async fn find_violation(self, binary: &Path) -> anyhow::Result<Option<Violation>> {
         let build_step = |&(kind, target)| vec![Fault { kind, target, duration: FAULT_DURATION }];
         let schedule: Vec<Step> = self.faults.iter().map(build_step).collect();
         let options = RunOptions { planted_bug: Some(self.name), ..RunOptions::new(binary, 1) };
@@ -71,7 +56,7 @@ impl PlantedBug {
         let violation = violations.find(|violation| violation.promise != Promise::Availability).cloned();
         match (&violation, &result.kept_directory) {
             (Some(_), Some(directory)) => std::fs::remove_dir_all(directory)?,
-            (None, Some(_)) => eprintln!("{}: {result}", self.name),
+            (None, Some(_)) => anyhow::bail!("{}: {result}", self.name),
             (_, None) => {}
         }
         Ok(violation)
