@@ -59,6 +59,8 @@ pub struct Failure {
 impl Failure {
     /// The code for a lost connection or a client-side timeout.
     pub const NO_RESPONSE: &str = "no response";
+    /// The code of a response that no state of the data explains.
+    pub const MALFORMED: &str = "malformed";
 
     /// Creates a failure without a scope.
     pub fn new(code: impl Into<String>, message: impl Into<String>) -> Self {
@@ -77,7 +79,7 @@ impl Failure {
 
     /// Reports a response that does not have the requested shape.
     pub fn from_malformed(response: impl std::fmt::Debug) -> Self {
-        Self::new("malformed", format!("{response:?}"))
+        Self::new(Self::MALFORMED, format!("{response:?}"))
     }
 }
 

@@ -283,7 +283,7 @@ impl Session {
             .any(|prefix| failure.code.starts_with(prefix));
         if failure.code == UNDEFINED_TABLE {
             self.report_violation(Promise::Durability, format!("an acknowledged CREATE is not visible: {failure}"));
-        } else if failure.code == "malformed" {
+        } else if failure.code == Failure::MALFORMED {
             self.report_violation(Promise::Recomputation, format!("no state of the data has this result: {failure}"));
         } else if !is_documented {
             self.report_violation(Promise::Availability, format!("undocumented error {failure}"));
