@@ -9,6 +9,7 @@ mod failure;
 mod function;
 mod mfp;
 mod mfp_evaluator;
+mod mfp_keys;
 mod overload;
 pub mod relation;
 mod resolve;

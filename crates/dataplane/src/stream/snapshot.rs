@@ -5,8 +5,10 @@
 //! share one index of their filters.
 //!
 //! The streams of a scan advance together. They have one connection, and a client grants credit for a
-//! snapshot whether or not its consumer reads. A stream whose functions may be slow gets its own scan.
+//! snapshot whether or not its consumer reads. A stream whose functions may be slow gets its own scan. So does one
+//! whose filter lists the keys of an index, which reads only their rows.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,7 +82,9 @@ impl SnapshotQueue {
     ) -> Result<StreamTask, Refusal> {
         let (reply, result) = oneshot::channel();
         let member = Member { task, contents, reply };
-        if member.task.stream.mfp.as_deref().is_some_and(has_builtin)
+        if let Some(scan) = start_index_scan(&member.task, as_of)? {
+            tokio::spawn(send_scan(vec![member], scan, as_of));
+        } else if member.task.stream.mfp.as_deref().is_some_and(has_builtin)
             || member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT
         {
             tokio::spawn(serve_members(vec![member], as_of));
@@ -128,20 +132,44 @@ impl SharedScan {
     }
 }
 
-/// Sends the snapshot chunks of `members`, of which there is at least one, from one scan.
+/// Starts reading the rows of the keys that the filter of `task` lists, if a complete index has them.
+fn start_index_scan(task: &StreamTask, as_of: Timestamp) -> Result<Option<Scan>, Refusal> {
+    let Some(mfp) = &task.stream.mfp else { return Ok(None) };
+    let (metadata, key_columns) = (task.host.cluster.get_metadata(), task.replica.store.get_key_columns());
+    let indexes = metadata.catalog.list_indexes(task.replica.id.collection).map(|(_, index)| index.columns.as_slice());
+    let mut lookups: Vec<_> = indexes.chain([key_columns]).filter_map(|index| mfp.find_required_keys(index)).collect();
+    lookups.sort_by_key(|(columns, _)| Reverse((*columns == key_columns, columns.len())));
+    for (columns, keys) in lookups {
+        let scan = task.replica.start_scan(as_of, Selection::Keys { columns: columns.into(), keys: keys.into() })?;
+        if !scan.is_sequential() {
+            return Ok(Some(scan));
+        }
+    }
+    Ok(None)
+}
+
+/// Sends the snapshot chunks of `members`, of which there is at least one, from one scan of all rows.
 async fn serve_members(members: Vec<Member>, as_of: Timestamp) {
+    metrics::counter!("tidemark_snapshot_scans_total").increment(1);
+    match members[0].task.replica.start_scan(as_of, Selection::All) {
+        Ok(scan) => send_scan(members, scan, as_of).await,
+        Err(refusal) => members.into_iter().for_each(|member| drop(member.reply.send(Err(refusal.clone())))),
+    }
+}
+
+/// Sends the rows of `scan` to `members`, of which there is at least one.
+async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp) {
     let host = members[0].task.host.clone();
-    let scan = match members[0].task.replica.start_scan(as_of, Selection::All) {
-        Ok(scan) => scan,
-        Err(refusal) => return members.into_iter().for_each(|member| drop(member.reply.send(Err(refusal.clone())))),
-    };
+    // The rows of a few keys fit one slice, which must not wait for large scans.
+    let mut urgency = if scan.is_sequential() { Urgency::Background } else { Urgency::Interactive };
     let mut errors = scan.get_errors().to_vec();
     let transformation = Transformation::new(members.iter().map(|member| member.task.stream.mfp.as_deref()));
     let mut job = SharedScan { scan, as_of, transformation };
     // A member that has left keeps its index, and its output is discarded.
     let mut members: Vec<_> = members.into_iter().map(Some).collect();
     while members.iter().any(Option::is_some) {
-        job = host.scan_pool.run_slice(Urgency::Background, job, SharedScan::run_step).await;
+        job = host.scan_pool.run_slice(urgency, job, SharedScan::run_step).await;
+        urgency = Urgency::Background;
         for (index, member) in members.iter_mut().enumerate() {
             let outputs = job.transformation.take_outputs(index);
             let Some(Member { task, contents, mut reply }) = member.take() else { continue };

@@ -177,9 +177,8 @@ impl Subscription {
 
     /// Receives one advance of the input, or delivers what is complete and published.
     async fn advance(&mut self) -> SqlResult<()> {
-        let due_time = self.sequencer.get_due_time();
-        if self.sequencer.get_upper() >= due_time {
-            return self.wait_and_deliver_events(due_time).await;
+        if self.sequencer.get_upper() >= self.sequencer.get_due_time() {
+            return self.wait_and_deliver_events(self.sequencer.get_release_time()).await;
         }
         if let Some(failure) = self.evaluation.get_failure() {
             return self.wait_and_deliver_events(failure.timestamp).await;

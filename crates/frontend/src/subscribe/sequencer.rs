@@ -3,6 +3,7 @@
 //! A marker is `min(upper, published, UP TO)`, and exactly the changes below it precede it. So no
 //! row and no marker is ahead of the oracle, and a client that resumes at a marker misses nothing.
 //! No marker lies inside a [`ChangeSpan`], so the query has a result at the time from which a client resumes.
+//! Without markers, the snapshot leaves at once, because its time is published.
 
 use std::collections::VecDeque;
 
@@ -48,6 +49,7 @@ pub struct Sequencer {
     upper: Timestamp,
     /// The latest marker, at first the `AS OF` time.
     progress: Timestamp,
+    as_of: Timestamp,
     up_to: Timestamp,
     is_started: bool,
 }
@@ -56,7 +58,7 @@ impl Sequencer {
     /// Starts at the published time `as_of`. `up_to` is at least `as_of`.
     pub fn new(with_progress: bool, as_of: Timestamp, up_to: Option<Timestamp>) -> Self {
         let up_to = up_to.unwrap_or(Timestamp::MAX);
-        Self { with_progress, spans: VecDeque::new(), upper: as_of, progress: as_of, up_to, is_started: false }
+        Self { with_progress, spans: VecDeque::new(), upper: as_of, progress: as_of, as_of, up_to, is_started: false }
     }
 
     /// Adds the changes of the next timestamps.
@@ -105,6 +107,11 @@ impl Sequencer {
         due_time.min(self.up_to)
     }
 
+    /// Returns the time that must be published before the next delivery.
+    pub fn get_release_time(&self) -> Timestamp {
+        if self.is_started || self.with_progress { self.get_due_time() } else { self.progress }
+    }
+
     /// Appends the events that are complete and below `published`.
     pub fn deliver_events(&mut self, published: Timestamp, output: &mut VecDeque<Event>) {
         if !self.is_started {
@@ -112,7 +119,9 @@ impl Sequencer {
             output.extend(self.with_progress.then_some(Event::Progress(self.progress)));
         }
         let limit = self.upper.min(published).min(self.up_to);
-        while let Some(span) = self.spans.pop_front_if(|span| span.timestamp < limit) {
+        let row_limit =
+            if self.with_progress { limit } else { limit.max(self.upper.min(self.up_to).min(self.as_of + 1)) };
+        while let Some(span) = self.spans.pop_front_if(|span| span.timestamp < row_limit) {
             if !span.rows.is_empty() {
                 output.push_back(Event::Changes(span.timestamp, span.rows));
             }
@@ -149,6 +158,24 @@ mod tests {
             Event::Progress(timestamp) => (timestamp, true),
             Event::Changes(timestamp, _) => (timestamp, false),
         }
+    }
+
+    #[test]
+    fn a_snapshot_without_markers_needs_no_further_publication() {
+        let mut sequencer = Sequencer::new(false, AS_OF, None);
+        for timestamp in [AS_OF, AS_OF + 1] {
+            sequencer.push_span(ChangeSpan {
+                lower: timestamp,
+                timestamp,
+                rows: [(Row::EMPTY, 1)].into_iter().collect(),
+            });
+        }
+        sequencer.advance_upper(AS_OF + 2);
+        assert_eq!(sequencer.get_release_time(), AS_OF);
+        let mut output = VecDeque::new();
+        sequencer.deliver_events(AS_OF, &mut output);
+        assert_eq!(output.iter().map(describe_event).collect::<Vec<_>>(), [(AS_OF, false)]);
+        assert_eq!((sequencer.get_progress(), sequencer.get_release_time()), (AS_OF, AS_OF + 2));
     }
 
     proptest! {
