@@ -13,7 +13,9 @@ use tidemark_repr::{Timestamp, planted};
 /// ```
 /// let mut versions = tidemark_timeline::Versions::new(10);
 /// versions.push_result("old", 20);
+/// versions.push_result("new", 26);
 /// versions.push_result("new", 32);
+/// assert_eq!(versions.list_results().count(), 2);
 /// let results = [9, 10, 19, 20, 31, 32].map(|timestamp| versions.find_result(timestamp).copied());
 /// assert_eq!(results, [None, Some("old"), Some("old"), Some("new"), Some("new"), None]);
 /// ```
@@ -35,10 +37,21 @@ impl<T> Versions<T> {
         self.lower + self.results.last().map_or(0, |(_, end)| *end)
     }
 
-    /// Extends the interval to `upper`. `result` holds throughout the added part.
-    pub fn push_result(&mut self, result: T, upper: Timestamp) {
+    /// Extends the interval to `upper`. `result` holds throughout the added part, and is stored only if it has changed.
+    pub fn push_result(&mut self, result: T, upper: Timestamp)
+    where
+        T: PartialEq,
+    {
         assert!(upper > self.get_upper(), "a version ends at {upper}, before its start {}", self.get_upper());
-        self.results.push((result, upper - self.lower));
+        match self.results.last_mut() {
+            Some((last_result, end)) if *last_result == result => *end = upper - self.lower,
+            _ => self.results.push((result, upper - self.lower)),
+        }
+    }
+
+    /// Lists the stored results, oldest first.
+    pub fn list_results(&self) -> impl Iterator<Item = &T> {
+        self.results.iter().map(|(result, _)| result)
     }
 
     /// Returns the result at `timestamp`, if the interval contains it.

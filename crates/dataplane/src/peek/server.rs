@@ -32,8 +32,9 @@ const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The oracle's answer is rarely more than two cuts after the published timestamp that a frontend knows.
 const MAX_VERSION_COUNT: usize = 3;
-/// A prefetch gets no further version once it has this many bytes, because most versions are never used.
-const MAX_VERSION_BYTES: usize = 1 << 10;
+/// A prefetch gets no further version once it has this many bytes, because most versions are never used. Two versions
+/// of a list of 50 rows are smaller.
+const MAX_VERSION_BYTES: usize = 8 << 10;
 /// A larger result is not prefetched. That bounds the memory of a frontend, which accounts only for peeks.
 const MAX_PREFETCHED_BYTES: usize = 64 << 10;
 
@@ -263,8 +264,8 @@ fn read_versions(store: &Arc<Partition>, lower: Timestamp, peek: &Peek) -> Optio
         }
         let rows = read_bounded(store, timestamp, peek, CHUNK_ENTRY_COUNT);
         let Some(rows) = rows.filter(|rows| rows.get_byte_size() <= MAX_PREFETCHED_BYTES) else { break };
-        byte_count += rows.get_byte_size();
         versions.push_result(rows, store.find_unchanged_upper(timestamp, &peek.selection));
+        byte_count = versions.list_results().map(RowBatch::get_byte_size).sum();
     }
     (versions.get_upper() > lower).then_some(versions)
 }
