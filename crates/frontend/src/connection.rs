@@ -13,7 +13,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::activity::{Registration, SessionHandle};
-use crate::protocol::{Frame, Output, Severity, Socket};
+use crate::protocol::{Frame, Output, Request, Severity, Socket};
 use crate::threads::{SessionThread, move_task};
 
 /// Output is sent before the next `Sync` once it reaches this size.
@@ -109,6 +109,11 @@ impl Connection {
     /// Returns the next frame if it has already been received.
     pub fn take_buffered_frame(&mut self) -> SqlResult<Option<Frame>> {
         self.socket.take_buffered_frame().inspect_err(|_| self.is_fatal = true)
+    }
+
+    /// Lists the messages that have been received and not yet taken.
+    pub fn list_buffered_requests(&self) -> impl Iterator<Item = Request<'_>> + Send {
+        self.socket.list_buffered_requests()
     }
 
     /// Waits for the next frame.

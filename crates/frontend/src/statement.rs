@@ -50,6 +50,11 @@ impl Parsed {
         Arc::new(Self { statement, variants: Mutex::default(), account })
     }
 
+    /// Returns the SQL of the statement.
+    pub fn get_text(&self) -> &str {
+        self.statement.get_text()
+    }
+
     pub fn get_account(&self) -> Option<&Arc<ScriptAccount>> {
         self.account.as_ref()
     }

@@ -22,7 +22,7 @@ const ESTIMATED_ENTRY_COUNT: usize = 4096;
 /// The memory of an entry, and of each of its statements, that is allocated outside the measurements.
 const OVERHEAD_BYTES: usize = 256;
 /// A longer string is not cached.
-const MAX_CACHED_TEXT_BYTES: usize = 16 << 10;
+pub const MAX_CACHED_TEXT_BYTES: usize = 16 << 10;
 
 /// The statements of one SQL string.
 pub type Script = Arc<[Arc<Parsed>]>;
@@ -82,10 +82,15 @@ impl Default for StatementCache {
 }
 
 impl StatementCache {
+    /// Returns the statements of `text` if they are cached.
+    pub fn find_script(&self, text: &str) -> Option<Script> {
+        self.0.get(text).map(|entry| entry.script)
+    }
+
     /// Returns the statements of `text`.
     pub fn parse_script(&self, text: &str) -> SqlResult<Script> {
-        if let Some(entry) = self.0.get(text) {
-            return Ok(entry.script);
+        if let Some(script) = self.find_script(text) {
+            return Ok(script);
         }
         let (statements, parsed_bytes) =
             run_computation(text.len() * SQL_COST_FACTOR, || measure_retained_bytes(|| tidemark_sql::parse(text)));

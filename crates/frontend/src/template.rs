@@ -9,8 +9,8 @@
 use smallvec::SmallVec;
 use tidemark_repr::{Arena, Row, RowPacker, ScalarType, TimeZone, parse_text};
 
-/// A longer string is unlikely to recur.
-const MAX_TEXT_BYTES: usize = 16 << 10;
+use crate::statement_cache::MAX_CACHED_TEXT_BYTES;
+
 const OPERATOR_BYTES: &[u8] = b"+-*/<>=~!@#%^&|`?";
 
 /// A SQL string with parameters in place of literals.
@@ -26,9 +26,12 @@ pub struct Template<'a> {
 #[derive(Debug, Default)]
 pub struct Literals<'a>(SmallVec<[(&'a str, Option<ScalarType>); 2]>);
 
+/// The type of each parameter, unless it is to be inferred.
+pub type ParameterHints = SmallVec<[Option<ScalarType>; 8]>;
+
 impl Literals<'_> {
     /// Returns the parameter type hints.
-    pub fn list_types(&self) -> SmallVec<[Option<ScalarType>; 8]> {
+    pub fn list_types(&self) -> ParameterHints {
         self.0.iter().map(|(_, scalar_type)| *scalar_type).collect()
     }
 
@@ -48,7 +51,7 @@ impl Literals<'_> {
 impl<'a> Template<'a> {
     /// Returns the template of `sql`, or `None` if no literal is replaced.
     pub fn extract(sql: &'a str) -> Option<Self> {
-        if sql.len() > MAX_TEXT_BYTES {
+        if sql.len() > MAX_CACHED_TEXT_BYTES {
             return None;
         }
         let mut template = Self { text: String::new(), statements: SmallVec::new() };
@@ -84,6 +87,13 @@ impl<'a> Template<'a> {
             template
         })
     }
+}
+
+/// Returns whether `sql` starts like a query, and is short enough for its plan to be cached.
+pub fn is_cacheable_query(sql: &str) -> bool {
+    let mut words = sql.trim_ascii_start().split(|character: char| !character.is_ascii_alphabetic());
+    let is_query_keyword = |word: &str| ["select", "with"].iter().any(|keyword| word.eq_ignore_ascii_case(keyword));
+    sql.len() <= MAX_CACHED_TEXT_BYTES && words.next().is_some_and(is_query_keyword)
 }
 
 /// Returns the length of the token at the start of `bytes`, or `None` for syntax that is not scanned:

@@ -10,7 +10,7 @@ use common::{TIMEOUT, TestCluster};
 use rand::prelude::*;
 use tidemark_conformance::ScratchPostgres;
 
-/// `$1` is replaced with a small integer in simple queries.
+/// `$1` is replaced with a small integer in simple queries, and in some `Parse` messages.
 const STATEMENTS: &[&str] = &[
     "SELECT id, pallets FROM docks WHERE id <= $1 ORDER BY id",
     "SELECT count(*) FROM docks WHERE id >= $1",
@@ -54,6 +54,7 @@ fn generate_pipeline(random: &mut StdRng) -> Vec<u8> {
     }
     let mut messages = Vec::new();
     for (sql, id) in statements {
+        let sql = if random.random_bool(0.3) { sql.replace("$1", &id.to_string()) } else { sql.to_owned() };
         let name: &[u8] = if random.random_bool(0.2) { b"named\0" } else { b"\0" };
         if name.len() > 1 && random.random_bool(0.8) {
             messages.push(encode_message(b'C', &[b"S", name]));

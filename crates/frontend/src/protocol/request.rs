@@ -115,8 +115,15 @@ pub enum Request<'a> {
 impl Frame {
     /// Decodes the message.
     pub fn decode(&self) -> SqlResult<Request<'_>> {
-        let mut reader = Reader::new(&self.body);
-        let request = match self.tag {
+        Request::decode(self.tag, &self.body)
+    }
+}
+
+impl<'a> Request<'a> {
+    /// Decodes a message of the type `tag` from `body`, the bytes after its length.
+    pub fn decode(tag: u8, body: &'a [u8]) -> SqlResult<Self> {
+        let mut reader = Reader::new(body);
+        let request = match tag {
             b'Q' => Request::Query(reader.read_string()?),
             b'P' => {
                 let (name, text) = (reader.read_string()?, reader.read_string()?);
@@ -135,7 +142,7 @@ impl Frame {
             b'C' => Request::Close(reader.read_target()?),
             b'S' => Request::Sync,
             b'H' => Request::Flush,
-            b'd' => return Ok(Request::CopyData(&self.body)),
+            b'd' => return Ok(Request::CopyData(body)),
             b'c' => Request::CopyDone,
             b'f' => Request::CopyFail(reader.read_string()?),
             b'X' => Request::Terminate,

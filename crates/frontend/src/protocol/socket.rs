@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::{Frame, StartupRequest, build_violation};
+use super::{Frame, Request, StartupRequest, build_violation};
 
 /// The capacity of an idle connection's input buffer.
 const INPUT_BUFFER_BYTES: usize = 8 << 10;
@@ -131,6 +131,16 @@ impl Socket {
         let length = self.get_frame_length(1)?;
         let length = length.filter(|&length| length <= self.input.len());
         Ok(length.map(|length| self.split_frame(length)))
+    }
+
+    /// Lists the messages that have been received whole, up to the first invalid one, without consuming them.
+    pub fn list_buffered_requests(&self) -> impl Iterator<Item = Request<'_>> + Send {
+        let mut remaining = &self.input[..];
+        std::iter::from_fn(move || {
+            let [tag, length @ ..] = *remaining.first_chunk::<5>()?;
+            let frame = remaining.split_off(..=u32::from_be_bytes(length) as usize)?;
+            Request::decode(tag, frame.get(5..)?).ok()
+        })
     }
 
     /// Returns the type of the next frame without consuming it.

@@ -11,8 +11,9 @@ use super::Session;
 use super::execute::Position;
 use super::portal::Portal;
 use super::prepare::Prepared;
-use crate::protocol::{Bind, Format, Formats, Signal, Target, build_violation};
+use crate::protocol::{Bind, Format, Formats, Request, Signal, Target, build_violation};
 use crate::statement::Compiled;
+use crate::template::{ParameterHints, is_cacheable_query};
 
 impl Session {
     pub(super) async fn handle_parse(&mut self, name: &str, text: &str, type_oids: &[u8]) -> SqlResult<()> {
@@ -22,20 +23,37 @@ impl Session {
             // If a pending read fails, this message is skipped and must not create the statement.
             Box::pin(self.run_pending_reads(false)).await?;
         }
-        let oids = type_oids.as_chunks().0.iter().map(|&bytes| u32::from_be_bytes(bytes));
-        let parameter_hints = oids.map(convert_type_oid).collect::<SqlResult<Vec<_>>>()?;
+        let parameter_hints = convert_type_oids(type_oids)?;
         self.check_statement_size(text)?;
-        let prepared = match &*self.frontend.statements.parse_script(text)? {
-            [] => Prepared::new(None, Arc::new(Compiled::new_empty())),
-            [parsed] => self.prepare_statement(parsed, &parameter_hints).await?,
-            _ => {
-                let message = "cannot insert multiple commands into a prepared statement";
-                return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
-            }
-        };
+        if self.needs_prefetch() && is_cacheable_query(text) {
+            Box::pin(self.prefetch_pipeline(Request::Parse { name, text, type_oids })).await;
+        }
+        let prepared = self.prepare_text(name, text, &parameter_hints).await?;
         self.statements.insert_statement(name, prepared)?;
         self.connection.output.write_signal(Signal::ParseComplete);
         Ok(())
+    }
+
+    async fn prepare_text(
+        &mut self,
+        name: &str,
+        text: &str,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> SqlResult<Arc<Prepared>> {
+        if let Some((parsed, literals)) = self.frontend.load_unnamed_template(name, text, parameter_hints).await {
+            let prepared = self.prepare_template(&parsed, &literals).await?;
+            if let Some(prepared) = prepared {
+                return Ok(prepared);
+            }
+        }
+        match &*self.frontend.load_script(text).await? {
+            [] => Ok(Prepared::new(None, Arc::new(Compiled::new_empty()))),
+            [parsed] => self.prepare_statement(parsed, parameter_hints).await,
+            _ => {
+                let message = "cannot insert multiple commands into a prepared statement";
+                Err(SqlError::new(SqlState::SYNTAX_ERROR, message))
+            }
+        }
     }
 
     pub(super) fn handle_bind(&mut self, mut bind: Bind<'_>) -> SqlResult<()> {
@@ -44,13 +62,15 @@ impl Session {
         if let Some(columns) = &prepared.compiled.columns {
             bind.result_formats.check_count(columns.len(), "result columns")?;
         }
-        let parameters = self.decode_parameters(&mut bind, &prepared.compiled.parameter_types)?;
+        let parameters = self.decode_parameters(&mut bind, &prepared)?;
         self.portals.insert_portal(bind.portal, Portal::new(prepared, parameters, bind.result_formats))?;
         self.connection.output.write_signal(Signal::BindComplete);
         Ok(())
     }
 
-    fn decode_parameters(&self, bind: &mut Bind<'_>, types: &[ScalarType]) -> SqlResult<Row> {
+    /// Returns the parameters of the plan of `prepared`.
+    pub(super) fn decode_parameters(&self, bind: &mut Bind<'_>, prepared: &Prepared) -> SqlResult<Row> {
+        let types = prepared.get_parameter_types();
         if bind.parameter_count != types.len() {
             return Err(build_violation(format!(
                 "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
@@ -69,16 +89,16 @@ impl Session {
                 (Some(bytes), Format::Binary) => parse_binary(bytes, scalar_type, &arena)?,
             });
         }
-        Ok(packer.finish())
+        Ok(prepared.get_literal_values().unwrap_or_else(|| packer.finish()))
     }
 
     pub(super) fn handle_describe(&mut self, target: Target<'_>) -> SqlResult<()> {
         let text_formats = Formats::default();
         let (compiled, formats) = match target {
             Target::Statement(name) => {
-                let compiled = &self.statements.get_statement(name)?.compiled;
-                self.connection.output.write_parameter_description(&compiled.parameter_types);
-                (compiled, &text_formats)
+                let prepared = self.statements.get_statement(name)?;
+                self.connection.output.write_parameter_description(prepared.get_parameter_types());
+                (&prepared.compiled, &text_formats)
             }
             Target::Portal(name) => {
                 let portal = self.portals.get_portal(name)?;
@@ -124,6 +144,11 @@ impl Session {
         self.run_pending_reads(false).await?;
         self.connection.flush().await
     }
+}
+
+/// Returns the parameter types that a `Parse` message requests.
+pub(super) fn convert_type_oids(type_oids: &[u8]) -> SqlResult<ParameterHints> {
+    type_oids.as_chunks().0.iter().map(|&bytes| convert_type_oid(u32::from_be_bytes(bytes))).collect()
 }
 
 /// Returns the type that a `Parse` message requests, or `None` if it is to be inferred.

@@ -8,6 +8,7 @@ mod context;
 mod ddl;
 mod execute;
 mod extended;
+mod look_ahead;
 mod lost_snapshot;
 mod modes;
 mod parked_reads;
@@ -49,8 +50,8 @@ pub struct Session {
     transaction: TransactionState,
     statements: PreparedStatements,
     portals: Portals,
-    /// The queries that have been received and not yet run.
     prefetch: tidemark_query::SessionPrefetch,
+    /// The queries that have been received and not yet run.
     pending_reads: Vec<PendingRead>,
     /// Whether messages are ignored until `Sync`, after an error in the extended protocol.
     is_skipping: bool,

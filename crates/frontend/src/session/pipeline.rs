@@ -8,21 +8,18 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidemark_query::WaitReport;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, SqlError, SqlResult};
 
 use super::Session;
-use super::context::borrow_context;
 use super::portal::{Portal, PortalState};
 use super::prepare::Prepared;
-use super::query::{QueryRequest, ReadScope, build_statement_context};
-use super::snapshot::StatementSnapshot;
+use super::query::{QueryRequest, ReadScope};
 use crate::protocol::{CommandTag, Formats, RowEncoding};
 use crate::statement::Compiled;
 
 /// The largest number of queries that run at once.
-const MAX_PENDING_READ_COUNT: usize = 64;
+pub(super) const MAX_PENDING_READ_COUNT: usize = 64;
 
 /// A query that has been received and not yet run.
 pub struct PendingRead {
@@ -38,6 +35,11 @@ pub struct PendingRead {
 impl PendingRead {
     fn get_plan(&self) -> &Compiled {
         self.recompiled.as_ref().unwrap_or(&self.prepared.compiled)
+    }
+
+    /// Returns the query with its parameters.
+    pub(super) fn as_request(&self) -> QueryRequest<'_> {
+        QueryRequest { compiled: self.get_plan(), parameters: &self.parameters }
     }
 }
 
@@ -83,15 +85,14 @@ impl Session {
         let base_offset = reads[0].output_offset;
         let later_output = self.connection.output.split_off(base_offset);
         let scope = if is_final { ReadScope::FinalStatements } else { ReadScope::Transaction };
-        self.send_prefetch(reads, is_final);
+        self.send_prefetch(reads.iter().map(PendingRead::as_request), is_final);
         let mut retries = self.count_snapshot_retries();
         let (results, failure, catalog) = loop {
             let plans = reads.iter().map(|read| read.prepared.compiled.as_ref());
             let snapshot = self.select_read_snapshot(plans, is_final).await?;
             let failure = self.recompile_reads(reads, &snapshot.catalog);
             let valid_reads = &reads[..failure.as_ref().map_or(reads.len(), |(index, _)| *index)];
-            let requests =
-                valid_reads.iter().map(|read| QueryRequest { compiled: read.get_plan(), parameters: &read.parameters });
+            let requests = valid_reads.iter().map(PendingRead::as_request);
             let results = self.run_queries(requests, &snapshot, &[], scope).await;
             if !self.discard_lost_snapshot(&mut retries, results.iter().find_map(|result| result.as_ref().err())) {
                 break (results, failure, snapshot.catalog);
@@ -111,24 +112,6 @@ impl Session {
         let end = failure.as_ref().map_or(later_output.len(), |(index, _)| reads[*index].output_offset - base_offset);
         self.connection.output.write_encoded(&later_output[copied_size..end]);
         failure.map_or(Ok(()), |(_, error)| Err(error))
-    }
-
-    /// Sends the peeks of `reads` ahead if they are about to wait for the oracle.
-    fn send_prefetch(&mut self, reads: &[PendingRead], is_final: bool) {
-        let needs_oracle = self.transaction.snapshot.is_none() && self.find_oracle_answer().is_none();
-        if !needs_oracle || reads.iter().all(|read| !read.get_plan().needs_timestamp()) {
-            return;
-        }
-        let control = &self.frontend.node.control;
-        let guess = StatementSnapshot {
-            timestamp: control.get_published().timestamp,
-            catalog: control.get_metadata().catalog.clone(),
-        };
-        let (values, report) = (borrow_context!(self, guess.timestamp), WaitReport::default());
-        let context = build_statement_context(&self.frontend, &guess, &[], &values, &[], &report);
-        let queries: Vec<_> =
-            reads.iter().map(|read| Ok((&read.get_plan().as_select()?.query, &*read.parameters))).collect();
-        self.prefetch.send_peeks(&self.frontend.source, &queries, &context, is_final);
     }
 
     /// Makes every plan valid for `catalog`. It stops at the first that fails, and returns its index and error.

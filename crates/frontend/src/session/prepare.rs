@@ -4,15 +4,21 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
-use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::SessionCommand;
 
 use super::Session;
 use crate::build_limit_error;
+use crate::server::Frontend;
 use crate::statement::{Action, Compiled, Parsed};
+use crate::statement_cache::Script;
+use crate::template::{Literals, ParameterHints, Template, is_cacheable_query};
+use crate::threads::move_task;
 
 /// The largest number of prepared statements of a session.
 const MAX_STATEMENT_COUNT: usize = 10_000;
+/// Compiling takes 1 to 2 µs per byte of SQL, so a longer new string would delay the other sessions of a session thread.
+const MAX_SESSION_THREAD_SQL_BYTES: usize = 128;
 
 /// A statement with the plan that fixed its parameter and column types.
 pub struct Prepared {
@@ -21,12 +27,24 @@ pub struct Prepared {
     pub compiled: Arc<Compiled>,
     /// The latest plan, once `compiled` has been found invalid.
     replacement: Mutex<Option<Arc<Compiled>>>,
+    /// If `parsed` is a [`Template`], the types and values of the literals that its parameters replace.
+    literals: Option<(ParameterHints, Row)>,
 }
 
 impl Prepared {
     /// Pairs `parsed` with its first plan.
     pub fn new(parsed: Option<Arc<Parsed>>, compiled: Arc<Compiled>) -> Arc<Self> {
-        Arc::new(Self { parsed, compiled, replacement: Mutex::default() })
+        Arc::new(Self { parsed, compiled, replacement: Mutex::default(), literals: None })
+    }
+
+    /// Returns the types of the parameters that the client has written.
+    pub fn get_parameter_types(&self) -> &[ScalarType] {
+        if self.literals.is_some() { &[] } else { &self.compiled.parameter_types }
+    }
+
+    /// Returns the parameters of the plan of a template.
+    pub fn get_literal_values(&self) -> Option<Row> {
+        self.literals.as_ref().map(|(_, values)| values.clone())
     }
 
     /// Returns the latest plan, if it is not the first.
@@ -75,6 +93,41 @@ impl PreparedStatements {
     }
 }
 
+impl Frontend {
+    /// Returns the statements of `text`. If they are new and long, the calling task first leaves its session thread.
+    pub(super) async fn load_script(&self, text: &str) -> SqlResult<Script> {
+        if let Some(script) = self.statements.find_script(text) {
+            return Ok(script);
+        }
+        if text.len() > MAX_SESSION_THREAD_SQL_BYTES {
+            move_task(&self.node_runtime).await;
+        }
+        self.statements.parse_script(text)
+    }
+
+    /// Returns the statements of the template of `text`, if it has one that parses, with that template.
+    pub(super) async fn load_template<'a>(&self, text: &'a str) -> Option<(Script, Template<'a>)> {
+        let template = Template::extract(text)?;
+        let script = self.load_script(&template.text).await.ok()?;
+        (script.len() == template.statements.len()).then_some((script, template))
+    }
+
+    /// Returns the template of a `Parse` message with its literals. A named statement is compiled once, and needs none.
+    pub(super) async fn load_unnamed_template<'a>(
+        &self,
+        name: &str,
+        text: &'a str,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> Option<(Arc<Parsed>, Literals<'a>)> {
+        if !name.is_empty() || !parameter_hints.is_empty() || !is_cacheable_query(text) {
+            return None;
+        }
+        let (script, template) = self.load_template(text).await?;
+        let [parsed] = &*script else { return None };
+        Some((parsed.clone(), template.statements.into_iter().next()?))
+    }
+}
+
 impl Session {
     pub(super) fn check_statement_size(&self, text: &str) -> SqlResult<()> {
         let max_statement_bytes = self.frontend.config.max_statement_bytes;
@@ -110,6 +163,31 @@ impl Session {
         Ok(Prepared::new(Some(parsed.clone()), compiled))
     }
 
+    /// Prepares the template `parsed` for `literals`. Returns `None` if the original statement must run instead.
+    pub(super) async fn prepare_template(
+        &mut self,
+        parsed: &Arc<Parsed>,
+        literals: &Literals<'_>,
+    ) -> SqlResult<Option<Arc<Prepared>>> {
+        match self.prepare_statement(parsed, &literals.list_types()).await {
+            Ok(prepared) => Ok(self.attach_literals(parsed, prepared.compiled.clone(), literals)),
+            Err(error) if error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal() => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Pairs `compiled`, a plan of the template `parsed`, with `literals`, unless only the binder can convert one of them.
+    pub(super) fn attach_literals(
+        &self,
+        parsed: &Arc<Parsed>,
+        compiled: Arc<Compiled>,
+        literals: &Literals<'_>,
+    ) -> Option<Arc<Prepared>> {
+        let values = literals.pack_parameters(&compiled.parameter_types, self.settings.bind_context.time_zone)?;
+        let literals = Some((literals.list_types(), values));
+        Some(Arc::new(Prepared { parsed: Some(parsed.clone()), compiled, replacement: Mutex::default(), literals }))
+    }
+
     /// Returns the plan of `prepared` for `catalog`, or `None` if its own plan is still valid.
     pub(super) fn recompile_statement(
         &self,
@@ -122,11 +200,17 @@ impl Session {
         if replacement.as_ref().unwrap_or(original).is_valid(catalog, context) {
             return Ok(replacement.clone());
         }
-        let hints: smallvec::SmallVec<[_; 8]> = original.parameter_types.iter().copied().map(Some).collect();
+        // A literal takes its type from the column that it is compared with, whereas a parameter keeps its first type.
+        let hints = match &prepared.literals {
+            Some((hints, _)) => hints.clone(),
+            None => original.parameter_types.iter().copied().map(Some).collect(),
+        };
         let compiled = parsed.compile(catalog, context, &hints)?;
         if !list_column_types(&compiled).eq(list_column_types(original)) {
-            let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-            return Err(error.with_hint("Prepare the statement again."));
+            return Err(build_changed_plan_error("result type"));
+        }
+        if prepared.literals.is_some() && compiled.parameter_types != original.parameter_types {
+            return Err(build_changed_plan_error("the type of a literal"));
         }
         // The plan of DDL can depend on the time or on a random salt.
         *replacement = Some(compiled.clone()).filter(|compiled| !matches!(compiled.action, Action::Ddl(_)));
@@ -148,6 +232,11 @@ impl Session {
             _ => compiled.columns.clone(),
         }
     }
+}
+
+fn build_changed_plan_error(subject: &str) -> SqlError {
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, format!("cached plan must not change {subject}"))
+        .with_hint("Prepare the statement again.")
 }
 
 fn list_column_types(compiled: &Compiled) -> impl Iterator<Item = (&str, ScalarType)> {

@@ -31,6 +31,7 @@ const TYPICAL_ROW_BYTES: usize = 64;
 pub type SystemRows = Vec<(String, Vec<Row>)>;
 
 /// One query of a batch.
+#[derive(Clone, Copy)]
 pub struct QueryRequest<'a> {
     pub compiled: &'a Compiled,
     pub parameters: &'a Row,
@@ -126,8 +127,9 @@ impl Session {
                 (snapshot, Some(hold), ReadScope::Historical)
             }
             None => {
-                let plans = std::iter::once(prepared.compiled.get_row_source());
-                (self.select_read_snapshot(plans, false).await?, None, ReadScope::Transaction)
+                let compiled = prepared.compiled.get_row_source();
+                self.send_prefetch(std::iter::once(QueryRequest { compiled, parameters }), false);
+                (self.select_read_snapshot(std::iter::once(compiled), false).await?, None, ReadScope::Transaction)
             }
         };
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;

@@ -9,30 +9,27 @@ use super::execute::Position;
 use super::portal::Portal;
 use crate::protocol::{Formats, Signal};
 use crate::statement::Parsed;
-use crate::template::{Literals, Template};
+use crate::template::Literals;
 
 impl Session {
     pub(super) async fn handle_query(&mut self, text: &str) -> SqlResult<()> {
         self.check_statement_size(text)?;
-        let template = Template::extract(text).and_then(|template| {
-            let script = self.frontend.statements.parse_script(&template.text).ok()?;
-            (script.len() == template.statements.len()).then_some((script, template.statements))
-        });
-        let (script, literals) = match template {
-            Some(template) => template,
-            None => (self.frontend.statements.parse_script(text)?, Default::default()),
+        let (script, literals) = match self.frontend.load_template(text).await {
+            Some((script, template)) => (script, template.statements),
+            None => (self.frontend.load_script(text).await?, Default::default()),
         };
         if script.is_empty() {
             self.connection.output.write_signal(Signal::EmptyQuery);
         }
         for (index, parsed) in script.iter().enumerate() {
             self.connection.restart_timeout(self.settings.statement_timeout);
+            self.prefetch_script(&script[index..], literals.get(index..).unwrap_or_default());
             let mut portal = match literals.get(index) {
                 None => self.bind_original(parsed).await?,
                 Some(literals) => match self.bind_template(parsed, literals).await? {
                     Some(portal) => portal,
                     None => {
-                        let original = self.frontend.statements.parse_script(text)?;
+                        let original = self.frontend.load_script(text).await?;
                         let parsed =
                             original.get(index).ok_or_else(|| SqlError::internal("a template added a statement"))?;
                         self.bind_original(parsed).await?
@@ -62,13 +59,7 @@ impl Session {
 
     /// Returns `None` if the original statement must run instead.
     async fn bind_template(&mut self, parsed: &Arc<Parsed>, literals: &Literals<'_>) -> SqlResult<Option<Portal>> {
-        let prepared = match self.prepare_statement(parsed, &literals.list_types()).await {
-            Ok(prepared) => prepared,
-            Err(error) if error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal() => return Err(error),
-            Err(_) => return Ok(None),
-        };
-        let time_zone = self.settings.bind_context.time_zone;
-        let parameters = literals.pack_parameters(&prepared.compiled.parameter_types, time_zone);
-        Ok(parameters.map(|parameters| Portal::new(prepared, parameters, Formats::default())))
+        let Some(prepared) = self.prepare_template(parsed, literals).await? else { return Ok(None) };
+        Ok(prepared.get_literal_values().map(|parameters| Portal::new(prepared, parameters, Formats::default())))
     }
 }

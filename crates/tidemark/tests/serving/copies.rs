@@ -1,9 +1,8 @@
 //! Serving copies. The frontend's cache is off, because it would answer these reads.
 
-mod common;
-
-use common::{Node, TestCluster, query_rows, wait_until};
 use tokio_postgres::{Client, Statement};
+
+use crate::common::{Node, TestCluster, query_rows, wait_until};
 
 const KEY_COUNT: i32 = 16;
 /// `scans` has no index on `dock`, so no lookup of `dock_load` is recomputed.
