@@ -1,7 +1,7 @@
 //! Batches of row updates in one flat buffer.
 //!
 //! An entry is a zigzag varint diff, a varint row length and the row. Cloning a batch shares the
-//! buffer, and serializing it is one copy.
+//! buffer, serializing it is one copy, and a decoded one is a [slice of its message](crate::shared_bytes).
 
 use std::fmt;
 
@@ -9,12 +9,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{read_varint, write_varint};
+use crate::shared_bytes::deserialize_shared;
 use crate::{Diff, Row, RowRef, SqlError, Timestamp, WorkingSet};
 
 /// An immutable sequence of `(row, diff)` entries.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RowBatch {
     entry_count: usize,
+    #[serde(deserialize_with = "deserialize_shared")]
     bytes: Bytes,
 }
 
@@ -51,6 +53,12 @@ impl RowBatch {
     #[inline]
     pub fn iter(&self) -> RowBatchIter<'_> {
         RowBatchIter(&self.bytes)
+    }
+
+    /// Returns a copy that keeps no larger buffer allocated, as a decoded batch may.
+    #[must_use]
+    pub fn copy_unshared(&self) -> RowBatch {
+        Self { entry_count: self.entry_count, bytes: Bytes::copy_from_slice(&self.bytes) }
     }
 
     /// Returns a batch with one entry per distinct row, in byte order, without zero diffs.

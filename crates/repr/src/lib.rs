@@ -19,6 +19,7 @@ pub mod record;
 mod row;
 mod scalar_type;
 mod shard;
+pub mod shared_bytes;
 mod small_bytes;
 mod text;
 

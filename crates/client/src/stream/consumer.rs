@@ -18,7 +18,7 @@ use crate::cluster::{ClusterView, Routing, find_final_refusal};
 use crate::link::{Link, LinkPool};
 
 /// The most bytes of one source that are in flight or buffered, apart from one message and a snapshot.
-const WINDOW_BYTES: i64 = 1 << 20;
+pub(super) const WINDOW_BYTES: i64 = 1 << 20;
 /// The number of checks within the stall timeout. Counting checks instead of time keeps a pause of this process from
 /// being blamed on the worker.
 pub(super) const MIN_STALL_CHECKS: u32 = 5;

@@ -3,9 +3,14 @@
 use std::collections::VecDeque;
 
 use tidemark_protocol::stream::StreamStart;
+use tidemark_repr::shared_bytes::MAX_PINNED_RATIO;
 use tidemark_repr::{SqlError, SqlResult, Timestamp, UpdateBatch, prefetch_value};
 
+use super::consumer::WINDOW_BYTES;
 use super::{SourceUpdate, StreamAdvance};
+
+/// A backlog beyond this is copied, so that the receive buffers that a stalled reader pins are about one window.
+const MAX_SHARED_BYTES: usize = WINDOW_BYTES as usize / MAX_PINNED_RATIO;
 
 #[derive(Default)]
 struct Source {
@@ -117,8 +122,12 @@ impl Merger {
             source.batches.extend(chunks.into_iter().filter(|batch| !batch.is_empty()));
         }
         for batch in batches {
+            let mut batch = batch.clone();
+            if source.buffered_bytes > MAX_SHARED_BYTES {
+                batch.rows = batch.rows.copy_unshared();
+            }
             source.buffered_bytes += batch.get_byte_size();
-            source.batches.push_back(batch.clone());
+            source.batches.push_back(batch);
         }
         self.blocking_count -= usize::from(source.frontier == self.delivered_upper);
         source.frontier = upper;

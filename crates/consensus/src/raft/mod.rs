@@ -36,7 +36,7 @@ pub type RaftMetrics = openraft::RaftMetrics<Types>;
 
 /// The user's bytes. Formatting prints the length only.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Payload(pub Bytes);
+pub struct Payload(#[serde(deserialize_with = "tidemark_repr::shared_bytes::deserialize_shared")] pub Bytes);
 
 impl fmt::Display for Payload {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -44,7 +44,7 @@ fn build_format_1_checkpoint() -> Vec<u8> {
 }
 
 fn decode_entry(payload: &[u8]) -> std::io::Result<Vec<Record>> {
-    BatchDecoder::default().decode_entry(payload)
+    BatchDecoder::default().decode_entry(&payload.to_vec().into())
 }
 
 fn rewrite_entry(payload: &[u8]) -> Vec<u8> {

@@ -13,6 +13,7 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::disk::{decode_versioned, encode_versioned};
+use tidemark_repr::shared_bytes::decode_shared;
 
 use super::Record;
 use super::stored::StoredRecord;
@@ -27,15 +28,27 @@ struct Fragment<'a> {
     bytes: &'a [u8],
 }
 
+/// The four varints before the bytes of a [`Fragment`].
+const MAX_HEADER_BYTES: usize = 25;
+
 /// Encodes `records` as at least one entry payload of about `fragment_bytes` at most. Batches of one
 /// term must have distinct values of `batch_id`.
 pub fn encode_batch(records: &[Record], batch_id: u32, fragment_bytes: usize) -> io::Result<Vec<Bytes>> {
-    let estimate_size = |record: &Record| record.get_byte_size() + 48 * (1 + record.writes.len());
-    let mut batch = Vec::with_capacity(records.iter().map(estimate_size).sum());
-    encode_versioned(&records.iter().map(StoredRecord::from).collect::<Vec<_>>(), &mut batch)?;
+    let estimate_size = |record: &Record| record.get_byte_size() + 64 * (1 + record.writes.len());
+    let mut buffer = Vec::with_capacity(MAX_HEADER_BYTES + records.iter().map(estimate_size).sum::<usize>());
+    buffer.resize(MAX_HEADER_BYTES, 0);
+    encode_versioned(&records.iter().map(StoredRecord::from).collect::<Vec<_>>(), &mut buffer)?;
+    let batch = &buffer[MAX_HEADER_BYTES..];
     let count = batch.len().div_ceil(fragment_bytes) as u32;
+    if count == 1 {
+        // The fields of `Fragment` up to the length of its bytes are put before the batch, which is not copied.
+        let header = postcard::to_stdvec(&(batch_id, 0u32, count, batch.len())).map_err(io::Error::other)?;
+        let start = MAX_HEADER_BYTES - header.len();
+        buffer[start..MAX_HEADER_BYTES].copy_from_slice(&header);
+        return Ok(vec![Bytes::from(buffer).slice(start..)]);
+    }
     let encode_fragment = |(bytes, index): (&[u8], u32)| {
-        let buffer = Vec::with_capacity(bytes.len() + 20);
+        let buffer = Vec::with_capacity(MAX_HEADER_BYTES + bytes.len());
         postcard::to_extend(&Fragment { batch_id, index, count, bytes }, buffer)
             .map(Bytes::from)
             .map_err(io::Error::other)
@@ -43,8 +56,10 @@ pub fn encode_batch(records: &[Record], batch_id: u32, fragment_bytes: usize) ->
     batch.chunks(fragment_bytes).zip(0..).map(encode_fragment).collect()
 }
 
-fn decode_batch(bytes: &[u8]) -> io::Result<Vec<Record>> {
-    Ok(decode_versioned::<Vec<StoredRecord>>(bytes)?.into_iter().map(Record::from).collect())
+/// The changes of the records are slices of `batch`.
+fn decode_batch(batch: &Bytes) -> io::Result<Vec<Record>> {
+    let records = decode_shared(batch, batch.len(), decode_versioned::<Vec<StoredRecord>>)?;
+    Ok(records.into_iter().map(Record::from).collect())
 }
 
 /// Reassembles batches from consecutive entry payloads, and skips the incomplete ones.
@@ -57,11 +72,11 @@ pub struct BatchDecoder {
 
 impl BatchDecoder {
     /// Returns the records of the batch that `payload` completes, or none.
-    pub fn decode_entry(&mut self, payload: &[u8]) -> io::Result<Vec<Record>> {
+    pub fn decode_entry(&mut self, payload: &Bytes) -> io::Result<Vec<Record>> {
         let Fragment { batch_id, index, count, bytes } = postcard::from_bytes(payload).map_err(io::Error::other)?;
         let expected = self.expected.take();
         if count == 1 {
-            return decode_batch(bytes);
+            return decode_batch(&payload.slice_ref(bytes));
         } else if index == 0 {
             self.buffer.clear();
         } else if expected != Some((batch_id, index)) {
@@ -69,7 +84,7 @@ impl BatchDecoder {
         }
         self.buffer.extend_from_slice(bytes);
         if index + 1 == count {
-            return decode_batch(&self.buffer);
+            return decode_batch(&std::mem::take(&mut self.buffer).into());
         }
         self.expected = Some((batch_id, index + 1));
         Ok(Vec::new())

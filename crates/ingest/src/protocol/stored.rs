@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::disk::{Stored, StoredPosition, is_zero};
 use tidemark_protocol::write::PartitionWrites;
+use tidemark_repr::shared_bytes::deserialize_shared;
 use tidemark_repr::{CollectionId, Key, PartitionId, RowBatch};
 use tidemark_timeline::TransactionId;
 
@@ -60,11 +61,21 @@ struct StoredWrites {
     partition: StoredPartition,
     #[serde(rename = "k")]
     key_columns: Vec<usize>,
-    /// The parts of a [`RowBatch`].
     #[serde(rename = "c")]
-    changes: (usize, Bytes),
+    changes: StoredChanges,
     #[serde(rename = "o", default, skip_serializing_if = "Vec::is_empty")]
     kept_columns: Vec<usize>,
+}
+
+/// The parts of a [`RowBatch`], in both formats.
+#[derive(Serialize, Deserialize)]
+pub struct StoredChanges(usize, #[serde(deserialize_with = "deserialize_shared")] Bytes);
+
+impl From<RowBatch> for StoredChanges {
+    fn from(batch: RowBatch) -> Self {
+        let (entry_count, bytes) = batch.into_parts();
+        Self(entry_count, bytes)
+    }
 }
 
 /// A [`LogState`].
@@ -109,7 +120,7 @@ impl From<&Record> for StoredRecord {
         let store_writes = |PartitionWrites { partition, key_columns, changes, kept_columns }| StoredWrites {
             partition: partition.into(),
             key_columns,
-            changes: changes.into_parts(),
+            changes: changes.into(),
             kept_columns,
         };
         let kind = match kind {
@@ -133,7 +144,7 @@ impl From<StoredRecord> for Record {
         let load_writes = |StoredWrites { partition, key_columns, changes, kept_columns }| PartitionWrites {
             partition: partition.into(),
             key_columns,
-            changes: RowBatch::from_parts(changes),
+            changes: RowBatch::from_parts((changes.0, changes.1)),
             kept_columns,
         };
         let kind = match kind {
@@ -185,7 +196,7 @@ pub enum Format1Kind {
 }
 
 impl Stored for StoredRecord {
-    type Format1 = (StoredTransactionId, Format1Kind, Vec<(StoredPartition, Vec<usize>, (usize, Bytes))>);
+    type Format1 = (StoredTransactionId, Format1Kind, Vec<(StoredPartition, Vec<usize>, StoredChanges)>);
 
     fn from_format_1((id, kind, writes): Self::Format1) -> Self {
         let kind = match kind {

@@ -8,6 +8,7 @@
 mod dial;
 mod handshake;
 mod network;
+mod receive_buffer;
 mod receiver;
 mod request;
 mod sender;

@@ -5,25 +5,24 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Interval, MissedTickBehavior};
 
+use super::receive_buffer::ReceiveBuffer;
 use super::sender::Outbox;
-use super::{FRAME_HEADER_BYTES, MAX_FRAME_BYTES, RpcError};
+use super::{MAX_FRAME_BYTES, RpcError};
 
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The connection fails after this many consecutive checks without a byte. Counting checks instead
 /// of elapsed time keeps a pause of this process from being blamed on the peer.
 const MAX_SILENT_CHECKS: u32 = 5;
-const READ_BUFFER_BYTES: usize = 16 << 10;
 
 /// Reads messages. Nothing is read unless [`Receiver::receive`] is polled, so a slow consumer
 /// applies backpressure through TCP.
 pub struct Receiver<T> {
     stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
-    buffer: BytesMut,
+    buffer: ReceiveBuffer,
     received_bytes: metrics::Counter,
     outbox: Arc<Outbox>,
     closed: Pin<Box<dyn Future<Output = ()> + Send + Sync>>,
@@ -44,7 +43,7 @@ impl<T: DeserializeOwned> Receiver<T> {
         let watched = outbox.clone();
         Self {
             stream,
-            buffer: BytesMut::new(),
+            buffer: ReceiveBuffer::default(),
             received_bytes,
             outbox,
             closed: Box::pin(async move { watched.wait_until_closed().await }),
@@ -61,10 +60,9 @@ impl<T: DeserializeOwned> Receiver<T> {
             if let Some(message) = self.try_receive()? {
                 return Ok(message);
             }
-            self.buffer.reserve(READ_BUFFER_BYTES);
             let cause = tokio::select! {
                 biased;
-                result = self.stream.read_buf(&mut self.buffer) => match result {
+                result = self.stream.read_buf(self.buffer.reserve_frame()) => match result {
                     Ok(0) => "closed by the peer".to_owned(),
                     Ok(byte_count) => {
                         self.received_bytes.increment(byte_count as u64);
@@ -91,23 +89,18 @@ impl<T: DeserializeOwned> Receiver<T> {
         if let Some(error) = &self.failure {
             return Err(error.clone());
         }
-        while let Some(header) = self.buffer.first_chunk::<FRAME_HEADER_BYTES>() {
-            let length = u32::from_le_bytes(*header) as usize;
+        while let Some(length) = self.buffer.get_frame_length() {
             if length > MAX_FRAME_BYTES {
                 let cause = format!("a frame has {length} bytes; the limit is {MAX_FRAME_BYTES}");
                 return Err(self.record_failure(cause));
             }
-            let end = FRAME_HEADER_BYTES + length;
-            if self.buffer.len() < end {
-                self.buffer.reserve(end - self.buffer.len());
+            if !self.buffer.has_frame(length) {
                 break;
             }
-            let decoded = (length > 0).then(|| postcard::from_bytes::<(u8, T)>(&self.buffer[FRAME_HEADER_BYTES..end]));
-            self.buffer.advance(end);
-            match decoded {
-                None => {}
-                Some(Ok((_, message))) => return Ok(Some(message)),
-                Some(Err(error)) => {
+            match self.buffer.decode_frame(length) {
+                Ok(None) => {}
+                Ok(message) => return Ok(message),
+                Err(error) => {
                     let message_type = std::any::type_name::<T>();
                     tracing::warn!(%error, message_type, "cannot decode a frame");
                     return Err(self.record_failure(format!("cannot decode a frame: {error}")));
