@@ -26,9 +26,9 @@ impl CollectionGraph for Metadata {
     }
 
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {
-        self.placements.iter().map(|(&view, nodes)| {
-            let list_replicas = |partition| nodes.iter().map(move |node| (partition, *node));
-            (view, self.list_partitions(view).flat_map(list_replicas))
+        self.layouts.iter().map(|(&view, layout)| {
+            let partitions = layout.list_partitions(view);
+            (view, partitions.flat_map(|(partition, nodes)| nodes.iter().map(move |node| (partition, *node))))
         })
     }
 }

@@ -3,7 +3,7 @@
 //! All copies have the same ranges, so a dashboard whose views share a key waits for one worker of each lane.
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, NodeId, Shard, Timestamp};
+use tidemark_repr::{CollectionId, HashRange, NodeId, Timestamp};
 use tidemark_timeline::Lane;
 
 use crate::metadata::{Metadata, NodeStatus, Role};
@@ -29,10 +29,10 @@ impl Metadata {
     }
 
     /// Lists the live serving workers of `lane` in the order of their ranges, each with its range.
-    pub fn list_shards(&self, lane: Lane) -> Vec<(NodeId, Shard)> {
+    pub fn list_shards(&self, lane: Lane) -> Vec<(NodeId, HashRange)> {
         let workers = self.list_nodes(Role::Serving).filter(|node| node.lane == Some(lane));
-        let workers = workers.filter(|node| node.status == NodeStatus::Up && !node.is_draining).take(Shard::MAX_COUNT);
-        let count = workers.clone().count() as u8;
-        (0..).zip(workers).map(|(index, node)| (node.id, Shard { index, count })).collect()
+        let workers = workers.filter(|node| node.status == NodeStatus::Up && !node.is_draining);
+        let count = workers.clone().count() as u32;
+        (0..).zip(workers).map(|(index, node)| (node.id, HashRange::split_evenly(index, count))).collect()
     }
 }

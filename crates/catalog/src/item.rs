@@ -154,6 +154,9 @@ pub struct MaterializedView {
     pub cluster: ClusterId,
     /// How long history stays readable.
     pub retain_history_ms: u64,
+    /// The `PARTITIONS` option. Without it, the coordinator chooses the number.
+    #[serde(default)]
+    pub partition_count: Option<u32>,
 }
 
 /// A view.
@@ -259,7 +262,8 @@ impl Item {
         }
     }
 
-    /// Returns the number of partitions of a collection, which is 1 unless it is a partitioned table.
+    /// Returns the number of partitions that readers name, which is 1 unless it is a partitioned table. The clients of
+    /// peeks and streams resolve the partition of a view to those of its current generation.
     pub fn get_partition_count(&self) -> u32 {
         self.as_table().and_then(|table| table.partition_count).unwrap_or(1)
     }

@@ -12,7 +12,9 @@ mod dependencies;
 mod environment;
 mod format;
 mod item;
+mod layout;
 pub mod metadata;
+mod physical_plan;
 mod privileges;
 mod restore;
 mod row_order;
@@ -30,6 +32,7 @@ pub use dependencies::CatalogDependencies;
 pub use environment::{ViewEnvironment, ViewInput};
 pub use format::{format_name, format_options, format_retention};
 pub use item::*;
+pub use physical_plan::{HotKeys, PhysicalPlan, StagePlan};
 pub use privileges::{RequiredPrivileges, RoleIdentity};
 pub use restore::RestoreStep;
 pub use row_order::{OrderOrigin, RowOrder};
@@ -48,7 +51,7 @@ pub const PUBLIC_ROLE: &str = "public";
 pub const READ_ALL_ROLE: &str = "pg_read_all_data";
 /// The predefined role that may write every table.
 pub const WRITE_ALL_ROLE: &str = "pg_write_all_data";
-/// The largest number of partitions of a table.
+/// The largest number of partitions of a table or a view.
 pub const MAX_PARTITION_COUNT: u32 = 64;
 /// The largest replication factor of a cluster.
 pub const MAX_REPLICATION_FACTOR: u32 = 16;

@@ -5,10 +5,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Stage, Timestamp};
 use tidemark_timeline::Lane;
 
 pub use crate::copies::CopyDescriptor;
+pub use crate::layout::{Generation, Layout, LayoutChange};
 use crate::{Catalog, CatalogOp};
 
 /// The job of a node.
@@ -138,12 +139,13 @@ pub struct Metadata {
     pub nodes: Arc<BTreeMap<NodeId, Arc<NodeDescriptor>>>,
     /// The logs. One is absent until enough ingest workers have registered.
     pub logs: Arc<BTreeMap<LogId, LogDescriptor>>,
-    /// The workers that maintain each materialized view.
-    pub placements: Arc<BTreeMap<CollectionId, Vec<NodeId>>>,
+    /// The partitions of each materialized view.
+    #[serde(default)]
+    pub layouts: Arc<BTreeMap<CollectionId, Layout>>,
     /// The serving copies.
     #[serde(default)]
     pub copies: Arc<BTreeMap<CollectionId, CopyDescriptor>>,
-    /// The highest generation that a copy has had.
+    /// The highest generation that a view or a copy has had.
     #[serde(default)]
     pub last_generation: u32,
     /// The collections whose retained history exceeds the budget of each worker. Writes to their base tables wait.
@@ -162,12 +164,14 @@ pub enum MetadataChange {
     RemoveNode(NodeId),
     /// Adds or replaces a log.
     SetLog(LogId, LogDescriptor),
-    /// Replaces the workers of a view. An empty list removes the entry.
+    /// Places a view as one partition, as commands of format 1 do. An empty list removes its layout.
     SetPlacement(CollectionId, Vec<NodeId>),
     /// Replaces the throttled collections of a worker. An empty list removes the entry.
     SetThrottles(NodeId, Vec<CollectionId>),
     /// Adds, replaces or removes the serving copy of a collection.
     SetCopy(CollectionId, Option<CopyDescriptor>),
+    /// Changes the generations of a view.
+    ChangeLayout(CollectionId, LayoutChange),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -207,12 +211,8 @@ impl Metadata {
             MetadataChange::SetLog(log, descriptor) => {
                 Arc::make_mut(&mut self.logs).insert(*log, descriptor.clone());
             }
-            MetadataChange::SetPlacement(view, nodes) if nodes.is_empty() => {
-                Arc::make_mut(&mut self.placements).remove(view);
-            }
-            MetadataChange::SetPlacement(view, nodes) => {
-                Arc::make_mut(&mut self.placements).insert(*view, nodes.clone());
-            }
+            MetadataChange::SetPlacement(view, nodes) => self.set_placement(*view, nodes),
+            MetadataChange::ChangeLayout(view, change) => self.change_layout(*view, change, timestamp),
             MetadataChange::SetThrottles(node, collections) if collections.is_empty() => {
                 Arc::make_mut(&mut self.throttles).remove(node);
             }
@@ -258,15 +258,18 @@ impl Metadata {
         Some(table.partition_count.map_or(Self::DEFAULT_LOG, |_| LogId(partition.index + 1)))
     }
 
-    /// Lists the partitions of `collection`; none if it does not exist.
+    /// Lists the partitions with the current rows of `collection`; none if it does not exist.
     pub fn list_partitions(&self, collection: CollectionId) -> impl Iterator<Item = PartitionId> + use<> {
-        let count = self.catalog.get_item(collection).map_or(0, |item| item.get_partition_count());
-        (0..count).map(move |index| PartitionId { collection, index })
+        let (generation, count) = match self.layouts.get(&collection).map(Layout::get_current) {
+            Some(current) => (current.id, current.count_partitions(Stage::Output)),
+            None => (0, self.catalog.get_item(collection).map_or(0, |item| item.get_partition_count())),
+        };
+        (0..count).map(move |index| PartitionId { collection, generation, stage: Stage::Output, index })
     }
 
-    /// Returns the nodes that hold `partition`; none if it is dropped or not placed yet.
+    /// Returns the nodes that hold `partition`; none if it is dropped, retired or not placed yet.
     pub fn get_replicas(&self, partition: PartitionId) -> &[NodeId] {
-        let view = self.placements.get(&partition.collection);
+        let view = self.get_generation(partition).and_then(|view| view.replicas.get(partition.index as usize));
         let replicas = view.or_else(|| Some(&self.logs.get(&self.get_log(partition)?)?.replicas));
         replicas.map_or(&[], Vec::as_slice)
     }
@@ -274,7 +277,8 @@ impl Metadata {
     /// Returns the number of view and log replicas on `node`, retiring ones included.
     pub fn count_replicas(&self, node: NodeId) -> usize {
         let logs = self.logs.values().flat_map(|log| log.replicas.iter().chain(&log.retiring));
-        logs.chain(self.placements.values().flatten()).filter(|replica| **replica == node).count()
+        let views = self.list_view_partitions().flat_map(|(_, nodes)| nodes);
+        logs.chain(views).filter(|replica| **replica == node).count()
     }
 
     /// Returns the node that relays the feed and the reports of `node`, if it has a relay.

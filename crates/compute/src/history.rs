@@ -52,7 +52,7 @@ pub(crate) async fn restore_history(
 
 /// The history that every collection keeps by default is promised to nobody, and is not replayed.
 fn is_history_required(view: &View, compaction: &Compaction, as_of: Timestamp) -> bool {
-    if view.get_partition_id().is_shard() {
+    if view.get_partition_id().is_copy() {
         return false;
     }
     let id = view.item.id;

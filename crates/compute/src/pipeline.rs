@@ -69,7 +69,7 @@ impl Pipeline {
             let is_unchanged = source.mfp.is_identity() && input.as_table().is_none();
             let mfp = (!is_unchanged).then(|| Arc::new(source.mfp.clone()));
             for index in 0..input.get_partition_count() {
-                let partition = PartitionId { collection: source.collection, index };
+                let partition = PartitionId::new(source.collection, index);
                 sources.push(StreamSource { partition, mfp: mfp.clone() });
                 source_indexes.push(source_index);
             }

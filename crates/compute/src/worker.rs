@@ -59,9 +59,7 @@ struct Placements {
 impl Placements {
     fn apply_metadata(&mut self, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
         let node_id = self.worker.control.get_node_id();
-        let placements = metadata.placements.iter().filter(|(_, nodes)| nodes.contains(&node_id));
-        let views = placements.map(|(id, _)| *id).filter(|id| metadata.catalog.get_item(*id).is_some());
-        let views = views.map(|collection| PartitionId { collection, index: 0 });
+        let views = metadata.list_view_partitions().filter(|(_, nodes)| nodes.contains(&node_id)).map(|(id, _)| id);
         let placed_ids: BTreeSet<PartitionId> = views.chain(list_copies(metadata, node_id)).collect();
         for (_, removed) in self.running_views.extract_if(.., |id, _| !placed_ids.contains(id)) {
             tracing::info!(view = %removed.view.item.name, "stopping the view");
@@ -79,7 +77,7 @@ impl Placements {
     }
 
     fn start_view(&mut self, id: PartitionId, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
-        let item = match id.is_shard() {
+        let item = match id.is_copy() {
             true => define_copy(metadata, self.worker.control.get_node_id(), id),
             false => metadata.catalog.get_item(id.collection).cloned(),
         };

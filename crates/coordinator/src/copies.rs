@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_catalog::metadata::{CopyDescriptor, Metadata, MetadataChange, NodeStatus};
-use tidemark_repr::{CollectionId, NodeId};
+use tidemark_repr::{CollectionId, NodeId, PartitionId};
 use tidemark_timeline::{Lane, PacedPartition};
 
 /// A collection gets a copy at this many lookups per second, which a person at a prompt does not reach.
@@ -75,7 +75,7 @@ pub(crate) fn list_paced_copies(metadata: &Metadata) -> Vec<PacedPartition> {
         for index in 0..range_count {
             let replicas = lanes.iter().filter_map(|(lane, shards)| {
                 let (node, shard) = shards.get(index * shards.len() / range_count)?;
-                Some((shard.get_partition(collection, copy.generation), *node, *lane))
+                Some((PartitionId::new_copy(collection, copy.generation, *shard), *node, *lane))
             });
             partitions.push(replicas.collect());
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidemark_catalog::CatalogDependencies;
 use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, Role};
 use tidemark_protocol::control::{ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report};
-use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Timestamp};
+use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{
     Cut, CutBuilder, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance, OracleValue, Pacer,
     PublishedTimestamp, compute_cut_interval_ms,
@@ -17,6 +17,7 @@ use tidemark_timeline::{
 
 use crate::config::{Config, to_millis};
 use crate::copies::{CopyPolicy, list_paced_copies};
+use crate::generations::update_layouts;
 use crate::history::HistoryPolicy;
 use crate::lanes::assign_lanes;
 use crate::log_leaders::{LogLeaders, Observations};
@@ -24,6 +25,7 @@ use crate::metadata_draft::{ChangeRequest, MetadataDraft};
 use crate::node_monitor::NodeMonitor;
 use crate::placement::{self, WorkerHealth};
 use crate::state::{Command, State};
+use crate::view_placement::place_views;
 
 /// The interval of compaction commands and of failure detection.
 const MAINTENANCE_INTERVAL_MS: u64 = 100;
@@ -101,8 +103,8 @@ impl Leader {
         for (node, _) in self.monitor.nodes.extract_if(.., |node, _| metadata.get_node(*node).is_none()) {
             self.frontiers.remove_worker(node);
         }
-        let views = metadata.placements.iter().map(|(&collection, nodes)| {
-            let partition = PartitionId { collection, index: 0 };
+        let views = metadata.layouts.iter().flat_map(|(view, layout)| layout.get_current().list_partitions(*view));
+        let views = views.map(|(partition, nodes)| {
             nodes.iter().map(|node| (partition, *node, metadata.get_lane(*node).unwrap_or_default())).collect()
         });
         self.frontiers.set_partitions(views.chain(list_paced_copies(metadata)).collect());
@@ -207,8 +209,9 @@ impl Leader {
     fn review_placement(&mut self, draft: &mut MetadataDraft) {
         draft.push_changes(assign_lanes(draft.get_metadata()));
         draft.push_changes(self.copies.review_copies(draft.get_metadata(), self.active_ms));
+        draft.push_changes(update_layouts(draft.get_metadata()));
         let health = ReportedHealth { leader: self, metadata: draft.get_metadata() };
-        let views = placement::place_views(draft.get_metadata(), &health);
+        let views = place_views(draft.get_metadata(), &health);
         let logs = placement::place_logs(draft.get_metadata(), self.config.log_replicas.into(), &health);
         if !views.is_empty() {
             self.placement_version = draft.get_metadata().version;
@@ -318,9 +321,8 @@ struct ReportedHealth<'a> {
 
 impl ReportedHealth<'_> {
     /// Returns the upper of a hydrated replica, capped at the published timestamp.
-    fn find_upper(&self, view: CollectionId, node: NodeId) -> Option<Timestamp> {
+    fn find_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp> {
         let report = self.leader.frontiers.get_report(node)?;
-        let partition = PartitionId { collection: view, index: 0 };
         let upper = match report.exceptions.iter().find(|exception| exception.partition == partition) {
             Some(exception) => exception.is_hydrated.then_some(exception.upper)?,
             None => report.upper,
@@ -331,10 +333,10 @@ impl ReportedHealth<'_> {
 }
 
 impl WorkerHealth for ReportedHealth<'_> {
-    fn has_caught_up(&self, view: CollectionId, node: NodeId) -> bool {
-        let replicas = self.metadata.placements.get(&view).into_iter().flatten();
-        let highest = replicas.filter_map(|replica| self.find_upper(view, *replica)).max().unwrap_or(0);
-        self.find_upper(view, node).is_some_and(|upper| upper + MAINTENANCE_INTERVAL_MS >= highest)
+    fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool {
+        let replicas = self.metadata.get_replicas(partition).iter();
+        let highest = replicas.filter_map(|replica| self.find_upper(partition, *replica)).max().unwrap_or(0);
+        self.find_upper(partition, node).is_some_and(|upper| upper + MAINTENANCE_INTERVAL_MS >= highest)
     }
 
     fn is_lost(&self, node: NodeId) -> bool {

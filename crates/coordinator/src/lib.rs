@@ -6,6 +6,7 @@
 
 mod config;
 mod copies;
+mod generations;
 mod history;
 mod lanes;
 mod leader;
@@ -21,6 +22,7 @@ mod stored;
 mod term;
 #[cfg(test)]
 mod tests;
+mod view_placement;
 
 use std::path::PathBuf;
 use std::sync::Arc;

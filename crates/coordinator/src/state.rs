@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
-use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
+use tidemark_catalog::metadata::{Metadata, MetadataChange, MetadataUpdate};
 use tidemark_protocol::control::CommitOutcome;
-use tidemark_repr::{CollectionId, LogId, LogPosition, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, SqlResult, Timestamp};
 use tidemark_timeline::{
     Cut, CutHistory, CutTime, Lineage, LogAdvance, OracleValue, SkippedTime, TransactionId, get_closed_timestamp,
 };
@@ -167,8 +167,24 @@ impl State {
 
     pub(crate) fn decode(snapshot: &[u8]) -> anyhow::Result<Self> {
         let (named, logs) = decode_snapshot(snapshot)?;
-        Ok(Self { logs, ..decode_named(&named)? })
+        let mut state = Self { logs, ..decode_named(&named)? };
+        for (view, nodes) in decode_named::<Format1State>(&named)?.metadata.placements {
+            Arc::make_mut(&mut state.metadata).apply_change(&MetadataChange::SetPlacement(view, nodes), 0)?;
+        }
+        Ok(state)
     }
+}
+
+/// The part of a snapshot of format 1 that [`State`] has in another form.
+#[derive(Deserialize)]
+struct Format1State {
+    metadata: Format1Metadata,
+}
+
+#[derive(Deserialize)]
+struct Format1Metadata {
+    #[serde(default)]
+    placements: BTreeMap<CollectionId, Vec<NodeId>>,
 }
 
 /// Decodes MessagePack with named fields, which tolerates added fields and reordered variants.

@@ -325,8 +325,8 @@ fn each_lane_has_its_own_machines_and_one_replica_of_every_view() {
     let list_placements = |harness: &Harness| -> Vec<String> {
         let metadata = &harness.state.metadata;
         let list_names =
-            |nodes: &Vec<NodeId>| BTreeSet::from_iter(nodes.iter().map(|node| metadata.nodes[node].name.as_str()));
-        metadata.placements.values().map(|nodes| Vec::from_iter(list_names(nodes)).join(" ")).collect()
+            |nodes: &[NodeId]| BTreeSet::from_iter(nodes.iter().map(|node| metadata.nodes[node].name.as_str()));
+        metadata.list_view_partitions().map(|(_, nodes)| Vec::from_iter(list_names(nodes)).join(" ")).collect()
     };
     assert_eq!(list_placements(&harness), ["a:1 b:1", "a:1 b:1", "a:2 b:2"]);
 

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Arena, Datum, Key, SqlError, SqlResult, compute_partition};
+use tidemark_repr::{Arena, Datum, HashRange, Key, SqlError, SqlResult, compute_partition, hash_key};
 
 use crate::{Builtin, Cast};
 
@@ -98,10 +98,20 @@ pub enum Function {
     /// An overload that [`resolve_function`](crate::resolve_function) or
     /// [`resolve_operator`](crate::resolve_operator) selected.
     Builtin(Builtin),
-    /// Whether the key of the arguments is in this range of hashes. No stored plan has it.
-    IsInShard(tidemark_repr::Shard),
+    /// Whether the key of the arguments is in this range of hashes. The route does not affect the result.
+    IsInRange(HashRange, Option<RouteId>),
     /// A short `bytea` that stands for its arguments as a sort key: the start of their key, then their hash.
     AbbreviatedKey,
+    /// Whether the key of the arguments has one of these hashes.
+    HasHash(Box<[u16]>),
+}
+
+/// One input of one keyed operator of a view. It is the same in all physical plans that one build derives for the view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RouteId(pub u32);
+
+fn hash_arguments(arguments: &[Datum<'_>]) -> u16 {
+    hash_key(&Key::pack(arguments.iter().copied()))
 }
 
 /// Enough for the leading identifiers of a row to decide its order.
@@ -155,10 +165,8 @@ impl Function {
             (Self::Any(operator), [value, array]) => operator.apply_quantified(*value, *array, true, arena)?,
             (Self::All(operator), [value, array]) => operator.apply_quantified(*value, *array, false, arena)?,
             (Self::AbbreviatedKey, _) => abbreviate_key(arguments, arena),
-            (Self::IsInShard(shard), _) => {
-                let key = tidemark_repr::Key::pack(arguments.iter().copied());
-                Datum::Bool(tidemark_repr::Shard::for_key(key.as_bytes(), shard.count) == *shard)
-            }
+            (Self::IsInRange(range, _), _) => Datum::Bool(range.contains(hash_arguments(arguments))),
+            (Self::HasHash(hashes), _) => Datum::Bool(hashes.contains(&hash_arguments(arguments))),
             (Self::MakeArray, _) => arena.store_array(arguments.iter().copied()),
             _ => return Err(report_bad_arguments(self, arguments)),
         })
@@ -213,7 +221,8 @@ impl fmt::Display for Function {
             Self::All(operator) => return write!(formatter, "{operator} ALL"),
             Self::AbbreviatedKey => "abbreviated_key",
             Self::MakeArray => "array",
-            Self::IsInShard(_) => "is_in_shard",
+            Self::IsInRange(..) => "is_in_range",
+            Self::HasHash(_) => "has_hash",
             Self::Cast(cast) => return write!(formatter, "cast_to_{}", cast.to.get_name()),
             Self::Builtin(builtin) => builtin.get_name(),
         })

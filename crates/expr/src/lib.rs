@@ -22,7 +22,7 @@ pub use aggregate::{
 };
 pub use builtin::{Builtin, list_signatures, quote_identifier};
 pub use cast::{Cast, CastContext, can_cast_implicitly, resolve_cast};
-pub use function::{Comparison, Function};
+pub use function::{Comparison, Function, RouteId};
 pub use mfp::Mfp;
 pub use mfp_evaluator::MfpEvaluator;
 pub use overload::is_preferred;

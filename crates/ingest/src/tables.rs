@@ -176,7 +176,7 @@ mod tests {
 
     use super::*;
 
-    const PARTITION: PartitionId = PartitionId { collection: CollectionId(1), index: 0 };
+    const PARTITION: PartitionId = PartitionId::new(CollectionId(1), 0);
 
     fn pack_row(values: &[i64]) -> Row {
         values.iter().map(|&value| Datum::Int(value)).collect()

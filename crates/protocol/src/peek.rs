@@ -80,29 +80,26 @@ pub enum Reduction {
     },
 }
 
-/// Some peeks of a call. On the wire it is a sequence of `(index in the call, index of the partition to read, peek)`.
+/// Some peeks of a call. On the wire it is a sequence of `(index in the call, peek)`.
 #[derive(Deserialize)]
-#[serde(from = "Vec<(u32, u32, Peek)>")]
+#[serde(from = "Vec<(u32, Peek)>")]
 pub enum PeekList {
-    /// The sender's form, which copies no peek. `copies` is empty, or has the partition index of each peek's copy.
+    /// The sender's form, which copies no peek. `copies` is empty, or has the partition of each peek's copy.
     Selected {
         /// The peeks.
         peeks: Arc<Vec<Peek>>,
         /// The indexes in `peeks` of those to send.
         indexes: smallvec::SmallVec<[u32; 8]>,
-        /// The partition index for each of `indexes`.
-        copies: Vec<u32>,
+        /// The partition for each of `indexes`.
+        copies: Vec<PartitionId>,
     },
     /// The receiver's form.
     Decoded(Vec<(u32, Peek)>),
 }
 
-impl From<Vec<(u32, u32, Peek)>> for PeekList {
-    fn from(peeks: Vec<(u32, u32, Peek)>) -> Self {
-        let redirect_peek = |(index, partition_index, peek): (u32, u32, Peek)| {
-            (index, Peek { partition: PartitionId { index: partition_index, ..peek.partition }, ..peek })
-        };
-        Self::Decoded(peeks.into_iter().map(redirect_peek).collect())
+impl From<Vec<(u32, Peek)>> for PeekList {
+    fn from(peeks: Vec<(u32, Peek)>) -> Self {
+        Self::Decoded(peeks)
     }
 }
 
@@ -111,13 +108,11 @@ impl Serialize for PeekList {
         match self {
             Self::Selected { peeks, indexes, copies } => {
                 serializer.collect_seq(indexes.iter().enumerate().map(|(position, index)| {
-                    let peek = &peeks[*index as usize];
-                    (index, copies.get(position).unwrap_or(&peek.partition.index), peek)
+                    let Peek { partition, unchanged_since, selection, plan, max_bytes } = &peeks[*index as usize];
+                    (index, (copies.get(position).unwrap_or(partition), unchanged_since, selection, plan, max_bytes))
                 }))
             }
-            Self::Decoded(peeks) => {
-                serializer.collect_seq(peeks.iter().map(|(index, peek)| (index, peek.partition.index, peek)))
-            }
+            Self::Decoded(peeks) => peeks.serialize(serializer),
         }
     }
 }

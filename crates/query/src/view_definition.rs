@@ -57,7 +57,7 @@ pub(crate) async fn probe_views(
 ) -> SqlResult<()> {
     let plan = Arc::new(PeekPlan { mfp: Mfp::new(0), reduction: Reduction::Limit(0) });
     let build_peek = |collection| Peek {
-        partition: PartitionId { collection, index: 0 },
+        partition: PartitionId::new(collection, 0),
         unchanged_since: None,
         selection: Selection::All,
         plan: Some(plan.clone()),

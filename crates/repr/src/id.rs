@@ -35,15 +35,6 @@ define_id!(
     LogId
 );
 
-/// One partition of a collection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PartitionId {
-    /// The collection.
-    pub collection: CollectionId,
-    /// The zero-based index among the collection's partitions.
-    pub index: u32,
-}
-
 /// The identity of a Raft log entry. Two replicas that hold the same position hold the same prefix.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {

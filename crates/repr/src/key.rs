@@ -315,3 +315,24 @@ pub fn compute_partition<'a>(datums: impl IntoIterator<Item = Datum<'a>>, partit
     });
     (hash % u64::from(partition_count.max(1))) as u32
 }
+
+/// Returns the integer at the start of the encoded `key`, if there is one, and the bytes after it.
+#[inline]
+fn split_integer(key: &[u8]) -> Option<(i64, &[u8])> {
+    let (tag, rest) = key.split_first()?;
+    let length = Some(usize::from(tag.abs_diff(INT_ZERO))).filter(|length| *length <= size_of::<i64>())?;
+    let (bytes, rest) = rest.split_at_checked(length)?;
+    let is_negative = *tag < INT_ZERO;
+    let bits = bytes.iter().fold(-i64::from(is_negative), |bits, byte| bits << 8 | i64::from(*byte));
+    Some((bits.wrapping_add(i64::from(is_negative)), rest))
+}
+
+/// Returns a hash of the encoded `key`. It is that of [`compute_partition`], unless an integer follows another type.
+#[inline]
+pub(crate) fn hash_encoded_key(mut key: &[u8]) -> u64 {
+    let mut hash = 0;
+    while let Some((value, rest)) = split_integer(key) {
+        (hash, key) = (mix_bits(hash ^ value as u64), rest);
+    }
+    key.iter().fold(hash, |hash, byte| mix_bits(hash ^ u64::from(*byte)))
+}

@@ -13,12 +13,12 @@ pub mod memory;
 mod numeric;
 mod object_name;
 pub mod panic_scope;
+mod partition;
 pub mod planted;
 mod prefetch;
 pub mod record;
 mod row;
 mod scalar_type;
-mod shard;
 pub mod shared_bytes;
 mod small_bytes;
 mod text;
@@ -28,13 +28,13 @@ pub use binary::{parse_binary, write_binary};
 pub use datetime::{Interval, TimeZone};
 pub use datum::{Arena, Datum, DatumBuffer};
 pub use error::{SqlError, SqlErrorFields, SqlResult, SqlState};
-pub use id::{ClusterId, CollectionId, Incarnation, LogId, LogPosition, NodeId, PartitionId};
+pub use id::{ClusterId, CollectionId, Incarnation, LogId, LogPosition, NodeId};
 pub use key::{Key, KeyPacker, compute_partition};
 pub use numeric::{Numeric, Rounding, compute_power_of_ten, report_division_by_zero, report_numeric_overflow};
+pub use partition::{HashRange, PartitionId, Stage, hash_key};
 pub use prefetch::{WorkingSet, prefetch_end, prefetch_value};
 pub use row::{Datums, Row, RowPacker, RowRef};
 pub use scalar_type::{Column, ElementType, ScalarType, TYPE_DESCRIPTORS, TypeDescriptor};
-pub use shard::Shard;
 pub use text::{
     apply_modifier, check_integer, decode_hex, decode_utf8, encode_hex, parse_text, report_integer_overflow, to_text,
     write_text,

@@ -88,7 +88,7 @@ async fn register_node(options: Options, name: String, role: Role) -> anyhow::Re
 }
 
 async fn run_worker(options: Options, control: ControlClient, advances: Advances) {
-    let partitions = (1..=options.partitions).map(|id| PartitionId { collection: CollectionId(id), index: 0 });
+    let partitions = (1..=options.partitions).map(|id| PartitionId::new(CollectionId(id), 0));
     let mut frontiers = WorkerFrontiers::default();
     partitions.clone().for_each(|partition| frontiers.insert_partition(partition, 0));
     let mut cuts = control.subscribe_cuts();

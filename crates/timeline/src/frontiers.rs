@@ -225,13 +225,13 @@ mod tests {
 
     use super::*;
 
-    const VIEW: PartitionId = PartitionId { collection: CollectionId(0), index: 0 };
+    const VIEW: PartitionId = PartitionId::new(CollectionId(0), 0);
 
     /// Places one view on each list of workers. Even workers are in the first lane.
     fn build_merger(placements: &[&[u32]]) -> FrontierMerger {
         let mut merger = FrontierMerger::default();
         let build_partition = |(id, nodes): (u32, &&[u32])| {
-            let partition = PartitionId { collection: CollectionId(id), index: 0 };
+            let partition = PartitionId::new(CollectionId(id), 0);
             nodes.iter().map(|node| (partition, NodeId(*node), Lane::ALL[*node as usize % 2])).collect()
         };
         merger.set_partitions((0..).zip(placements).map(build_partition).collect());

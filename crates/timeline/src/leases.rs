@@ -31,7 +31,7 @@ pub struct Compaction {
 impl Compaction {
     /// Like [`Compaction::get_since`], but a serving copy keeps only the recent times. Older reads go to its collection.
     pub fn get_partition_since(&self, partition: tidemark_repr::PartitionId) -> Timestamp {
-        if partition.is_shard() { self.index_since } else { self.get_since(partition.collection) }
+        if partition.is_copy() { self.index_since } else { self.get_since(partition.collection) }
     }
 
     /// Returns the time after which every change of `collection` must be kept.

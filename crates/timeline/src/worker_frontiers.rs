@@ -133,7 +133,7 @@ mod tests {
 
     #[test]
     fn a_stall_of_the_whole_worker_creates_no_exception() {
-        let partitions = [1, 2].map(|id| PartitionId { collection: CollectionId(id), index: 0 });
+        let partitions = [1, 2].map(|id| PartitionId::new(CollectionId(id), 0));
         let mut frontiers = WorkerFrontiers::default();
         for partition in partitions {
             frontiers.insert_partition(partition, 0);
@@ -145,7 +145,7 @@ mod tests {
 
     #[test]
     fn a_stalled_partition_becomes_an_exception_and_recovers() {
-        let [fast, slow] = [1, 2].map(|id| PartitionId { collection: CollectionId(id), index: 0 });
+        let [fast, slow] = [1, 2].map(|id| PartitionId::new(CollectionId(id), 0));
         let mut frontiers = WorkerFrontiers::default();
         frontiers.insert_partition(fast, 0);
         frontiers.insert_partition(slow, 0);

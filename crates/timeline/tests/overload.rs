@@ -35,7 +35,7 @@ struct Sample {
 }
 
 fn get_replica(view: usize) -> (PartitionId, NodeId) {
-    (PartitionId { collection: CollectionId(view as u32), index: 0 }, NodeId((view % WORKER_COUNT) as u32))
+    (PartitionId::new(CollectionId(view as u32), 0), NodeId((view % WORKER_COUNT) as u32))
 }
 
 /// Returns the samples from [`CHANGE_MS`] on. `get_load` gives the work of a cut as a fraction of the interval.

@@ -32,7 +32,7 @@ impl CollectionGraph for Graph {
     }
 
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {
-        std::iter::once((VIEW, std::iter::once((PartitionId { collection: VIEW, index: 0 }, WORKER))))
+        std::iter::once((VIEW, std::iter::once((PartitionId::new(VIEW, 0), WORKER))))
     }
 }
 

@@ -58,7 +58,7 @@ fn an_input_is_as_complete_as_the_best_replica_of_its_worst_partition() {
     let summary = FrontierSummary { lagging_nodes: [(NodeId(1), 50), (NodeId(2), 70)].into(), ..Default::default() };
     let estimate_input = |placements: &[&[NodeId]]| {
         let mut input = InputFrontier::new(collection, 10, 100);
-        let partitions = (0..).map(|index| PartitionId { collection, index });
+        let partitions = (0..).map(|index| PartitionId::new(collection, index));
         input.apply_broadcast(&compaction, &summary, partitions.zip(placements.iter().copied()));
         input.since..input.upper
     };

@@ -12,8 +12,7 @@ const REGISTER_COUNT: usize = 3;
 /// Client 0 is the leader's publisher; the others are frontends.
 const CLIENT_COUNT: usize = 3;
 const WORKER: NodeId = NodeId(9);
-const VIEWS: [PartitionId; 2] =
-    [PartitionId { collection: CollectionId(1), index: 0 }, PartitionId { collection: CollectionId(2), index: 0 }];
+const VIEWS: [PartitionId; 2] = [PartitionId::new(CollectionId(1), 0), PartitionId::new(CollectionId(2), 0)];
 
 /// A deviation from the protocol that the checks must detect.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -6,14 +6,14 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::peek::Peek;
-use tidemark_repr::{CollectionId, NodeId, PartitionId, Shard};
+use tidemark_repr::{CollectionId, HashRange, NodeId, PartitionId, hash_key};
 use tidemark_store::Selection;
 use tidemark_timeline::Lane;
 
 use crate::cluster::Routing;
 
 /// The serving workers of each lane that has any, in the order of their ranges.
-pub(super) struct ShardMap(Vec<Vec<(NodeId, Shard)>>);
+pub(super) struct ShardMap(Vec<Vec<(NodeId, HashRange)>>);
 
 impl ShardMap {
     pub fn new(metadata: &Metadata) -> Self {
@@ -30,12 +30,13 @@ impl ShardMap {
             return SmallVec::new();
         };
         let copy = routing.metadata.find_copy(collection).filter(|copy| *copy.columns == **columns);
-        let find_copy = |shards: &Vec<(NodeId, Shard)>| {
+        let find_copy = |shards: &Vec<(NodeId, HashRange)>| {
             let generation = copy?.generation;
-            let mut ranges = keys.iter().map(|key| Shard::for_key(key.as_bytes(), shards.len() as u8));
+            let mut ranges = keys.iter().map(|key| HashRange::compute_index(hash_key(key), shards.len() as u32));
             let shard = ranges.next()?;
             let is_in_one_range = ranges.all(|other| other == shard);
-            let (node, partition) = (shards[usize::from(shard.index)].0, shard.get_partition(collection, generation));
+            let (node, range) = shards[shard as usize];
+            let partition = PartitionId::new_copy(collection, generation, range);
             (is_in_one_range && routing.summary.get_lagging_upper(partition, node).is_none())
                 .then_some((node, partition))
         };

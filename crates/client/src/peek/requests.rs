@@ -7,7 +7,7 @@ use arc_swap::ArcSwapOption;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_protocol::peek::{Peek, PeekList, PeekRequest, ReadMode};
-use tidemark_repr::{NodeId, Timestamp};
+use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_runtime::Service;
 
 use super::copies::{LookupCounts, ShardMap};
@@ -46,8 +46,8 @@ pub(super) struct Target {
 pub(super) struct Assignment {
     pub target: Target,
     pub indexes: SmallVec<[u32; 8]>,
-    /// For a serving worker, the partition index of each peek's copy.
-    copies: Vec<u32>,
+    /// For a serving worker, the partition of each peek's copy.
+    copies: Vec<PartitionId>,
 }
 
 pub(super) fn assign_peek(assignments: &mut Vec<Assignment>, target: Target, index: u32) -> &mut Assignment {
@@ -125,7 +125,7 @@ impl ClientState {
             });
             for (node, partition) in &copies {
                 let target = Target { node: *node, is_scan, is_primary: false };
-                assign_peek(&mut assignments, target, index).copies.push(partition.index);
+                assign_peek(&mut assignments, target, index).copies.push(*partition);
             }
             if !copies.is_empty() && mode != ReadMode::Wait {
                 continue;

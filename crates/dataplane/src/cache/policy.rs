@@ -100,7 +100,7 @@ mod tests {
     fn select_indexes(inputs: &[(f64, usize, usize, bool)]) -> Vec<u32> {
         let candidates = (0..).zip(inputs).map(|(index, input)| {
             let (lookups_per_second, change_bytes_per_second, live_bytes, is_cached) = *input;
-            let partition = PartitionId { collection: CollectionId(1), index };
+            let partition = PartitionId::new(CollectionId(1), index);
             Candidate { partition, lookups_per_second, change_bytes_per_second, live_bytes, is_cached }
         });
         select_partitions(candidates.collect(), Coverage::Complete, &CONFIG)

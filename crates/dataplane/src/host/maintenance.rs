@@ -82,7 +82,7 @@ impl Maintenance {
         for replica in replicas {
             replica.remove_cancelled_waiters();
             let retained_since =
-                compaction.retained.get(&replica.id.collection).copied().filter(|_| !replica.id.is_shard());
+                compaction.retained.get(&replica.id.collection).copied().filter(|_| !replica.id.is_copy());
             let contract_since = retained_since.unwrap_or(Timestamp::MAX);
             let retention = self.build_retention(replica, &compaction, contract_since, replica.old_reads.end_round());
             replica.store.compact_with_pin_delay(&retention, pin_delay_ms);
@@ -116,7 +116,7 @@ impl Maintenance {
         let mut retention = Retention {
             since: since.min(replica.find_oldest_stream_hold().unwrap_or(since)),
             index_since: compaction.index_since.min(oldest_read.max(since)),
-            snapshots: if replica.id.is_shard() { Vec::new() } else { compaction.snapshots.clone() },
+            snapshots: if replica.id.is_copy() { Vec::new() } else { compaction.snapshots.clone() },
         };
         self.budget.apply_revocations(&mut retention, contract_since);
         retention.since = retention.since.min(replica.get_max_since());

@@ -138,6 +138,7 @@ impl Deployment {
             is_temporal: false,
             cluster,
             retain_history_ms: 0,
+            partition_count: None,
         };
         self.apply_operation(CatalogOp::CreateItem {
             name: QualifiedName { schema: "public".into(), item: name.into() },
@@ -147,8 +148,7 @@ impl Deployment {
             kind: Box::new(ItemKind::MaterializedView(view)),
             if_not_exists: false,
         });
-        let partition =
-            PartitionId { collection: self.metadata.borrow().catalog.find_item("public", name).unwrap().id, index: 0 };
+        let partition = PartitionId::new(self.metadata.borrow().catalog.find_item("public", name).unwrap().id, 0);
         self.place_view(partition, nodes);
         partition
     }

@@ -287,7 +287,7 @@ impl Session {
     fn apply_cached_uppers(&self, input: &mut InputFrontier, snapshot: &ReadSnapshot) {
         let collection = input.collection;
         let partition_count = snapshot.catalog.get_item(collection).map_or(0, |item| item.get_partition_count());
-        let partitions = (0..partition_count).map(|index| PartitionId { collection, index });
+        let partitions = (0..partition_count).map(|index| PartitionId::new(collection, index));
         let uppers = partitions.filter_map(|partition| self.frontend.cache.get_upper(partition));
         input.apply_cached_uppers(uppers, snapshot.timestamp);
     }

@@ -103,7 +103,7 @@ impl Subscription {
                 || source.mfp.input_arity != item.get_columns().len())
             .then(|| Arc::new(source.mfp.clone()));
             for index in 0..item.get_partition_count() {
-                sources.push(StreamSource { partition: PartitionId { collection, index }, mfp: mfp.clone() });
+                sources.push(StreamSource { partition: PartitionId::new(collection, index), mfp: mfp.clone() });
                 source_indexes.push(source_index);
             }
             holds.push(frontend.reads.hold_subscription(collection));

@@ -7,7 +7,7 @@ use crate::protocol::{BatchDecoder, Record, TableReader, encode_batch};
 
 /// Transaction (deadline 100, nonce 9) has read one key of partition 1/0 and all of 2/3. Its rows follow.
 const FORMAT_1_PREPARE: &[u8] = b"\x64\x09\x01\x02\x01\0\x01\x01\x01k\x02\x03\0\x01\x01\0\x01\0";
-const PARTITION: PartitionId = PartitionId { collection: CollectionId(1), index: 0 };
+const PARTITION: PartitionId = PartitionId::new(CollectionId(1), 0);
 
 fn build_row() -> Row {
     Row::pack([Datum::Int(7), Datum::Text("row")])

@@ -103,14 +103,14 @@ impl From<StoredTransactionId> for TransactionId {
 }
 
 impl From<PartitionId> for StoredPartition {
-    fn from(PartitionId { collection, index }: PartitionId) -> Self {
+    fn from(PartitionId { collection, index, .. }: PartitionId) -> Self {
         Self(collection.0, index)
     }
 }
 
 impl From<StoredPartition> for PartitionId {
     fn from(StoredPartition(collection, index): StoredPartition) -> Self {
-        Self { collection: CollectionId(collection), index }
+        Self::new(CollectionId(collection), index)
     }
 }
 

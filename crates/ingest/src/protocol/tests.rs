@@ -13,7 +13,7 @@ use super::validation::has_filter_conflict;
 use super::{AdmissionLimits, LogState, Record, Sequencer};
 use crate::tables::Tables;
 
-const PARTITION: PartitionId = PartitionId { collection: CollectionId(1), index: 0 };
+const PARTITION: PartitionId = PartitionId::new(CollectionId(1), 0);
 const DEADLINE: u64 = 1_000;
 const PREPARE: SubmissionKind = SubmissionKind::Prepare { is_blind: false };
 /// Two small transactions fit in the log's uncut part, and three in the queue.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::*;
-use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, DEFAULT_ROLE};
+use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, DEFAULT_ROLE, PhysicalPlan, StagePlan};
+use tidemark_expr::{RelationExpr, RouteId};
 use tidemark_protocol::control::{CommitDecision, *};
 use tidemark_protocol::node::*;
 use tidemark_protocol::oracle::*;
@@ -56,12 +57,28 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
         is_initialized: true,
         avoided_leaders: vec![NODE],
     };
+    let stage = StagePlan { relation: RelationExpr::new_get(COLLECTION, 2), is_split: true };
+    let hot_keys = [(RouteId(3), [4].into())].into();
+    let plan = Some(Arc::new(PhysicalPlan {
+        exchanges: vec![stage.clone()],
+        output: stage,
+        columns: Some(vec![1]),
+        hot_keys,
+    }));
     vec![
         MetadataChange::Catalog(build_operations()),
         MetadataChange::SetNode(node),
         MetadataChange::RemoveNode(NODE),
         MetadataChange::SetLog(LogId(2), log),
         MetadataChange::SetPlacement(COLLECTION, vec![NODE]),
+        MetadataChange::ChangeLayout(COLLECTION, LayoutChange::Add { generation: 1, range_count: 2, plan }),
+        MetadataChange::ChangeLayout(
+            COLLECTION,
+            LayoutChange::SetReplicas { generation: 1, index: 1, nodes: vec![NODE] },
+        ),
+        MetadataChange::ChangeLayout(COLLECTION, LayoutChange::Switch),
+        MetadataChange::ChangeLayout(COLLECTION, LayoutChange::Retire),
+        MetadataChange::ChangeLayout(PhysicalPlan::get_exchange_id(0), LayoutChange::Drop),
         MetadataChange::SetThrottles(NODE, vec![COLLECTION]),
         MetadataChange::SetCopy(
             COLLECTION,

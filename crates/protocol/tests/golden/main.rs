@@ -14,7 +14,7 @@ use tidemark_timeline::TransactionId;
 
 const COLLECTION: CollectionId = CollectionId(101);
 const NODE: NodeId = NodeId(102);
-const PARTITION: PartitionId = PartitionId { collection: COLLECTION, index: 103 };
+const PARTITION: PartitionId = PartitionId::new(COLLECTION, 103);
 const POSITION: LogPosition = LogPosition { term: 104, leader: NODE, index: 105 };
 const TRANSACTION: TransactionId = TransactionId { deadline: 106, nonce: 107 };
 

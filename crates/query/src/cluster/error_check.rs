@@ -64,7 +64,7 @@ async fn fetch_inputs(
     for collection in plan.list_collections() {
         let item = context.catalog.get_item(collection);
         let item = item.ok_or_else(|| SqlError::internal(format!("collection {collection} is not in the catalog")))?;
-        partitions.extend((0..item.get_partition_count()).map(|index| PartitionId { collection, index }));
+        partitions.extend((0..item.get_partition_count()).map(|index| PartitionId::new(collection, index)));
     }
     let max_bytes = MAX_INPUT_BYTES / partitions.len().max(1);
     let build_peek = |partition: &PartitionId| Peek {

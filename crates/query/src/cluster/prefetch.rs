@@ -70,7 +70,7 @@ impl SessionPrefetch {
         self.finish_transaction();
         let is_cached = source.state.cache.build_readable_test(context.timestamp);
         let mut collections = queries.iter().flatten().flat_map(|(query, _)| query.get_collections());
-        if collections.all(|collection| is_cached(PartitionId { collection: *collection, index: 0 })) {
+        if collections.all(|collection| is_cached(PartitionId::new(*collection, 0))) {
             self.is_fully_cached = true;
             return;
         }

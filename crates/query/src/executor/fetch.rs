@@ -78,7 +78,7 @@ impl Fetch {
             && self.item.get_partition_count() == 1
         {
             let key = use_scratch(|scratch| scratch.packers.pack_key(std::slice::from_ref(datum)));
-            let partition = PartitionId { collection: self.item.id, index: 0 };
+            let partition = PartitionId::new(self.item.id, 0);
             let selection = Selection::for_key(&lookup.columns, key);
             peeks.push(Peek { partition, unchanged_since: None, selection, plan: None, max_bytes });
             return Ok(());
@@ -96,7 +96,7 @@ impl Fetch {
         let arena = Arena::new();
         let plan = self.bind_plan(parameters)?;
         let mut add_peek = |index: u32, selection: Selection| {
-            let partition = PartitionId { collection: self.item.id, index };
+            let partition = PartitionId::new(self.item.id, index);
             peeks.push(Peek { partition, unchanged_since: None, selection, plan: plan.clone(), max_bytes });
         };
         let selection = match &self.access {

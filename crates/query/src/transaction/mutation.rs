@@ -334,7 +334,7 @@ fn build_key_peeks(
         keys.dedup();
         key_count += keys.len();
         peeks.extend(keys.chunks(MAX_KEYS_PER_PEEK).map(|keys| Peek {
-            partition: PartitionId { collection: item.id, index },
+            partition: PartitionId::new(item.id, index),
             unchanged_since: None,
             selection: Selection::Keys { columns: table.key_columns.as_slice().into(), keys: keys.into() },
             plan: None,

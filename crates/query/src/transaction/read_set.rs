@@ -72,7 +72,7 @@ impl ReadSet {
         let views = std::mem::take(&mut self.views);
         for collection in views.into_iter().flat_map(|view| catalog.list_base_tables(view)) {
             for index in 0..catalog.get_item(collection).map_or(1, |item| item.get_partition_count()) {
-                mark_whole(self.get_partition_mut(PartitionId { collection, index }));
+                mark_whole(self.get_partition_mut(PartitionId::new(collection, index)));
             }
         }
         for reads in self.tables.values_mut() {

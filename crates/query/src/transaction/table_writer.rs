@@ -103,7 +103,7 @@ impl<'a> TableWriter<'a> {
     pub(super) fn into_partition_writes(self) -> Vec<PartitionWrites> {
         let written = (0..).zip(self.partitions).filter(|(_, changes)| !changes.is_empty());
         let build = |(index, mut changes): (u32, RowBatchBuilder)| PartitionWrites {
-            partition: PartitionId { collection: self.item.id, index },
+            partition: PartitionId::new(self.item.id, index),
             key_columns: self.table.key_columns.clone(),
             changes: changes.finish(),
             kept_columns: Vec::new(),

@@ -107,7 +107,7 @@ impl<S: ReadSource> WrittenViewSource<'_, S> {
         let mfp = Mfp::new(definition.columns.len()).with_padding(definition.padding.clone()).project([column]);
         let plan = Arc::new(PeekPlan { mfp, reduction: Reduction::None });
         let build_peek = |index| Peek {
-            partition: PartitionId { collection: table, index },
+            partition: PartitionId::new(table, index),
             unchanged_since: None,
             selection: selection.clone(),
             plan: Some(plan.clone()),

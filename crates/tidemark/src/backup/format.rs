@@ -30,9 +30,10 @@ pub fn format_partition_file(partition: PartitionId) -> String {
 
 /// Lists the partitions of all tables, each with its table.
 pub fn list_table_partitions(catalog: &Catalog) -> impl Iterator<Item = (&Item, PartitionId)> {
-    catalog.list_items().filter(|item| item.as_table().is_some()).flat_map(|item| {
-        (0..item.get_partition_count()).map(|index| (item.as_ref(), PartitionId { collection: item.id, index }))
-    })
+    catalog
+        .list_items()
+        .filter(|item| item.as_table().is_some())
+        .flat_map(|item| (0..item.get_partition_count()).map(|index| (item.as_ref(), PartitionId::new(item.id, index))))
 }
 
 /// The length and the checksum of a file.

@@ -82,9 +82,10 @@ fn record_collections(control: &ControlClient, metadata: &Metadata) {
         let views = catalog
             .list_items()
             .filter(|item| item.as_materialized_view().is_some_and(|view| view.cluster == cluster.id));
-        let replicas = views.map(|view| metadata.placements.get(&view.id).map_or(&[][..], Vec::as_slice));
-        let view_count =
-            replicas.filter(|nodes| count_live_nodes(metadata, nodes) < cluster.replication_factor as usize).count();
+        let lacks_replica = |partition| {
+            count_live_nodes(metadata, metadata.get_replicas(partition)) < cluster.replication_factor as usize
+        };
+        let view_count = views.filter(|view| metadata.list_partitions(view.id).any(lacks_replica)).count();
         gauge!("tidemark_underreplicated_views", "cluster" => cluster.name.clone()).set(view_count as f64);
     }
 }

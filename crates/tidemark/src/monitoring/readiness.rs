@@ -91,8 +91,8 @@ fn check_worker(control: &ControlClient) -> Result<(), String> {
 fn compute_input_lag_ms(control: &ControlClient) -> u64 {
     let (node, metadata) = (control.get_node_id(), control.get_metadata());
     let lags = lag::find_lags(control, &metadata);
-    let local_views = metadata.placements.iter().filter(|(_, nodes)| nodes.contains(&node));
-    let input_lags = local_views.map(|(view, _)| match lags.get(view) {
+    let local_views = metadata.list_view_partitions().filter(|(_, nodes)| nodes.contains(&node));
+    let input_lags = local_views.map(|(partition, _)| match lags.get(&partition.collection) {
         Some(Lag { lag_ms, cause: LagCause::Input(_) }) => *lag_ms,
         _ => 0,
     });

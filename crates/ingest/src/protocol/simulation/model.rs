@@ -17,7 +17,7 @@ const VALUE_COUNT: i64 = 4;
 pub type Database = [BTreeMap<i64, i64>; LOG_COUNT];
 
 pub fn get_partition(log: usize) -> PartitionId {
-    PartitionId { collection: CollectionId(1), index: log as u32 }
+    PartitionId::new(CollectionId(1), log as u32)
 }
 
 pub fn pack_row(key: i64, value: i64) -> Row {

@@ -1,0 +1,181 @@
+//! The generations of each materialized view: how it is split, and which workers hold its partitions.
+//!
+//! A generation is added, hydrates, and becomes valid at the timestamp of the cut that switches to it. That ends the
+//! interval of its predecessor, which is removed once no reader needs it. Only its replicas ever change otherwise.
+//! Generations of one definition have equal contents, so the oldest remaining one also answers for the removed ones.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{CollectionId, HashRange, NodeId, PartitionId, Stage, Timestamp};
+
+use crate::PhysicalPlan;
+use crate::metadata::Metadata;
+
+/// One way to compute a view and to split it into hash ranges.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Generation {
+    /// The number in its [`PartitionId`]s.
+    pub id: u32,
+    /// The timestamp of the cut that added it.
+    pub created_at: Timestamp,
+    /// The first timestamp of its interval, or `None` while it hydrates.
+    pub valid_from: Option<Timestamp>,
+    /// The stages. Without them there is one partition, and its workers optimize the view's definition.
+    pub plan: Option<Arc<PhysicalPlan>>,
+    /// The workers of each hash range. They run that range of every stage, and the first ones also the stages that
+    /// are not split.
+    pub replicas: Vec<Vec<NodeId>>,
+}
+
+impl Generation {
+    /// Returns the number of hash ranges.
+    pub fn get_range_count(&self) -> u32 {
+        self.replicas.len() as u32
+    }
+
+    /// Returns the number of partitions of `stage`.
+    pub fn count_partitions(&self, stage: Stage) -> u32 {
+        let is_split = self.plan.as_ref().and_then(|plan| plan.get_stage(stage)).is_some_and(|stage| stage.is_split);
+        if is_split { self.get_range_count() } else { 1 }
+    }
+
+    /// Returns the hash range of `partition`, which belongs to this generation.
+    pub fn get_range(&self, partition: PartitionId) -> HashRange {
+        HashRange::split_evenly(partition.index, self.count_partitions(partition.stage))
+    }
+
+    /// Lists the partitions of one `stage` of `view`.
+    pub fn list_stage(&self, view: CollectionId, stage: Stage) -> impl Iterator<Item = PartitionId> + Clone + use<> {
+        let generation = self.id;
+        (0..self.count_partitions(stage)).map(move |index| PartitionId { collection: view, generation, stage, index })
+    }
+
+    /// Lists the partitions of all stages of `view`, each with its workers.
+    pub fn list_partitions(&self, view: CollectionId) -> impl Iterator<Item = (PartitionId, &[NodeId])> + Clone {
+        let exchange_count = self.plan.as_ref().map_or(0, |plan| plan.exchanges.len() as u16);
+        let stages = (0..exchange_count).map(Stage::Exchange).chain([Stage::Output]);
+        let partitions = stages.flat_map(move |stage| self.list_stage(view, stage));
+        partitions.map(|partition| (partition, self.replicas[partition.index as usize].as_slice()))
+    }
+}
+
+/// The generations of one view, oldest first. The first one is valid, and only the last one can be hydrating.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout(Vec<Generation>);
+
+impl Layout {
+    /// Returns all generations.
+    pub fn list_generations(&self) -> &[Generation] {
+        &self.0
+    }
+
+    /// Returns the generation `id`, unless it has been removed.
+    pub fn get_generation(&self, id: u32) -> Option<&Generation> {
+        self.0.iter().find(|generation| generation.id == id)
+    }
+
+    /// Returns the generation that answers at `timestamp`.
+    pub fn find_generation(&self, timestamp: Timestamp) -> &Generation {
+        let has_started = |generation: &&Generation| generation.valid_from.is_some_and(|start| start <= timestamp);
+        self.0.iter().rfind(has_started).unwrap_or(&self.0[0])
+    }
+
+    /// Returns the generation that answers at new timestamps.
+    pub fn get_current(&self) -> &Generation {
+        self.find_generation(Timestamp::MAX)
+    }
+
+    /// Returns the generation that hydrates.
+    pub fn get_pending(&self) -> Option<&Generation> {
+        self.0.last().filter(|generation| generation.valid_from.is_none())
+    }
+
+    /// Lists the partitions of all generations and stages of `view`, each with its workers.
+    pub fn list_partitions(&self, view: CollectionId) -> impl Iterator<Item = (PartitionId, &[NodeId])> {
+        self.0.iter().flat_map(move |generation| generation.list_partitions(view))
+    }
+}
+
+/// One change to the [`Layout`] of a view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LayoutChange {
+    /// Adds a generation without replicas, in place of one that hydrates. The first one of a view is valid at once.
+    Add {
+        /// Its identifier.
+        generation: u32,
+        /// Its number of hash ranges.
+        range_count: u32,
+        /// Its stages.
+        plan: Option<Arc<PhysicalPlan>>,
+    },
+    /// Replaces the workers of one hash range.
+    SetReplicas {
+        /// The identifier of the generation.
+        generation: u32,
+        /// The index of the range.
+        index: u32,
+        /// The workers.
+        nodes: Vec<NodeId>,
+    },
+    /// Makes the generation that hydrates valid from the timestamp of this cut.
+    Switch,
+    /// Removes the oldest generation, whose successor must be valid.
+    Retire,
+    /// Removes the layout of a dropped view.
+    Drop,
+}
+
+impl Metadata {
+    pub(crate) fn change_layout(&mut self, view: CollectionId, change: &LayoutChange, timestamp: Timestamp) {
+        let layouts = Arc::make_mut(&mut self.layouts);
+        let generations = &mut layouts.entry(view).or_insert(Layout(Vec::new())).0;
+        match change {
+            LayoutChange::Add { generation, range_count, plan } => {
+                self.last_generation = self.last_generation.max(*generation);
+                generations.retain(|generation| generation.valid_from.is_some());
+                generations.push(Generation {
+                    id: *generation,
+                    created_at: timestamp,
+                    valid_from: generations.is_empty().then_some(timestamp),
+                    plan: plan.clone(),
+                    replicas: vec![Vec::new(); *range_count as usize],
+                });
+            }
+            LayoutChange::SetReplicas { generation: id, index, nodes } => {
+                let generation = generations.iter_mut().find(|generation| generation.id == *id);
+                generation.expect("the leader places only existing generations").replicas[*index as usize] =
+                    nodes.clone();
+            }
+            LayoutChange::Switch => {
+                generations.iter_mut().for_each(|generation| _ = generation.valid_from.get_or_insert(timestamp));
+            }
+            LayoutChange::Retire => drop(generations.remove(0)),
+            LayoutChange::Drop => generations.clear(),
+        }
+        if generations.is_empty() {
+            layouts.remove(&view);
+        }
+    }
+
+    /// Makes `view` one partition on `nodes`, or removes its layout if there are none.
+    pub(crate) fn set_placement(&mut self, view: CollectionId, nodes: &[NodeId]) {
+        let layouts = Arc::make_mut(&mut self.layouts);
+        layouts.remove(&view);
+        if !nodes.is_empty() {
+            let replicas = vec![nodes.to_vec()];
+            let generation = Generation { id: 0, created_at: 0, valid_from: Some(0), plan: None, replicas };
+            layouts.insert(view, Layout(vec![generation]));
+        }
+    }
+
+    /// Returns the generation of `partition`, if it is a partition of a view that has not been removed.
+    pub fn get_generation(&self, partition: PartitionId) -> Option<&Generation> {
+        self.layouts.get(&partition.collection).filter(|_| !partition.is_copy())?.get_generation(partition.generation)
+    }
+
+    /// Lists the partitions of all generations and stages of all views, each with its workers.
+    pub fn list_view_partitions(&self) -> impl Iterator<Item = (PartitionId, &[NodeId])> {
+        self.layouts.iter().flat_map(|(view, layout)| layout.list_partitions(*view))
+    }
+}
