@@ -4,6 +4,8 @@
 //! reaches the same state. Invariants: an item's dependencies exist and have smaller identifiers, names are unique
 //! within a schema, and identifiers are never reused.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod apply;
 mod collection_graph;
 mod copies;

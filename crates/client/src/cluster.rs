@@ -1,7 +1,6 @@
 //! What this node knows about the deployment, and the errors that name parts of it.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
@@ -11,6 +10,7 @@ use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Times
 use tidemark_runtime::Network;
 use tidemark_timeline::{Compaction, FallbackBudget, FrontierSummary, Lane, OracleValue, Pace};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::NodeContext;
 

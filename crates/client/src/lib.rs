@@ -4,6 +4,8 @@
 //! answer or none, so a client is free to choose, retry and switch replicas on stale metadata and on timeouts. A bad
 //! choice costs time and nothing else.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod cluster;
 mod control;
 mod introspection;

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hashbrown::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::metadata::{Metadata, NodeDescriptor};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_runtime::task::Handle;
 use tidemark_runtime::{Frame, Message, Network, RpcError, Sender, Service};
-use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use crate::cluster::{ClusterView, Routing, is_node_down};
 
@@ -217,7 +218,7 @@ impl<R: Route> LinkPool<R> {
             incarnation: node.incarnation,
             created_at: Instant::now(),
             transport: RwLock::new(Transport::Connecting(Vec::new())),
-            routes: Mutex::new(Some(HashMap::new())),
+            routes: Mutex::new(Some(HashMap::default())),
             is_closed: AtomicBool::new(false),
             is_unresponsive: AtomicBool::new(has_failed),
             penalty_end_ms: AtomicU64::new(0),

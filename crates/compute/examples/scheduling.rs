@@ -100,7 +100,7 @@ fn spawn_views(design: Design, views: Vec<BoxFuture<'static, ()>>) -> Vec<BoxFut
         config.expensive_step_threshold = Duration::MAX.into();
         config.view_priority = ThreadPriority::Normal;
     }
-    let scheduler = Scheduler::new(&config, tokio::runtime::Handle::current());
+    let scheduler = Scheduler::new(&config, tidemark_runtime::task::Handle::current());
     let spawn_view = |view| -> BoxFuture<'static, ()> {
         let handle = match design {
             Design::FixedPool => tokio::spawn(view),

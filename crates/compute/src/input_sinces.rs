@@ -3,11 +3,12 @@
 //! A fetch lists every partition of the deployment, so the views of a worker share one.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidemark_client::IntrospectionClient;
 use tidemark_repr::{CollectionId, Timestamp};
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 #[derive(Default)]
 struct FetchedSinces {

@@ -8,6 +8,8 @@
 //! partition. A failure that is not a function of the inputs, such as a memory limit, therefore
 //! never becomes an update. The replica refuses requests with that error until it is rebuilt.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod copies;
 mod frontiers;
 mod history;
@@ -47,7 +49,7 @@ pub struct Config {
 
 /// Leaves a core each to the view's thread and to the writer of its output. One shard gains nothing.
 fn select_snapshot_thread_count() -> usize {
-    match std::thread::available_parallelism().map_or(1, usize::from) {
+    match tidemark_runtime::thread::get_core_count() {
         ..4 => 0,
         core_count => (core_count - 2).min(4),
     }
@@ -55,5 +57,5 @@ fn select_snapshot_thread_count() -> usize {
 
 /// Runs a compute worker until its connection to the coordinators is closed for good.
 pub async fn run(context: NodeContext, config: Config) -> anyhow::Result<()> {
-    tokio::spawn(worker::run_worker(context, config)).await?
+    tidemark_runtime::spawn(worker::run_worker(context, config)).await?
 }

@@ -9,13 +9,14 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidemark_catalog::{Catalog, Item};
 use tidemark_client::{StreamAdvance, StreamError};
 use tidemark_dataplane::HostedPartition;
 use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_timeline::{Backoff, WorkerFrontiers, get_cut_upper};
+use tokio::time::Instant;
 
 use crate::history::restore_history;
 use crate::pipeline::{Pipeline, PipelineError};

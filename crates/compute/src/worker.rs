@@ -104,7 +104,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         host: host.clone(),
         streams: StreamClient::new(&context),
         input_sinces: InputSinces::new(IntrospectionClient::new(&context)),
-        scheduler: Scheduler::new(&config.scheduler, tokio::runtime::Handle::current()),
+        scheduler: Scheduler::new(&config.scheduler, tidemark_runtime::task::Handle::current()),
         reporter: FrontierReporter::new(control.clone(), host),
         hydrating_views: watch::Sender::new(()),
         restoration_slots: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
@@ -113,7 +113,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         control: control.clone(),
         config,
     });
-    tokio::spawn(worker.host.report_throttles(control.clone()));
+    tidemark_runtime::spawn(worker.host.report_throttles(control.clone()));
     let mut placements =
         Placements { worker: worker.clone(), running_views: BTreeMap::new(), task_locks: BTreeMap::new() };
     // Without a published timestamp, every view would start from its creation.

@@ -37,12 +37,8 @@ impl DiskSpace {
     /// Returns the free bytes of the file system of `directory` beyond the reserve. A file system that reports no
     /// size counts as unlimited; its writes report their own errors.
     pub fn measure_spare_bytes(&self, directory: &Path) -> u64 {
-        match rustix::fs::statvfs(directory) {
-            Ok(status) if status.f_blocks > 0 => {
-                status.f_bavail.saturating_mul(status.f_frsize).saturating_sub(self.get_reserve_bytes())
-            }
-            _ => u64::MAX,
-        }
+        let free_bytes = tidemark_runtime::fs::measure_free_bytes(directory);
+        free_bytes.map_or(u64::MAX, |free_bytes| free_bytes.saturating_sub(self.get_reserve_bytes()))
     }
 
     /// Returns the limit on a log's open segment, and on its entries below the snapshot. No snapshot frees either,

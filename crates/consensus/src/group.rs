@@ -1,6 +1,5 @@
 //! The public handle of a replica.
 
-use std::fs::File;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -10,6 +9,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tidemark_repr::{LogPosition, NodeId};
+use tidemark_runtime::fs::File;
 use tokio::sync::watch;
 
 use crate::proposal::ProposalQueue;

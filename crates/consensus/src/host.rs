@@ -11,8 +11,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_repr::NodeId;
+use tidemark_runtime::task::{Handle, Runtime};
 use tidemark_runtime::{Network, Service, Superseded, serve_requests};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Builder;
 use tokio::sync::watch;
 
 use crate::budget::enforce_budgets;
@@ -59,8 +60,7 @@ struct HostState {
     transport: Arc<Transport>,
     replicas: Replicas,
     disk_space: Arc<DiskSpace>,
-    handle: Handle,
-    runtime: Option<Runtime>,
+    runtime: Runtime,
 }
 
 impl Drop for HostState {
@@ -70,10 +70,6 @@ impl Drop for HostState {
             replica.wal.close();
             replica.raft.send_replace(None);
         }
-        // Dropping a runtime blocks, which is not allowed on the caller's runtime.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
     }
 }
 
@@ -81,8 +77,9 @@ impl RaftHost {
     /// Starts serving Raft requests.
     pub fn start(config: HostConfig) -> Result<Self> {
         let HostConfig { node_id, incarnations, deployment_id, network, resolve_address } = config;
-        let runtime =
-            Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).thread_name("raft").enable_all().build()?;
+        let runtime = Runtime::start(
+            Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).thread_name("raft").enable_all(),
+        )?;
         let replicas = Replicas::default();
         let transport = Arc::new(Transport::new(node_id, incarnations, &network, resolve_address));
         let shared = (transport.clone(), replicas.clone());
@@ -105,15 +102,7 @@ impl RaftHost {
         runtime.spawn(probe_voters(node_id, transport.clone(), replicas.clone()));
         let disk_space = Arc::<DiskSpace>::default();
         runtime.spawn(enforce_budgets(replicas.clone(), disk_space.clone()));
-        Ok(Self(Arc::new(HostState {
-            node_id,
-            deployment_id,
-            transport,
-            replicas,
-            disk_space,
-            handle: runtime.handle().clone(),
-            runtime: Some(runtime),
-        })))
+        Ok(Self(Arc::new(HostState { node_id, deployment_id, transport, replicas, disk_space, runtime })))
     }
 
     /// Waits until a peer knows a later process of this node. The peers refuse this one from then on.
@@ -131,12 +120,12 @@ impl RaftHost {
     /// its peers in the background.
     pub async fn open_group(&self, config: GroupConfig) -> Result<Group> {
         let host = self.clone();
-        let opening = self.0.handle.spawn_blocking(move || host.start_replica(config));
+        let opening = self.0.runtime.spawn_blocking(move || host.start_replica(config));
         opening.await.map_err(|_| Error::Closed)?
     }
 
     fn start_replica(&self, config: GroupConfig) -> Result<Group> {
-        let HostState { node_id, deployment_id, transport, replicas, disk_space, handle, .. } = &*self.0;
+        let HostState { node_id, deployment_id, transport, replicas, disk_space, runtime } = &*self.0;
         let (id, directory) = (config.id, config.directory.clone());
         let is_open = replicas.lock().get(&id).is_some_and(|replica| !replica.is_closed.initialized());
         let replica = if is_open {
@@ -149,7 +138,7 @@ impl RaftHost {
         })?);
         replicas.lock().insert(id, replica.clone());
         let (supervised, replicas) = (replica.clone(), replicas.clone());
-        handle.spawn(async move {
+        runtime.spawn(async move {
             supervise_replica(supervised).await;
             replicas.lock().retain(|_, replica| !replica.is_closed.initialized());
         });
@@ -158,7 +147,7 @@ impl RaftHost {
 
     /// Returns the runtime on which all connections between replicas are created.
     pub(crate) fn get_runtime(&self) -> &Handle {
-        &self.0.handle
+        &self.0.runtime
     }
 }
 

@@ -10,10 +10,11 @@
 //! restarts from an empty, rolled-back or corrupt disk, or while its earlier process still runs. The
 //! `rejoin` and `incarnation` modules have the argument.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod budget;
 mod compaction;
 mod config;
-mod directory;
 pub mod disk;
 mod disk_space;
 mod error;
@@ -37,7 +38,6 @@ mod transport;
 mod wal;
 
 pub use config::{GroupConfig, GroupId, GroupOptions};
-pub use directory::create_private_directory;
 pub use error::{Error, Result};
 pub use group::{Entry, Group, PendingAppend, Snapshot};
 pub use host::{AddressResolver, HostConfig, RaftHost};

@@ -100,7 +100,7 @@ impl<Output: Send + 'static> ReplicatedMachine<Output> {
             snapshot_task: None,
         };
         applier.restore_snapshot().await?;
-        tokio::spawn(applier.apply_until_closed());
+        tidemark_runtime::spawn(applier.apply_until_closed());
         Ok(Self { group, state })
     }
 
@@ -220,7 +220,7 @@ impl<Machine: StateMachine> Applier<Machine> {
     fn start_snapshot(&mut self, position: LogPosition) {
         self.snapshot_index = position.index;
         let (group, bytes) = (self.group.clone(), self.machine.save_snapshot());
-        self.snapshot_task = Some(tokio::spawn(async move {
+        self.snapshot_task = Some(tidemark_runtime::spawn(async move {
             if let Err(error) = save_snapshot(&group, position, bytes).await {
                 tracing::warn!(group = %group.replica.id, %error, "cannot save a snapshot");
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use openraft::errors::ClientWriteError;
 use openraft::raft::ClientWriteResult;
 use tidemark_repr::LogPosition;
-use tokio::runtime::Handle;
+use tidemark_runtime::task::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::raft::{Payload, Responder, Types, to_leader_id, to_position};

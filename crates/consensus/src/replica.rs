@@ -1,7 +1,6 @@
 //! The shared state of a replica, and its answers to peers.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,9 +10,9 @@ use openraft::raft::{SnapshotResponse, VoteRequest};
 use openraft::type_config::alias::VoteOf;
 use parking_lot::Mutex;
 use tidemark_repr::{LogPosition, NodeId};
+use tidemark_runtime::fs::{File, create_private_directory, restrict_permissions};
 use tokio::sync::{SetOnce, watch};
 
-use crate::directory::{create_private_directory, restrict_permissions};
 use crate::disk_space::DiskSpace;
 use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot};
 use crate::rejoin::Report;
@@ -306,5 +305,5 @@ impl Replica {
 pub async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    tokio::task::spawn_blocking(operation).await?
+    tidemark_runtime::task::spawn_blocking(operation).await?
 }

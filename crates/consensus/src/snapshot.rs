@@ -3,24 +3,23 @@
 //! Invariant: the manifest names a fsynced data file and its checksum, and is replaced atomically.
 //! The position of the current snapshot never decreases.
 
-use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 use tidemark_repr::LogPosition;
+use tidemark_runtime::fs::{self, File, NamedTempFile};
+use tidemark_runtime::thread::BlockingMutex;
 use tokio::sync::watch;
 
 use crate::disk_space::StagedBytes;
 use crate::snapshot_manifest::Manifest;
 use crate::snapshot_transfer::Transfers;
 use crate::wal::{
-    FileIdentity, MembershipEntry, RESTORE_HINT, TEMPORARY_EXTENSION, WalConfig, build_copy_path,
-    create_temporary_file, decode_header_frame, encode_header_frame, sync_directory,
+    FileIdentity, MembershipEntry, RESTORE_HINT, WalConfig, build_copy_path, decode_header_frame, encode_header_frame,
 };
 use crate::{Snapshot, SnapshotWriter};
 
@@ -90,7 +89,7 @@ pub struct SnapshotStore {
     identity: FileIdentity,
     current: watch::Sender<Option<Arc<StoredSnapshot>>>,
     /// Held while files are created, replaced or opened.
-    is_closed: Mutex<bool>,
+    is_closed: BlockingMutex<bool>,
     pub transfers: Transfers,
 }
 
@@ -113,9 +112,8 @@ impl SnapshotStore {
             result => result?,
         };
         let data_path = current.as_ref().map(|current| get_data_path(directory, &current.descriptor));
-        for entry in fs::read_dir(directory)? {
-            let path = entry?.path();
-            let is_leftover = has_extension(&path, TEMPORARY_EXTENSION)
+        for path in fs::list_directory(directory)? {
+            let is_leftover = has_extension(&path, NamedTempFile::EXTENSION)
                 || (has_extension(&path, DATA_EXTENSION) && data_path.as_ref().is_some_and(|data| *data != path));
             if is_leftover {
                 fs::remove_file(path)?;
@@ -125,7 +123,7 @@ impl SnapshotStore {
             directory: directory.clone(),
             identity: config.identity.clone(),
             current: watch::Sender::new(current.map(Arc::new)),
-            is_closed: Mutex::default(),
+            is_closed: BlockingMutex::default(),
             transfers: Transfers::default(),
         })
     }
@@ -160,7 +158,7 @@ impl SnapshotStore {
 
     pub fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
         let _guard = self.lock_files()?;
-        create_temporary_file(&self.directory)
+        NamedTempFile::new_in(&self.directory)
     }
 
     /// Makes `staged` the current snapshot, unless the current one is later. Blocks.
@@ -175,9 +173,9 @@ impl SnapshotStore {
             return Ok(());
         }
         let file = file.persist(get_data_path(&self.directory, &descriptor))?;
-        sync_directory(&self.directory)?;
+        fs::sync_directory(&self.directory)?;
         manifest.persist(self.directory.join(MANIFEST_NAME))?;
-        sync_directory(&self.directory)?;
+        fs::sync_directory(&self.directory)?;
         match self.current.send_replace(Some(Arc::new(StoredSnapshot::new(&self.directory, descriptor, file)))) {
             Some(previous) => fs::remove_file(get_data_path(&self.directory, &previous.descriptor)),
             None => Ok(()),
@@ -226,18 +224,17 @@ fn load_snapshot(directory: &Path, identity: &FileIdentity) -> io::Result<Option
 
 /// Renames the snapshot files, so that an operator can still inspect them.
 fn quarantine_snapshot(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
+    for path in fs::list_directory(directory)? {
         if has_extension(&path, DATA_EXTENSION) || path.ends_with(MANIFEST_NAME) {
             fs::rename(&path, build_copy_path(&path, "corrupt"))?;
         }
     }
-    sync_directory(directory)
+    fs::sync_directory(directory)
 }
 
 /// Returns the length and the CRC-32 of `file`.
 fn compute_checksum(file: &File) -> io::Result<(u64, u32)> {
-    let length = file.metadata()?.len();
+    let length = file.get_length()?;
     let mut hasher = crc32fast::Hasher::new();
     let mut buffer = vec![0; CHUNK_BYTES as usize];
     for offset in (0..length).step_by(buffer.len()) {

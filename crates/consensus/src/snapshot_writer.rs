@@ -1,11 +1,11 @@
 //! Writes a large file without delaying the write-ahead logs on the same disk.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tempfile::NamedTempFile;
+use tidemark_runtime::fs::NamedTempFile;
+use tokio::time::Instant;
 
 use crate::disk_space::{DiskSpace, StagedBytes};
 
@@ -49,8 +49,8 @@ impl Write for SnapshotWriter {
         if self.length - self.synced_length >= SYNC_INTERVAL_BYTES {
             self.file.as_file().sync_data()?;
             self.synced_length = self.length;
-            release_page_cache(self.file.as_file(), self.length);
-            std::thread::sleep(MAX_PAUSE.min(self.pause_ratio * self.resumed_at.elapsed()));
+            self.file.as_file().release_page_cache(self.length);
+            tidemark_runtime::thread::sleep(MAX_PAUSE.min(self.pause_ratio * self.resumed_at.elapsed()));
             self.resumed_at = Instant::now();
         }
         let written_bytes = self.file.write(&bytes[..bytes.len().min(SYNC_INTERVAL_BYTES as usize)])?;
@@ -63,16 +63,4 @@ impl Write for SnapshotWriter {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-/// Drops the cached pages of the first `length` bytes of `file`, which must be synced. The next writes
-/// then reuse those pages; in a virtual machine, a page that was never used costs a fault in the host.
-pub(crate) fn release_page_cache(file: &File, length: u64) {
-    #[cfg(target_os = "linux")]
-    // SAFETY: `posix_fadvise` takes no pointer. It is a hint, so its result does not matter.
-    unsafe {
-        libc::posix_fadvise(std::os::fd::AsRawFd::as_raw_fd(file), 0, length as libc::off_t, libc::POSIX_FADV_DONTNEED);
-    }
-    #[cfg(not(target_os = "linux"))]
-    let _ = (file, length);
 }

@@ -37,7 +37,7 @@ pub async fn supervise_replica(replica: Arc<Replica>) {
         replica.lock_file.unlock().ok();
         replica.is_closed.set(()).ok();
     };
-    tokio::task::spawn_blocking(release_directory).await.ok();
+    tidemark_runtime::task::spawn_blocking(release_directory).await.ok();
 }
 
 async fn run_replica(replica: &Arc<Replica>) -> anyhow::Result<()> {

@@ -4,6 +4,8 @@
 //! publishes it to the oracle's registers once pacing allows. Every coordinator holds one register,
 //! so reads need no leader. Row data never passes through here.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod config;
 mod copies;
 mod generations;
@@ -106,12 +108,12 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
     });
     let current = CurrentTerm::default();
     let (for_reports, for_requests) = (current.clone(), current.clone());
-    tokio::spawn(coordinator.hub.serve(network, move |reports| {
+    tidemark_runtime::spawn(coordinator.hub.serve(network, move |reports| {
         if let Some(term) = &*for_reports.read() {
             term.record_reports(reports);
         }
     }));
-    tokio::spawn(serve_requests(network, Service::Control, move |(epoch, request): (Option<u64>, _)| {
+    tidemark_runtime::spawn(serve_requests(network, Service::Control, move |(epoch, request): (Option<u64>, _)| {
         let is_refusal = matches!(request, ControlRequest::ReportLostCut { .. });
         let term = for_requests.read().clone().filter(|term| is_refusal || epoch == Some(term.get_epoch()));
         async move {
@@ -120,7 +122,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         }
     }));
     let group = coordinator.machine.get_group().clone();
-    tokio::spawn(serve_requests(network, Service::Admin, move |()| {
+    tidemark_runtime::spawn(serve_requests(network, Service::Admin, move |()| {
         std::future::ready(group.get_status().storage_error)
     }));
     let describer = register::Describer {
@@ -128,7 +130,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         coordinator_count: context.coordinator_addresses.len() as u32,
         incarnations: host.watch_incarnations(),
     };
-    let register = tokio::spawn(register::serve_register(network.clone(), coordinator.clone(), describer));
+    let register = tidemark_runtime::spawn(register::serve_register(network.clone(), coordinator.clone(), describer));
     let group = coordinator.machine.get_group().clone();
     tokio::select! {
         superseded = host.wait_until_superseded() => Err(superseded.into()),
@@ -136,7 +138,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
             anyhow::bail!("the Raft group has stopped: {}", group.get_status().storage_error.unwrap_or_default())
         }
         result = register => result?,
-        result = tokio::spawn(follow_leadership(coordinator, current)) => result?,
+        result = tidemark_runtime::spawn(follow_leadership(coordinator, current)) => result?,
     }
 }
 

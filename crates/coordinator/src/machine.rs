@@ -15,7 +15,7 @@ pub(crate) struct SharedState(pub(crate) Arc<RwLock<State>>);
 fn exit_on_divergence<T>(result: anyhow::Result<T>, action: std::fmt::Arguments) -> T {
     result.unwrap_or_else(|error| {
         tracing::error!("cannot {action}: {error:#}");
-        std::process::exit(1)
+        tidemark_runtime::process::exit(1)
     })
 }
 

@@ -43,7 +43,7 @@ pub(crate) async fn serve_register(
     let register = Arc::new(Mutex::new(register));
     let mut listener = network.listen(Service::Oracle);
     while let Some(connection) = listener.accept().await {
-        tokio::spawn(serve_connection(connection, register.clone(), describer.clone()));
+        tidemark_runtime::spawn(serve_connection(connection, register.clone(), describer.clone()));
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! The tasks of one term of leadership: committing cuts, publishing them and answering requests.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
@@ -106,7 +106,7 @@ impl LeaderTerm {
     async fn submit_catalog_upgrade(&self) -> anyhow::Result<()> {
         let catalog = self.coordinator.state.read().metadata.catalog.clone();
         let list_operations = self.coordinator.list_upgrade_operations;
-        let operations = tokio::task::spawn_blocking(move || list_operations(&catalog)).await?;
+        let operations = tidemark_runtime::task::spawn_blocking(move || list_operations(&catalog)).await?;
         if !operations.is_empty() {
             tracing::info!(view_count = operations.len(), "replacing the stored plans of materialized views");
             let request = ChangeRequest::ExecuteDdl(operations);
@@ -156,8 +156,9 @@ impl LeaderTerm {
 
     fn read_wall_clock_ms(&self) -> u64 {
         let offset_file = self.coordinator.config.clock_offset_file.as_ref();
-        let offset_ms = offset_file.and_then(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
-        to_millis(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).saturating_add_signed(offset_ms.unwrap_or(0))
+        let offset_ms =
+            offset_file.and_then(|path| tidemark_runtime::fs::read_to_string(path).ok()?.trim().parse().ok());
+        to_millis(tidemark_runtime::process::read_wall_clock()).saturating_add_signed(offset_ms.unwrap_or(0))
     }
 
     async fn publish_cuts(&self) -> anyhow::Result<()> {

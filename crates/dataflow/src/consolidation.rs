@@ -5,9 +5,9 @@
 
 use std::hash::BuildHasher;
 
-use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
+use tidemark_repr::hash::RandomState;
 use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, RowRef};
 
 /// From this many updates, the table of a consolidation no longer fits the cache.

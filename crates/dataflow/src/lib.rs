@@ -30,6 +30,8 @@
 //! # Ok::<(), tidemark_repr::SqlError>(())
 //! ```
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod builder;
 mod consolidation;
 mod dataflow;

@@ -8,6 +8,8 @@
 //! Safety is checked where the data is. A host or a cache answers only from a time that its store can read, so
 //! every replica gives the same answer or none.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod cache;
 mod host;
 mod peek;

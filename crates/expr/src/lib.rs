@@ -1,5 +1,7 @@
 //! Scalar expressions, accumulators and relational plans.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod aggregate;
 mod builtin;
 mod cast;

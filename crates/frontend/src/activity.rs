@@ -115,7 +115,7 @@ impl SessionRegistry {
         let registry = Arc::new(Self { node: node.clone(), peers, table: Mutex::default() });
         let served = registry.clone();
         let handler = move |request| std::future::ready(served.answer_request(request));
-        tokio::spawn(serve_requests(&node.network, Service::Frontend, handler));
+        tidemark_runtime::spawn(serve_requests(&node.network, Service::Frontend, handler));
         registry
     }
 

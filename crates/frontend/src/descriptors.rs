@@ -22,7 +22,7 @@ impl ConnectionLimits {
     /// Fits `max_connections` into the descriptors that this process can still open.
     pub fn for_process(max_connections: usize, node_count: usize) -> anyhow::Result<Self> {
         let descriptor_limit = rlimit::Resource::NOFILE.get_soft().context("cannot read RLIMIT_NOFILE")?;
-        let open_count = std::fs::read_dir("/dev/fd").map_or(0, Iterator::count);
+        let open_count = tidemark_runtime::fs::list_directory("/dev/fd").map_or(0, |paths| paths.len());
         let free_count = usize::try_from(descriptor_limit).unwrap_or(usize::MAX).saturating_sub(open_count);
         let limits = Self::new(max_connections, node_count, free_count);
         if limits.session_count < max_connections {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, decode_utf8};
-use tokio::net::TcpStream;
+use tidemark_runtime::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::activity::Registration;

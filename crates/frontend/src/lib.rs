@@ -6,6 +6,8 @@
 //! answered and a subscription's row or progress marker at `t` delivered only once a timestamp of
 //! at least `t` is published. Every later strict read, on any frontend, therefore sees at least `t`.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod activity;
 mod allocation;
 mod config;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket};
+use tidemark_runtime::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::handshake::open_session;
@@ -39,20 +39,19 @@ const MAX_RESERVED_DESCRIPTOR_COUNT: usize = 1 << 17;
 
 /// Listens on `address`. Accepted sockets inherit the listener's options.
 pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
-    SockRef::from(&socket).set_tcp_keepalive(&keepalive.with_retries(3))?;
-    set_tcp_user_timeout(&socket, Some(DEFAULT_TCP_USER_TIMEOUT))?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    TcpListener::bind(address, LISTEN_BACKLOG, |socket| {
+        socket.set_nodelay(true)?;
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
+        SockRef::from(socket).set_tcp_keepalive(&keepalive.with_retries(3))?;
+        set_tcp_user_timeout(socket, Some(DEFAULT_TCP_USER_TIMEOUT))
+    })
 }
 
 /// Grows the process's descriptor table to `descriptor_count` entries, or as far as its limit allows.
 ///
 /// Linux doubles the table on demand, and each doubling blocks `accept` for an RCU grace period.
 pub fn grow_descriptor_table(listener: &TcpListener, descriptor_count: usize) {
+    let Some(listener) = listener.get_descriptor() else { return };
     let mut min_descriptor = descriptor_count.min(MAX_RESERVED_DESCRIPTOR_COUNT) as libc::c_int;
     while min_descriptor > 0 {
         // SAFETY: `F_DUPFD_CLOEXEC` takes an integer, and the listener's descriptor is open.
@@ -116,7 +115,8 @@ mod tests {
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let _client = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (stream, _) = listener.accept().await.unwrap();
-        let socket = SockRef::from(&stream);
+        let descriptor = stream.get_descriptor().unwrap();
+        let socket = SockRef::from(&descriptor);
         assert!(socket.tcp_nodelay().unwrap() && socket.keepalive().unwrap());
         assert_eq!(socket.tcp_keepalive_time().unwrap(), KEEPALIVE_IDLE_TIME);
         assert_eq!(socket.tcp_keepalive_interval().unwrap(), KEEPALIVE_INTERVAL);

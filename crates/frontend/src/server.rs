@@ -9,7 +9,7 @@ use tidemark_dataplane::PartitionCache;
 use tidemark_query::ClusterSource;
 use tidemark_repr::memory::PROCESS_MEMORY;
 use tidemark_runtime::ThreadPriority;
-use tokio::runtime::Handle;
+use tidemark_runtime::task::Handle;
 
 use crate::activity::SessionRegistry;
 use crate::descriptors::ConnectionLimits;
@@ -55,7 +55,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
     PROCESS_MEMORY.set_limit_bytes(config.max_memory_bytes);
     let security = Security::load(&config, &node.control.get_metadata().catalog, node.deployment_identity)?;
     let node_runtime = Handle::current();
-    let worker_count = node_runtime.metrics().num_workers();
+    let worker_count = node_runtime.get_worker_count();
     let handshake_runtime = OwnedRuntime::start_pool("handshake", worker_count, HANDSHAKE_PRIORITY)?;
     let listener = {
         let _context = handshake_runtime.handle.enter();
@@ -74,7 +74,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         let peeks = PeekClient::with_rounds(&node, Some(reads.get_oracle().clone()));
         (PartitionCache::start(&node, config.cache), reads, peeks)
     };
-    tokio::spawn(peeks.clone().report_lookups(node.control.clone()));
+    tidemark_runtime::spawn(peeks.clone().report_lookups(node.control.clone()));
     let thread_count = config.session_threads.map_or(worker_count, usize::from);
     let threads = (0..thread_count).map(|_| SessionThread::start(&node).map(Arc::new));
     let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;

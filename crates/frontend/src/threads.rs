@@ -21,7 +21,8 @@ use futures::future::BoxFuture;
 use tidemark_client::{NodeContext, OracleClient};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_runtime::ThreadPriority;
-use tokio::runtime::{Builder, Handle, RuntimeFlavor};
+use tidemark_runtime::task::{Handle, Runtime};
+use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
 /// The binder's nesting limit is sized for this stack.
@@ -51,10 +52,10 @@ impl OwnedRuntime {
     }
 
     fn start(mut builder: Builder, name: &str) -> std::io::Result<Self> {
-        let runtime = builder.enable_all().thread_name(name).thread_stack_size(THREAD_STACK_BYTES).build()?;
+        let runtime = Runtime::start(builder.enable_all().thread_name(name).thread_stack_size(THREAD_STACK_BYTES))?;
         let (stop, stopped) = oneshot::channel();
         let handle = runtime.handle().clone();
-        let thread = std::thread::Builder::new().name(name.into()).stack_size(THREAD_STACK_BYTES);
+        let thread = tidemark_runtime::thread::Builder::new().name(name.into()).stack_size(THREAD_STACK_BYTES);
         thread.spawn(move || runtime.block_on(stopped))?;
         Ok(Self { handle, _stop: stop })
     }
@@ -84,16 +85,12 @@ impl SessionThread {
 /// Runs `work` on `input_bytes` of input. For a very large input, the other tasks of a thread of a
 /// multi-threaded runtime first move off it.
 pub fn run_computation<T>(input_bytes: usize, work: impl FnOnce() -> T) -> T {
-    if input_bytes > MAX_SHARED_THREAD_WORK_BYTES && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
-        tokio::task::block_in_place(work)
-    } else {
-        work()
-    }
+    if input_bytes > MAX_SHARED_THREAD_WORK_BYTES { tidemark_runtime::task::block_in_place(work) } else { work() }
 }
 
 /// Spawns `future` on the current runtime as a task that can move to another. A panic ends only that task.
 pub fn spawn_movable(future: impl Future<Output = ()> + Send + 'static) {
-    tokio::spawn(MovableTask(Some(Box::pin(future))));
+    tidemark_runtime::spawn(MovableTask(Some(Box::pin(future))));
 }
 
 /// Returns on `destination`. Only a task of [`spawn_movable`] may call it.
@@ -133,7 +130,7 @@ mod tests {
     #[test]
     fn task_continues_on_each_destination() {
         let runtimes = ["first", "second"]
-            .map(|name| Builder::new_multi_thread().worker_threads(1).thread_name(name).build().unwrap());
+            .map(|name| Runtime::start(Builder::new_multi_thread().worker_threads(1).thread_name(name)).unwrap());
         let handles = runtimes.each_ref().map(|runtime| runtime.handle().clone());
         let (sender, receiver) = std::sync::mpsc::channel();
         let _context = runtimes[0].enter();

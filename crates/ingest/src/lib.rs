@@ -10,6 +10,8 @@
 //! those cuts name. A cut names an entry by term and index, so any replica that holds the entry holds
 //! the right prefix, whatever it knows about leadership and however old its disk was at its start.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod checkpoint;
 mod frontiers;
 mod protocol;

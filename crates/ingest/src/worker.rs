@@ -61,7 +61,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         resolve_address: Arc::new(move |id| resolver.get_metadata().get_node(id).map(|node| node.address.clone())),
     })?;
     let host = PartitionHost::start(&node, config.host.clone())?;
-    tokio::spawn(host.report_throttles(control.clone()));
+    tidemark_runtime::spawn(host.report_throttles(control.clone()));
     let (failures, mut failure) = mpsc::channel(1);
     let frontiers = FrontierReporter::new(control.clone(), host.clone());
     let retained_cut_count = AtomicU64::new(0);
@@ -168,7 +168,9 @@ impl Worker {
         if let Some(replica) = replica {
             replica.stop().await;
         }
-        match tokio::fs::remove_dir_all(self.log_directory.join(log.to_string())).await {
+        let directory = self.log_directory.join(log.to_string());
+        let removal = tidemark_runtime::task::spawn_blocking(|| tidemark_runtime::fs::remove_dir_all(directory));
+        match removal.await.unwrap_or_else(|error| Err(error.into())) {
             Ok(()) => tracing::info!(%log, "removed a log replica"),
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(%log, %error, "cannot delete the files of a removed log replica"),

@@ -4,6 +4,8 @@
 //! bytes of each message under the current [`PROTOCOL_VERSION`](tidemark_runtime::PROTOCOL_VERSION). Once that version
 //! is released, a change to any of them needs a new one.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod control;
 pub mod node;
 pub mod oracle;

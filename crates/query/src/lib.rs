@@ -3,6 +3,8 @@
 //! A frontend turns a statement into a [`PreparedQuery`] or a [`PreparedMutation`] once per catalog version, and
 //! executes it in a [`Transaction`] against a [`ReadSource`], in production the [`ClusterSource`].
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod clock_plan;
 mod cluster;
 mod executor;

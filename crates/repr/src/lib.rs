@@ -1,11 +1,14 @@
 //! Timestamps, identifiers, datums, rows and updates.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod batch;
 mod binary;
 pub mod datetime;
 mod datum;
 mod encoding;
 mod error;
+pub mod hash;
 mod id;
 pub mod jsonb;
 mod key;

@@ -1,10 +1,47 @@
-//! Connections between nodes, and thread priorities. Nothing here knows the content of a message.
+//! The server's access to its environment: connections, files, clocks, tasks and threads. Nothing here knows the content
+//! of a message.
+//!
+//! `clippy.toml` forbids the server's other crates to use the operating system directly, so that the simulator can
+//! replace it. Without the feature `simulation`, each function is a plain call of the standard library or of Tokio.
 
+/// Returns `$result` from the enclosing function if the caller runs in a simulation.
+macro_rules! return_if_simulated {
+    ($($result:expr)?) => {
+        #[cfg(feature = "simulation")]
+        if $crate::simulation::is_active() {
+            return $($result)?;
+        }
+    };
+}
+
+/// Evaluates `$call` with `$inner` bound to the content of either variant of the enum `Backend` in scope.
+macro_rules! dispatch {
+    ($backend:expr, $inner:ident => $call:expr) => {
+        match $backend {
+            Backend::System($inner) => $call,
+            #[cfg(feature = "simulation")]
+            Backend::Simulated($inner) => $call,
+        }
+    };
+}
+
+mod dial;
+pub mod fs;
 mod identity;
+pub mod net;
+pub mod process;
+mod signals;
+#[cfg(feature = "simulation")]
+pub mod simulation;
+pub mod task;
+pub mod thread;
 mod thread_priority;
 mod transport;
 
 pub use identity::{DeploymentIdentity, Superseded};
+pub use process::ProcessLocal;
+pub use signals::StopSignals;
+pub use task::spawn;
 pub use thread_priority::ThreadPriority;
 pub use transport::{
     Connection, DeferredWrites, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, PROTOCOL_VERSION,

@@ -36,6 +36,7 @@ pub enum ThreadPriority {
 impl ThreadPriority {
     /// Sets the priority of the calling thread. If the system refuses, the thread keeps its priority.
     pub fn apply_to_current_thread(self) {
+        return_if_simulated!();
         #[cfg(target_os = "linux")]
         {
             let (policy, flags, nice_increment, slice_ns) = match self {

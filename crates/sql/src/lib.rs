@@ -16,6 +16,8 @@
 //! # Ok::<(), tidemark_repr::SqlError>(())
 //! ```
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod ast;
 mod binder;
 mod definition;

@@ -36,6 +36,8 @@
 //! assert!(partition.read(13, &Selection::All, |_, _| {}).is_err());
 //! ```
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod chain_shortcuts;
 mod changelog;
 mod cursor;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hashbrown::HashMap;
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Diff, RowRef, Timestamp};
 
 use crate::entry::Slot;
@@ -127,7 +127,7 @@ impl PinnedVersions {
             *bytes = bytes.clone();
         }
         if self.by_slot.is_empty() {
-            self.by_slot = HashMap::new();
+            self.by_slot = HashMap::default();
         }
         Some(result)
     }

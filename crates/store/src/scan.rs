@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use hashbrown::HashMap;
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp};
 
 use crate::changelog::{LoggedBatch, hash_key};
@@ -71,7 +71,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             selection,
             errors: errors.into_iter().collect(),
             undo_batches,
-            corrections: HashMap::new(),
+            corrections: HashMap::default(),
             cursor: Some(cursor),
             deferred_rows: Vec::new(),
         })

@@ -10,7 +10,7 @@
 
 use std::hash::BuildHasher;
 
-use foldhash::fast::RandomState;
+use tidemark_repr::hash::RandomState;
 use tidemark_repr::{Diff, Key, RowRef, Timestamp, prefetch_value};
 
 use crate::chain_shortcuts::ChainShortcuts;

@@ -1,98 +1,19 @@
 //! The `tidemark` command.
 
-// These replace the standard macros, which panic when the reader of a pipe has exited.
-#[macro_use(eprintln, println)]
-extern crate anstream;
-
-mod backup;
-mod bench;
-mod certificates;
-mod deployment;
-mod drain;
-mod files;
-mod lag;
-mod logs;
-mod monitoring;
-mod node;
-mod runtime;
-mod signals;
-mod status;
-mod up;
-
 use std::process::ExitCode;
 
-use clap::Parser;
 use tidemark_frontend::CountingAllocator;
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator<mimalloc::MiMalloc> = CountingAllocator(mimalloc::MiMalloc);
 
-/// A distributed streaming SQL database on the PostgreSQL wire protocol.
-#[derive(Parser)]
-#[command(name = "tidemark", version)]
-enum Command {
-    /// Start a temporary cluster, run the freight workload, check the answers and print the latencies.
-    Demo(Box<bench::DemoOptions>),
-    /// Start or restart a local cluster, one process per node, and stay in the foreground.
-    Up(up::UpOptions),
-    /// Run one node. `tidemark node --role ROLE --help` lists the options of a role.
-    #[command(disable_help_flag = true)]
-    Node {
-        #[arg(allow_hyphen_values = true, trailing_var_arg = true)]
-        arguments: Vec<String>,
-    },
-    /// Show the nodes, the leaders, the lagging views and the oldest holds.
-    Status(deployment::TargetOptions),
-    /// Move a node's logs and views away, so that it can leave.
-    Drain(drain::DrainOptions),
-    /// Show the state of every log replica.
-    Logs(deployment::TargetOptions),
-    /// Let restarted log replicas continue without a lost ingest worker. If their disks are not
-    /// current, acknowledged writes can be lost.
-    ForceRejoin(logs::ForceRejoinOptions),
-    /// Copy the catalog and all tables at one timestamp to a directory.
-    Backup(backup::BackupOptions),
-    /// Load a backup into a running, empty deployment.
-    Restore(backup::RestoreOptions),
-    /// Run the freight workload against a running deployment.
-    #[command(subcommand)]
-    Bench(Box<bench::BenchCommand>),
-    /// Create the certificates of a deployment.
-    Certificates(certificates::CertificateOptions),
-}
-
-fn run_async(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = runtime::build_runtime("tidemark", None, tidemark_runtime::ThreadPriority::Interactive)?;
-    let result = runtime.block_on(task);
-    runtime.shutdown_background();
-    result
-}
-
-fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {
-        Command::Demo(options) => run_async(bench::run_demo(*options)),
-        Command::Bench(command) => run_async(bench::run_bench(*command)),
-        Command::Up(options) => run_async(up::run_cluster(options)),
-        Command::Node { arguments } => node::run_node(arguments),
-        Command::Status(target) => run_async(status::print_status(target)),
-        Command::Drain(options) => run_async(drain::drain_node(options)),
-        Command::Logs(target) => run_async(logs::print_logs(target)),
-        Command::ForceRejoin(options) => run_async(logs::force_rejoin(options)),
-        Command::Backup(options) => run_async(backup::create_backup(options)),
-        Command::Restore(options) => run_async(backup::restore_backup(options)),
-        Command::Certificates(options) => certificates::create_certificates(&options),
-    }
-}
-
 fn main() -> ExitCode {
     // Thousands of client and peer sockets exceed the usual soft limit of 1,024 files.
     rlimit::increase_nofile_limit(u64::MAX).ok();
-    let command = Command::parse();
-    let result = runtime::run_with_large_stack(|| run_command(command));
-    match result {
+    match tidemark::run_with_large_stack(|| tidemark::run_command(std::env::args_os())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            anstream::eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
     }

@@ -3,7 +3,8 @@
 use std::num::NonZeroUsize;
 
 use tidemark_runtime::ThreadPriority;
-use tokio::runtime::{Builder, Runtime};
+use tidemark_runtime::task::Runtime;
+use tokio::runtime::Builder;
 
 /// The binder's nesting limit is sized for this stack.
 const THREAD_STACK_BYTES: usize = 32 << 20;
@@ -19,7 +20,7 @@ pub fn build_runtime(
     if let Some(thread_count) = thread_count {
         builder.worker_threads(thread_count.get());
     }
-    builder.enable_all().thread_name(thread_name).thread_stack_size(THREAD_STACK_BYTES).build()
+    Runtime::start(builder.enable_all().thread_name(thread_name).thread_stack_size(THREAD_STACK_BYTES))
 }
 
 /// Runs `task` on a new thread and waits for it.

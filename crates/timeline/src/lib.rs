@@ -64,6 +64,8 @@
 //! - A replica checks `since <= t < upper` itself on every read, and advances its upper only over applied cuts.
 //! - Neither an acknowledgment nor a subscription's update leaves a frontend before its time is published.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod backoff;
 mod budget;
 mod changes;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
 use tidemark_protocol::control::{FeedEvent, FeedMessage, FeedRequest, NodeReport};
+use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Frame, Network, Sender, Service};
-use tokio::task::JoinSet;
 
 /// A subscriber with more unsent bytes is disconnected. It resynchronizes when it returns.
 const MAX_BACKLOG_BYTES: usize = 128 << 20;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
@@ -15,6 +15,7 @@ use tidemark_repr::{LogId, NodeId};
 use tidemark_runtime::{Network, Sender, Service};
 use tidemark_timeline::Lineage;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::feed::Feed;
 
@@ -145,7 +146,9 @@ impl FeedLink {
         });
         for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
             let link = link.clone();
-            tokio::spawn(async move { link.follow_source(Source::Coordinator(NodeId(index as u32)), &address).await });
+            tidemark_runtime::spawn(async move {
+                link.follow_source(Source::Coordinator(NodeId(index as u32)), &address).await
+            });
         }
         link
     }
@@ -153,12 +156,12 @@ impl FeedLink {
     /// Starts reporting as `node`. A worker also serves as a relay and uses one.
     pub(super) fn start_reporting(self: &Arc<Self>, node: NodeId, incarnation: u64, is_worker: bool) {
         self.state.lock().identity = Some((node, incarnation));
-        tokio::spawn(self.clone().send_heartbeats(node));
+        tidemark_runtime::spawn(self.clone().send_heartbeats(node));
         if is_worker {
             let link = self.clone();
-            tokio::spawn(self.feed.hub.serve(&self.network, move |reports| link.relay_reports(reports)));
-            tokio::spawn(self.clone().flush_relay_batches());
-            tokio::spawn(self.clone().follow_relays(node));
+            tidemark_runtime::spawn(self.feed.hub.serve(&self.network, move |reports| link.relay_reports(reports)));
+            tidemark_runtime::spawn(self.clone().flush_relay_batches());
+            tidemark_runtime::spawn(self.clone().follow_relays(node));
         }
     }
 
@@ -179,7 +182,7 @@ impl FeedLink {
     fn relay_reports(self: &Arc<Self>, reports: Vec<NodeReport>) {
         let mut state = self.state.lock();
         if !std::mem::replace(&mut state.is_relay, true) {
-            tokio::spawn(self.clone().send_relay_keepalives());
+            tidemark_runtime::spawn(self.clone().send_relay_keepalives());
         }
         self.queue_relayed_reports(&mut state, reports);
     }

@@ -77,7 +77,7 @@ impl OracleClient {
         let client = Self(Arc::new(ClientState { oracle, deferred_writes, has_deadline, started_at: Instant::now() }));
         for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
             let (client, network) = (client.clone(), network.clone());
-            tokio::spawn(async move {
+            tidemark_runtime::spawn(async move {
                 loop {
                     if let Err(error) = client.receive_replies(&network, index, &address).await {
                         tracing::debug!(%error, "oracle connection ended");
@@ -87,8 +87,8 @@ impl OracleClient {
                 }
             });
         }
-        tokio::spawn(client.clone().start_delayed_rounds());
-        tokio::spawn(client.clone().resend_overdue_rounds());
+        tidemark_runtime::spawn(client.clone().start_delayed_rounds());
+        tidemark_runtime::spawn(client.clone().resend_overdue_rounds());
         client
     }
 

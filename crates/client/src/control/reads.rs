@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
@@ -11,6 +11,7 @@ use tidemark_protocol::control::Report;
 use tidemark_repr::{CollectionId, Timestamp, planted};
 use tidemark_runtime::Network;
 use tidemark_timeline::{LocalHolds, OracleSamples, OracleValue, SnapshotHold, SubscriptionHold};
+use tokio::time::Instant;
 
 use super::{ControlClient, OracleClient};
 
@@ -68,9 +69,9 @@ impl ReadCoordinator {
     pub fn start(network: &Network, control: &ControlClient) -> Self {
         let oracle = OracleClient::start(network, control.get_coordinator_addresses());
         let coordinator = Self { control: control.clone(), oracle, state: Arc::default(), started_at: Instant::now() };
-        tokio::spawn(coordinator.clone().sample_oracle());
-        tokio::spawn(coordinator.clone().report_holds());
-        tokio::spawn(coordinator.clone().record_metadata_versions());
+        tidemark_runtime::spawn(coordinator.clone().sample_oracle());
+        tidemark_runtime::spawn(coordinator.clone().report_holds());
+        tidemark_runtime::spawn(coordinator.clone().record_metadata_versions());
         coordinator
     }
 

@@ -46,7 +46,7 @@ impl ShardMap {
 
 /// The columns by which each collection is mostly looked up, with their lead over all other columns.
 #[derive(Default)]
-pub(super) struct LookupCounts(Mutex<hashbrown::HashMap<CollectionId, (Vec<usize>, u32)>>);
+pub(super) struct LookupCounts(Mutex<tidemark_repr::hash::HashMap<CollectionId, (Vec<usize>, u32)>>);
 
 impl LookupCounts {
     pub fn record_peeks(&self, peeks: &[Peek]) {

@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_protocol::peek::{PeekRequest, PeekResponse};
 use tidemark_repr::NodeId;
+use tidemark_repr::hash::HashMap;
 use tidemark_runtime::{Sender, Service, batch_writes};
 
 use crate::cluster::{ClusterView, Routing};
@@ -19,7 +19,7 @@ use crate::link::{Link, LinkPool, Route};
 /// Returns the gateway of each live worker on another machine than `client`. Different clients use different ones.
 pub(super) fn choose_gateways(routing: &Routing, client: NodeId) -> HashMap<NodeId, NodeId> {
     let own_host = routing.metadata.get_node(client).map(|node| node.get_host());
-    let mut machines = HashMap::<&str, Vec<NodeId>>::new();
+    let mut machines = HashMap::<&str, Vec<NodeId>>::default();
     for worker in routing.metadata.list_nodes(Role::Compute) {
         let is_live = worker.status == NodeStatus::Up && !routing.summary.lagging_nodes.contains_key(&worker.id);
         if is_live && Some(worker.get_host()) != own_host {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
-use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_protocol::peek::{Peek, PeekList, PeekRequest, ReadMode};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_runtime::Service;
 

@@ -108,7 +108,7 @@ impl StreamClient {
             next_stream_id: AtomicU64::new(0),
             consumers: Mutex::default(),
         });
-        tokio::spawn(supervise_streams(Arc::downgrade(&state)));
+        tidemark_runtime::spawn(supervise_streams(Arc::downgrade(&state)));
         Self(state)
     }
 

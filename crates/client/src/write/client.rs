@@ -66,7 +66,7 @@ impl WriteClient {
     pub fn new(network: Network, control: ControlClient) -> Self {
         let create_workers = || Workers { control: control.clone(), pool: RpcPool::new(&network, Service::Write) };
         let routes = Arc::default();
-        tokio::spawn(report_round_trips(create_workers(), Arc::downgrade(&routes)));
+        tidemark_runtime::spawn(report_round_trips(create_workers(), Arc::downgrade(&routes)));
         Self { workers: Arc::new(create_workers()), routes }
     }
 
@@ -93,7 +93,7 @@ impl WriteClient {
         }
         // A task of its own finishes or aborts the prepares even if the caller is cancelled.
         let client = self.clone();
-        let task = tokio::spawn(async move {
+        let task = tidemark_runtime::spawn(async move {
             let _memory = memory;
             client.commit_parts(&parts, &dependencies, is_blind, deadline).await
         });

@@ -49,7 +49,7 @@ pub(super) async fn report_round_trips(workers: Workers, routes: Weak<Routes>) {
 async fn measure_round_trip_ms(workers: &Arc<Workers>, node: NodeId, log: LogId) -> u32 {
     let (workers, started_at) = (workers.clone(), Instant::now());
     // The call outlives the measurement, so that a slow handshake completes for the next one.
-    let call = tokio::spawn(async move {
+    let call = tidemark_runtime::spawn(async move {
         let request = WriteRequest { log, operation: WriteOperation::GetLeadingTerm };
         timeout(CALL_TIMEOUT, workers.call_node(node, request)).await.is_ok_and(|response| response.is_ok())
     });

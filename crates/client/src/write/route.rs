@@ -103,7 +103,7 @@ impl LogRoute {
     pub fn new(log: LogId, workers: Arc<Workers>) -> Self {
         let leader = watch::Sender::new(None);
         let state = Arc::new(RouteState { log, workers, leader, search_request: Notify::new() });
-        Self { search_task: tokio::spawn(state.clone().run_searches()).abort_handle(), state }
+        Self { search_task: tidemark_runtime::spawn(state.clone().run_searches()).abort_handle(), state }
     }
 
     /// Sends `submission` to each successive leader until one answers or `expiry` passes.
@@ -141,7 +141,7 @@ impl LogRoute {
     /// Releases the prepare `id` in the background. If that fails, the prepare's deadline does it.
     pub fn abort_prepare(self: &Arc<Self>, id: TransactionId) {
         let (route, expiry) = (self.clone(), Instant::now() + CALL_TIMEOUT);
-        tokio::spawn(async move { route.deliver_operation(|_| WriteOperation::Abort(id), expiry).await });
+        tidemark_runtime::spawn(async move { route.deliver_operation(|_| WriteOperation::Abort(id), expiry).await });
     }
 }
 
@@ -174,7 +174,8 @@ impl RouteState {
             let metadata = self.workers.control.get_metadata();
             let logs = metadata.logs.get(&self.log).into_iter();
             let nodes = logs.flat_map(|log| log.replicas.iter().chain(&log.retiring));
-            let probes = nodes.map(|&node| tokio::spawn(timeout(CALL_TIMEOUT, self.clone().probe_node(node))));
+            let probes =
+                nodes.map(|&node| tidemark_runtime::spawn(timeout(CALL_TIMEOUT, self.clone().probe_node(node))));
             timeout(SEARCH_TIMEOUT, probes.collect::<FuturesUnordered<_>>().count()).await.ok();
             sleep(SEARCH_INTERVAL).await;
         }

@@ -13,10 +13,11 @@ mod pool;
 use std::future::Future;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pool::{Pool, PoolConfig};
 use tidemark_runtime::{DeferredWrites, ThreadPriority};
+use tokio::time::Instant;
 
 /// The settings of a [`Scheduler`].
 #[derive(Clone, Debug, clap::Args)]
@@ -76,7 +77,7 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Creates a scheduler whose tasks may use the timers and sockets of `runtime`.
-    pub fn new(config: &SchedulerConfig, runtime: tokio::runtime::Handle) -> Self {
+    pub fn new(config: &SchedulerConfig, runtime: tidemark_runtime::task::Handle) -> Self {
         let deferred_writes = Arc::<DeferredWrites>::default();
         let create_pool = |thread_name, thread_priority| {
             Pool::new(PoolConfig {
@@ -168,10 +169,7 @@ impl ProcessorStopwatch {
 
 /// Returns the processor time that the calling thread has used.
 pub fn read_thread_processor_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is a valid `timespec`. If the call fails, it stays zero.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    tidemark_runtime::thread::get_cpu_time()
 }
 
 #[cfg(test)]
@@ -182,7 +180,7 @@ mod tests {
 
     fn create_scheduler() -> Scheduler {
         let config = SchedulerConfig::default();
-        Scheduler::new(&config, tokio::runtime::Handle::current())
+        Scheduler::new(&config, tidemark_runtime::task::Handle::current())
     }
 
     fn get_thread_name() -> String {

@@ -15,10 +15,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_runtime::thread::Condvar;
 use tidemark_runtime::{DeferredWrites, ThreadPriority};
+use tokio::time::Instant;
 
 /// How long a thread without work lives.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,7 +37,7 @@ pub(super) struct PoolConfig<T> {
     pub stall_threshold: Duration,
     pub thread_priority: ThreadPriority,
     /// Gives tasks access to timers and sockets, and starts the pool's threads.
-    pub runtime: tokio::runtime::Handle,
+    pub runtime: tidemark_runtime::task::Handle,
     pub run_task: fn(T),
     pub deferred_writes: Arc<DeferredWrites>,
 }
@@ -108,7 +110,7 @@ impl<T: Send + 'static> Pool<T> {
 
     fn spawn_thread(self: &Arc<Self>) {
         let pool = Arc::clone(self);
-        let spawned = std::thread::Builder::new()
+        let spawned = tidemark_runtime::thread::Builder::new()
             .name(self.config.thread_name.to_owned())
             .stack_size(STACK_SIZE_BYTES)
             .spawn(move || pool.run_thread());

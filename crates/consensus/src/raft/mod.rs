@@ -3,6 +3,7 @@
 
 mod log_store;
 mod network;
+mod runtime;
 mod state_machine;
 
 use std::fmt;
@@ -29,6 +30,7 @@ openraft::declare_raft_types!(
         NodeId = NodeId,
         Node = EmptyNode,
         Responder<T> = Responder<T>,
+        AsyncRuntime = runtime::RaftRuntime,
 );
 
 pub type Raft = openraft::Raft<Types, CommitTracker>;

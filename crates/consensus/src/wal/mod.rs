@@ -20,11 +20,12 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use tidemark_repr::LogPosition;
+use tidemark_runtime::fs;
+use tidemark_runtime::thread::{BlockingMutex, Condvar, JoinHandle};
 use tokio::sync::{Notify, oneshot};
 
 pub use self::frame::{decode_header_frame, encode_header_frame};
@@ -32,8 +33,8 @@ use self::index::{LogIndex, Source};
 use self::record::Record;
 pub use self::record::{Body, ENTRY_OVERHEAD_BYTES, FileIdentity, LogEntry, Membership, MembershipEntry, Vote};
 pub use self::recovery::RESTORE_HINT;
+pub use self::segment::build_copy_path;
 use self::segment::{Location, Segment, SegmentReader, get_segment_path};
-pub use self::segment::{TEMPORARY_EXTENSION, build_copy_path, create_temporary_file, sync_directory};
 pub use self::stored::{StoredIdentity, StoredMembership};
 use self::writer::Writer;
 use crate::GroupOptions;
@@ -81,7 +82,7 @@ pub struct Wal {
     has_work: Condvar,
     error: Mutex<Option<String>>,
     /// Also held while a segment is deleted, so that [`Wal::wait_until_stopped`] waits for that.
-    writer: Mutex<Option<JoinHandle<()>>>,
+    writer: BlockingMutex<Option<JoinHandle<()>>>,
     /// Notified after entries are appended or purged, and on close.
     pub has_changed: Notify,
 }
@@ -97,12 +98,12 @@ impl Wal {
             queue: Mutex::default(),
             has_work: Condvar::new(),
             error: Mutex::default(),
-            writer: Mutex::default(),
+            writer: BlockingMutex::default(),
             has_changed: Notify::new(),
         });
         wal.align_with_snapshot(snapshot)?;
         let writer = Writer::new(wal.clone(), recovered.end);
-        let thread = std::thread::Builder::new().name("wal".into());
+        let thread = tidemark_runtime::thread::Builder::new().name("wal".into());
         *wal.writer.lock() = Some(thread.spawn(|| writer.write_batches())?);
         Ok(wal)
     }
@@ -142,9 +143,9 @@ impl Wal {
         for segment in self.segments.lock().iter() {
             let path = get_segment_path(&self.config.directory, segment.sequence);
             let copy_path = build_copy_path(&path, "discarded");
-            std::fs::hard_link(&path, &copy_path).or_else(|_| std::fs::copy(&path, &copy_path).map(drop))?;
+            fs::hard_link(&path, &copy_path).or_else(|_| fs::copy(&path, &copy_path).map(drop))?;
         }
-        sync_directory(&self.config.directory)
+        fs::sync_directory(&self.config.directory)
     }
 
     pub fn lock_index(&self) -> MutexGuard<'_, LogIndex> {
@@ -164,7 +165,7 @@ impl Wal {
     pub async fn measure_spare_bytes(self: &Arc<Self>) -> u64 {
         let wal = self.clone();
         let measure = move || wal.config.disk_space.measure_spare_bytes(&wal.config.directory);
-        tokio::task::spawn_blocking(measure).await.unwrap_or(u64::MAX)
+        tidemark_runtime::task::spawn_blocking(measure).await.unwrap_or(u64::MAX)
     }
 
     pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
@@ -232,7 +233,7 @@ impl Wal {
             Source::Memory(entry) => Ok(entry),
             Source::Disk(location) => reader.read_entry(&location),
         });
-        if needs_disk { tokio::task::spawn_blocking(|| entries.collect()).await? } else { entries.collect() }
+        if needs_disk { tidemark_runtime::task::spawn_blocking(|| entries.collect()).await? } else { entries.collect() }
     }
 
     /// Returns the oldest segment if all its entries are purged, it has no reader, and it is not the last one.
@@ -247,10 +248,10 @@ impl Wal {
     pub fn delete_obsolete_segments(&self) -> io::Result<()> {
         let _guard = self.writer.lock();
         while let Some(sequence) = self.find_obsolete_segment().filter(|_| !self.is_closed()) {
-            match std::fs::remove_file(get_segment_path(&self.config.directory, sequence)) {
+            match fs::remove_file(get_segment_path(&self.config.directory, sequence)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 // Deletions must become durable in order: replay treats a gap as corruption.
-                _ => sync_directory(&self.config.directory)?,
+                _ => fs::sync_directory(&self.config.directory)?,
             }
             self.segments.lock().pop_front_if(|segment| segment.sequence == sequence);
         }

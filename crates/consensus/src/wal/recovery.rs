@@ -8,18 +8,17 @@
 //! the earlier state safe to start from. Either way a copy of the discarded bytes stays in the directory.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
+
+use tidemark_runtime::fs::{self, File};
 
 use super::WalConfig;
 use super::frame::decode_header_frame;
 use super::index::LogIndex;
 use super::record::Record;
-use super::segment::{
-    Location, Segment, SegmentFile, build_copy_path, get_segment_path, list_segments, sync_directory,
-};
+use super::segment::{Location, Segment, SegmentFile, build_copy_path, get_segment_path, list_segments};
 use super::stored::{SegmentHeader, StoredRecord};
 use super::sync_mark::SyncMark;
 
@@ -72,7 +71,7 @@ pub fn recover_segments(config: &WalConfig) -> io::Result<Recovered> {
     for &sequence in unreplayed.iter().rev() {
         let path = get_segment_path(directory, sequence);
         fs::rename(&path, build_copy_path(&path, extension))?;
-        sync_directory(directory)?;
+        fs::sync_directory(directory)?;
     }
     recovered.seal_last_segment(directory, extension)?;
     if is_mark_later {
@@ -159,18 +158,18 @@ impl Recovered {
             }
         }
         file.sync_all()?;
-        sync_directory(directory)
+        fs::sync_directory(directory)
     }
 
     fn copy_invalid_tail(&self, directory: &Path, copy_path: &Path) -> io::Result<()> {
         if self.invalid_tail.is_empty() {
             return Ok(());
         }
-        let mut copy = super::create_temporary_file(directory)?;
+        let mut copy = fs::NamedTempFile::new_in(directory)?;
         copy.write_all(&self.invalid_tail)?;
         copy.as_file().sync_all()?;
         copy.persist(copy_path)?;
         tracing::warn!(copy = %copy_path.display(), byte_count = self.invalid_tail.len(), "discarding the end of the log");
-        sync_directory(directory)
+        fs::sync_directory(directory)
     }
 }

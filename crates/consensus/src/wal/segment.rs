@@ -1,21 +1,19 @@
 //! The files of the write-ahead log.
 
-use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tempfile::NamedTempFile;
+use tidemark_runtime::fs::{self, File};
+use tokio::time::Instant;
 
 use super::frame::Framing;
 use super::record::{LogEntry, Record};
 use super::stored::StoredRecord;
 
 const EXTENSION: &str = "wal";
-/// Files with this extension are deleted when a replica opens.
-pub const TEMPORARY_EXTENSION: &str = "tmp";
 /// A failed read stops the replica, so it outlasts a burst of connections that takes all descriptors.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -70,7 +68,7 @@ fn open_with_retries(path: &Path) -> io::Result<File> {
         if !matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) || Instant::now() >= deadline {
             return Err(io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display())));
         }
-        std::thread::sleep(super::RETRY_INTERVAL);
+        tidemark_runtime::thread::sleep(super::RETRY_INTERVAL);
     }
 }
 
@@ -97,23 +95,13 @@ pub fn get_segment_path(directory: &Path, sequence: u64) -> PathBuf {
 /// Returns the sequence numbers of the segments in `directory`, sorted.
 pub fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
     let mut sequences = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
+    for path in fs::list_directory(directory)? {
         if path.extension().is_some_and(|extension| extension == EXTENSION) {
             sequences.extend(path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok()));
         }
     }
     sequences.sort_unstable();
     Ok(sequences)
-}
-
-/// Makes the creations, renames and deletions in `directory` durable.
-pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
-}
-
-pub fn create_temporary_file(directory: &Path) -> io::Result<NamedTempFile> {
-    tempfile::Builder::new().suffix(&format!(".{TEMPORARY_EXTENSION}")).tempfile_in(directory)
 }
 
 /// Returns `PATH.RANDOM.EXTENSION`, so that a copy of discarded data never replaces an earlier one.

@@ -3,12 +3,11 @@
 //! Invariant: the mark never exceeds what is durable, because it is written after the fsync. It is not fsynced itself,
 //! so it costs no disk write per batch. It is exact after a crash of the process, and can be older after one of the host.
 
-use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::sync_directory;
+use tidemark_runtime::fs::{self, File};
 
 const FILE_NAME: &str = "wal.synced";
 
@@ -52,6 +51,6 @@ impl SyncMark {
     /// Durably removes the mark in `directory`.
     pub fn remove_file(directory: &Path) -> io::Result<()> {
         fs::remove_file(directory.join(FILE_NAME))?;
-        sync_directory(directory)
+        fs::sync_directory(directory)
     }
 }

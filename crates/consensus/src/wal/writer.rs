@@ -4,21 +4,20 @@
 //! records are durable. A failed batch is written again in full, because the kernel may have
 //! dropped its dirty pages, so a full disk delays the replica and does not stop it.
 
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Instant;
 
 use tidemark_repr::LogPosition;
+use tidemark_runtime::fs::{self, File};
+use tokio::time::Instant;
 
 use super::frame::{Framing, Salt, encode_header_frame};
 use super::record::{Body, LogEntry, Record, Vote};
-use super::segment::{Location, Segment, SegmentFile, create_temporary_file, get_segment_path, sync_directory};
+use super::segment::{Location, Segment, SegmentFile, get_segment_path};
 use super::stored::{SegmentHeader, StoredRecord};
 use super::sync_mark::SyncMark;
 use super::{Batch, RETRY_INTERVAL, Wal};
-use crate::snapshot_writer::release_page_cache;
 
 /// Segments shrink to this size as the disk fills. Smaller ones would consist mostly of padding.
 const MIN_SEGMENT_BYTES: u64 = 1 << 20;
@@ -81,7 +80,7 @@ impl Writer {
             if self.wal.is_closed() {
                 return None;
             }
-            std::thread::sleep(RETRY_INTERVAL);
+            tidemark_runtime::thread::sleep(RETRY_INTERVAL);
         }
     }
 
@@ -122,7 +121,7 @@ impl Writer {
         metrics::counter!("tidemark_wal_written_bytes_total").increment(byte_count as u64);
         self.padded_length = self.padded_length.max(self.length + self.buffer.len() as u64);
         if end / PAGE_CACHE_WINDOW_BYTES > self.length / PAGE_CACHE_WINDOW_BYTES {
-            release_page_cache(file, end - end % PAGE_CACHE_WINDOW_BYTES);
+            file.release_page_cache(end - end % PAGE_CACHE_WINDOW_BYTES);
         }
         self.length = end;
         self.wal.set_locations(locations);
@@ -159,12 +158,12 @@ impl Writer {
             salt: Some(salt.0),
         })?;
         let mark_file = SyncMark::open_file(&config.directory)?;
-        let file = create_temporary_file(&config.directory)?;
+        let file = fs::NamedTempFile::new_in(&config.directory)?;
         file.as_file().write_all_at(&frame, 0)?;
         file.as_file().sync_data()?;
         let path = get_segment_path(&config.directory, sequence);
         let file = file.persist(&path)?;
-        sync_directory(&config.directory)?;
+        fs::sync_directory(&config.directory)?;
         let segment = Arc::new(SegmentFile { path, framing: Framing::Version2 { salt } });
         self.wal.segments.lock().push_back(Segment { sequence, end_index: 0, file: segment.clone() });
         self.sequence = sequence;

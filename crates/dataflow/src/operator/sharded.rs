@@ -12,8 +12,8 @@ use std::hash::BuildHasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use foldhash::fast::RandomState;
-use hashbrown::HashMap;
+use tidemark_repr::hash::HashMap;
+use tidemark_repr::hash::RandomState;
 use tidemark_repr::{Diff, KeyPacker, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, WorkingSet};
 
 use super::keyed::{Keyed, KeyedOperator, Update};
@@ -128,6 +128,7 @@ impl<O: KeyedOperator> ShardSet<O> {
             }
         };
         let builder = std::thread::Builder::new().name("view-shard".into()).stack_size(STACK_SIZE_BYTES);
+        #[allow(clippy::disallowed_methods, reason = "the threads only compute, and the step waits for them")]
         let thread = builder.spawn(run_thread);
         thread.map(drop).map_err(|error| SqlError::internal(format!("cannot start a thread: {error}")))
     }

@@ -6,8 +6,8 @@
 //! its diff, so it costs `O(log n)` whatever the limit and the offset are. The output is the
 //! change of the middle tier.
 
-use hashbrown::HashMap;
 use tidemark_expr::{ColumnOrder, ScalarExpr};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Arena, Diff, Key, KeyPacker, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
 
 use super::keyed::{KeyedOperator, Update};
@@ -125,7 +125,7 @@ impl TopK {
             capacities: [offset.unwrap_or(0), limit.unwrap_or(Diff::MAX)],
             is_monotonic,
             entry_packer: SortEntryPacker::new(order),
-            early_retractions: HashMap::new(),
+            early_retractions: HashMap::default(),
             changes: RowBatchBuilder::new(),
             entry_bytes: 0,
         })

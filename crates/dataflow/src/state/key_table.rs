@@ -8,7 +8,7 @@
 
 use std::hash::BuildHasher;
 
-use foldhash::fast::RandomState;
+use tidemark_repr::hash::RandomState;
 use tidemark_repr::{Key, WorkingSet, prefetch_value};
 
 use super::paged_vec::PagedVec;

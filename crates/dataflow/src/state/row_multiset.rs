@@ -2,9 +2,9 @@
 
 use std::hash::BuildHasher;
 
-use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
+use tidemark_repr::hash::RandomState;
 use tidemark_repr::{Diff, Row, RowRef, prefetch_value};
 
 /// The largest number of distinct rows that is searched linearly.

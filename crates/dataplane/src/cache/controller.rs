@@ -2,17 +2,18 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hashbrown::{HashMap, HashSet};
 use tidemark_catalog::metadata::Metadata;
 use tidemark_client::{ClusterView, IntrospectionClient, StreamClient, StreamOptions};
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::PartitionId;
+use tidemark_repr::hash::{HashMap, HashSet};
 use tidemark_store::Partition;
 use tidemark_timeline::Backoff;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use super::policy::{Candidate, Coverage, get_partition_limit_bytes, select_partitions};
 use super::writer::{CopyWriter, HISTORY_LIMIT_FACTOR};
@@ -154,7 +155,7 @@ pub(super) async fn run_controller(cluster: ClusterView, config: CacheConfig, en
             StreamOptions { write_delay: WRITE_DELAY, max_message_bytes },
         ),
         workers: IntrospectionClient::new(cluster.clone()),
-        partitions: HashMap::new(),
+        partitions: HashMap::default(),
         metadata_version: None,
         coverage: Coverage::default(),
         has_changed: false,
@@ -270,7 +271,7 @@ impl Controller {
         let writer =
             CopyWriter::new(store.clone(), limit_bytes, self.cluster.published.clone(), self.cluster.pace.clone());
         state.cached = Some(CachedPartition {
-            task: tokio::spawn(writer.follow_stream(stream)),
+            task: tidemark_runtime::spawn(writer.follow_stream(stream)),
             store,
             initial_bytes: status.live_bytes,
         });

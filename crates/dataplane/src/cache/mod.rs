@@ -14,10 +14,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use arc_swap::ArcSwap;
-use hashbrown::HashMap;
 use tidemark_client::ClusterView;
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
 use tidemark_store::{Partition, Selection};
 
@@ -79,7 +79,7 @@ impl PartitionCache {
     pub fn start(cluster: impl Into<ClusterView>, config: CacheConfig) -> Self {
         let entries = Arc::<Entries>::default();
         if config.cache_bytes > 0 {
-            tokio::spawn(controller::run_controller(cluster.into(), config, Arc::downgrade(&entries)));
+            tidemark_runtime::spawn(controller::run_controller(cluster.into(), config, Arc::downgrade(&entries)));
         }
         Self {
             entries,

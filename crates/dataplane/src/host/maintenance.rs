@@ -2,13 +2,14 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidemark_catalog::Catalog;
 use tidemark_repr::Timestamp;
 use tidemark_runtime::ThreadPriority;
 use tidemark_store::Retention;
 use tidemark_timeline::Compaction;
+use tokio::time::Instant;
 
 use super::budget::{HistoryBudget, Restriction, RetainedHistory};
 use super::{HostState, Replica};
@@ -28,10 +29,10 @@ pub(super) fn start_thread(host: Weak<HostState>) -> std::io::Result<()> {
             let deadline = Instant::now() + ROUND_INTERVAL;
             maintenance.run_round(&host, deadline);
             drop(host);
-            std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+            tidemark_runtime::thread::sleep(deadline.saturating_duration_since(Instant::now()));
         }
     };
-    std::thread::Builder::new().name("maintenance".into()).spawn(run_rounds).map(drop)
+    tidemark_runtime::thread::Builder::new().name("maintenance".into()).spawn(run_rounds).map(drop)
 }
 
 #[derive(Default)]

@@ -11,16 +11,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::Report;
 use tidemark_protocol::replica::Refusal;
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Partition};
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::task::JoinSet;
 
 pub(crate) use old_reads::is_old_read;
 pub(crate) use replica::{Replica, StreamHold};
@@ -53,7 +53,7 @@ pub struct HostConfig {
 
 impl Default for HostConfig {
     fn default() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = tidemark_runtime::thread::get_core_count();
         Self { history_budget_bytes: 2 << 30, max_parked_peeks: 1 << 17, scan_threads: (core_count / 2).clamp(1, 4) }
     }
 }

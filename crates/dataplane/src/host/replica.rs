@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
@@ -11,6 +11,7 @@ use tidemark_protocol::replica::{PartitionStatus, Refusal};
 use tidemark_repr::{NodeId, PartitionId, Timestamp, WorkingSet};
 use tidemark_store::{Partition, ReadError, Scan, Selection};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::old_reads::OldReads;
 use crate::stream::{CatchUpQueue, Fanout, LiveStream};

@@ -1,11 +1,13 @@
 //! Runs long reads off the network threads, in time slices that alternate fairly.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidemark_runtime::ThreadPriority;
-use tokio::runtime::{Builder, Runtime};
+use tidemark_runtime::task::Runtime;
+use tokio::runtime::Builder;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 const SLICE_DURATION: Duration = Duration::from_millis(2);
 
@@ -27,11 +29,12 @@ pub(crate) struct ScanPool {
 
 impl ScanPool {
     pub fn start(thread_count: usize) -> std::io::Result<Self> {
-        let background_runtime = Builder::new_current_thread()
-            .thread_name("scan")
-            .thread_stack_size(32 << 20)
-            .on_thread_start(|| ThreadPriority::Batch(5).apply_to_current_thread())
-            .build()?;
+        let background_runtime = Runtime::start(
+            Builder::new_current_thread()
+                .thread_name("scan")
+                .thread_stack_size(32 << 20)
+                .on_thread_start(|| ThreadPriority::Batch(5).apply_to_current_thread()),
+        )?;
         let create_permits = || Arc::new(Semaphore::new(thread_count));
         Ok(Self {
             interactive_threads: create_permits(),
@@ -60,7 +63,7 @@ impl ScanPool {
         };
         let slice = match runtime {
             Some(runtime) => runtime.spawn_blocking(run_steps),
-            None => tokio::task::spawn_blocking(run_steps),
+            None => tidemark_runtime::task::spawn_blocking(run_steps),
         };
         match slice.await.map_err(|error| error.try_into_panic()) {
             Ok(job) => job,
@@ -68,11 +71,5 @@ impl ScanPool {
             // The runtime is shutting down and is about to drop the caller.
             Err(Err(_)) => std::future::pending().await,
         }
-    }
-}
-
-impl Drop for ScanPool {
-    fn drop(&mut self) {
-        self.background_runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }

@@ -1,8 +1,8 @@
 //! Evaluation of a [`PeekPlan`] over a stream of rows, in bounded memory.
 
-use hashbrown::HashMap;
 use tidemark_expr::{Accumulator, AggregateExpr, ColumnOrder, MfpEvaluator, ScalarExpr};
 use tidemark_protocol::peek::{PeekPlan, Reduction};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Diff, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError,
     SqlResult, SqlState,

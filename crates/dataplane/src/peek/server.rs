@@ -4,19 +4,21 @@
 //! must wait or scan move to one task per request, so they delay no other request.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hashbrown::HashMap;
 use tidemark_client::{PeekGateway, ResponseBatch};
 use tidemark_protocol::peek::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
 use tidemark_protocol::replica::Refusal;
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
+use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Sender, batch_writes};
 use tidemark_store::{Partition, Scan, Selection};
 use tidemark_timeline::Versions;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use super::evaluate::{PlanEvaluator, check_size};
 use crate::host::{HostState, Replica, Urgency, is_old_read};
@@ -49,7 +51,7 @@ pub(crate) async fn serve_connection(
         neighbours,
         lookup_count: metrics::counter!("tidemark_immediate_lookups_total"),
         tasks: JoinSet::new(),
-        deferred_requests: HashMap::new(),
+        deferred_requests: HashMap::default(),
     };
     while let Ok(first) = receiver.receive().await {
         server.remove_finished_tasks();

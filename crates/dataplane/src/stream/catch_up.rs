@@ -67,7 +67,7 @@ pub(super) async fn read_changes(task: &StreamTask, frontier: Timestamp) -> Catc
     if has_builtin(&request.mfp) {
         run_pass(&task.host, changes, &mut vec![request]).await;
     } else if task.replica.catch_up_queue.push_request(request) {
-        tokio::spawn(run_rounds(task.host.clone(), task.replica.clone()));
+        tidemark_runtime::spawn(run_rounds(task.host.clone(), task.replica.clone()));
     }
     result.await.unwrap_or(Err(Refusal::Unavailable))
 }

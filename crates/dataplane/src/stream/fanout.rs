@@ -6,16 +6,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_protocol::stream::{StreamGroup, StreamResponse, measure_credit_bytes};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::Sender;
 use tidemark_store::{Changes, Partition};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use super::transformer::{BatchTransformer, LimitExceeded};
 
@@ -54,7 +55,7 @@ impl OpenStream {
 /// A stream in the care of the fan-out. Dropping it returns it to its task.
 pub(crate) struct LiveStream {
     stream: Arc<OpenStream>,
-    /// Copies of the id and of the address of the sender, so that an advance need not read `stream`.
+    /// Copies of its id and of that of its connection, so that an advance need not read `stream`.
     id: u64,
     connection_key: usize,
     frontier: Timestamp,
@@ -66,7 +67,7 @@ impl LiveStream {
     /// Also returns the receiver of the stream's frontier at the time it is dropped.
     pub(super) fn new(stream: Arc<OpenStream>, frontier: Timestamp) -> (Self, oneshot::Receiver<Timestamp>) {
         let (sender, receiver) = oneshot::channel();
-        let (id, connection_key) = (stream.id, Arc::as_ptr(&stream.sender).addr());
+        let (id, connection_key) = (stream.id, stream.sender.get_connection_id());
         (
             Self { stream, id, connection_key, frontier, is_out_of_credit: false, return_frontier: Some(sender) },
             receiver,

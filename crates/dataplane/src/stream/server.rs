@@ -7,16 +7,17 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
 use tidemark_runtime::Connection;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use super::catch_up::read_changes;
 use super::fanout::{LiveStream, OpenStream};
@@ -45,7 +46,7 @@ pub(crate) async fn serve_connection(
     (sender, mut receiver): Connection<StreamResponse, StreamRequest>,
 ) {
     let sender = Arc::new(sender);
-    let (mut streams, snapshots) = (HashMap::new(), SnapshotQueue::default());
+    let (mut streams, snapshots) = (HashMap::default(), SnapshotQueue::default());
     while let Ok(request) = receiver.receive().await {
         match request {
             StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes } => {
@@ -60,7 +61,7 @@ pub(crate) async fn serve_connection(
                     is_evicted: AtomicBool::new(false),
                 });
                 let (host, task_stream, snapshots) = (host.clone(), stream.clone(), snapshots.clone());
-                let task = tokio::spawn(async move {
+                let task = tidemark_runtime::spawn(async move {
                     let Err(refusal) = serve_stream(host, &snapshots, &task_stream, source.partition, start).await;
                     task_stream.sender.send(&StreamResponse::Refused { id, refusal }).ok();
                 });

@@ -12,12 +12,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamResponse, measure_credit_bytes};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
 use tidemark_store::{Scan, Selection};
 use tokio::sync::oneshot;
@@ -83,11 +83,11 @@ impl SnapshotQueue {
         let (reply, result) = oneshot::channel();
         let member = Member { task, contents, reply };
         if let Some(scan) = start_index_scan(&member.task, as_of)? {
-            tokio::spawn(send_scan(vec![member], scan, as_of));
+            tidemark_runtime::spawn(send_scan(vec![member], scan, as_of));
         } else if member.task.stream.mfp.as_deref().is_some_and(has_builtin)
             || member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT
         {
-            tokio::spawn(serve_members(vec![member], as_of));
+            tidemark_runtime::spawn(serve_members(vec![member], as_of));
         } else {
             self.add_member(member, as_of);
         }
@@ -104,13 +104,16 @@ impl SnapshotQueue {
             return;
         }
         let queue = self.clone();
-        tokio::spawn(async move {
+        tidemark_runtime::spawn(async move {
             tokio::time::sleep(GATHER_DELAY).await;
             let mut members = queue.0.lock().remove(&key).unwrap_or_default();
             // With one scan per thread, no thread transforms more rows than it would without sharing.
             let scan_length = members.len().div_ceil(thread_count);
             while !members.is_empty() {
-                tokio::spawn(serve_members(members.split_off(members.len().saturating_sub(scan_length)), as_of));
+                tidemark_runtime::spawn(serve_members(
+                    members.split_off(members.len().saturating_sub(scan_length)),
+                    as_of,
+                ));
             }
         });
     }

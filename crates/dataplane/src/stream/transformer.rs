@@ -5,10 +5,11 @@
 //! halves of an update that changes no projected column.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidemark_expr::{Function, Mfp, MfpEvaluator, ScalarExpr};
 use tidemark_repr::{Datums, Diff, KeyPacker, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, UpdateBatch};
+use tokio::time::Instant;
 
 use super::predicate_index::PredicateIndex;
 

@@ -1,6 +1,6 @@
 //! Functions that clients and catalog queries call, and whose results do not depend on the catalog.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState, parse_text, record};
 
@@ -58,7 +58,7 @@ pub(super) const TABLE: &[Definition] = &[
         Ok(Datum::Uuid(bytes))
     }),
     define_volatile("clock_timestamp() -> timestamptz", |_| {
-        Ok(Datum::TimestampTz(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64))
+        Ok(Datum::TimestampTz(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64))
     }),
 ];
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_runtime::net::TcpStream;
+use tidemark_runtime::task::Handle;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
@@ -45,12 +45,11 @@ pub fn set_tcp_user_timeout(socket: &impl AsFd, timeout: Option<Duration>) -> io
 
 impl Stream for TcpStream {
     fn register_with_current_runtime(&mut self) -> io::Result<()> {
-        *self = Self::from_std(self.as_fd().try_clone_to_owned()?.into())?;
-        Ok(())
+        self.move_to_current_runtime()
     }
 
     fn set_user_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
-        set_tcp_user_timeout(self, timeout)
+        self.get_descriptor().map_or(Ok(()), |descriptor| set_tcp_user_timeout(&descriptor, timeout))
     }
 }
 
@@ -277,10 +276,12 @@ mod tests {
 
     #[test]
     fn receives_on_another_runtime_after_the_first_has_stopped() {
-        let [first, second] =
-            [(); 2].map(|()| tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap());
+        let [first, second] = [(); 2].map(|()| {
+            tidemark_runtime::task::Runtime::start(tokio::runtime::Builder::new_current_thread().enable_io()).unwrap()
+        });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut socket = Socket::new(first.block_on(TcpStream::connect(listener.local_addr().unwrap())).unwrap());
+        let stream = first.block_on(tokio::net::TcpStream::connect(listener.local_addr().unwrap())).unwrap();
+        let mut socket = Socket::new(TcpStream::from(stream));
         // These bytes arrive before the registration, so only the registration can report them.
         let mut client = listener.accept().unwrap().0;
         io::Write::write_all(&mut client, b"S\0\0\0\x04").unwrap();

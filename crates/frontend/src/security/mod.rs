@@ -61,7 +61,7 @@ impl Security {
 }
 
 fn load_verifier(path: &std::path::Path) -> anyhow::Result<Verifier> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = tidemark_runtime::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let password = text.trim_end_matches(['\r', '\n']);
     ensure!(!password.is_empty(), "the password file {} is empty", path.display());
     Ok(Verifier::from_password(password))

@@ -6,10 +6,10 @@
 //! later output is discarded, so the client receives exactly the messages of serial execution.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, SqlError, SqlResult};
+use tokio::time::Instant;
 
 use super::Session;
 use super::portal::{Portal, PortalState};

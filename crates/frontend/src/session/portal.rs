@@ -88,7 +88,7 @@ impl RowSource {
 #[derive(Default)]
 pub struct Portals {
     unnamed: Option<Portal>,
-    named: foldhash::HashMap<String, Portal>,
+    named: tidemark_repr::hash::HashMap<String, Portal>,
 }
 
 impl Portals {

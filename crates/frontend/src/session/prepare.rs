@@ -55,7 +55,7 @@ impl Prepared {
 
 /// The prepared statements of a session. The unnamed statement has the empty name.
 #[derive(Default)]
-pub struct PreparedStatements(foldhash::HashMap<String, Arc<Prepared>>);
+pub struct PreparedStatements(tidemark_repr::hash::HashMap<String, Arc<Prepared>>);
 
 impl PreparedStatements {
     /// Returns the statement `name`.

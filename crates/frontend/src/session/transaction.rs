@@ -5,12 +5,12 @@
 //! means that nothing was changed. [`super::ddl`] says how an implicit transaction can have both.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
 
 use tidemark_client::ReadSnapshot;
 use tidemark_query::Transaction;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_sql::plan::SessionCommand;
+use tokio::time::Instant;
 
 use super::Session;
 use super::ddl::{ImplicitDdl, PendingDdl};

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::fast::RandomState;
 use parking_lot::Mutex;
+use tidemark_repr::hash::RandomState;
 use tidemark_repr::{Row, ScalarType, TimeZone};
 use tidemark_sql::plan::CopyOptions;
 

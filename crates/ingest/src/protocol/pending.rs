@@ -1,7 +1,7 @@
 //! The leader's index of transactions that no applied cut has decided.
 
-use foldhash::HashMap;
 use tidemark_protocol::write::{PartitionReads, PartitionWrites};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Key, PartitionId};
 use tidemark_timeline::TransactionId;
 

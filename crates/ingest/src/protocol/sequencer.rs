@@ -11,9 +11,9 @@
 
 use std::collections::VecDeque;
 
-use foldhash::HashMap;
 use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::write::{Submission, SubmissionKind, WriteResponse};
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{LogPosition, SqlError, SqlState, planted};
 use tidemark_timeline::TransactionId;
 

@@ -1,8 +1,8 @@
 //! Conflict tests between a read set and changes to its partition.
 
-use foldhash::HashSet;
 use tidemark_expr::{Mfp, MfpEvaluator};
 use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites};
+use tidemark_repr::hash::HashSet;
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowRef, Timestamp, UpdateBatch};
 
 /// Read access to the tables of a replica, as of its last applied cut. A partition that is absent

@@ -3,12 +3,13 @@
 use std::io::BufWriter;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use tidemark_runtime::ThreadPriority;
+use tidemark_runtime::task::JoinSet;
 use tidemark_timeline::Backoff;
-use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::ReplicaContext;
 use super::checkpoint_policy::{CheckpointPolicy, LogGrowth};
@@ -163,7 +164,7 @@ async fn save_checkpoint(context: &ReplicaContext, checkpoint: PinnedCheckpoint)
 /// the replica whenever the thread is descheduled while it holds a table's read lock.
 async fn run_in_background<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> anyhow::Result<T> {
     let (sender, result) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
+    tidemark_runtime::thread::Builder::new().name("checkpoint".into()).spawn(move || {
         ThreadPriority::Batch(0).apply_to_current_thread();
         sender.send(task()).ok();
     })?;

@@ -14,9 +14,9 @@ use anyhow::Context;
 use futures::Stream;
 use tidemark_consensus::{Error as ConsensusError, Group, Snapshot};
 use tidemark_repr::{LogPosition, Timestamp};
+use tidemark_runtime::task::spawn_blocking;
 use tidemark_timeline::{Cut, CutHistory, LogAdvance, LostCuts, TransactionId};
 use tokio::sync::broadcast;
-use tokio::task::spawn_blocking;
 
 use super::ReplicaContext;
 use crate::checkpoint::{CheckpointHeader, CheckpointReader};
@@ -239,7 +239,7 @@ impl CutReader {
         let Some(Snapshot { file, .. }) = snapshot else {
             return Ok(None);
         };
-        let file_bytes = file.metadata()?.len();
+        let file_bytes = file.get_length()?;
         let reader = spawn_blocking(|| CheckpointReader::open(file)).await??;
         let timestamp = reader.header.state.get_timestamp();
         if timestamp < required || timestamp <= self.timestamp {

@@ -10,9 +10,9 @@ use futures::future::BoxFuture;
 use tidemark_consensus::{Error as ConsensusError, Term};
 use tidemark_protocol::write::{WriteOperation, WriteResponse};
 use tidemark_repr::{CollectionId, LogPosition, SqlError, SqlState};
+use tidemark_runtime::task::JoinSet;
 use tidemark_timeline::{LogHead, TransactionId};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 
 use super::cut_reader::read_records;
 use super::{ReplicaContext, Responder};

@@ -12,7 +12,7 @@ mod takeover;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use futures::StreamExt;
@@ -21,6 +21,7 @@ use tidemark_consensus::{Group, Term};
 use tidemark_protocol::write::{LogReplicaStatus, WriteOperation, WriteResponse};
 use tidemark_repr::{LogId, NodeId, Timestamp};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use self::checkpointer::Checkpointer;
 use self::cut_reader::{CutReader, CutStep, ReplicaInput};
@@ -69,7 +70,7 @@ impl ReplicaHandle {
         });
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let (stop_guard, stopped) = oneshot::channel();
-        let (runtime, thread_context) = (tokio::runtime::Handle::current(), context.clone());
+        let (runtime, thread_context) = (tidemark_runtime::task::Handle::current(), context.clone());
         let run_thread = move || {
             thread_context.worker.config.log_thread_priority.apply_to_current_thread();
             let failures = thread_context.worker.failures.clone();
@@ -79,7 +80,10 @@ impl ReplicaHandle {
             }
             drop::<oneshot::Sender<()>>(stop_guard);
         };
-        std::thread::Builder::new().name(format!("log-{log}")).spawn(run_thread).context("cannot start a thread")?;
+        tidemark_runtime::thread::Builder::new()
+            .name(format!("log-{log}"))
+            .spawn(run_thread)
+            .context("cannot start a thread")?;
         Ok(Self { context, requests, stopped })
     }
 
@@ -159,7 +163,7 @@ impl Replica {
         let mut inputs = pin!(CutReader::new(self.context.clone(), self.state.get_timestamp()).into_stream());
         let group = self.context.group.clone();
         let (mut status, mut closed) = (group.watch_status(), pin!(group.wait_until_closed()));
-        let mut background_tasks = tokio::task::JoinSet::new();
+        let mut background_tasks = tidemark_runtime::task::JoinSet::new();
         background_tasks.spawn(membership::follow_membership(self.context.clone()));
         let mut request_batch = Vec::new();
         let mut checkpoint_timer = tokio::time::interval(CHECKPOINT_POLL_INTERVAL);

@@ -128,7 +128,7 @@ impl ClusterSource {
             recomputer: Recomputer::new(),
             prefetch_counts,
         });
-        tokio::spawn(follow_cuts(Arc::downgrade(&state), cuts));
+        tidemark_runtime::spawn(follow_cuts(Arc::downgrade(&state), cuts));
         Self { peeks, state }
     }
 

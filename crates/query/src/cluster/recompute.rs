@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, Tim
 use tidemark_store::Columns;
 use tidemark_timeline::Backoff;
 use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::Instant;
 
 use super::error_check::ErrorCheck;
 use crate::executor::{LoweringMode, Program};

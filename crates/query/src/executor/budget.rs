@@ -1,16 +1,18 @@
 //! Limits on the work and memory of local steps, and the pool that runs large ones.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidemark_dataflow::Limits;
 use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
-use tidemark_runtime::ThreadPriority;
-use tokio::runtime::{Builder, Runtime};
+use tidemark_runtime::task::Runtime;
+use tidemark_runtime::{ProcessLocal, ThreadPriority};
+use tokio::runtime::Builder;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 /// The number of rows that one round may process on the calling task, some hundred microseconds of work.
 pub(super) const INLINE_ROW_COUNT: usize = 4096;
@@ -32,16 +34,17 @@ struct Pool {
     runtime: std::io::Result<Runtime>,
 }
 
-static POOL: LazyLock<Pool> = LazyLock::new(|| {
-    let running_count = (std::thread::available_parallelism().map_or(1, usize::from) / 4).max(1);
+static POOL: ProcessLocal<Pool> = ProcessLocal::new(|| {
+    let running_count = (tidemark_runtime::thread::get_core_count() / 4).max(1);
     Pool {
         started_permits: Semaphore::new(STARTED_PER_RUNNING * running_count),
         running_permits: Semaphore::new(running_count),
-        runtime: Builder::new_current_thread()
-            .thread_name("query")
-            .thread_stack_size(STACK_BYTES)
-            .on_thread_start(|| ThreadPriority::Batch(5).apply_to_current_thread())
-            .build(),
+        runtime: Runtime::start(
+            Builder::new_current_thread()
+                .thread_name("query")
+                .thread_stack_size(STACK_BYTES)
+                .on_thread_start(|| ThreadPriority::Batch(5).apply_to_current_thread()),
+        ),
     }
 });
 
@@ -58,7 +61,7 @@ impl PoolTurn {
         if self.permit.is_none() || self.started_at.elapsed() >= TIME_SLICE {
             // The semaphore is fair, so the released permit goes to the step that has waited longest.
             self.permit = None;
-            self.permit = futures::executor::block_on(POOL.running_permits.acquire()).ok();
+            self.permit = tidemark_runtime::thread::block_on(POOL.running_permits.acquire()).ok();
             self.started_at = Instant::now();
         }
         !self.is_canceled.load(Ordering::Relaxed)

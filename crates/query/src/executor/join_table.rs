@@ -2,7 +2,8 @@
 
 use std::hash::{BuildHasher, Hash, Hasher};
 
-use foldhash::fast::{FoldHasher, RandomState};
+use foldhash::fast::FoldHasher;
+use tidemark_repr::hash::RandomState;
 use tidemark_repr::{Datum, Diff, RowRef, SqlResult};
 
 const END_OF_CHAIN: usize = usize::MAX;

@@ -7,10 +7,10 @@ use std::borrow::Cow;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
 use tidemark_catalog::{Catalog, Item};
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::Peek;
+use tidemark_repr::hash::{HashMap, HashSet};
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Key, KeyPacker, PartitionId, Row, RowRef, SqlError, SqlResult, SqlState,
     compute_partition,

@@ -5,7 +5,6 @@
 //! a `postcard` message; an empty frame is a heartbeat. Messages of one connection arrive in order,
 //! and a connection that loses a message is closed.
 
-mod dial;
 mod handshake;
 mod network;
 mod receive_buffer;

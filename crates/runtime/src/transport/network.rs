@@ -4,20 +4,20 @@ use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
-use super::dial::{connect_to_any, create_socket};
 use super::handshake::{Admission, Answer, Endpoint, PROTOCOL_VERSIONS};
 use super::sender::Outbox;
 use super::{Message, NodeCredentials, Receiver, RpcError, Sender, Service};
 use crate::DeploymentIdentity;
+use crate::net::{ReadHalf, TcpListener, TcpStream, WriteHalf, split_stream};
 
 /// Callers redial many times per second, so refusals by incompatible peers are logged at most this often.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -56,19 +56,19 @@ impl NetworkConfig {
 
 /// A socket after the TLS handshake, if there is one.
 struct Socket {
-    reader: Box<dyn AsyncRead + Unpin + Send + Sync>,
-    writer: Box<dyn AsyncWrite + Unpin + Send + Sync>,
+    reader: ReadHalf,
+    writer: WriteHalf,
 }
 
 impl Socket {
     fn from_tcp(stream: TcpStream) -> Self {
         let (reader, writer) = stream.into_split();
-        Self { reader: Box::new(reader), writer: Box::new(writer) }
+        Self { reader, writer }
     }
 
     fn from_tls(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> Self {
-        let (reader, writer) = tokio::io::split(stream);
-        Self { reader: Box::new(reader), writer: Box::new(writer) }
+        let (reader, writer) = split_stream(stream);
+        Self { reader, writer }
     }
 
     async fn write_handshake(&mut self, body: &[u8]) -> anyhow::Result<()> {
@@ -117,10 +117,9 @@ pub struct Network(Arc<NetworkState>);
 impl Network {
     /// Binds the port and starts accepting connections.
     pub async fn bind(config: NetworkConfig) -> anyhow::Result<Self> {
-        let socket = create_socket(config.listen_address)?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(config.listen_address).with_context(|| format!("cannot listen on {}", config.listen_address))?;
-        let listener = socket.listen(ACCEPT_BACKLOG as u32)?;
+        let listener =
+            TcpListener::bind(config.listen_address, ACCEPT_BACKLOG as u32, |socket| socket.set_nodelay(true));
+        let listener = listener.with_context(|| format!("cannot listen on {}", config.listen_address))?;
         let bound_address = listener.local_addr()?.to_string();
         Ok(Self(Arc::new_cyclic(|state| NetworkState {
             address: config.advertised_address.clone().unwrap_or(bound_address),
@@ -128,7 +127,7 @@ impl Network {
             identity: OnceLock::new(),
             services: Mutex::default(),
             refusal_logged_at: Mutex::default(),
-            accept_task: tokio::spawn(accept_connections(listener, state.clone())).abort_handle(),
+            accept_task: crate::spawn(accept_connections(listener, state.clone())).abort_handle(),
         })))
     }
 
@@ -166,8 +165,7 @@ impl Network {
 
     async fn dial(&self, address: &str, service: Service) -> anyhow::Result<Socket> {
         let config = &self.0.config;
-        let stream = connect_to_any(tokio::net::lookup_host(address).await?, config.listen_address.ip()).await?;
-        stream.set_nodelay(true)?;
+        let stream = TcpStream::connect(address, config.listen_address.ip()).await?;
         let mut socket = match &config.credentials {
             Some(credentials) => {
                 let server_name = NodeCredentials::SERVER_NAME.try_into()?;
@@ -207,7 +205,6 @@ impl NetworkState {
     }
 
     async fn accept_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
-        stream.set_nodelay(true)?;
         let mut socket = match &self.config.credentials {
             Some(credentials) => Socket::from_tls(credentials.acceptor.accept(stream).await?),
             None => Socket::from_tcp(stream),
@@ -245,7 +242,7 @@ async fn accept_connections(listener: TcpListener, state: Weak<NetworkState>) {
         let (Some(state), Ok(permit)) = (state.upgrade(), handshakes.clone().try_acquire_owned()) else {
             continue;
         };
-        tokio::spawn(async move {
+        crate::spawn(async move {
             let _permit = permit;
             let handshake = state.accept_connection(stream);
             if let Ok(Err(error)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {

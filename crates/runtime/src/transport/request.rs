@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::task::JoinSet;
 
 use super::{Connection, Message, Network, Receiver, RpcError, Sender, Service};
+use crate::task::JoinSet;
 
 /// A server reads no further request from a connection that has this many in progress.
 const MAX_REQUESTS_PER_CONNECTION: usize = 16_384;
@@ -92,7 +92,7 @@ impl<Request: Message, Response: Message> RpcClient<Request, Response> {
         }
         let (sender, receiver) = self.network.connect(&self.address, self.service).await?;
         let calls = Arc::new(Mutex::new(PendingCalls { next_id: 0, responders: HashMap::new() }));
-        tokio::spawn(dispatch_responses(receiver, calls.clone()));
+        crate::spawn(dispatch_responses(receiver, calls.clone()));
         Ok(self.channel.lock().insert(Arc::new(Channel { sender, calls })).clone())
     }
 }
@@ -173,7 +173,7 @@ async fn serve_connection<Request: Message, Response: Message, Reply>(
             break;
         };
         let (reply, sender) = (handler(request), sender.clone());
-        tokio::spawn(async move {
+        crate::spawn(async move {
             if sender.send(&(id, reply.await)).is_err() {
                 // The caller must not wait for a response that cannot be encoded.
                 sender.close();

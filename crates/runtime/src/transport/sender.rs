@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -96,6 +97,7 @@ impl Queue {
 
 /// State shared by the senders, the writer task and the receiver of one connection.
 pub(super) struct Outbox {
+    id: usize,
     queue: Mutex<Queue>,
     sent_bytes: metrics::Counter,
     has_data: Notify,
@@ -105,8 +107,10 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub(super) fn new(stream: Box<dyn AsyncWrite + Unpin + Send + Sync>, sent_bytes: metrics::Counter) -> Self {
+        static NEXT_ID: AtomicUsize = AtomicUsize::new(0);
         let writer = Some(Writer { stream, buffer: Vec::new(), needs_flush: false });
         Self {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             queue: Mutex::new(Queue { writer, has_sent_since_heartbeat: true, ..Queue::default() }),
             sent_bytes,
             has_data: Notify::new(),
@@ -324,7 +328,7 @@ impl<T: Serialize> Sender<T> {
     pub(super) fn spawn(outbox: Arc<Outbox>) -> Self {
         let sender = Self(Arc::new(FinishOnDrop(outbox.clone())), PhantomData);
         let mut task = CloseOnDrop(Some(outbox.clone()));
-        tokio::spawn(async move {
+        crate::spawn(async move {
             tokio::select! {
                 biased;
                 result = outbox.write_frames() => match result {
@@ -383,6 +387,11 @@ impl<T: Serialize> Sender<T> {
     /// Writes the queued messages at the end of the current [`batch_writes`], without the write delay.
     pub fn flush(&self) {
         batch_writes(|| self.0.0.add_to_batch(&mut self.0.0.queue.lock()));
+    }
+
+    /// Returns a number that is greater for a later connection of this process.
+    pub fn get_connection_id(&self) -> usize {
+        self.0.0.id
     }
 
     /// Returns the number of bytes that the socket has not accepted yet.

@@ -48,7 +48,7 @@ pub struct BackupOptions {
 pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     let directory = &std::path::absolute(&options.directory)?;
     let _lock = files::lock_directory(directory)?;
-    ensure!(directory.read_dir()?.next().is_none(), "{} is not empty", directory.display());
+    ensure!(tidemark_runtime::fs::list_directory(directory)?.is_empty(), "{} is not empty", directory.display());
     let node = options.target.register_tool(&format!("backup-{:08x}", rand::random::<u32>())).await?;
     let reads = ReadCoordinator::start(&node.network, &node.control);
     let snapshot = tokio::time::timeout(options.timeout, reads.acquire_read_snapshot()).await;

@@ -5,7 +5,6 @@
 //! checksums. It is written last, so a directory with a manifest is a complete backup.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
@@ -14,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::{Catalog, Item};
 use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_runtime::fs::File;
 
 use crate::files;
 

@@ -36,7 +36,8 @@ impl AccessPolicy {
             return Ok(Self { tls_acceptor: None, metrics_token: None });
         };
         let path = directory.join(METRICS_TOKEN_FILE);
-        let token = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let token =
+            tidemark_runtime::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(!token.trim().is_empty(), "the token file {} is empty", path.display());
         let (certificate, key) = (directory.join(SERVER_CERTIFICATE_FILE), directory.join(SERVER_KEY_FILE));
         let tls_acceptor = tidemark_frontend::load_acceptor(&certificate, &key)?;

@@ -17,11 +17,13 @@ pub struct Exporter(PrometheusHandle);
 impl Exporter {
     /// Installs the global recorder. It fails on a second call.
     pub fn install() -> anyhow::Result<Self> {
-        let handle = PrometheusBuilder::new().set_buckets(&BUCKET_BOUNDS_SECONDS)?.install_recorder()?;
+        let recorder = PrometheusBuilder::new().set_buckets(&BUCKET_BOUNDS_SECONDS)?.build_recorder();
+        let handle = recorder.handle();
+        tidemark_runtime::process::install_metrics_recorder(recorder)?;
         let maintained = handle.clone();
-        std::thread::Builder::new().name("metrics".into()).spawn(move || {
+        tidemark_runtime::thread::Builder::new().name("metrics".into()).spawn(move || {
             loop {
-                std::thread::sleep(UPKEEP_INTERVAL);
+                tidemark_runtime::thread::sleep(UPKEEP_INTERVAL);
                 maintained.run_upkeep();
             }
         })?;

@@ -11,8 +11,8 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tidemark_catalog::metadata::Role;
+use tidemark_runtime::net::{TcpListener, TcpStream};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 use super::{Monitor, gauges, overview};
@@ -50,7 +50,7 @@ pub async fn accept_connections(monitor: Arc<Monitor>, listener: TcpListener) {
         match listener.accept().await {
             Ok((stream, peer)) => {
                 let connection = serve_connection(monitor.clone(), stream);
-                tokio::spawn(async move {
+                tidemark_runtime::spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%peer, "an HTTP connection failed: {error:#}");
                     }
@@ -66,7 +66,6 @@ pub async fn accept_connections(monitor: Arc<Monitor>, listener: TcpListener) {
 }
 
 async fn serve_connection(monitor: Arc<Monitor>, stream: TcpStream) -> anyhow::Result<()> {
-    stream.set_nodelay(true)?;
     match &monitor.access.tls_acceptor {
         Some(acceptor) => {
             serve_requests(&monitor, tokio::time::timeout(REQUEST_TIMEOUT, acceptor.accept(stream)).await??).await

@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -24,10 +24,13 @@ use tidemark_frontend::FrontendHandle;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::node::NodeHealth;
 use tidemark_runtime::{Network, RpcPool, Service, serve_requests};
+use tokio::time::Instant;
 
 use self::access::AccessPolicy;
 use self::exporter::Exporter;
 
+/// The default of the standard library.
+const LISTEN_BACKLOG: u32 = 128;
 /// A request to another node is left out of a response after this time.
 const PEER_TIMEOUT: Duration = Duration::from_millis(750);
 /// The interval at which the published timestamp is sampled for progress.
@@ -84,18 +87,21 @@ impl Monitor {
             metrics::counter!("tidemark_log_checkpoint_failures_total").increment(0);
         }
         let listener =
-            tokio::net::TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+            tidemark_runtime::net::TcpListener::bind(address, LISTEN_BACKLOG, |socket| socket.set_nodelay(true))
+                .with_context(|| format!("cannot listen on {address}"))?;
         tracing::info!(address = %listener.local_addr()?, "serving HTTP");
-        tokio::spawn(http::accept_connections(monitor.clone(), listener));
+        tidemark_runtime::spawn(http::accept_connections(monitor.clone(), listener));
         let served = monitor.clone();
-        tokio::spawn(serve_requests(network, Service::Health, move |()| overview::collect_health(served.clone())));
+        tidemark_runtime::spawn(serve_requests(network, Service::Health, move |()| {
+            overview::collect_health(served.clone())
+        }));
         Ok(monitor)
     }
 
     /// Notes that the node has registered.
     pub fn set_control(self: &Arc<Self>, control: &ControlClient) {
         if self.control.set(control.clone()).is_ok() {
-            tokio::spawn(self.clone().track_progress(control.clone()));
+            tidemark_runtime::spawn(self.clone().track_progress(control.clone()));
         }
     }
 

@@ -4,7 +4,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures::future::join_all;
 use serde_json::{Map, Value, json};
@@ -15,6 +14,7 @@ use tidemark_frontend::FrontendHandle;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::node::NodeHealth;
 use tidemark_repr::{CollectionId, Datum, Row};
+use tokio::time::Instant;
 
 use super::exporter::BUCKET_BOUNDS_SECONDS;
 use super::{Monitor, PEER_TIMEOUT};

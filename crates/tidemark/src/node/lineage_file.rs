@@ -19,14 +19,15 @@ fn get_path(data_directory: &Path) -> PathBuf {
 
 pub fn read_lineage(data_directory: &Path) -> anyhow::Result<Lineage> {
     let path = get_path(data_directory);
-    if path.exists() { files::read_json(&path) } else { Ok(Lineage::default()) }
+    if tidemark_runtime::fs::exists(&path) { files::read_json(&path) } else { Ok(Lineage::default()) }
 }
 
 /// Stores the changes of `lineage`, except on a compute worker: its views have no data unless tables are served.
 pub async fn store_changes(data_directory: &Path, role: Role, mut lineage: watch::Receiver<Lineage>) -> Infallible {
     while role != Role::Compute && lineage.changed().await.is_ok() {
         let (path, latest) = (get_path(data_directory), lineage.borrow_and_update().clone());
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || files::write_json(&path, &latest)).await {
+        if let Ok(Err(error)) = tidemark_runtime::task::spawn_blocking(move || files::write_json(&path, &latest)).await
+        {
             tracing::warn!("{error:#}");
             lineage.mark_changed();
         }

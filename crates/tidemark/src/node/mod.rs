@@ -18,7 +18,7 @@ use tidemark_client::{ControlClient, NodeContext};
 use tidemark_coordinator::CoordinatorContext;
 use tidemark_protocol::control::Registration;
 use tidemark_runtime::{
-    DeploymentIdentity, Network, NetworkConfig, NodeCredentials, Service, Superseded, serve_requests,
+    DeploymentIdentity, Network, NetworkConfig, NodeCredentials, Service, StopSignals, Superseded, serve_requests,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -34,7 +34,6 @@ use tidemark_protocol::node::Deployment;
 use crate::certificates::{SERVER_CERTIFICATE_FILE, SERVER_KEY_FILE};
 use crate::files;
 use crate::monitoring::{Monitor, MonitorConfig};
-use crate::signals::StopSignals;
 
 /// Runs the node that `arguments` describe until it fails or gets a signal. Every state on disk is a
 /// valid state to restart from, so only a frontend's sessions need a shutdown procedure.
@@ -95,6 +94,10 @@ fn run_role<RoleConfig: clap::Args>(
 }
 
 fn initialize_process(options: &NodeOptions) {
+    // The simulator has set up the logs and the panics of all its nodes.
+    if tracing::dispatcher::has_been_set() {
+        return;
+    }
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
     let logs =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
@@ -105,6 +108,7 @@ fn initialize_process(options: &NodeOptions) {
     }
     tidemark_repr::panic_scope::abort_on_uncontained_panics();
     if options.exit_with_stdin {
+        #[allow(clippy::disallowed_methods, reason = "a simulated process has no standard input")]
         std::thread::spawn(|| {
             std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
             exit_process()
@@ -156,7 +160,9 @@ impl BoundNode {
         })
         .await?;
         let served = deployment.clone();
-        tokio::spawn(serve_requests(&network, Service::Discovery, move |()| std::future::ready(served.clone())));
+        tidemark_runtime::spawn(serve_requests(&network, Service::Discovery, move |()| {
+            std::future::ready(served.clone())
+        }));
         tracing::info!(name = options.name, role = %options.role, address = network.get_address(), "starting");
         let monitor_config = MonitorConfig {
             role: options.role,
@@ -255,7 +261,7 @@ async fn find_deployment(options: &NodeOptions, credentials: Option<NodeCredenti
             coordinator_addresses: options.coordinators.clone(),
         },
         Some(address) => match discover_deployment(address, credentials).await {
-            Err(_) if path.exists() => files::read_json(&path)?,
+            Err(_) if tidemark_runtime::fs::exists(&path) => files::read_json(&path)?,
             result => result.with_context(|| format!("cannot join {address}"))?,
         },
     })

@@ -90,7 +90,7 @@ pub fn find_flag_value<'a>(arguments: &'a [String], flag: &str) -> Option<&'a st
 /// Puts the flags of the `--config` file before `arguments`, so that the command line overrides them.
 pub fn expand_config_file(arguments: Vec<String>) -> anyhow::Result<Vec<String>> {
     let Some(path) = find_flag_value(&arguments, "--config") else { return Ok(arguments) };
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+    let text = tidemark_runtime::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
     let mut flags = convert_to_flags(&text).with_context(|| format!("invalid configuration file {path}"))?;
     // A repeated list flag would append, not override.
     flags.retain(|flag| find_flag_value(&arguments, flag.split('=').next().unwrap_or(flag)).is_none());

@@ -25,14 +25,14 @@ impl SupersededMarker {
 
     /// If the file exists, waits for `vacancy`, which `condition` describes, and then deletes the file.
     pub async fn wait_if_marked(&self, condition: &str, vacancy: impl Future<Output = ()>) -> std::io::Result<()> {
-        if self.0.exists() {
+        if tidemark_runtime::fs::exists(&self.0) {
             tracing::warn!(
                 "the last process of this node on this data directory was superseded; standing by until {condition}; \
                  to take over at once, delete {} and restart",
                 self.0.display()
             );
             vacancy.await;
-            std::fs::remove_file(&self.0)?;
+            tidemark_runtime::fs::remove_file(&self.0)?;
         }
         Ok(())
     }

@@ -4,7 +4,6 @@ mod supervisor;
 mod topology;
 
 use std::convert::Infallible;
-use std::fs::File;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,7 +13,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, Role};
 use tidemark_client::{ControlClient, ControlConfig};
-use tidemark_runtime::{Network, NetworkConfig, NodeCredentials};
+use tidemark_runtime::{Network, NetworkConfig, NodeCredentials, StopSignals};
 use tokio::sync::SetOnce;
 
 use self::supervisor::Supervisor;
@@ -25,7 +24,6 @@ use tidemark_protocol::node::Deployment;
 use self::topology::{NodeCounts, NodeProcess, PortAllocator};
 use crate::deployment::DEFAULT_DATA_DIRECTORY;
 use crate::files;
-use crate::signals::StopSignals;
 
 const SLOW_START_NOTICE: Duration = Duration::from_secs(15);
 
@@ -90,7 +88,7 @@ pub struct LocalCluster {
     pub sql_addresses: Vec<String>,
     page_url: String,
     _ports: PortAllocator,
-    _directory_lock: File,
+    _directory_lock: tidemark_runtime::fs::File,
 }
 
 impl LocalCluster {
@@ -181,20 +179,13 @@ async fn wait_until_serving(
     nodes: Vec<NodeProcess>,
     has_default_cluster: Arc<SetOnce<()>>,
 ) -> anyhow::Result<()> {
-    /// The client's background tasks end with this runtime, instead of following the feed for ever.
-    struct ProbeRuntime(Option<tokio::runtime::Runtime>);
-    impl Drop for ProbeRuntime {
-        fn drop(&mut self) {
-            self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
-        }
-    }
+    // The client's background tasks end with this runtime, instead of following the feed for ever.
     let runtime = crate::runtime::build_runtime(
         "start-probe",
         Some(NonZeroUsize::MIN),
         tidemark_runtime::ThreadPriority::Normal,
     )?;
     let probe = runtime.spawn(wait_for_nodes(deployment, credentials, nodes, has_default_cluster));
-    let _runtime = ProbeRuntime(Some(runtime));
     probe.await?
 }
 

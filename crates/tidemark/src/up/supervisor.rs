@@ -96,7 +96,7 @@ impl Shared {
     }
 
     fn spawn_process(&self, node: &NodeProcess, log_path: &Path) -> anyhow::Result<Child> {
-        tidemark_consensus::create_private_directory(&self.directory.join("logs"))?;
+        tidemark_runtime::fs::create_private_directory(&self.directory.join("logs"))?;
         if log_path.metadata().is_ok_and(|metadata| metadata.len() > MAX_LOG_BYTES) {
             std::fs::rename(log_path, log_path.with_extension("log.old"))?;
         }

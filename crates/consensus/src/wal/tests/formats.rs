@@ -59,7 +59,8 @@ fn format_2_has_the_golden_bytes() {
         frames.push(frame);
     }
     let file = tempfile::NamedTempFile::new().unwrap();
-    SyncMark { sequence: 1, length: 300 }.write_to(file.as_file()).unwrap();
+    let mark_file = tidemark_runtime::fs::File::create(file.path()).unwrap();
+    SyncMark { sequence: 1, length: 300 }.write_to(&mark_file).unwrap();
     frames.push(fs::read(file.path()).unwrap());
     let actual: String = frames.iter().map(|frame| format!("{}\n", frame.escape_ascii())).collect();
     assert!(actual == include_str!("format_2.txt"), "the actual bytes are:\n{actual}");

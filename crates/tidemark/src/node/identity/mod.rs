@@ -67,8 +67,11 @@ impl DirectoryIdentity {
     /// Reads the identity of `directory`. It fails if the directory has the replicas of a node other than `name`.
     pub fn read(directory: &Path, role: Role, name: &str) -> anyhow::Result<Self> {
         let path = get_record_path(directory);
-        let record: Option<IdentityRecord> = path.exists().then(|| files::read_json(&path)).transpose()?;
-        let has_entries = |child: &str| directory.join(child).read_dir().is_ok_and(|entries| entries.count() > 0);
+        let record: Option<IdentityRecord> =
+            tidemark_runtime::fs::exists(&path).then(|| files::read_json(&path)).transpose()?;
+        let has_entries = |child: &str| {
+            tidemark_runtime::fs::list_directory(directory.join(child)).is_ok_and(|paths| !paths.is_empty())
+        };
         let has_replicas = has_entries("logs") || has_entries("coordinator");
         if let Some(owner) = record.as_ref().filter(|_| has_replicas) {
             ensure!(
@@ -173,7 +176,7 @@ impl DirectoryIdentity {
 
     fn serve_queries(&self, network: &Network, list: CoordinatorList) {
         let (status, directory) = (self.status.subscribe(), self.directory.clone());
-        tokio::spawn(serve_requests(network, Service::Identity, move |query| {
+        tidemark_runtime::spawn(serve_requests(network, Service::Identity, move |query| {
             let lineage = match query {
                 IdentityQuery::WithLineage => read_lineage(&directory).unwrap_or_default(),
                 IdentityQuery::WithoutLineage => Lineage::default(),

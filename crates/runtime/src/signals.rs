@@ -3,22 +3,22 @@
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Receives SIGINT and SIGTERM. From its creation on, neither ends the process by itself.
-pub struct StopSignals {
-    interrupt: Signal,
-    terminate: Signal,
-}
+/// A simulated process receives no signal.
+pub struct StopSignals(Option<[Signal; 2]>);
 
 impl StopSignals {
     /// Installs the handlers.
     pub fn install() -> std::io::Result<Self> {
-        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+        return_if_simulated!(Ok(Self(None)));
+        Ok(Self(Some([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?])))
     }
 
     /// Waits for the next signal. Cancel safe.
     pub async fn wait_for_signal(&mut self) {
+        let Some([interrupt, terminate]) = &mut self.0 else { return std::future::pending().await };
         tokio::select! {
-            _ = self.interrupt.recv() => {}
-            _ = self.terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
         }
     }
 }

@@ -11,12 +11,12 @@ use tokio::net::{TcpSocket, TcpStream};
 /// An address that has not answered for this long no longer delays the next. RFC 8305 recommends the value.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
-pub(super) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
 /// Dials `addresses` in order, from the node that listens on `own_ip`, and returns the first connection.
-pub(super) async fn connect_to_any(
+pub(crate) async fn connect_to_any(
     addresses: impl IntoIterator<Item = SocketAddr>,
     own_ip: IpAddr,
 ) -> anyhow::Result<TcpStream> {

@@ -1,0 +1,53 @@
+//! The state of one process. The simulator runs many inside its own.
+
+use std::ops::Deref;
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
+
+#[cfg(feature = "simulation")]
+use crate::simulation::{self, Process};
+
+/// Returns the time since the Unix epoch.
+pub fn read_wall_clock() -> Duration {
+    return_if_simulated!(simulation::read_wall_clock());
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Ends the process with the status `code`.
+pub fn exit(code: i32) -> ! {
+    #[cfg(feature = "simulation")]
+    if simulation::is_active() {
+        Process::get_current().exit(Some(code));
+        simulation::block_on(std::future::pending::<()>());
+    }
+    std::process::exit(code)
+}
+
+/// Makes `recorder` receive the metrics of this process. It fails on a second call.
+pub fn install_metrics_recorder(recorder: impl metrics::Recorder + Send + Sync + 'static) -> anyhow::Result<()> {
+    return_if_simulated!(Process::get_current().install_metrics_recorder(Box::new(recorder)));
+    Ok(metrics::set_global_recorder(recorder)?)
+}
+
+/// The value of a `static` that holds the state of a node. Like that of a `LazyLock`, it is created on first use.
+pub struct ProcessLocal<T> {
+    value: OnceLock<T>,
+    create_value: fn() -> T,
+}
+
+impl<T> ProcessLocal<T> {
+    /// Defers the call of `create_value`.
+    pub const fn new(create_value: fn() -> T) -> Self {
+        Self { value: OnceLock::new(), create_value }
+    }
+}
+
+impl<T: Send + Sync + 'static> Deref for ProcessLocal<T> {
+    type Target = T;
+
+    #[inline]
+    fn deref(&self) -> &T {
+        return_if_simulated!(Process::get_current().get_local(std::ptr::from_ref(self).addr(), self.create_value));
+        self.value.get_or_init(self.create_value)
+    }
+}
