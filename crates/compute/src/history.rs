@@ -34,7 +34,7 @@ pub(crate) async fn restore_history(
 ) {
     let mut compaction_watch = view.worker.control.watch_compaction();
     // Before the first command every time is 0, and the holds are unknown.
-    let _ = compaction_watch.wait_for(|compaction| compaction.index_since > 0).await;
+    let _ = compaction_watch.wait_for(|compaction| compaction.get_index_since() > 0).await;
     let history = tokio::select! {
         biased;
         _ = compaction_watch.wait_for(|compaction| !is_history_required(&view, compaction, as_of)) => None,
@@ -52,13 +52,9 @@ pub(crate) async fn restore_history(
 
 /// The history that every collection keeps by default is promised to nobody, and is not replayed.
 fn is_history_required(view: &View, compaction: &Compaction, as_of: Timestamp) -> bool {
-    if view.get_partition_id().is_copy() {
-        return false;
-    }
-    let id = view.item.id;
-    let metadata = view.worker.control.get_metadata();
-    let is_retained = metadata.catalog.get_item(id).is_some_and(|item| item.get_retain_history_ms() > 0);
-    (is_retained || compaction.sinces.contains_key(&id)) && compaction.get_since(id).max(view.item.created_at) < as_of
+    !view.get_partition_id().is_copy()
+        && view.item.created_at < as_of
+        && compaction.is_history_promised(view.item.id, as_of)
 }
 
 /// Returns a since and all updates after it through `as_of`.

@@ -6,7 +6,7 @@ use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_protocol::control::HoldDescription;
 use tidemark_repr::{CollectionId, NodeId, Timestamp};
 use tidemark_timeline::{
-    Compaction, FrontierSummary, HoldSummary, PublishedTimestamp, RetentionConfig, RetentionInputs, RetentionPolicy,
+    Compaction, FrontierSummary, Hold, PublishedTimestamp, RetentionConfig, RetentionInputs, RetentionPolicy,
 };
 
 use crate::Config;
@@ -24,8 +24,8 @@ impl HistoryPolicy {
         Self(policy)
     }
 
-    pub(crate) fn record_holds(&mut self, frontend: NodeId, summary: HoldSummary, last_cut: Timestamp, now_ms: u64) {
-        self.0.record_holds(frontend, summary, last_cut, now_ms);
+    pub(crate) fn record_holds(&mut self, frontend: NodeId, holds: Vec<Hold>, last_cut: Timestamp, now_ms: u64) {
+        self.0.record_holds(frontend, holds, last_cut, now_ms);
     }
 
     /// Returns the subscribed collections if they differ from the replicated set.
@@ -50,26 +50,15 @@ impl HistoryPolicy {
         published: PublishedTimestamp,
         summary: &FrontierSummary,
     ) -> Vec<HoldDescription> {
-        let mut holds = Vec::new();
-        for (node, summary) in self.0.list_summaries() {
-            let Some(node) = state.metadata.get_node(node) else { continue };
-            let snapshots = summary.snapshots.iter().map(|timestamp| ("snapshot", *timestamp));
-            holds.extend(snapshots.chain([("standing", summary.since)]).map(|(kind, timestamp)| HoldDescription {
-                owner: node.name.clone(),
-                kind: kind.into(),
-                collection: None,
-                timestamp,
-            }));
-        }
-        for (kind, collection, since) in self.0.list_ranges(&build_inputs(state, published, summary)) {
-            holds.extend(state.metadata.catalog.get_item(collection).map(|item| HoldDescription {
-                owner: item.name.item.clone(),
-                kind: kind.get_name().into(),
-                collection: Some(collection),
-                timestamp: since.max(item.created_at),
-            }));
-        }
-        holds
+        let describe_hold = |(frontend, Hold { collection, kind, timestamp }): (Option<NodeId>, Hold)| {
+            let (owner, created_at) = match collection {
+                Some(id) => state.metadata.catalog.get_item(id).map(|item| (&item.name.item, item.created_at))?,
+                None => (&state.metadata.get_node(frontend?)?.name, 0),
+            };
+            let timestamp = timestamp.max(created_at);
+            Some(HoldDescription { owner: owner.clone(), kind: kind.get_name().into(), collection, timestamp })
+        };
+        self.0.list_holds(&build_inputs(state, published, summary)).into_iter().filter_map(describe_hold).collect()
     }
 }
 
@@ -78,5 +67,11 @@ fn build_inputs<'a>(
     published: PublishedTimestamp,
     summary: &'a FrontierSummary,
 ) -> RetentionInputs<'a, Metadata> {
-    RetentionInputs { graph: &state.metadata, published, skipped_time: &state.skipped_time, summary }
+    RetentionInputs {
+        graph: &state.metadata,
+        published,
+        skipped_time: &state.skipped_time,
+        summary,
+        list_archive_uppers: &|_| Vec::new(),
+    }
 }

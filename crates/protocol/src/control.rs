@@ -8,7 +8,7 @@ use tidemark_catalog::metadata::{Metadata, MetadataUpdate, Role};
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_repr::{CollectionId, LogId, NodeId, SqlResult, Timestamp};
 use tidemark_timeline::{
-    Compaction, Cut, CutHistory, FeedItem, FeedOrigin, FrontierReport, FrontierSummary, HoldSummary, Lineage, LogHead,
+    Compaction, Cut, CutHistory, FeedItem, FeedOrigin, FrontierReport, FrontierSummary, Hold, Lineage, LogHead,
     OracleValue, Pace,
 };
 
@@ -111,7 +111,7 @@ pub enum Report {
     /// The state of a log replica.
     LogStatus(LogStatus),
     /// A frontend's holds.
-    Holds(HoldSummary),
+    Holds(Vec<Hold>),
     /// The collections whose retained history exceeds a worker's budget.
     Throttles(Vec<CollectionId>),
     /// The milliseconds in which slow ingest workers answer a frontend; `u32::MAX` for no answer.

@@ -47,7 +47,6 @@ mod ordered_index;
 mod partition;
 mod pinned_versions;
 mod primary_index;
-mod retention;
 mod scan;
 mod selection;
 mod table;
@@ -55,6 +54,6 @@ mod undo_log;
 mod update_pairs;
 
 pub use partition::{Change, Changes, Partition, PartitionStats, ReadError};
-pub use retention::Retention;
 pub use scan::Scan;
 pub use selection::{Columns, KeyRange, ScanOrder, Selection};
+pub use tidemark_timeline::Retention;

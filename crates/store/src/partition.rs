@@ -9,11 +9,11 @@ use tidemark_repr::{
     Diff, Key, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, Timestamp, UpdateBatch, WorkingSet, planted,
 };
 
+use crate::Retention;
 use crate::changelog::Changelog;
 use crate::cursor::{Cursor, ReadStep};
 use crate::error_history::ErrorHistory;
 use crate::ordered_index::OrderedIndex;
-use crate::retention::Retention;
 use crate::scan::Scan;
 use crate::selection::Selection;
 use crate::table::{HashedKey, Table};

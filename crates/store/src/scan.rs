@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp};
+use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch};
 
 use crate::changelog::{LoggedBatch, hash_key};
 use crate::cursor::{Cursor, ReadStep};
@@ -77,6 +77,18 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         })
     }
 
+    /// Adds `sign` times the selected rows and the errors of `batch` to the result, which no chunk may have been read
+    /// of. This extends a scan to times whose changes are outside the partition.
+    pub fn add_changes(&mut self, batch: &UpdateBatch, sign: Diff) {
+        for (row, diff) in &batch.rows {
+            add_correction(&mut self.corrections, &self.selection, row, sign * diff);
+        }
+        if !batch.errors.is_empty() {
+            self.errors.extend(batch.errors.iter().map(|(error, diff)| (error.clone(), sign * diff)));
+            tidemark_repr::consolidate(&mut self.errors);
+        }
+    }
+
     /// Returns the partition's evaluation errors at the scan's timestamp, in ascending order.
     pub fn get_errors(&self) -> &[(SqlError, Diff)] {
         &self.errors
@@ -129,15 +141,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
 
     fn undo_batch(&mut self, logged: &LoggedBatch) {
         let Self { selection, corrections, .. } = self;
-        let undo_update = |(row, diff): (&RowRef, Diff)| {
-            if selection.matches_row(row) {
-                match corrections.get_mut(row) {
-                    Some(correction) if *correction == diff => drop(corrections.remove(row)),
-                    Some(correction) => *correction -= diff,
-                    None => drop(corrections.insert(row.to_owned(), -diff)),
-                }
-            }
-        };
+        let undo_update = |(row, diff): (&RowRef, Diff)| add_correction(corrections, selection, row, -diff);
         match self.key_hash {
             Some(hash) => logged.iter_candidates(selection.get_columns(), hash).for_each(undo_update),
             None => logged.batch.rows.iter().for_each(undo_update),
@@ -177,6 +181,16 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             ScanOrder::Any => {}
             ScanOrder::Ascending => self.deferred_rows.sort_unstable_by(|left, right| right.0.cmp(&left.0)),
             ScanOrder::Descending => self.deferred_rows.sort_unstable_by(|left, right| left.0.cmp(&right.0)),
+        }
+    }
+}
+
+fn add_correction(corrections: &mut HashMap<Row, Diff>, selection: &Selection, row: &RowRef, diff: Diff) {
+    if selection.matches_row(row) {
+        match corrections.get_mut(row) {
+            Some(correction) if *correction == -diff => drop(corrections.remove(row)),
+            Some(correction) => *correction += diff,
+            None => drop(corrections.insert(row.to_owned(), diff)),
         }
     }
 }

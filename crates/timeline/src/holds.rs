@@ -1,128 +1,206 @@
-//! The holds of one frontend.
+//! Holds, and the function that turns them into the readable times of a partition.
 //!
-//! A hold is a reference count: taking one clones an `Arc` and releasing one drops it, whatever the
-//! number of views. The frontend's standing hold covers recent timestamps, so only a transaction that
-//! outlives it appears in a report, as one snapshot timestamp.
+//! Every reason to keep history is a [`Hold`]. Frontends report theirs, the leader adds those that follow from the
+//! catalog and broadcasts them as one [`Compaction`], and a worker adds those of its streams. [`Retention::from_holds`]
+//! then says what a partition keeps.
 //!
-//! A snapshot hold makes every worker keep versions of every collection. Reads behind a lagging view come
-//! at thousands of timestamps, so they take range holds on their own inputs instead, which merge into one
-//! since per collection.
-
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+//! Holds provide liveness only. A replica checks its own since on every read and never lowers it, so a hold that
+//! expires or is revoked costs an error, never a wrong answer. To revoke a hold is to compact once without it.
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, Timestamp};
+use tidemark_repr::{CollectionId, PartitionId, Timestamp};
 
-use crate::leases::lower_since;
+/// Why a hold exists, which determines what it keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HoldKind {
+    /// The running reads of a frontend. It keeps the indexes too.
+    Standing,
+    /// The history that every collection keeps.
+    Default,
+    /// Reads behind a lagging view. It keeps the indexes too, so that they need not undo changes.
+    Read,
+    /// A subscriber may resume.
+    Subscription,
+    /// The view lags.
+    View,
+    /// A view that reads the collection has one of the three kinds above, and may have to repeat its changes.
+    Input,
+    /// An update stream is behind. Only its worker knows the hold.
+    Stream,
+    /// The archive of the collection, or of a view that depends on it, lacks the later changes.
+    Archive,
+    /// `RETAIN HISTORY`. The archive keeps these changes, and a replica only while it has the memory.
+    Retention,
+    /// A transaction. Unlike all others, it keeps one timestamp and not the changes after it.
+    Snapshot,
+}
 
-/// The standing hold trails the published timestamp by this much.
-const STANDING_HOLD_MS: u64 = 500;
-/// A report lists at most this many snapshots; older ones are revoked.
-const MAX_SNAPSHOTS: usize = 8192;
-/// Range holds expire in generations of this many summaries.
-const SUMMARIES_PER_GENERATION: u64 = 10;
-const GENERATION_COUNT: usize = 5;
-
-/// Keeps one timestamp readable in every index until the last clone is dropped.
-#[derive(Clone, Debug)]
-pub struct SnapshotHold(Arc<Timestamp>);
-
-impl SnapshotHold {
-    /// Returns the held time.
-    pub fn get_timestamp(&self) -> Timestamp {
-        *self.0
-    }
-
-    /// Ends this clone's part in the hold, as dropping it would.
-    pub fn release(&mut self) {
-        self.0 = Arc::new(*self.0);
+impl HoldKind {
+    /// Returns the kind as `tidemark.holds` shows it.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Standing => "standing",
+            Self::Default => "default",
+            Self::Read => "read",
+            Self::Subscription => "subscription",
+            Self::View => "view",
+            Self::Input => "input",
+            Self::Stream => "stream",
+            Self::Archive => "archive",
+            Self::Retention => "retention",
+            Self::Snapshot => "snapshot",
+        }
     }
 }
 
-/// Keeps the history of one collection available for resumes until the last clone is dropped.
-#[derive(Clone, Debug)]
-pub struct SubscriptionHold(Arc<CollectionId>);
+/// A claim that keeps a timestamp, or all times from it onwards, readable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hold {
+    /// `None` stands for every collection.
+    pub collection: Option<CollectionId>,
+    /// The reason.
+    pub kind: HoldKind,
+    /// The first held time.
+    pub timestamp: Timestamp,
+}
 
-/// Everything that one frontend holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HoldSummary {
-    /// Every time from this one onwards is held.
+impl Hold {
+    /// Creates a hold on `collection`.
+    pub fn new(kind: HoldKind, collection: CollectionId, timestamp: Timestamp) -> Self {
+        Self { collection: Some(collection), kind, timestamp }
+    }
+
+    /// Creates a hold on every collection.
+    pub fn new_global(kind: HoldKind, timestamp: Timestamp) -> Self {
+        Self { collection: None, kind, timestamp }
+    }
+}
+
+/// The readable times of a partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Retention {
+    /// The changelog keeps every update after this time.
     pub since: Timestamp,
-    /// The held times below `since`, ascending.
+    /// The indexes keep every version that is visible at this time or later.
+    pub index_since: Timestamp,
+    /// Held times at which the indexes also stay readable, in ascending order.
     pub snapshots: Vec<Timestamp>,
-    /// The collections that reads behind a lagging view need, each with the oldest time of those reads.
-    pub ranges: BTreeMap<CollectionId, Timestamp>,
-    /// The collections that have a subscriber.
-    pub subscribed: Vec<CollectionId>,
 }
 
-/// Hands out holds and summarizes the live ones.
-#[derive(Debug, Default)]
-pub struct LocalHolds {
-    snapshots: BTreeMap<Timestamp, SnapshotHold>,
-    subscriptions: BTreeMap<CollectionId, SubscriptionHold>,
-    /// The range holds by the generation in which they were last renewed, newest first.
-    ranges: VecDeque<BTreeMap<CollectionId, Timestamp>>,
-    summary_count: u64,
-    /// The published timestamp at the previous summary.
-    previous_published: Timestamp,
-}
-
-impl LocalHolds {
-    /// Holds `timestamp`. A time that is already compacted is not revived.
-    pub fn hold_snapshot(&mut self, timestamp: Timestamp) -> SnapshotHold {
-        self.snapshots.entry(timestamp).or_insert_with(|| SnapshotHold(timestamp.into())).clone()
-    }
-
-    /// Marks `collection` as subscribed.
-    pub fn hold_subscription(&mut self, collection: CollectionId) -> SubscriptionHold {
-        let entry = self.subscriptions.entry(collection);
-        entry.or_insert_with(|| SubscriptionHold(collection.into())).clone()
-    }
-
-    /// Holds the changes of `collections` after `since`, for the next 40 to 50 summaries.
-    pub fn renew_ranges(&mut self, collections: impl IntoIterator<Item = CollectionId>, since: Timestamp) {
-        if self.ranges.is_empty() {
-            self.ranges.push_front(BTreeMap::new());
+impl Retention {
+    /// The retention function: returns the least that satisfies `holds`, which all apply to one partition.
+    pub fn from_holds(holds: impl IntoIterator<Item = Hold>) -> Self {
+        let mut retention = Self { since: Timestamp::MAX, index_since: Timestamp::MAX, snapshots: Vec::new() };
+        for Hold { kind, timestamp, .. } in holds {
+            if kind == HoldKind::Snapshot {
+                retention.snapshots.push(timestamp);
+                continue;
+            }
+            retention.since = retention.since.min(timestamp);
+            if matches!(kind, HoldKind::Standing | HoldKind::Read) {
+                retention.index_since = retention.index_since.min(timestamp);
+            }
         }
-        merge_ranges(&mut self.ranges[0], collections.into_iter().map(|collection| (collection, since)));
+        retention.snapshots.sort_unstable();
+        retention
     }
 
-    fn summarize_ranges(&mut self) -> BTreeMap<CollectionId, Timestamp> {
-        let mut merged = BTreeMap::new();
-        merge_ranges(&mut merged, self.ranges.iter().flatten().map(|(collection, since)| (*collection, *since)));
-        self.summary_count += 1;
-        if self.summary_count.is_multiple_of(SUMMARIES_PER_GENERATION) {
-            self.ranges.push_front(BTreeMap::new());
-            self.ranges.truncate(GENERATION_COUNT);
-        }
-        merged
+    /// Returns whether the indexes have every version that is visible at `timestamp`.
+    #[inline]
+    pub fn is_index_readable(&self, timestamp: Timestamp) -> bool {
+        timestamp >= self.index_since || self.snapshots.binary_search(&timestamp).is_ok()
     }
 
-    /// Summarizes the holds and forgets the released ones.
-    pub fn build_summary(&mut self, published: Timestamp) -> HoldSummary {
-        // A subscription shorter than the report interval is still reported once, for its resume.
-        let subscribed = self.subscriptions.keys().copied().collect();
-        self.subscriptions.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
-        self.snapshots.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
-        // Trailing the previous value covers oracle answers that are in flight when time jumps.
-        let previous = std::mem::replace(&mut self.previous_published, published);
-        let since = previous.saturating_sub(STANDING_HOLD_MS);
-        let newest = self.snapshots.range(..since).rev().take(MAX_SNAPSHOTS);
-        let mut snapshots: Vec<Timestamp> = newest.map(|(timestamp, _)| *timestamp).collect();
-        snapshots.reverse();
-        HoldSummary { since, snapshots, ranges: self.summarize_ranges(), subscribed }
+    /// Moves towards `target`. No time becomes readable again, and `upper - 1` stays readable.
+    pub fn advance(&mut self, target: &Retention, upper: Timestamp) {
+        let latest = upper.saturating_sub(1);
+        let index_since = self.index_since.max(target.index_since.min(latest));
+        let is_kept = |time: &Timestamp| *time < index_since && self.is_index_readable(*time);
+        let covered = self.snapshots.iter().filter(|time| **time >= target.index_since);
+        self.snapshots = target.snapshots.iter().chain(covered).copied().filter(is_kept).collect();
+        self.snapshots.sort_unstable();
+        self.snapshots.dedup();
+        self.index_since = index_since;
+        self.since = self.since.max(target.since.min(latest));
     }
 }
 
-fn merge_ranges(
-    ranges: &mut BTreeMap<CollectionId, Timestamp>,
-    added: impl Iterator<Item = (CollectionId, Timestamp)>,
-) {
-    for (collection, since) in added {
-        lower_since(ranges, collection, since);
+/// The holds of a deployment. None exceeds the published timestamp.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    /// Ascending. Apart from snapshots, there is one for each collection and kind.
+    holds: Vec<Hold>,
+    /// A worker above its history budget may revoke holds below this time.
+    pub revocable_before: Timestamp,
+}
+
+impl Default for Compaction {
+    /// Holds everything, as a node must until it has heard from the leader.
+    fn default() -> Self {
+        Self::new(vec![Hold::new_global(HoldKind::Standing, 0)], 0)
     }
+}
+
+impl Compaction {
+    /// Merges `holds`, of which at least one must be a standing hold.
+    pub fn new(mut holds: Vec<Hold>, revocable_before: Timestamp) -> Self {
+        holds.sort_unstable();
+        holds.dedup_by_key(|hold| {
+            (hold.collection, hold.kind, (hold.kind == HoldKind::Snapshot).then_some(hold.timestamp))
+        });
+        let first = holds.first().map(|hold| (hold.collection, hold.kind));
+        assert_eq!(first, Some((None, HoldKind::Standing)), "a compaction lacks a standing hold");
+        Self { holds, revocable_before }
+    }
+
+    /// Returns the time from which every index is readable. It is 0 until the leader's holds are known.
+    pub fn get_index_since(&self) -> Timestamp {
+        self.holds[0].timestamp
+    }
+
+    /// Lists the holds that name `collection`, with the snapshots last.
+    fn list_named_holds(&self, collection: Option<CollectionId>) -> impl Iterator<Item = Hold> {
+        let first_index = self.holds.partition_point(|hold| hold.collection < collection);
+        self.holds[first_index..].iter().copied().take_while(move |hold| hold.collection == collection)
+    }
+
+    fn list_range_holds(&self, collection: CollectionId) -> impl Iterator<Item = Hold> {
+        let global_holds = self.list_named_holds(None).take_while(|hold| hold.kind != HoldKind::Snapshot);
+        global_holds.chain(self.list_named_holds(Some(collection)))
+    }
+
+    /// Lists the holds that apply to `partition`.
+    pub fn list_holds(&self, partition: PartitionId) -> impl Iterator<Item = Hold> {
+        let holds = self.list_named_holds(None).chain(self.list_named_holds(Some(partition.collection)));
+        holds.filter(move |hold| applies_to_partition(hold.kind, partition))
+    }
+
+    /// Returns the time of the hold of `kind` that names `collection`.
+    pub fn find_hold(&self, kind: HoldKind, collection: CollectionId) -> Option<Timestamp> {
+        self.list_named_holds(Some(collection)).find(|hold| hold.kind == kind).map(|hold| hold.timestamp)
+    }
+
+    /// Returns whether a hold on `collection` itself needs a replica to have changes before `timestamp`.
+    pub fn is_history_promised(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
+        self.list_named_holds(Some(collection))
+            .any(|hold| hold.kind != HoldKind::Retention && hold.timestamp < timestamp)
+    }
+
+    /// Returns the time from which `collection` should be readable.
+    pub fn get_since(&self, collection: CollectionId) -> Timestamp {
+        Retention::from_holds(self.list_range_holds(collection)).since
+    }
+
+    /// Returns the time after which a replica of `partition` must have every change itself, without the archive.
+    pub fn get_partition_since(&self, partition: PartitionId) -> Timestamp {
+        let is_required = |hold: &Hold| hold.kind != HoldKind::Retention && applies_to_partition(hold.kind, partition);
+        Retention::from_holds(self.list_range_holds(partition.collection).filter(is_required)).since
+    }
+}
+
+/// A serving copy keeps only the recent times. Older reads go to its collection.
+fn applies_to_partition(kind: HoldKind, partition: PartitionId) -> bool {
+    kind == HoldKind::Standing || !partition.is_copy()
 }
 
 #[cfg(test)]
@@ -130,39 +208,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_live_holds_below_the_standing_hold_are_reported() {
-        let mut holds = LocalHolds::default();
-        let old = holds.hold_snapshot(1_000);
-        drop(holds.hold_snapshot(2_000));
-        let _recent = holds.hold_snapshot(9_900);
-        holds.build_summary(10_000);
-        let summary = holds.build_summary(10_100);
-        assert_eq!((summary.since, summary.snapshots), (9_500, vec![1_000]));
-        drop(old);
-        assert_eq!(holds.build_summary(10_200).snapshots, []);
-    }
-
-    #[test]
-    fn a_released_clone_no_longer_holds_its_snapshot() {
-        let mut holds = LocalHolds::default();
-        let [mut first, mut second] = [(); 2].map(|()| holds.hold_snapshot(1_000));
-        holds.build_summary(10_000);
-        first.release();
-        assert_eq!(holds.build_summary(10_100).snapshots, [1_000]);
-        second.release();
-        assert_eq!(holds.build_summary(10_200).snapshots, []);
-    }
-
-    #[test]
-    fn a_range_follows_the_oldest_hold_that_is_still_renewed() {
-        let (mut holds, view) = (LocalHolds::default(), CollectionId(1));
-        holds.renew_ranges([view], 1_000);
-        let mut run_round = |renewed: Option<Timestamp>| {
-            renewed.into_iter().for_each(|since| holds.renew_ranges([view], since));
-            holds.build_summary(10_000).ranges.get(&view).copied()
-        };
-        assert!((0..50).all(|_| run_round(Some(2_000)) == Some(1_000)));
-        assert!((0..40).all(|_| run_round(None) == Some(2_000)));
-        assert_eq!(run_round(None), None);
+    fn a_partition_keeps_what_its_own_and_the_global_holds_need() {
+        let [first, second] = [1, 2].map(CollectionId);
+        let holds = vec![
+            Hold::new(HoldKind::Retention, first, 100),
+            Hold::new(HoldKind::Archive, first, 700),
+            Hold::new(HoldKind::Read, second, 650),
+            Hold::new(HoldKind::Read, second, 600),
+            Hold::new_global(HoldKind::Snapshot, 50),
+            Hold::new_global(HoldKind::Snapshot, 40),
+            Hold::new_global(HoldKind::Default, 800),
+            Hold::new_global(HoldKind::Standing, 950),
+            Hold::new_global(HoldKind::Standing, 900),
+        ];
+        let compaction = Compaction::new(holds, 0);
+        for (collection, since, replica_since, index_since) in [(first, 100, 700, 900), (second, 600, 600, 600)] {
+            let partition = PartitionId::new(collection, 0);
+            let expected = Retention { since, index_since, snapshots: vec![40, 50] };
+            assert_eq!(Retention::from_holds(compaction.list_holds(partition)), expected);
+            assert_eq!(compaction.get_since(collection), since);
+            assert_eq!(compaction.get_partition_since(partition), replica_since);
+        }
+        assert_eq!((compaction.get_index_since(), compaction.get_since(CollectionId(3))), (900, 800));
     }
 }

@@ -1,49 +1,117 @@
-//! The leader's merge of all holds into one compaction command.
+//! The holds of one frontend, and the leases under which the leader keeps them.
 //!
-//! Holds provide liveness only: a worker checks its own since on every read, so an expired lease
-//! costs an error, never a wrong answer.
+//! A transaction's hold is a reference count: taking one clones an `Arc` and releasing one drops it, whatever the
+//! number of views. The frontend's standing hold covers recent timestamps, so only a transaction that
+//! outlives it appears in a report.
+//!
+//! A snapshot hold makes every worker keep versions of every collection. Reads behind a lagging view come
+//! at thousands of timestamps, so they take read holds on their own inputs instead, which merge into one
+//! per collection.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, NodeId, Timestamp};
 
-use crate::HoldSummary;
+use crate::{Hold, HoldKind};
 
-/// How far workers may compact. No value exceeds the published timestamp. A later command may name
-/// lower values; what is already compacted stays so.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Compaction {
-    /// Indexes keep every version that is visible at this time or later.
-    pub index_since: Timestamp,
-    /// Indexes also keep the versions visible at these times, which ascend and are below `index_since`.
-    pub snapshots: Vec<Timestamp>,
-    /// The since of every collection that `sinces` does not list.
-    pub default_since: Timestamp,
-    /// The collections whose range holds reach below `default_since`.
-    pub sinces: BTreeMap<CollectionId, Timestamp>,
-    /// A worker above its history budget may revoke holds below this time.
-    pub revocable_before: Timestamp,
-    /// The sinces that `RETAIN HISTORY` requires, of a collection or of its consumers. They are never revoked.
-    pub retained: BTreeMap<CollectionId, Timestamp>,
+/// The standing hold trails the published timestamp by this much.
+const STANDING_HOLD_MS: u64 = 500;
+/// A report lists at most this many snapshots; older ones are revoked.
+const MAX_SNAPSHOTS: usize = 8192;
+/// Read holds expire in generations of this many reports.
+const REPORTS_PER_GENERATION: u64 = 10;
+const GENERATION_COUNT: usize = 5;
+
+/// Keeps one timestamp readable in every index until the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct SnapshotHold(Arc<Timestamp>);
+
+impl SnapshotHold {
+    /// Returns the held time.
+    pub fn get_timestamp(&self) -> Timestamp {
+        *self.0
+    }
+
+    /// Ends this clone's part in the hold, as dropping it would.
+    pub fn release(&mut self) {
+        self.0 = Arc::new(*self.0);
+    }
 }
 
-impl Compaction {
-    /// Like [`Compaction::get_since`], but a serving copy keeps only the recent times. Older reads go to its collection.
-    pub fn get_partition_since(&self, partition: tidemark_repr::PartitionId) -> Timestamp {
-        if partition.is_copy() { self.index_since } else { self.get_since(partition.collection) }
+/// Keeps the history of one collection available for resumes until the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct SubscriptionHold(Arc<CollectionId>);
+
+/// Hands out holds and reports the live ones.
+#[derive(Debug, Default)]
+pub struct LocalHolds {
+    snapshots: BTreeMap<Timestamp, SnapshotHold>,
+    subscriptions: BTreeMap<CollectionId, SubscriptionHold>,
+    /// The read holds by the generation in which they were last renewed, newest first.
+    reads: VecDeque<BTreeMap<CollectionId, Timestamp>>,
+    report_count: u64,
+    /// The published timestamp at the previous report.
+    previous_published: Timestamp,
+}
+
+impl LocalHolds {
+    /// Holds `timestamp`. A time that is already compacted is not revived.
+    pub fn hold_snapshot(&mut self, timestamp: Timestamp) -> SnapshotHold {
+        self.snapshots.entry(timestamp).or_insert_with(|| SnapshotHold(timestamp.into())).clone()
     }
 
-    /// Returns the time after which every change of `collection` must be kept.
-    pub fn get_since(&self, collection: CollectionId) -> Timestamp {
-        self.sinces.get(&collection).copied().unwrap_or(self.default_since)
+    /// Marks `collection` as subscribed.
+    pub fn hold_subscription(&mut self, collection: CollectionId) -> SubscriptionHold {
+        let entry = self.subscriptions.entry(collection);
+        entry.or_insert_with(|| SubscriptionHold(collection.into())).clone()
     }
+
+    /// Holds `collections` from `since` onwards, for the next 40 to 50 reports.
+    pub fn renew_ranges(&mut self, collections: impl IntoIterator<Item = CollectionId>, since: Timestamp) {
+        if self.reads.is_empty() {
+            self.reads.push_front(BTreeMap::new());
+        }
+        for collection in collections {
+            lower_since(&mut self.reads[0], collection, since);
+        }
+    }
+
+    /// Returns the live holds and forgets the released ones.
+    pub fn build_report(&mut self, published: Timestamp) -> Vec<Hold> {
+        // Trailing the previous value covers oracle answers that are in flight when time jumps.
+        let previous = std::mem::replace(&mut self.previous_published, published);
+        let since = previous.saturating_sub(STANDING_HOLD_MS);
+        let mut holds = vec![Hold::new_global(HoldKind::Standing, since)];
+        self.snapshots.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
+        let snapshots = self.snapshots.range(..since).rev().take(MAX_SNAPSHOTS);
+        holds.extend(snapshots.map(|(timestamp, _)| Hold::new_global(HoldKind::Snapshot, *timestamp)));
+        // The leader sets the time. A subscription shorter than the report interval is still reported once.
+        holds.extend(self.subscriptions.keys().map(|collection| Hold::new(HoldKind::Subscription, *collection, 0)));
+        self.subscriptions.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
+        let mut reads = BTreeMap::new();
+        for (collection, since) in self.reads.iter().flatten() {
+            lower_since(&mut reads, *collection, *since);
+        }
+        holds.extend(reads.into_iter().map(|(collection, since)| Hold::new(HoldKind::Read, collection, since)));
+        self.report_count += 1;
+        if self.report_count.is_multiple_of(REPORTS_PER_GENERATION) {
+            self.reads.push_front(BTreeMap::new());
+            self.reads.truncate(GENERATION_COUNT);
+        }
+        holds
+    }
+}
+
+/// Makes the entry of `key` at most `since`.
+pub(crate) fn lower_since<Key: Ord>(sinces: &mut BTreeMap<Key, Timestamp>, key: Key, since: Timestamp) {
+    sinces.entry(key).and_modify(|held| *held = since.min(*held)).or_insert(since);
 }
 
 #[derive(Debug)]
 struct Lease {
     /// `None` until the frontend reports to this leader.
-    summary: Option<HoldSummary>,
+    holds: Option<Vec<Hold>>,
     renewed_ms: u64,
 }
 
@@ -55,15 +123,15 @@ pub struct LeaseTable {
 }
 
 impl LeaseTable {
-    /// Starts a term. Until each of `frontends` has reported or expired, nothing is compacted.
+    /// Starts a term, in which the holds of `frontends` are unknown at first.
     pub fn new(lease_ms: u64, frontends: impl IntoIterator<Item = NodeId>, now_ms: u64) -> Self {
-        let unknown = |node| (node, Lease { summary: None, renewed_ms: now_ms });
+        let unknown = |node| (node, Lease { holds: None, renewed_ms: now_ms });
         Self { lease_ms, leases: frontends.into_iter().map(unknown).collect() }
     }
 
     /// Replaces the holds of `frontend` and renews its lease.
-    pub fn renew_lease(&mut self, frontend: NodeId, summary: HoldSummary, now_ms: u64) {
-        self.leases.insert(frontend, Lease { summary: Some(summary), renewed_ms: now_ms });
+    pub fn renew_lease(&mut self, frontend: NodeId, holds: Vec<Hold>, now_ms: u64) {
+        self.leases.insert(frontend, Lease { holds: Some(holds), renewed_ms: now_ms });
     }
 
     /// Drops the holds of frontends that have not reported within the lease.
@@ -71,112 +139,73 @@ impl LeaseTable {
         self.leases.retain(|_, lease| now_ms < lease.renewed_ms + self.lease_ms);
     }
 
-    /// Lists the reported holds.
-    pub fn list_summaries(&self) -> impl Iterator<Item = (NodeId, &HoldSummary)> {
-        self.leases.iter().filter_map(|(node, lease)| Some((*node, lease.summary.as_ref()?)))
+    /// Returns whether every frontend has reported or expired. Until then nothing may be compacted.
+    pub fn are_holds_known(&self) -> bool {
+        self.leases.values().all(|lease| lease.holds.is_some())
     }
 
-    /// Merges the leases with `ranges`. Returns `None` while a frontend's holds are unknown.
-    pub fn build_compaction(&self, published: Timestamp, ranges: RangeHolds) -> Option<Compaction> {
-        if self.leases.values().any(|lease| lease.summary.is_none()) {
-            return None;
-        }
-        let summaries = || self.list_summaries().map(|(_, summary)| summary);
-        let index_since = summaries().map(|summary| summary.since).fold(published, Ord::min);
-        let snapshots = summaries().flat_map(|summary| &summary.snapshots).copied();
-        let snapshots: BTreeSet<Timestamp> = snapshots.filter(|time| *time < index_since).collect();
-        Some(Compaction {
-            index_since,
-            snapshots: snapshots.into_iter().collect(),
-            default_since: ranges.default_since,
-            sinces: ranges.sinces,
-            revocable_before: ranges.revocable_before,
-            retained: ranges.retained,
-        })
+    /// Lists the reported holds, each with its frontend.
+    pub fn list_holds(&self) -> impl Iterator<Item = (NodeId, Hold)> {
+        self.leases.iter().flat_map(|(node, lease)| lease.holds.iter().flatten().map(|hold| (*node, *hold)))
     }
-}
-
-/// Holds on the changes of collections, propagated to their transitive inputs.
-#[derive(Debug)]
-pub struct RangeHolds {
-    default_since: Timestamp,
-    revocable_before: Timestamp,
-    sinces: BTreeMap<CollectionId, Timestamp>,
-    retained: BTreeMap<CollectionId, Timestamp>,
-}
-
-impl RangeHolds {
-    /// An input keeps this much more than its consumer, so that a view which is rebuilt at its own
-    /// since finds the input still readable when its stream opens.
-    const INPUT_MARGIN_MS: u64 = 500;
-
-    /// Starts with the history that every collection keeps. The part from `revocable_before` on is never revoked.
-    pub fn new(default_since: Timestamp, revocable_before: Timestamp) -> Self {
-        Self { default_since, revocable_before, sinces: BTreeMap::new(), retained: BTreeMap::new() }
-    }
-
-    /// Keeps the changes of `collection` after `since`, unless a worker needs the memory.
-    pub fn hold_range(&mut self, collection: CollectionId, since: Timestamp) {
-        if since < self.default_since {
-            lower_since(&mut self.sinces, collection, since);
-        }
-    }
-
-    /// Keeps the changes of `collection` after `since`, whatever that costs.
-    pub fn retain_range(&mut self, collection: CollectionId, since: Timestamp) {
-        self.hold_range(collection, since);
-        lower_since(&mut self.retained, collection, since);
-    }
-
-    /// Extends every hold to the transitive inputs. An input's id is below its consumer's.
-    pub fn propagate_to_inputs<Inputs: IntoIterator<Item = CollectionId>>(
-        &mut self,
-        get_inputs: impl Fn(CollectionId) -> Inputs,
-    ) {
-        for sinces in [&mut self.sinces, &mut self.retained] {
-            let mut next = sinces.last_key_value().map(|(id, since)| (*id, *since));
-            while let Some((collection, since)) = next {
-                for input in get_inputs(collection) {
-                    lower_since(sinces, input, since.saturating_sub(Self::INPUT_MARGIN_MS));
-                }
-                next = sinces.range(..collection).next_back().map(|(id, since)| (*id, *since));
-            }
-        }
-    }
-}
-
-/// Makes the entry of `collection` at most `since`.
-pub(crate) fn lower_since(sinces: &mut BTreeMap<CollectionId, Timestamp>, collection: CollectionId, since: Timestamp) {
-    sinces.entry(collection).and_modify(|held| *held = since.min(*held)).or_insert(since);
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_new_leader_compacts_only_after_every_frontend_reported_or_expired() {
-        let mut table = LeaseTable::new(5_000, [NodeId(1), NodeId(2)], 0);
-        let summary = HoldSummary { since: 900, snapshots: vec![40], ..HoldSummary::default() };
-        table.renew_lease(NodeId(1), summary, 4_000);
-        table.expire_leases(4_999);
-        assert_eq!(table.build_compaction(1_000, RangeHolds::new(0, 0)), None);
-        table.expire_leases(5_000);
-        let compaction = table.build_compaction(1_000, RangeHolds::new(0, 0)).unwrap();
-        assert_eq!((compaction.index_since, compaction.snapshots), (900, vec![40]));
-        table.expire_leases(9_000);
-        let compaction = table.build_compaction(1_000, RangeHolds::new(0, 0)).unwrap();
-        assert_eq!((compaction.index_since, compaction.snapshots), (1_000, vec![]));
+    fn report_times(holds: &mut LocalHolds, published: Timestamp, kind: HoldKind) -> Vec<Timestamp> {
+        holds.build_report(published).iter().filter(|hold| hold.kind == kind).map(|hold| hold.timestamp).collect()
     }
 
     #[test]
-    fn a_range_hold_reaches_transitive_inputs_only() {
-        let mut ranges = RangeHolds::new(50_000, 0);
-        ranges.hold_range(CollectionId(5), 20_000);
-        ranges.retain_range(CollectionId(2), 60_000);
-        ranges.propagate_to_inputs(|id| id.0.checked_sub(2).map(CollectionId));
-        let expected = [(1, 19_000), (3, 19_500), (5, 20_000)].map(|(id, t)| (CollectionId(id), t));
-        assert_eq!(ranges.sinces, BTreeMap::from(expected));
-        assert_eq!(ranges.retained, BTreeMap::from([(CollectionId(0), 59_500), (CollectionId(2), 60_000)]));
+    fn only_live_holds_below_the_standing_hold_are_reported() {
+        let mut holds = LocalHolds::default();
+        let old = holds.hold_snapshot(1_000);
+        drop(holds.hold_snapshot(2_000));
+        let _recent = holds.hold_snapshot(9_900);
+        holds.build_report(10_000);
+        let expected = [Hold::new_global(HoldKind::Standing, 9_500), Hold::new_global(HoldKind::Snapshot, 1_000)];
+        assert_eq!(holds.build_report(10_100), expected);
+        drop(old);
+        assert_eq!(report_times(&mut holds, 10_200, HoldKind::Snapshot), []);
+    }
+
+    #[test]
+    fn a_released_clone_no_longer_holds_its_snapshot() {
+        let mut holds = LocalHolds::default();
+        let [mut first, mut second] = [(); 2].map(|()| holds.hold_snapshot(1_000));
+        holds.build_report(10_000);
+        first.release();
+        assert_eq!(report_times(&mut holds, 10_100, HoldKind::Snapshot), [1_000]);
+        second.release();
+        assert_eq!(report_times(&mut holds, 10_200, HoldKind::Snapshot), []);
+    }
+
+    #[test]
+    fn a_read_hold_follows_the_oldest_time_that_is_still_renewed() {
+        let (mut holds, view) = (LocalHolds::default(), CollectionId(1));
+        holds.renew_ranges([view], 1_000);
+        let mut run_round = |renewed: Option<Timestamp>| {
+            renewed.into_iter().for_each(|since| holds.renew_ranges([view], since));
+            report_times(&mut holds, 10_000, HoldKind::Read)
+        };
+        assert!((0..50).all(|_| run_round(Some(2_000)) == [1_000]));
+        assert!((0..40).all(|_| run_round(None) == [2_000]));
+        assert_eq!(run_round(None), []);
+    }
+
+    #[test]
+    fn a_new_leader_knows_the_holds_only_after_every_frontend_reported_or_expired() {
+        let mut table = LeaseTable::new(5_000, [NodeId(1), NodeId(2)], 0);
+        let hold = Hold::new_global(HoldKind::Snapshot, 40);
+        table.renew_lease(NodeId(1), vec![hold], 4_000);
+        table.expire_leases(4_999);
+        assert!(!table.are_holds_known());
+        table.expire_leases(5_000);
+        assert!(table.are_holds_known());
+        assert_eq!(Vec::from_iter(table.list_holds()), [(NodeId(1), hold)]);
+        table.expire_leases(9_000);
+        assert_eq!(table.list_holds().count(), 0);
     }
 }

@@ -42,7 +42,7 @@
 //!
 //! [`RetentionPolicy`] merges the frontends' holds under their [leases](LeaseTable), `RETAIN HISTORY`, subscriptions
 //! and lagging views into one [`Compaction`], which never passes the published timestamp. Its durations exclude
-//! [`SkippedTime`].
+//! [`SkippedTime`]. [`Retention::from_holds`] turns the [holds](Hold) of a partition into its readable times.
 //!
 //! # Why the promises hold
 //!
@@ -102,14 +102,14 @@ pub use cut_builder::{CommitDecision, CutBuilder};
 pub use feed::{FeedAction, FeedCursor, FeedItem, FeedOrigin};
 pub use frontiers::{FrontierException, FrontierMerger, FrontierReport, FrontierSummary, PacedPartition};
 pub use health::Pace;
-pub use holds::{HoldSummary, LocalHolds, SnapshotHold, SubscriptionHold};
+pub use holds::{Compaction, Hold, HoldKind, Retention};
 pub use lane::Lane;
-pub use leases::{Compaction, LeaseTable, RangeHolds};
+pub use leases::{LeaseTable, LocalHolds, SnapshotHold, SubscriptionHold};
 pub use lineage::{Lineage, LostCuts};
 pub use oracle::{OracleValue, PublishedTimestamp, QuorumRound, QuorumStep, Register};
 pub use pacing::{CutSchedule, Pacer, compute_cut_interval_ms};
 pub use register_agreement::{RegisterAgreement, RegisterDescription};
-pub use retention::{CollectionGraph, RangeHoldKind, RetentionConfig, RetentionInputs, RetentionPolicy};
+pub use retention::{CollectionGraph, RetentionConfig, RetentionInputs, RetentionPolicy};
 pub use rounds::{OracleRounds, RoundAction};
 pub use selection::{Bound, InputFrontier, Isolation, Selection, SelectionError, SelectionRequest, select_timestamp};
 pub use session::SessionFloor;

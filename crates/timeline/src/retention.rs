@@ -1,6 +1,8 @@
-//! The retention function: every reason to keep history, merged into one [`Compaction`].
+//! The leader's holds: those that nodes report and those that follow from the catalog, merged into one [`Compaction`].
 //!
-//! A collection's since is the least of the default history, its own range holds, and those of the views that read it.
+//! A view is rebuilt from its inputs, so a hold on its changes extends to them. `RETAIN HISTORY` is the exception: the
+//! archive keeps the view's own changes, and only those that it still lacks are held in the inputs.
+//!
 //! Every duration counts back from the published timestamp in running time, so no since passes the time of a strict
 //! read, and neither an outage nor a clock jump erases history.
 
@@ -9,10 +11,14 @@ use std::time::Duration;
 
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
 
-use crate::{Compaction, FrontierSummary, HoldSummary, LeaseTable, PublishedTimestamp, RangeHolds, SkippedTime};
+use crate::leases::lower_since;
+use crate::{Compaction, FrontierSummary, Hold, HoldKind, LeaseTable, PublishedTimestamp, SkippedTime};
 
 /// A lagging view holds this much before its upper, which covers the delay of its reports.
 const LAGGING_MARGIN_MS: u64 = 1000;
+/// An input keeps this much more than its consumer, so that a view which is rebuilt at its own
+/// since finds the input still readable when its stream opens.
+const INPUT_MARGIN_MS: u64 = 500;
 /// History younger than this is never revoked, so that short transactions and healthy views work.
 const PROTECTED_HISTORY: Duration = Duration::from_secs(2);
 
@@ -51,36 +57,13 @@ pub struct RetentionInputs<'a, Graph> {
     pub skipped_time: &'a SkippedTime,
     /// The lagging replicas.
     pub summary: &'a FrontierSummary,
+    /// Returns, for each partition of a collection, the upper of each copy of its archive, or 0 if that is unknown.
+    pub list_archive_uppers: &'a dyn Fn(CollectionId) -> Vec<Vec<Timestamp>>,
 }
 
 impl<Graph> RetentionInputs<'_, Graph> {
     fn compute_since(&self, history: Duration) -> Timestamp {
         self.skipped_time.subtract_duration(self.published.get_timestamp(), to_millis(history))
-    }
-}
-
-/// Why a range of a collection's history is held.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RangeHoldKind {
-    /// `RETAIN HISTORY`, the only kind that a worker never revokes.
-    Retention,
-    /// A subscriber may resume.
-    Subscription,
-    /// Stale reads run behind a lagging view.
-    Read,
-    /// The view lags, and still needs the changes of its inputs.
-    View,
-}
-
-impl RangeHoldKind {
-    /// Returns the kind as `tidemark.holds` shows it.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Retention => "retention",
-            Self::Subscription => "subscription",
-            Self::Read => "read",
-            Self::View => "view",
-        }
     }
 }
 
@@ -109,19 +92,16 @@ impl RetentionPolicy {
     }
 
     /// Replaces the holds of `frontend` and renews its lease.
-    pub fn record_holds(&mut self, frontend: NodeId, summary: HoldSummary, last_cut: Timestamp, now_ms: u64) {
-        self.record_subscriptions(summary.subscribed.iter().copied(), last_cut);
-        self.leases.renew_lease(frontend, summary, now_ms);
+    pub fn record_holds(&mut self, frontend: NodeId, mut holds: Vec<Hold>, last_cut: Timestamp, now_ms: u64) {
+        // A subscription's hold outlives the lease, because the subscriber may resume on another frontend.
+        let subscriptions = holds.extract_if(.., |hold| hold.kind == HoldKind::Subscription);
+        self.record_subscriptions(subscriptions.filter_map(|hold| hold.collection), last_cut);
+        self.leases.renew_lease(frontend, holds, now_ms);
     }
 
     /// Lists the collections on which a subscriber may resume, ascending.
     pub fn list_subscribed(&self) -> impl Iterator<Item = &CollectionId> + Clone {
         self.subscribed_at.keys()
-    }
-
-    /// Lists the holds that the frontends have reported.
-    pub fn list_summaries(&self) -> impl Iterator<Item = (NodeId, &HoldSummary)> {
-        self.leases.list_summaries()
     }
 
     /// Expires holds, and merges the others. Returns `None` while a frontend's holds are unknown.
@@ -138,42 +118,81 @@ impl RetentionPolicy {
             self.catalog_version = Some(graph.get_catalog_version());
             self.retentions = graph.list_retentions().collect();
         }
-        let default_since = inputs.compute_since(self.config.default_history);
-        let mut ranges = RangeHolds::new(default_since, inputs.compute_since(PROTECTED_HISTORY));
-        for (kind, collection, since) in self.list_ranges(inputs) {
-            match kind {
-                RangeHoldKind::Retention => ranges.retain_range(collection, since),
-                _ => ranges.hold_range(collection, since),
-            }
+        if !self.leases.are_holds_known() {
+            return None;
         }
-        ranges.propagate_to_inputs(|collection| graph.list_inputs(collection));
-        self.leases.build_compaction(inputs.published.get_timestamp(), ranges)
+        let mut holds: Vec<_> = self.list_holds(inputs).into_iter().map(|(_, hold)| hold).collect();
+        // A rebuilt view replays the changes that holds name, and those within the default history are promised to nobody.
+        let default_since = inputs.compute_since(self.config.default_history);
+        holds.retain(|hold| hold.kind != HoldKind::View || hold.timestamp < default_since);
+        let is_extended = |hold: &&Hold| hold.kind == HoldKind::Archive || hold.timestamp < default_since;
+        holds.extend(derive_input_holds(holds.iter().filter(is_extended), graph));
+        holds.push(Hold::new_global(HoldKind::Standing, inputs.published.get_timestamp()));
+        holds.push(Hold::new_global(HoldKind::Default, default_since));
+        Some(Compaction::new(holds, inputs.compute_since(PROTECTED_HISTORY)))
     }
 
-    /// Lists each range hold as its kind, its collection and its since, before it is propagated to inputs.
-    pub fn list_ranges(
-        &self,
-        inputs: &RetentionInputs<impl CollectionGraph>,
-    ) -> Vec<(RangeHoldKind, CollectionId, Timestamp)> {
+    /// Lists the holds before they extend to inputs, each with its frontend if it has one.
+    pub fn list_holds(&self, inputs: &RetentionInputs<impl CollectionGraph>) -> Vec<(Option<NodeId>, Hold)> {
+        // A view that lags for longer is rebuilt from a new snapshot, so no read behind it can succeed at an older time.
         let resume_since = inputs.compute_since(self.config.resume_history);
-        let retained =
-            self.retentions.iter().map(|(id, history)| (RangeHoldKind::Retention, *id, inputs.compute_since(*history)));
-        let subscribed = self.list_subscribed().map(|id| (RangeHoldKind::Subscription, *id, resume_since));
-        // A view that lags for longer is rebuilt, so no read behind it can succeed at an older time.
-        let reads = self.list_summaries().flat_map(|(_, summary)| &summary.ranges);
-        let reads = reads.map(|(id, since)| (RangeHoldKind::Read, *id, resume_since.max(*since)));
-        let mut ranges: Vec<_> = retained.chain(subscribed).chain(reads).collect();
+        let mut holds = Vec::new();
+        for (frontend, mut hold) in self.leases.list_holds() {
+            if hold.kind == HoldKind::Read {
+                hold.timestamp = hold.timestamp.max(resume_since);
+            }
+            holds.push((Some(frontend), hold));
+        }
+        let mut add_hold = |kind, collection, since| holds.push((None, Hold::new(kind, collection, since)));
+        for &(collection, history) in &self.retentions {
+            let since = inputs.compute_since(history);
+            let partitions = (inputs.list_archive_uppers)(collection).into_iter();
+            let archived = partitions.map(|uppers| self.find_archived_timestamp(uppers)).min().unwrap_or(0);
+            add_hold(HoldKind::Retention, collection, since);
+            add_hold(HoldKind::Archive, collection, archived.clamp(since, inputs.published.get_timestamp()));
+        }
+        for &collection in self.list_subscribed() {
+            add_hold(HoldKind::Subscription, collection, resume_since);
+        }
         if inputs.summary.is_empty() {
-            return ranges;
+            return holds;
         }
         for (view, replicas) in inputs.graph.list_view_replicas() {
             let uppers = replicas.filter_map(|(partition, node)| inputs.summary.get_lagging_upper(partition, node));
-            // A view that stalls for longer loses its inputs' history and is rebuilt from a new snapshot.
-            let since = uppers.min().map(|upper| upper.saturating_sub(LAGGING_MARGIN_MS).max(resume_since));
-            ranges.extend(since.map(|since| (RangeHoldKind::View, view, since)));
+            if let Some(upper) = uppers.min() {
+                add_hold(HoldKind::View, view, upper.saturating_sub(LAGGING_MARGIN_MS).max(resume_since));
+            }
         }
-        ranges
+        holds
     }
+
+    /// Returns the time after which the copies of an archive with these `uppers` need the changes. A majority is always
+    /// waited for, and the others for the resume history, after which they copy from that majority.
+    fn find_archived_timestamp(&self, mut uppers: Vec<Timestamp>) -> Timestamp {
+        uppers.sort_unstable_by(|left, right| right.cmp(left));
+        let Some((majority_upper, least_upper)) = uppers.get(uppers.len() / 2).zip(uppers.last()) else { return 0 };
+        majority_upper.saturating_sub(to_millis(self.config.resume_history)).max(*least_upper).saturating_sub(1)
+    }
+}
+
+/// Returns the holds on the transitive inputs of the collections of `holds`.
+fn derive_input_holds<'a>(holds: impl Iterator<Item = &'a Hold>, graph: &impl CollectionGraph) -> Vec<Hold> {
+    let mut pending = BTreeMap::new();
+    for hold in holds.filter(|hold| hold.kind != HoldKind::Retention) {
+        let Some(collection) = hold.collection else { continue };
+        let input_kind = if hold.kind == HoldKind::Archive { hold.kind } else { HoldKind::Input };
+        lower_since(&mut pending, (collection, input_kind), hold.timestamp);
+    }
+    // An input's identifier is below its consumer's, so each collection is visited once per kind.
+    let mut derived = Vec::new();
+    while let Some(((collection, kind), since)) = pending.pop_last() {
+        let input_since = since.saturating_sub(INPUT_MARGIN_MS);
+        for input in graph.list_inputs(collection) {
+            lower_since(&mut pending, (input, kind), input_since);
+            derived.push(Hold::new(kind, input, input_since));
+        }
+    }
+    derived
 }
 
 fn to_millis(duration: Duration) -> u64 {

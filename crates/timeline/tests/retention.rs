@@ -1,4 +1,4 @@
-//! The retention function over one table and one view.
+//! The leader's holds on one table and one view.
 
 use std::time::Duration;
 
@@ -41,6 +41,7 @@ struct Fixture {
     graph: Graph,
     summary: FrontierSummary,
     skipped_time: SkippedTime,
+    archive_uppers: Vec<Timestamp>,
 }
 
 impl Fixture {
@@ -51,40 +52,59 @@ impl Fixture {
             graph: Graph { view_retention: None },
             summary: FrontierSummary::default(),
             skipped_time: SkippedTime::default(),
+            archive_uppers: vec![0; 3],
         }
     }
 
     fn build_compaction(&mut self, published: Timestamp) -> Compaction {
-        let Self { policy, graph, summary, skipped_time } = self;
+        let Self { policy, graph, summary, skipped_time, archive_uppers } = self;
+        let list_archive_uppers = &|_| vec![archive_uppers.clone()];
         let published = PublishedTimestamp::from_oracle_answer(published);
-        policy.build_compaction(&RetentionInputs { graph, published, skipped_time, summary }, 0).unwrap()
+        policy
+            .build_compaction(&RetentionInputs { graph, published, skipped_time, summary, list_archive_uppers }, 0)
+            .unwrap()
     }
 }
 
 #[test]
-fn retained_history_covers_the_inputs_and_excludes_outages() {
+fn retained_history_excludes_outages() {
     let mut fixture = Fixture::new();
     assert_eq!(fixture.build_compaction(100_000).get_since(VIEW), 99_000);
     fixture.graph.view_retention = Some(Duration::from_secs(30));
-    assert_eq!(fixture.build_compaction(100_000).retained, [(TABLE, 69_500), (VIEW, 70_000)].into());
+    assert_eq!(fixture.build_compaction(100_000).get_since(VIEW), 70_000);
     fixture.skipped_time.record_cut(CutTime::new(100_000, 500_000, 10, true));
     assert_eq!(fixture.build_compaction(501_000).get_since(VIEW), 71_000);
 }
 
 #[test]
-fn a_lagging_view_holds_its_inputs_revocably_for_at_most_the_resume_history() {
+fn a_retained_view_holds_only_the_input_changes_that_its_archive_lacks() {
+    let mut fixture = Fixture::new();
+    fixture.graph.view_retention = Some(Duration::from_secs(900));
+    for (archive_uppers, table_since) in [
+        ([0, 0, 0], 99_500),
+        ([995_001, 0, 0], 99_500),
+        ([995_001, 0, 990_001], 929_500),
+        ([995_001, 985_001, 990_001], 984_500),
+    ] {
+        fixture.archive_uppers = archive_uppers.into();
+        let compaction = fixture.build_compaction(1_000_000);
+        assert_eq!((compaction.get_since(TABLE), compaction.get_since(VIEW)), (table_since, 100_000));
+    }
+}
+
+#[test]
+fn a_lagging_view_holds_its_inputs_for_at_most_the_resume_history() {
     let mut fixture = Fixture::new();
     fixture.summary.lagging_nodes.insert(WORKER, 90_000);
-    let compaction = fixture.build_compaction(100_000);
-    assert_eq!((compaction.get_since(TABLE), compaction.retained.len()), (88_500, 0));
+    assert_eq!(fixture.build_compaction(100_000).get_since(TABLE), 88_500);
     assert_eq!(fixture.build_compaction(200_000).get_since(TABLE), 139_500);
 }
 
 #[test]
 fn a_subscription_is_held_for_the_resume_history_after_its_last_report() {
     let mut fixture = Fixture::new();
-    fixture.policy.record_holds(FRONTEND, HoldSummary { subscribed: vec![VIEW], ..HoldSummary::default() }, 100_000, 0);
-    fixture.policy.record_holds(FRONTEND, HoldSummary::default(), 100_100, 0);
+    fixture.policy.record_holds(FRONTEND, vec![Hold::new(HoldKind::Subscription, VIEW, 0)], 100_000, 0);
+    fixture.policy.record_holds(FRONTEND, Vec::new(), 100_100, 0);
     assert_eq!(fixture.build_compaction(159_999).get_since(VIEW), 99_999);
     assert_eq!(fixture.build_compaction(160_000).get_since(VIEW), 159_000);
 }

@@ -54,7 +54,7 @@ fn selection_matches_every_case() {
 #[test]
 fn an_input_is_as_complete_as_the_best_replica_of_its_worst_partition() {
     let collection = CollectionId(1);
-    let compaction = Compaction { default_since: 30, ..Compaction::default() };
+    let compaction = Compaction::new(vec![Hold::new_global(HoldKind::Standing, 30)], 0);
     let summary = FrontierSummary { lagging_nodes: [(NodeId(1), 50), (NodeId(2), 70)].into(), ..Default::default() };
     let estimate_input = |placements: &[&[NodeId]]| {
         let mut input = InputFrontier::new(collection, 10, 100);

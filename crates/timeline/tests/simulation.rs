@@ -27,7 +27,7 @@ enum Message {
     Request { client: usize, register: usize, round: u64, value: OracleValue },
     Reply { client: usize, register: usize, round: u64, value: OracleValue },
     Frontiers(FrontierReport),
-    Holds(usize, HoldSummary),
+    Holds(usize, Vec<Hold>),
 }
 
 #[derive(Default)]
@@ -187,10 +187,10 @@ impl Simulation {
 
     fn report_holds(&mut self, index: usize) -> Result<(), &'static str> {
         let client = &mut self.clients[index];
-        let summary = client.holds.build_summary(client.published);
+        let holds = client.holds.build_report(client.published);
         let held = client.transaction.as_ref().map(SnapshotHold::get_timestamp);
-        let is_covered = held.is_none_or(|time| time >= summary.since || summary.snapshots.contains(&time));
-        self.messages.push(Message::Holds(index, summary));
+        let is_covered = held.is_none_or(|time| Retention::from_holds(holds.clone()).is_index_readable(time));
+        self.messages.push(Message::Holds(index, holds));
         ensure(is_covered, "a summary omits a live hold")
     }
 
@@ -208,17 +208,16 @@ impl Simulation {
                 self.leader.merger.record_report(WORKER, report);
                 ensure(is_true, "a report overstates an upper")
             }
-            Message::Holds(client, summary) => {
-                self.leader.leases.renew_lease(NodeId(client as u32), summary.clone(), self.now_ms);
+            Message::Holds(client, holds) => {
+                self.leader.leases.renew_lease(NodeId(client as u32), holds.clone(), self.now_ms);
                 self.leader.leases.expire_leases(self.now_ms);
-                let Some(compaction) =
-                    self.leader.leases.build_compaction(self.clients[0].published, RangeHolds::new(0, 0))
-                else {
+                if !self.leader.leases.are_holds_known() {
                     return Ok(());
-                };
-                let is_kept = |time: &Timestamp| *time >= compaction.index_since || compaction.snapshots.contains(time);
-                ensure(compaction.index_since <= self.returned.timestamp, "compaction passed the read timestamp")?;
-                ensure(summary.snapshots.iter().chain([&summary.since]).all(is_kept), "compaction passed a leased hold")
+                }
+                let retention = Retention::from_holds(self.leader.leases.list_holds().map(|(_, hold)| hold));
+                let is_kept = |hold: &Hold| retention.is_index_readable(hold.timestamp);
+                ensure(retention.index_since <= self.returned.timestamp, "compaction passed the read timestamp")?;
+                ensure(holds.iter().all(is_kept), "compaction passed a leased hold")
             }
         }
     }

@@ -170,8 +170,8 @@ impl ReadCoordinator {
     async fn report_holds(self) {
         loop {
             let published = self.control.get_published().timestamp;
-            let summary = self.state.lock().holds.build_summary(published);
-            self.control.send_report(Report::Holds(summary));
+            let holds = self.state.lock().holds.build_report(published);
+            self.control.send_report(Report::Holds(holds));
             tokio::time::sleep(HOLD_REPORT_INTERVAL).await;
         }
     }

@@ -8,7 +8,7 @@ use tidemark_catalog::Catalog;
 use tidemark_repr::Timestamp;
 use tidemark_runtime::ThreadPriority;
 use tidemark_store::Retention;
-use tidemark_timeline::Compaction;
+use tidemark_timeline::{Compaction, Hold, HoldKind};
 use tokio::time::Instant;
 
 use super::budget::{HistoryBudget, Restriction, RetainedHistory};
@@ -83,9 +83,9 @@ impl Maintenance {
         for replica in replicas {
             replica.remove_cancelled_waiters();
             let retained_since =
-                compaction.retained.get(&replica.id.collection).copied().filter(|_| !replica.id.is_copy());
+                compaction.find_hold(HoldKind::Archive, replica.id.collection).filter(|_| !replica.id.is_copy());
             let contract_since = retained_since.unwrap_or(Timestamp::MAX);
-            let retention = self.build_retention(replica, &compaction, contract_since, replica.old_reads.end_round());
+            let retention = self.build_retention(replica, &compaction, contract_since);
             replica.store.compact_with_pin_delay(&retention, pin_delay_ms);
             let stats = replica.store.get_stats();
             live_bytes += stats.live_bytes;
@@ -106,19 +106,9 @@ impl Maintenance {
         self.restrict_replicas(host, replicas, &retained_bytes);
     }
 
-    fn build_retention(
-        &self,
-        replica: &Replica,
-        compaction: &Compaction,
-        contract_since: Timestamp,
-        oldest_read: Timestamp,
-    ) -> Retention {
-        let since = compaction.get_partition_since(replica.id);
-        let mut retention = Retention {
-            since: since.min(replica.find_oldest_stream_hold().unwrap_or(since)),
-            index_since: compaction.index_since.min(oldest_read.max(since)),
-            snapshots: if replica.id.is_copy() { Vec::new() } else { compaction.snapshots.clone() },
-        };
+    fn build_retention(&self, replica: &Replica, compaction: &Compaction, contract_since: Timestamp) -> Retention {
+        let stream_hold = replica.find_oldest_stream_hold().map(|since| Hold::new_global(HoldKind::Stream, since));
+        let mut retention = Retention::from_holds(compaction.list_holds(replica.id).chain(stream_hold));
         self.budget.apply_revocations(&mut retention, contract_since);
         retention.since = retention.since.min(replica.get_max_since());
         retention

@@ -2,7 +2,6 @@
 
 mod budget;
 mod maintenance;
-mod old_reads;
 mod replica;
 mod scan_pool;
 
@@ -19,10 +18,9 @@ use tidemark_repr::hash::HashMap;
 use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
-use tidemark_store::{Change, Partition};
+use tidemark_store::{Change, Changes, Partition, Scan, Selection};
 use tokio::sync::{Notify, Semaphore, watch};
 
-pub(crate) use old_reads::is_old_read;
 pub(crate) use replica::{Replica, StreamHold};
 pub(crate) use scan_pool::{ScanPool, Urgency};
 
@@ -90,6 +88,26 @@ impl HostState {
             }
         };
         tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    /// Starts reading `selection` of `replica` at `timestamp`, wherever its history is.
+    pub async fn open_scan(
+        self: &Arc<Self>,
+        replica: &Replica,
+        timestamp: Timestamp,
+        selection: Selection,
+    ) -> Result<Scan, Refusal> {
+        replica.start_scan(timestamp, selection)
+    }
+
+    /// Like [`Partition::get_changes`], wherever the history of `replica` is.
+    pub async fn read_changes(
+        self: &Arc<Self>,
+        replica: &Replica,
+        after: Timestamp,
+        limit_bytes: usize,
+    ) -> Result<Changes, Refusal> {
+        replica.read_store(|store| store.get_changes(after, limit_bytes))
     }
 
     fn list_statuses(&self) -> Vec<PartitionStatus> {

@@ -13,7 +13,6 @@ use tidemark_store::{Partition, ReadError, Scan, Selection};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::old_reads::OldReads;
 use crate::stream::{CatchUpQueue, Fanout, LiveStream};
 
 /// The hold of a stream that is behind expires after this long without progress.
@@ -47,7 +46,6 @@ pub(crate) struct Replica {
     pub is_restoring_history: AtomicBool,
     /// Set while the history budget forbids further changes.
     pub is_paused: AtomicBool,
-    pub old_reads: OldReads,
     pub catch_up_queue: CatchUpQueue,
     /// Set once a read would have used an ordered index on the primary key, which most never need.
     needs_key_index: AtomicBool,
@@ -66,7 +64,6 @@ impl Replica {
             streamed_upper: AtomicU64::new(store.get_upper()),
             store,
             is_restoring_history: AtomicBool::new(false),
-            old_reads: OldReads::default(),
             catch_up_queue: CatchUpQueue::default(),
             is_paused: AtomicBool::new(false),
             needs_key_index: AtomicBool::new(false),

@@ -21,7 +21,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use super::evaluate::{PlanEvaluator, check_size};
-use crate::host::{HostState, Replica, Urgency, is_old_read};
+use crate::host::{HostState, Replica, Urgency};
 
 /// The most index entries that one peek reads at a time, and on a network thread.
 const CHUNK_ENTRY_COUNT: usize = 512;
@@ -137,6 +137,8 @@ enum Progress {
     Finished(Outcome),
     /// The partition is unknown or the timestamp is incomplete.
     Parked(Peek),
+    /// The timestamp is no longer in memory, but may be on disk.
+    Compacted(Peek),
     Scanning(Box<ScanJob>),
 }
 
@@ -147,23 +149,17 @@ fn serve_request(
     timestamp: Timestamp,
     peeks: Vec<(u32, Peek)>,
 ) -> Option<impl Future<Output = u64> + use<>> {
-    let is_old = is_old_read(timestamp, &host.cluster.compaction.borrow());
     let replicas = host.replicas.load();
     let (mut outcomes, mut deferred) = (Vec::with_capacity(peeks.len()), Vec::new());
     for (index, peek) in peeks {
         let progress = match replicas.get(&peek.partition) {
-            Some(replica) => {
-                if is_old {
-                    replica.old_reads.record_read(timestamp);
-                }
-                start_peek(replica, timestamp, peek)
-            }
+            Some(replica) => start_peek(replica, timestamp, peek),
             None => Progress::Parked(peek),
         };
         if let Progress::Finished(outcome) = progress {
             outcomes.push((index, outcome));
         } else if let Ok(slot) = host.parking_slots.clone().try_acquire_owned() {
-            if matches!(progress, Progress::Scanning(_)) {
+            if !matches!(progress, Progress::Parked(_)) {
                 outcomes.push((index, Outcome::Running));
             }
             deferred.push((index, progress, slot));
@@ -204,7 +200,7 @@ fn find_required_time(replica: &Replica, timestamp: Timestamp, peek: &Peek) -> T
     peek.get_earliest_time(timestamp).max(replica.store.get_as_of().min(timestamp))
 }
 
-fn start_peek(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Progress {
+fn start_peek(replica: &Replica, timestamp: Timestamp, mut peek: Peek) -> Progress {
     let mut read_timestamp = timestamp;
     if !planted::is_active("skipped-upper-check") {
         let upper = replica.store.get_upper();
@@ -213,22 +209,25 @@ fn start_peek(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Progress {
         }
         read_timestamp = timestamp.min(upper - 1);
     }
-    read_without_waiting(replica, read_timestamp, peek).unwrap_or_else(|refusal| {
+    match read_without_waiting(replica, read_timestamp, &mut peek) {
+        Ok(progress) => progress,
+        Err(Refusal::Compacted { .. }) if read_timestamp == timestamp => Progress::Compacted(peek),
         // The replica may have advanced and compacted past an earlier time; a retry reads a later one.
-        Progress::Finished(Outcome::Refused(if read_timestamp < timestamp { Refusal::Unavailable } else { refusal }))
-    })
+        Err(_) => Progress::Finished(Outcome::Refused(Refusal::Unavailable)),
+    }
 }
 
-fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Result<Progress, Refusal> {
-    let Peek { selection, plan, max_bytes, .. } = peek;
+/// Takes the plan of `peek`, unless it fails.
+fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: &mut Peek) -> Result<Progress, Refusal> {
+    let (selection, plan, max_bytes) = (&peek.selection, &mut peek.plan, peek.max_bytes);
     if plan.is_none()
         && !matches!(selection, Selection::Range(_))
-        && let Some(rows) = replica.read_store(|store| store.try_lookup(timestamp, &selection, CHUNK_ENTRY_COUNT))?
+        && let Some(rows) = replica.read_store(|store| store.try_lookup(timestamp, selection, CHUNK_ENTRY_COUNT))?
     {
         return Ok(Progress::Finished(check_size(rows.get_byte_size(), max_bytes).map(|()| rows).into()));
     }
-    let scan = replica.start_scan(timestamp, selection)?;
-    let mut job = ScanJob::new(scan, plan, max_bytes);
+    let scan = replica.start_scan(timestamp, selection.clone())?;
+    let mut job = ScanJob::new(scan, plan.take(), max_bytes);
     while !job.scan.needs_long_undo() && job.entry_count < CHUNK_ENTRY_COUNT && job.run_step() {}
     Ok(match job.result.take() {
         Some(result) => Progress::Finished(result.into()),
@@ -273,7 +272,7 @@ fn read_versions(store: &Arc<Partition>, lower: Timestamp, peek: &Peek) -> Optio
 }
 
 async fn finish_peek(
-    host: &HostState,
+    host: &Arc<HostState>,
     timestamp: Timestamp,
     mut progress: Progress,
     report_progress: impl Fn(),
@@ -286,6 +285,17 @@ async fn finish_peek(
                 let replica = host.wait_for_replica(peek.partition).await?;
                 replica.wait_until_complete(find_required_time(&replica, timestamp, &peek)).await?;
                 start_peek(&replica, timestamp, peek)
+            }
+            Progress::Compacted(peek) => {
+                let replica = host.wait_for_replica(peek.partition).await?;
+                let mut opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection));
+                let scan = loop {
+                    match tokio::time::timeout(PROGRESS_REPORT_INTERVAL, &mut opening).await {
+                        Ok(scan) => break scan?,
+                        Err(_) => report_progress(),
+                    }
+                };
+                Progress::Scanning(Box::new(ScanJob::new(scan, peek.plan, peek.max_bytes)))
             }
             Progress::Scanning(job) => {
                 slice_count += 1;

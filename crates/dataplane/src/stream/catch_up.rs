@@ -58,13 +58,14 @@ impl CatchUpQueue {
 
 /// Returns the next message of the stream of `task`, whose `frontier` is a complete time.
 pub(super) async fn read_changes(task: &StreamTask, frontier: Timestamp) -> CatchUpResult {
-    let changes = task.replica.read_store(|store| store.get_changes(frontier - 1, CHUNK_BYTES))?;
+    let changes = task.host.read_changes(&task.replica, frontier - 1, CHUNK_BYTES).await?;
     let Some(mfp) = task.stream.mfp.clone().filter(|_| !changes.batches.is_empty()) else {
         return Ok((changes.batches.into(), changes.upper));
     };
     let (reply, result) = oneshot::channel();
     let request = Request { frontier, mfp, reply };
-    if has_builtin(&request.mfp) {
+    // Changes from disk are not read a second time, and do not delay the streams that read from memory.
+    if has_builtin(&request.mfp) || frontier <= task.replica.store.get_since() {
         run_pass(&task.host, changes, &mut vec![request]).await;
     } else if task.replica.catch_up_queue.push_request(request) {
         tidemark_runtime::spawn(run_rounds(task.host.clone(), task.replica.clone()));
@@ -76,7 +77,7 @@ async fn run_rounds(host: Arc<HostState>, replica: Arc<Replica>) {
     while let Some(mut requests) = replica.catch_up_queue.take_requests() {
         requests.sort_unstable_by_key(|request| Reverse(request.frontier));
         while let Some(oldest) = requests.last() {
-            match replica.read_store(|store| store.get_changes(oldest.frontier - 1, PASS_BYTES)) {
+            match host.read_changes(&replica, oldest.frontier - 1, PASS_BYTES).await {
                 Ok(changes) => run_pass(&host, changes, &mut requests).await,
                 Err(refusal) => drop(requests.pop().map(|oldest| oldest.reply.send(Err(refusal)))),
             }

@@ -97,7 +97,7 @@ async fn serve_stream(
     let mut task =
         StreamTask { host, stream: stream.clone(), hold: replica.create_stream_hold(start.get_since()), replica };
     // Fails at once if the changes after the start are gone.
-    task.replica.read_store(|store| store.get_changes(start.get_since(), 0))?;
+    task.host.read_changes(&task.replica, start.get_since(), 0).await?;
     task = match start {
         StreamStart::Snapshot { as_of } => {
             snapshots.send_snapshot(task, as_of, SnapshotContents::RowsAndErrors).await?

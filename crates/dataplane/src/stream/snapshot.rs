@@ -67,7 +67,7 @@ impl SnapshotQueue {
         let task = if contents == SnapshotContents::RowsAndErrors || can_fail {
             self.send_scanned_chunks(task, as_of, contents).await?
         } else {
-            let errors = task.replica.start_scan(as_of, Selection::All)?.get_errors().to_vec();
+            let errors = task.host.open_scan(&task.replica, as_of, Selection::All).await?.get_errors().to_vec();
             send_chunk(&task, contents, Ok(SmallVec::new()), as_of, errors).await?;
             task
         };
@@ -82,7 +82,7 @@ impl SnapshotQueue {
     ) -> Result<StreamTask, Refusal> {
         let (reply, result) = oneshot::channel();
         let member = Member { task, contents, reply };
-        if let Some(scan) = start_index_scan(&member.task, as_of)? {
+        if let Some(scan) = start_index_scan(&member.task, as_of) {
             tidemark_runtime::spawn(send_scan(vec![member], scan, as_of));
         } else if member.task.stream.mfp.as_deref().is_some_and(has_builtin)
             || member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT
@@ -135,26 +135,27 @@ impl SharedScan {
     }
 }
 
-/// Starts reading the rows of the keys that the filter of `task` lists, if a complete index has them.
-fn start_index_scan(task: &StreamTask, as_of: Timestamp) -> Result<Option<Scan>, Refusal> {
-    let Some(mfp) = &task.stream.mfp else { return Ok(None) };
+/// Starts reading the rows of the keys that the filter of `task` lists, if a complete index has them and `as_of` is in memory.
+fn start_index_scan(task: &StreamTask, as_of: Timestamp) -> Option<Scan> {
+    let mfp = task.stream.mfp.as_ref()?;
     let (metadata, key_columns) = (task.host.cluster.get_metadata(), task.replica.store.get_key_columns());
     let indexes = metadata.catalog.list_indexes(task.replica.id.collection).map(|(_, index)| index.columns.as_slice());
     let mut lookups: Vec<_> = indexes.chain([key_columns]).filter_map(|index| mfp.find_required_keys(index)).collect();
     lookups.sort_by_key(|(columns, _)| Reverse((*columns == key_columns, columns.len())));
     for (columns, keys) in lookups {
-        let scan = task.replica.start_scan(as_of, Selection::Keys { columns: columns.into(), keys: keys.into() })?;
+        let scan =
+            task.replica.start_scan(as_of, Selection::Keys { columns: columns.into(), keys: keys.into() }).ok()?;
         if !scan.is_sequential() {
-            return Ok(Some(scan));
+            return Some(scan);
         }
     }
-    Ok(None)
+    None
 }
 
 /// Sends the snapshot chunks of `members`, of which there is at least one, from one scan of all rows.
 async fn serve_members(members: Vec<Member>, as_of: Timestamp) {
     metrics::counter!("tidemark_snapshot_scans_total").increment(1);
-    match members[0].task.replica.start_scan(as_of, Selection::All) {
+    match members[0].task.host.open_scan(&members[0].task.replica, as_of, Selection::All).await {
         Ok(scan) => send_scan(members, scan, as_of).await,
         Err(refusal) => members.into_iter().for_each(|member| drop(member.reply.send(Err(refusal.clone())))),
     }

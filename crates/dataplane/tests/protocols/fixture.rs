@@ -15,7 +15,7 @@ use tidemark_repr::{
 };
 use tidemark_runtime::{Network, NetworkConfig};
 use tidemark_store::Selection;
-use tidemark_timeline::{Compaction, FrontierSummary, OracleValue};
+use tidemark_timeline::{Compaction, FrontierSummary, Hold, HoldKind, OracleValue};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
@@ -180,12 +180,10 @@ impl Deployment {
     }
 
     pub fn allow_compaction(&self, since: Timestamp, index_since: Timestamp, snapshots: Vec<Timestamp>) {
-        self.compaction.send_replace(Arc::new(Compaction {
-            index_since,
-            snapshots,
-            default_since: since,
-            ..Compaction::default()
-        }));
+        let mut holds =
+            vec![Hold::new_global(HoldKind::Standing, index_since), Hold::new_global(HoldKind::Default, since)];
+        holds.extend(snapshots.into_iter().map(|timestamp| Hold::new_global(HoldKind::Snapshot, timestamp)));
+        self.compaction.send_replace(Arc::new(Compaction::new(holds, 0)));
     }
 }
 

@@ -4,7 +4,7 @@ use tidemark_client::{IntrospectionClient, PeekClient, StreamClient, StreamError
 use tidemark_dataplane::HostConfig;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::SqlState;
-use tidemark_timeline::Compaction;
+use tidemark_timeline::{Compaction, Hold, HoldKind};
 
 use crate::fixture::*;
 use crate::peeks::read_rows;
@@ -85,14 +85,14 @@ async fn the_budget_revokes_the_oldest_holds_but_not_retained_history() {
         rewrite_rows(&hosted[0], timestamp, 400);
         rewrite_rows(&hosted[1], timestamp, 10);
     }
-    compaction.send_replace(std::sync::Arc::new(Compaction {
-        index_since: END,
-        snapshots: vec![2000, END - 5000],
-        default_since: AS_OF,
-        revocable_before: END - 2000,
-        retained: [(retained.collection, 0)].into(),
-        ..Compaction::default()
-    }));
+    let holds = vec![
+        Hold::new_global(HoldKind::Standing, END),
+        Hold::new_global(HoldKind::Snapshot, 2000),
+        Hold::new_global(HoldKind::Snapshot, END - 5000),
+        Hold::new_global(HoldKind::Default, AS_OF),
+        Hold::new(HoldKind::Archive, retained.collection, 0),
+    ];
+    compaction.send_replace(std::sync::Arc::new(Compaction::new(holds, END - 2000)));
     deployment.publish_timestamp(END);
     wait_until(|| worker.host.list_statuses().iter().map(|status| status.history_bytes).sum::<usize>() <= BUDGET_BYTES)
         .await;

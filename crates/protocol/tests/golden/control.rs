@@ -97,14 +97,8 @@ fn build_metadata() -> Metadata {
 fn feed_messages_keep_their_bytes() {
     let mut lineage = Lineage::default();
     lineage.enter_epoch(7);
-    let compaction = Compaction {
-        index_since: 2,
-        snapshots: vec![3],
-        default_since: 4,
-        sinces: [(COLLECTION, 5)].into(),
-        revocable_before: 6,
-        retained: [(COLLECTION, 7)].into(),
-    };
+    let holds = vec![Hold::new_global(HoldKind::Standing, 2), Hold::new(HoldKind::Retention, COLLECTION, 3)];
+    let compaction = Compaction::new(holds.clone(), 4);
     let summary =
         FrontierSummary { lagging_nodes: [(NODE, 1)].into(), exceptions: [((PARTITION, NODE), EXCEPTION)].into() };
     let events = [
@@ -117,8 +111,6 @@ fn feed_messages_keep_their_bytes() {
         FeedEvent::Compaction(Arc::new(compaction)),
         FeedEvent::Summary(Arc::new(summary)),
     ];
-    let holds =
-        HoldSummary { since: 2, snapshots: vec![3], ranges: [(COLLECTION, 4)].into(), subscribed: vec![COLLECTION] };
     let reports = [
         Report::Heartbeat { memory_bytes: 1 },
         Report::Frontiers(build_frontiers()),
