@@ -25,6 +25,7 @@ mod scalar_type;
 pub mod shared_bytes;
 mod small_bytes;
 mod text;
+pub mod work;
 
 pub use batch::{RowBatch, RowBatchBuilder, RowBatchIter, UpdateBatch, consolidate};
 pub use binary::{parse_binary, write_binary};

@@ -29,6 +29,7 @@ mod dial;
 pub mod fs;
 mod identity;
 pub mod net;
+pub mod pool;
 pub mod process;
 mod signals;
 #[cfg(feature = "simulation")]

@@ -1,0 +1,147 @@
+//! The tasks of the pool, and their priorities.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidemark_repr::work::Work;
+
+use super::Pool;
+
+/// One poll of a task.
+pub(super) type Runnable = async_task::Runnable<TaskControl>;
+
+/// Each priority has slots and threads of its own, so a task never waits in a queue behind those of the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Short work that a cut or a client waits for: steps of current views, writes and the start of a scan.
+    Foreground,
+    /// Hydration, long scans and large queries. The operating system gives their threads a small share of a busy core.
+    Background,
+}
+
+impl Priority {
+    pub(super) const ALL: [Self; 2] = [Self::Foreground, Self::Background];
+}
+
+#[derive(Default)]
+struct TaskState {
+    is_batched: bool,
+    /// Whether the task has asked for [`Priority::Background`].
+    is_background: AtomicBool,
+    was_last_poll_long: AtomicBool,
+    is_cancelled: AtomicBool,
+    used_work: AtomicU64,
+    cpu_time_ns: AtomicU64,
+}
+
+/// The priority and the usage of one task.
+#[derive(Clone)]
+pub struct TaskControl(Arc<TaskState>);
+
+impl TaskControl {
+    /// Creates the control of a task that wakes a thread whenever a slot is free.
+    pub fn new(priority: Priority) -> Self {
+        Self::with_batching(priority, false)
+    }
+
+    /// Creates the control of one of many short tasks that wake together, as views do for a cut. One thread polls them
+    /// back to back, and others join after [`PoolConfig::batch_delay`](super::PoolConfig::batch_delay).
+    pub fn new_batched(priority: Priority) -> Self {
+        Self::with_batching(priority, true)
+    }
+
+    fn with_batching(priority: Priority, is_batched: bool) -> Self {
+        let is_background = AtomicBool::new(priority == Priority::Background);
+        Self(Arc::new(TaskState { is_batched, is_background, ..TaskState::default() }))
+    }
+
+    /// Sets the priority of the task's later polls.
+    pub fn set_priority(&self, priority: Priority) {
+        self.0.is_background.store(priority == Priority::Background, Ordering::Relaxed);
+    }
+
+    /// Returns the work that the task has charged, up to the end of its latest quota or poll.
+    pub fn get_used_work(&self) -> Work {
+        self.0.used_work.load(Ordering::Relaxed)
+    }
+
+    /// Returns the CPU time of that work. It is zero in a simulation.
+    pub fn get_cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.0.cpu_time_ns.load(Ordering::Relaxed))
+    }
+
+    fn get_next_priority(&self) -> Priority {
+        if self.0.is_background.load(Ordering::Relaxed) || self.0.was_last_poll_long.load(Ordering::Relaxed) {
+            return Priority::Background;
+        }
+        Priority::Foreground
+    }
+
+    pub(super) fn is_batched(&self) -> bool {
+        self.0.is_batched
+    }
+
+    pub(super) fn is_cancelled(&self) -> bool {
+        self.0.is_cancelled.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn record_usage(&self, work: Work, cpu_time: Duration) {
+        self.0.used_work.fetch_add(work, Ordering::Relaxed);
+        self.0.cpu_time_ns.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
+    }
+}
+
+/// A future that runs on the pool. Awaiting it gives its result or resumes its panic. Dropping it cancels it.
+#[must_use]
+pub struct Task<T>(Option<async_task::Task<T, TaskControl>>);
+
+impl<T: Send + 'static> Task<T> {
+    pub(super) fn spawn(
+        pool: &'static Pool,
+        control: TaskControl,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Self {
+        let state = control.0.clone();
+        let measured_future = async move {
+            let mut future = std::pin::pin!(future);
+            let poll_and_measure = |context: &mut Context| {
+                let (poll, work) = tidemark_repr::work::measure_work(|| future.as_mut().poll(context));
+                state.was_last_poll_long.store(work > pool.config.max_foreground_work, Ordering::Relaxed);
+                poll
+            };
+            std::future::poll_fn(poll_and_measure).await
+        };
+        let schedule = move |runnable: Runnable| {
+            pool.get_slots(runnable.metadata().get_next_priority()).submit_poll(runnable);
+        };
+        let builder = async_task::Builder::new().metadata(control).propagate_panic(true);
+        let (runnable, task) = builder.spawn(|_| measured_future, schedule);
+        runnable.schedule();
+        Self(Some(task))
+    }
+
+    /// Lets the task run to its end without this handle.
+    pub fn detach(mut self) {
+        self.0.take().into_iter().for_each(async_task::Task::detach);
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        self.0.as_mut().expect("only `detach` takes the task").poll_unpin(context)
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        if let Some(task) = &self.0 {
+            task.metadata().0.is_cancelled.store(true, Ordering::Relaxed);
+        }
+    }
+}
