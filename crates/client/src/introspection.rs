@@ -6,7 +6,8 @@ use std::time::Duration;
 use tidemark_catalog::metadata::{NodeDescriptor, NodeStatus, Role};
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_repr::NodeId;
-use tidemark_runtime::{RpcPool, Service};
+use tidemark_repr::memory::MemoryUsage;
+use tidemark_runtime::{Message, RpcPool, Service};
 
 use crate::ClusterView;
 
@@ -16,6 +17,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(250);
 /// Asks workers for the state of their partitions.
 #[derive(Clone)]
 pub struct IntrospectionClient {
+    memory_pool: Arc<RpcPool<(), Vec<MemoryUsage>>>,
     cluster: ClusterView,
     pool: Arc<RpcPool<(), Vec<PartitionStatus>>>,
 }
@@ -24,7 +26,11 @@ impl IntrospectionClient {
     /// Creates a client.
     pub fn new(cluster: impl Into<ClusterView>) -> Self {
         let cluster = cluster.into();
-        Self { pool: Arc::new(RpcPool::new(&cluster.network, Service::Introspection)), cluster }
+        Self {
+            pool: Arc::new(RpcPool::new(&cluster.network, Service::Introspection)),
+            memory_pool: Arc::new(RpcPool::new(&cluster.network, Service::Memory)),
+            cluster,
+        }
     }
 
     /// Returns the replicas of all workers that answer within 250 ms.
@@ -38,12 +44,22 @@ impl IntrospectionClient {
         let workers = metadata.list_nodes(Role::Ingest).chain(metadata.list_nodes(Role::Compute));
         let mut calls = Vec::new();
         for worker in workers.filter(|worker| worker.status == NodeStatus::Up && is_selected(worker.id)) {
-            calls.push(self.fetch_worker_statuses(worker));
+            calls.push(call_node(&self.pool, worker));
         }
         futures::future::join_all(calls).await.into_iter().flatten().flatten().collect()
     }
 
-    async fn fetch_worker_statuses(&self, worker: &NodeDescriptor) -> Option<Vec<PartitionStatus>> {
-        tokio::time::timeout(STATUS_TIMEOUT, self.pool.get_client(&worker.address).call(())).await.ok()?.ok()
+    /// Returns the name and the memory accounts of each node that answers in time.
+    pub async fn fetch_memory_usage(&self) -> Vec<(String, Vec<MemoryUsage>)> {
+        let metadata = self.cluster.get_metadata();
+        let mut calls = Vec::new();
+        for node in metadata.nodes.values().filter(|node| node.status == NodeStatus::Up) {
+            calls.push(async move { Some((node.name.clone(), call_node(&self.memory_pool, node).await?)) });
+        }
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
     }
+}
+
+async fn call_node<Response: Message>(pool: &RpcPool<(), Response>, node: &NodeDescriptor) -> Option<Response> {
+    tokio::time::timeout(STATUS_TIMEOUT, pool.get_client(&node.address).call(())).await.ok()?.ok()
 }

@@ -48,7 +48,7 @@ pub async fn enforce_budgets(replicas: Replicas, disk_space: Arc<DiskSpace>) {
         for (index, replica) in replicas.iter().enumerate() {
             replica.is_snapshot_requested.store(requested.contains(&index), Ordering::Relaxed);
         }
-        let memory_bytes: u64 = replicas.iter().map(|replica| replica.wal.lock_index().get_memory_bytes()).sum();
+        let memory_bytes: u64 = replicas.iter().map(|replica| replica.wal.lock_index().update_memory_account()).sum();
         metrics::gauge!("tidemark_wal_memory_bytes").set(memory_bytes as f64);
     }
 }

@@ -19,9 +19,6 @@ use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{Datum, Key, Row};
 use tidemark_store::{Change, Partition, Retention, Selection};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const KEY_COUNT: i64 = 1_000_000;
 const BATCH_CHANGE_COUNT: usize = 500;
 const DEPOT_COUNT: i64 = 1000;

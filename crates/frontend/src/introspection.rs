@@ -61,6 +61,7 @@ pub async fn build_runtime_rows(
         "tidemark.frontiers" => builder.push_frontiers().await,
         "tidemark.placements" => builder.push_placements().await,
         "tidemark.holds" => builder.push_holds().await?,
+        "tidemark.memory" => builder.push_memory_usage().await,
         "pg_catalog.pg_stat_activity" => {
             for session in frontend.sessions.list_sessions().await {
                 builder.push_session(&session, user);
@@ -174,6 +175,21 @@ impl RelationBuilder<'_> {
                     ("replica", Datum::Int(replica as i64)),
                     ("node", convert_text(self.metadata.get_node(node).map(|node| node.name.as_str()))),
                     ("is_hydrated", Datum::Bool(has_snapshot && !summary.is_hydrating(partition, node))),
+                ]);
+            }
+        }
+    }
+
+    async fn push_memory_usage(&mut self) {
+        for (node_name, usages) in self.frontend.workers.fetch_memory_usage().await {
+            for usage in usages {
+                let name = usage.collection.and_then(|id| self.catalog.get_item(id)).map(|item| &item.name);
+                self.push_row(&[
+                    ("node", Datum::Text(&node_name)),
+                    ("kind", Datum::Text(usage.kind.get_name())),
+                    ("name", convert_text(name.map(|name| name.item.as_str()))),
+                    ("schema", convert_text(name.map(|name| name.schema.as_str()))),
+                    ("bytes", convert_integer(Some(usage.byte_count))),
                 ]);
             }
         }

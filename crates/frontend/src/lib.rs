@@ -9,7 +9,6 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod activity;
-mod allocation;
 mod config;
 mod connection;
 mod copy;
@@ -29,7 +28,6 @@ mod subscribe;
 mod template;
 mod threads;
 
-pub use allocation::CountingAllocator;
 pub use config::Config;
 pub use handle::FrontendHandle;
 pub use security::tls::load_acceptor;

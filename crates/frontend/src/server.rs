@@ -7,7 +7,7 @@ use anyhow::Context;
 use tidemark_client::{IntrospectionClient, NodeContext, PeekClient, ReadCoordinator, StreamClient, WriteClient};
 use tidemark_dataplane::PartitionCache;
 use tidemark_query::ClusterSource;
-use tidemark_repr::memory::PROCESS_MEMORY;
+use tidemark_repr::memory::NodeMemory;
 use tidemark_runtime::ThreadPriority;
 use tidemark_runtime::task::Handle;
 
@@ -52,7 +52,7 @@ pub struct Frontend {
 
 /// Starts serving SQL on the current runtime, and returns once the listener is bound.
 pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<FrontendHandle> {
-    PROCESS_MEMORY.set_limit_bytes(config.max_memory_bytes);
+    NodeMemory::get_current().get_statement_pool().set_limit_bytes(config.max_memory_bytes);
     let security = Security::load(&config, &node.control.get_metadata().catalog, node.deployment_identity)?;
     let node_runtime = Handle::current();
     let worker_count = node_runtime.get_worker_count();

@@ -11,13 +11,13 @@ use parking_lot::Mutex;
 use tidemark_catalog::{Catalog, CatalogOp, ItemKind, RequiredPrivileges};
 use tidemark_expr::ScalarExpr;
 use tidemark_query::{PreparedMutation, PreparedQuery};
+use tidemark_repr::memory::{MemoryKind, measure_retained_bytes};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult};
 use tidemark_sql::plan::{
     CopyFromPlan, CopyOptions, DdlPlan, Effect, ExplainPlan, SelectPlan, SessionCommand, SubscribePlan,
 };
 use tidemark_sql::{BindContext, BoundStatement, Footprint, Plan, Statement};
 
-use crate::allocation::measure_retained_bytes;
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
 use crate::statement_cache::ScriptAccount;
@@ -29,6 +29,14 @@ const MAX_VARIANT_COUNT: usize = 8;
 const MAX_ACTIVITY_TEXT_BYTES: usize = 1024;
 /// Parsing or compiling one byte of SQL costs about as much as processing this many bytes of rows.
 pub const SQL_COST_FACTOR: usize = 16;
+
+/// Runs `plan`, which parses or compiles `text`. Returns its result and the memory of that, which is charged to plans.
+pub fn run_planning<T>(text: &str, plan: impl FnOnce() -> T) -> (T, usize) {
+    run_computation(text.len() * SQL_COST_FACTOR, || {
+        let _scope = MemoryKind::Plan.enter_shared_account();
+        measure_retained_bytes(plan)
+    })
+}
 
 /// One statement with its recent plans.
 pub struct Parsed {
@@ -82,8 +90,7 @@ impl Parsed {
             let bound = tidemark_sql::bind(catalog, context, &self.statement, parameter_hints)?;
             Compiler { catalog, context, text, account: &self.account }.compile_statement(bound)
         };
-        let (compiled, byte_count) =
-            run_computation(text.len() * SQL_COST_FACTOR, || measure_retained_bytes(compile_statement));
+        let (compiled, byte_count) = run_planning(text, compile_statement);
         let compiled = compiled?;
         // DDL is rarely repeated, and its plan can depend on the time or on a random salt.
         if !matches!(compiled.action, Action::Ddl(_)) {

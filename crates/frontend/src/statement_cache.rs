@@ -9,9 +9,7 @@ use parking_lot::Mutex;
 use quick_cache::OptionsBuilder;
 use tidemark_repr::SqlResult;
 
-use crate::allocation::measure_retained_bytes;
-use crate::statement::{Parsed, SQL_COST_FACTOR};
-use crate::threads::run_computation;
+use crate::statement::{Parsed, run_planning};
 
 /// The memory of all entries. It holds about 500 plans of 36 joins each.
 const CAPACITY_BYTES: u64 = 128 << 20;
@@ -92,8 +90,7 @@ impl StatementCache {
         if let Some(script) = self.find_script(text) {
             return Ok(script);
         }
-        let (statements, parsed_bytes) =
-            run_computation(text.len() * SQL_COST_FACTOR, || measure_retained_bytes(|| tidemark_sql::parse(text)));
+        let (statements, parsed_bytes) = run_planning(text, || tidemark_sql::parse(text));
         let statements = statements?;
         let byte_count = text.len() + parsed_bytes + (1 + statements.len()) * OVERHEAD_BYTES;
         let account = (text.len() <= MAX_CACHED_TEXT_BYTES).then(|| {

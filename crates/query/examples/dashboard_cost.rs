@@ -2,13 +2,10 @@
 //!
 //! Run it with `cargo run --release -p tidemark-query --example dashboard_cost`.
 
-use std::alloc::{GlobalAlloc, Layout};
-use std::cell::Cell;
 use std::hint::black_box;
 use std::time::Instant;
 
 use futures::FutureExt;
-use mimalloc::MiMalloc;
 use tidemark_catalog::{Catalog, CatalogOp};
 use tidemark_expr::ContextValue;
 use tidemark_protocol::peek::Peek;
@@ -16,28 +13,6 @@ use tidemark_query::{PreparedQuery, ReadSource, RebuildPeeks, StatementContext, 
 use tidemark_repr::{Datum, Row, RowBatch, SqlResult};
 use tidemark_sql::plan::SelectPlan;
 use tidemark_sql::{BindContext, Plan};
-
-#[global_allocator]
-static ALLOCATOR: CountingAllocator = CountingAllocator;
-
-thread_local! {
-    static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
-}
-
-/// The server's allocator, with a count of allocations. A reallocation counts as one.
-struct CountingAllocator;
-
-// SAFETY: both methods pass their arguments to `MiMalloc` unchanged.
-unsafe impl GlobalAlloc for CountingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATION_COUNT.set(ALLOCATION_COUNT.get() + 1);
-        unsafe { MiMalloc.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        unsafe { MiMalloc.dealloc(pointer, layout) }
-    }
-}
 
 const VIEW_COUNT: usize = 30;
 const REPEAT_COUNT: usize = 201;
@@ -110,7 +85,7 @@ fn main() -> SqlResult<()> {
         memory_limit_bytes: usize::MAX,
         wait_report: &WaitReport::default(),
     };
-    println!("{:<36}{:>14}{:>14}{:>14}", "query", "plan (µs)", "execute (µs)", "allocations");
+    println!("{:<36}{:>14}{:>14}", "query", "plan (µs)", "execute (µs)");
     for (name, sql) in [
         ("one lookup, all columns", "SELECT * FROM v0 WHERE k = $1".to_owned()),
         ("one lookup, two columns", "SELECT n, s FROM v0 WHERE k = $1".to_owned()),
@@ -130,10 +105,7 @@ fn main() -> SqlResult<()> {
             assert!(matches!(black_box(rows), Some(Ok(rows)) if rows.len() == 1));
         };
         let execute_microseconds = measure_microseconds(500, execute);
-        ALLOCATION_COUNT.set(0);
-        execute();
-        let allocation_count = ALLOCATION_COUNT.get();
-        println!("{name:<36}{plan_microseconds:>14.1}{execute_microseconds:>14.2}{allocation_count:>14}");
+        println!("{name:<36}{plan_microseconds:>14.1}{execute_microseconds:>14.2}");
     }
     Ok(())
 }

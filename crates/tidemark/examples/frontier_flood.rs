@@ -23,9 +23,6 @@ use tidemark_timeline::{FrontierException, FrontierReport, WorkerFrontiers};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Mode {
     /// One upper per worker, through relays above 64 nodes: what Tidemark does.

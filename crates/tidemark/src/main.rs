@@ -2,11 +2,6 @@
 
 use std::process::ExitCode;
 
-use tidemark_frontend::CountingAllocator;
-
-#[global_allocator]
-static ALLOCATOR: CountingAllocator<mimalloc::MiMalloc> = CountingAllocator(mimalloc::MiMalloc);
-
 fn main() -> ExitCode {
     // Thousands of client and peer sockets exceed the usual soft limit of 1,024 files.
     rlimit::increase_nofile_limit(u64::MAX).ok();

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use tidemark_repr::LogPosition;
+use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 
 use super::record::{Body, LogEntry, MembershipEntry, Vote};
 use super::segment::Location;
@@ -28,7 +29,6 @@ pub enum Source {
 }
 
 /// The vote and the entries of a replica, including those that are not yet fsynced.
-#[derive(Default)]
 pub struct LogIndex {
     pub vote: Option<Vote>,
     /// The last entry that was removed from the front.
@@ -38,6 +38,21 @@ pub struct LogIndex {
     bodies: VecDeque<Body>,
     /// The `start_bytes` of the next slot.
     end_bytes: u64,
+    memory: MemoryAccount,
+}
+
+impl Default for LogIndex {
+    fn default() -> Self {
+        Self {
+            vote: None,
+            purged: None,
+            slots: VecDeque::new(),
+            memberships: Vec::new(),
+            bodies: VecDeque::new(),
+            end_bytes: 0,
+            memory: MemoryAccount::new(MemoryKind::Log),
+        }
+    }
 }
 
 impl LogIndex {
@@ -65,6 +80,7 @@ impl LogIndex {
     }
 
     pub fn push_entry(&mut self, entry: LogEntry, location: Option<Location>) {
+        let _scope = self.memory.enter();
         let (position, byte_count) = (entry.position, entry.get_byte_count());
         if let Body::Membership(membership) = &entry.body {
             self.memberships.push((position, membership.clone()));
@@ -110,10 +126,11 @@ impl LogIndex {
         shrink_queue(&mut self.bodies);
     }
 
-    /// Returns the memory of the slots and the cached bodies.
-    pub fn get_memory_bytes(&self) -> u64 {
+    /// Moves the cached bodies, which are received messages, to the log's memory account. Returns that account's size.
+    pub fn update_memory_account(&self) -> u64 {
         let cached_bytes = self.end_bytes - self.get_start_bytes(self.get_first_cached_offset());
-        (self.slots.capacity() * size_of::<Slot>()) as u64 + cached_bytes
+        self.memory.set_adopted_bytes(cached_bytes as usize);
+        self.memory.get_bytes() as u64
     }
 
     fn get_start_bytes(&self, offset: usize) -> u64 {

@@ -16,9 +16,6 @@ use std::time::Duration;
 use tidemark_repr::{RowBatch, RowRef, Timestamp};
 use workload::{Shape, Workload, generate_workload};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// 200,000 changes per second in ticks of 10 ms, for 10 s.
 const SHAPE: Shape = Shape { row_count: 1_000_000, key_count: 100_000, tick_count: 1000, changes_per_tick: 2000 };
 const REPEAT_COUNT: u64 = 3;

@@ -10,6 +10,7 @@ use tidemark_protocol::peek::*;
 use tidemark_protocol::replica::*;
 use tidemark_protocol::stream::*;
 use tidemark_protocol::write::*;
+use tidemark_repr::memory::{MemoryKind, MemoryUsage};
 use tidemark_repr::{Datum, Key, LogId, UpdateBatch};
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 use tidemark_timeline::Versions;
@@ -85,6 +86,8 @@ fn peek_messages_keep_their_bytes() {
     encodings
         .add_messages("PeekResponse", outcomes.map(|outcome| PeekResponse { id: 9, outcomes: vec![(8, outcome)] }));
     encodings.add_messages("PartitionStatus", [status]);
+    let build_usage = |kind| MemoryUsage { kind, collection: Some(PARTITION.collection), byte_count: 9 };
+    encodings.add_messages("MemoryUsage", MemoryKind::ALL.map(build_usage));
     encodings.assert_pinned("peek");
 }
 

@@ -67,6 +67,8 @@ pub enum Service {
     Health,
     /// Tells a starting node a coordinator's [`DeploymentIdentity`](crate::DeploymentIdentity).
     Identity,
+    /// The usage of a node's memory accounts.
+    Memory,
 }
 
 /// A failure of a connection or of a request.

@@ -20,6 +20,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "name text, partition int4, replica int4, node text, is_hydrated bool, schema text",
     ),
     declare_relation("tidemark.holds", "owner text, kind text, collection text, timestamp int8, age_ms int8, pid int4"),
+    declare_relation("tidemark.memory", "node text, kind text, name text, schema text, bytes int8"),
     declare_relation(
         "pg_catalog.pg_settings",
         "name text, setting text, unit text, category text, short_desc text, context text, vartype text, source text, \

@@ -9,7 +9,7 @@ use metrics_exporter_prometheus::PrometheusBuilder;
 use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::ClusterDescription;
-use tidemark_repr::memory::PROCESS_MEMORY;
+use tidemark_repr::memory::{MemoryKind, NodeMemory};
 
 use super::Monitor;
 use crate::lag;
@@ -26,8 +26,10 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
         gauge!("tidemark_ready").set(u8::from(is_ready));
         gauge!("tidemark_timeline_stall_seconds").set(monitor.get_stall_duration());
         record_process(monitor);
+        record_memory_accounts();
         if monitor.role == Role::Frontend {
-            gauge!("tidemark_sql_reserved_bytes").set(PROCESS_MEMORY.get_reserved_bytes() as f64);
+            let reserved_bytes = NodeMemory::get_current().get_statement_pool().get_reserved_bytes();
+            gauge!("tidemark_sql_reserved_bytes").set(reserved_bytes as f64);
         }
         if let Some(control) = control {
             let metadata = control.get_metadata();
@@ -50,6 +52,14 @@ fn record_process(monitor: &Monitor) {
     if let Ok(disk) = rustix::fs::statvfs(&monitor.data_directory) {
         gauge!("tidemark_disk_available_bytes").set(disk.f_bavail as f64 * disk.f_frsize as f64);
         gauge!("tidemark_disk_total_bytes").set(disk.f_blocks as f64 * disk.f_frsize as f64);
+    }
+}
+
+fn record_memory_accounts() {
+    let usages = NodeMemory::get_current().list_usage();
+    for kind in MemoryKind::ALL {
+        let byte_count: u64 = usages.iter().filter(|usage| usage.kind == kind).map(|usage| usage.byte_count).sum();
+        gauge!("tidemark_memory_bytes", "kind" => kind.get_name()).set(byte_count as f64);
     }
 }
 

@@ -23,6 +23,7 @@ use tidemark_client::ControlClient;
 use tidemark_frontend::FrontendHandle;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::node::NodeHealth;
+use tidemark_repr::memory::{NodeMemory, release_free_memory};
 use tidemark_runtime::{Network, RpcPool, Service, serve_requests};
 use tokio::time::Instant;
 
@@ -35,6 +36,16 @@ const LISTEN_BACKLOG: u32 = 128;
 const PEER_TIMEOUT: Duration = Duration::from_millis(750);
 /// The interval at which the published timestamp is sampled for progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// The allocator keeps a free page for four seconds anyway, so a shorter interval would gain little.
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Keeps the resident memory of an idle process near the sum of its accounts.
+async fn release_memory_periodically() {
+    loop {
+        tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
+        tidemark_runtime::task::spawn_blocking(release_free_memory).await.ok();
+    }
+}
 
 /// The parameters of [`Monitor::start`].
 pub struct MonitorConfig<'a> {
@@ -95,6 +106,11 @@ impl Monitor {
         tidemark_runtime::spawn(serve_requests(network, Service::Health, move |()| {
             overview::collect_health(served.clone())
         }));
+        let memory = NodeMemory::get_current();
+        tidemark_runtime::spawn(serve_requests(network, Service::Memory, move |()| {
+            std::future::ready(memory.list_usage())
+        }));
+        tidemark_runtime::spawn(release_memory_periodically());
         Ok(monitor)
     }
 

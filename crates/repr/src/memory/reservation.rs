@@ -1,4 +1,4 @@
-//! The limit on the memory that all statements of a process hold together.
+//! The limit on the memory that all statements of a node hold together.
 //!
 //! Whatever holds rows for a client owns a [`MemoryReservation`] of their size, which it returns when it is
 //! dropped. A reservation that does not fit fails at once instead of waiting, because its owner may hold others.
@@ -8,6 +8,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use super::NodeMemory;
 use crate::{Row, SqlError, SqlResult, SqlState};
 
 /// Sizes up to this are not counted, so that a lookup touches no shared memory.
@@ -16,9 +17,6 @@ const UNCOUNTED_BYTES: usize = 16 << 10;
 const GRANULE_BYTES: usize = 32 << 10;
 /// The largest reservation that may use the last eighth of the limit.
 pub const SMALL_RESERVATION_BYTES: usize = 1 << 20;
-
-/// The pool of this process. It has no limit until one is set.
-pub static PROCESS_MEMORY: MemoryPool = MemoryPool::new(usize::MAX);
 
 /// A limit that reservations share.
 #[derive(Debug)]
@@ -59,7 +57,7 @@ impl MemoryPool {
     }
 }
 
-/// A part of a [`MemoryPool`], by default of [`PROCESS_MEMORY`]. One thread at a time may change it.
+/// A part of a [`MemoryPool`], by default the current node's. One thread at a time may change it.
 ///
 /// ```
 /// use tidemark_repr::memory::{MemoryPool, MemoryReservation};
@@ -79,7 +77,7 @@ pub struct MemoryReservation {
 
 impl Default for MemoryReservation {
     fn default() -> Self {
-        Self::new(&PROCESS_MEMORY)
+        Self::new(NodeMemory::get_current().get_statement_pool())
     }
 }
 
@@ -96,7 +94,7 @@ impl MemoryReservation {
         Self { pool, byte_count: AtomicUsize::new(0) }
     }
 
-    /// Reserves `byte_count` bytes of [`PROCESS_MEMORY`], or fails with 53200.
+    /// Reserves `byte_count` bytes of the current node's pool, or fails with 53200.
     pub fn reserve_bytes(byte_count: usize) -> SqlResult<Self> {
         let reservation = Self::default();
         reservation.grow_to(byte_count).map(|()| reservation)

@@ -1,0 +1,29 @@
+//! The memory of a node: who owns each byte, and how much statements may reserve.
+//!
+//! This module installs the global allocator. Each allocation is charged to the [`MemoryAccount`] that its thread has
+//! entered, or else to the buffers of the node. It is credited to the same account when any thread frees it.
+//!
+//! # Invariant
+//!
+//! The accounts of a [`NodeMemory`] sum to the size of its live allocations, except for less than 64 KiB per open scope
+//! and per thread. No error accumulates, because an allocation carries the index of its account.
+//!
+//! # Example
+//!
+//! ```
+//! use tidemark_repr::memory::{MemoryAccount, MemoryKind};
+//!
+//! let account = MemoryAccount::new(MemoryKind::ViewState);
+//! let state = account.charge_allocations(|| vec![0u8; 1000]);
+//! assert!(account.get_bytes() >= 1000);
+//! std::thread::spawn(move || drop(state)).join().unwrap();
+//! assert_eq!(account.get_bytes(), 0);
+//! ```
+
+mod account;
+mod allocator;
+mod reservation;
+
+pub use account::{MemoryAccount, MemoryKind, MemoryUsage, NodeMemory, NodeScope};
+pub use allocator::{ALLOCATION_TAG_BYTES, AccountScope, measure_retained_bytes, release_free_memory};
+pub use reservation::{MemoryPool, MemoryReservation, SMALL_RESERVATION_BYTES};
