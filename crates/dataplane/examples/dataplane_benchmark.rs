@@ -1,12 +1,11 @@
-//! Measures the CPU cost of the store, of peeks and of stream fan-out, and failover gaps.
+//! Measures the CPU cost of peeks and of stream fan-out, and failover gaps.
 //!
-//! `cargo run --release -p tidemark-dataplane --example dataplane_benchmark [store|fanout|peek|failover]`
+//! `cargo run --release -p tidemark-dataplane --example dataplane_benchmark [fanout|peek|failover]`
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/protocols/fixture.rs"]
 mod fixture;
 
-use std::hint::black_box;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,8 +15,8 @@ use rand::{RngExt, SeedableRng};
 use tidemark_client::{PeekClient, StreamClient};
 use tidemark_expr::{Comparison, Mfp, ScalarExpr};
 use tidemark_protocol::stream::{StreamSource, StreamStart};
-use tidemark_repr::{Datum, Key, Row};
-use tidemark_store::{Change, Partition, Retention, Selection};
+use tidemark_repr::{Datum, Row};
+use tidemark_store::Change;
 
 const KEY_COUNT: i64 = 1_000_000;
 const BATCH_CHANGE_COUNT: usize = 500;
@@ -54,48 +53,6 @@ fn draw_batch(random: &mut StdRng) -> Vec<Row> {
     (0..BATCH_CHANGE_COUNT).map(|_| build_feed_row(draw_zipf_key(random), random)).collect()
 }
 
-fn load_feed(store: &Partition, random: &mut StdRng) -> f64 {
-    let rows: Vec<_> = (0..KEY_COUNT).map(|key| build_feed_row(key, random)).collect();
-    measure_thread_ns(|| store.apply_upserts(AS_OF, rows.iter().map(|row| Change::Upsert(row)))) / KEY_COUNT as f64
-}
-
-fn run_store_benchmark() {
-    const BATCH_COUNT: u64 = 4000;
-    let mut random = StdRng::seed_from_u64(1);
-    let store = Arc::new(Partition::new(vec![0], AS_OF));
-    println!("store: load {:.0} ns/row", load_feed(&store, &mut random));
-    let (mut write_ns, mut compaction_ns) = (0.0, 0.0);
-    for time in AS_OF + 1..=AS_OF + BATCH_COUNT {
-        let rows = draw_batch(&mut random);
-        write_ns += measure_thread_ns(|| store.apply_upserts(time, rows.iter().map(|row| Change::Upsert(row))));
-        store.advance_upper(time + 1);
-        if time % 10 == 0 {
-            let retention = Retention { since: time - 100, index_since: time - 60, snapshots: Vec::new() };
-            compaction_ns += measure_thread_ns(|| store.compact(&retention));
-        }
-    }
-    let change_count = BATCH_COUNT as f64 * BATCH_CHANGE_COUNT as f64;
-    println!(
-        "store: Zipf upsert {:.0} ns/change, compaction {:.0} ns/change",
-        write_ns / change_count,
-        compaction_ns / change_count
-    );
-    let time = store.get_upper() - 1;
-    for name in ["Zipf", "uniform"] {
-        let mut draw_key =
-            || if name == "Zipf" { draw_zipf_key(&mut random) } else { random.random_range(0..KEY_COUNT) };
-        let selections: Vec<_> =
-            (0..KEY_COUNT).map(|_| Selection::for_key(&[0], Key::pack([Datum::Int(draw_key())]))).collect();
-        let total_ns = measure_thread_ns(|| {
-            selections.iter().for_each(|selection| drop(black_box(store.try_lookup(time, selection, 16))))
-        });
-        println!("store: {name} lookup {:.0} ns", total_ns / KEY_COUNT as f64);
-    }
-    let total_ns =
-        measure_thread_ns(|| store.scan(time, Selection::All).unwrap().for_each(|chunk| drop(black_box(chunk))));
-    println!("store: scan {:.0} ns/row", total_ns / KEY_COUNT as f64);
-}
-
 /// Keeps a range of depots of such a width that a change passes six of `view_count` filters.
 fn build_view_mfp(view_count: i64, random: &mut StdRng) -> Mfp {
     let width = 6 * DEPOT_COUNT / view_count;
@@ -116,7 +73,8 @@ async fn run_fanout_benchmark(view_count: i64) {
     let worker = deployment.start_worker(1).await;
     let partition = deployment.create_view("feed", &[1]);
     let hosted = worker.host.create_partition(partition, vec![0], AS_OF);
-    load_feed(hosted.get_store(), &mut random);
+    let rows: Vec<_> = (0..KEY_COUNT).map(|key| build_feed_row(key, &mut random)).collect();
+    hosted.apply_upserts(AS_OF, rows.iter().map(|row| Change::Upsert(row)));
     hosted.advance_upper(AS_OF + 1);
     let clients = [(); 4].map(|()| StreamClient::new(deployment.client_view.clone()));
     let mut streams = Vec::new();
@@ -216,9 +174,6 @@ async fn run_failover_benchmark(faulty: usize, is_kill: bool) {
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let is_selected = |name: &str| std::env::args().nth(1).is_none_or(|selected| selected == name);
-    if is_selected("store") {
-        run_store_benchmark();
-    }
     for view_count in [10, 100, 1000].into_iter().filter(|_| is_selected("fanout")) {
         run_fanout_benchmark(view_count).await;
     }
