@@ -1,5 +1,7 @@
 # DDL among other statements outside a block
 
+[ddl-with-rows.md](ddl-with-rows.md) has since replaced this design.
+
 ## Problem
 
 Each DDL statement committed everything before it. `DELETE FROM t; CREATE TABLE t (...)` failed and still deleted the rows.

@@ -148,8 +148,7 @@ pub enum CatalogOp {
         /// Whether they are granted rather than revoked.
         is_granted: bool,
     },
-    /// Fails with 40001 unless the catalog has this version. It guards the operations of a transaction, which
-    /// name identifiers that its earlier operations assign.
+    /// Fails with 40001 unless the catalog has this version. Only logs of format 1 contain it.
     RequireVersion(u64),
     /// Grants or revokes membership in a role.
     SetMembership {
@@ -168,6 +167,41 @@ pub enum CatalogOp {
         backup_timestamp: Timestamp,
         /// The step.
         step: RestoreStep,
+    },
+    /// Takes identifiers for [`CatalogOp::CreateWithId`] out of their sequence.
+    ReserveIds {
+        /// A random number for [`Catalog::find_reserved_ids`].
+        token: u64,
+        /// The sequence.
+        kind: IdKind,
+        /// The number of identifiers.
+        count: u32,
+    },
+    /// Requests the logs of a table that will be created together with its first rows.
+    ReserveLogs {
+        /// The table's number of partitions.
+        partition_count: u32,
+    },
+    /// Creates an object with a reserved identifier instead of the next one.
+    CreateWithId {
+        /// The identifier.
+        id: u32,
+        /// An operation that has an [`IdKind`].
+        operation: Box<CatalogOp>,
+    },
+    /// Fails with 40001 if a column has been added to a table.
+    RequireColumnCount {
+        /// The table.
+        table: CollectionId,
+        /// Its expected number of columns.
+        column_count: usize,
+    },
+    /// Fails with 40001 if another materialized view than `views` reads a table.
+    RequireReaders {
+        /// The table.
+        table: CollectionId,
+        /// The expected views.
+        views: BTreeSet<CollectionId>,
     },
 }
 
@@ -195,8 +229,8 @@ pub struct RoleOptions {
 impl Catalog {
     /// Applies all of `operations` at `timestamp`, or none of them if one fails.
     pub fn apply_all(&mut self, operations: &[CatalogOp], timestamp: Timestamp) -> SqlResult<()> {
-        // A guard changes nothing, so one operation behind it is atomic without a copy of the catalog.
-        if let [_] | [CatalogOp::RequireRole(_), _] = operations {
+        // A guard changes nothing, so one operation behind guards is atomic without a copy of the catalog.
+        if operations.iter().rev().skip(1).all(CatalogOp::is_guard) {
             return operations.iter().try_for_each(|operation| self.apply(operation, timestamp));
         }
         let mut next = self.clone();
@@ -218,15 +252,19 @@ impl Catalog {
                 self.apply_restore_step(*backup_timestamp, step, timestamp)?
             }
             CatalogOp::RequireRole(user) => return self.check_role_exists(user),
-            CatalogOp::RequireVersion(version) if *version == self.version => return Ok(()),
-            CatalogOp::RequireVersion(_) => {
-                return Err(SqlError::new(
-                    SqlState::SERIALIZATION_FAILURE,
-                    "the catalog changed during the transaction",
-                ));
+            CatalogOp::RequireColumnCount { table, column_count } => {
+                return self.check_no_added_column(*table, *column_count);
             }
-            CatalogOp::CreateItem { name, if_not_exists: true, .. }
-                if self.find_item(&name.schema, &name.item).is_some() => {}
+            CatalogOp::RequireReaders { table, views } => return self.check_no_added_reader(*table, views),
+            CatalogOp::ReserveIds { token, kind, count } => return self.reserve_ids(*token, *kind, *count),
+            CatalogOp::ReserveLogs { partition_count } => {
+                self.reserve_logs(*partition_count);
+                return Ok(());
+            }
+            CatalogOp::CreateWithId { id, operation } => return self.create_with_id(*id, operation, timestamp),
+            CatalogOp::RequireVersion(version) if *version == self.version => return Ok(()),
+            CatalogOp::RequireVersion(_) => return Err(build_concurrent_ddl_error("the catalog changed")),
+            _ if self.is_skipped(operation) => {}
             CatalogOp::CreateItem { name, owner, create_sql, dependencies, kind, .. } => self.create_item(Item {
                 id: CollectionId(self.next_item_id),
                 id_offset: self.restores.item_id_offset,
@@ -271,10 +309,8 @@ impl Catalog {
                 ItemKind::MaterializedView(view) => view.retain_history_ms = *retain_history_ms,
                 _ => return Err(SqlError::internal(format!("item {id} is not a collection"))),
             },
-            CatalogOp::CreateSchema { name, if_not_exists: true, .. } if self.schemas.contains_key(name) => {}
             CatalogOp::CreateSchema { name, owner, .. } => self.create_schema(name, owner)?,
             CatalogOp::DropSchema { name, cascade } => self.drop_schema(name, *cascade)?,
-            CatalogOp::CreateCluster { name, if_not_exists: true, .. } if self.find_cluster(name).is_some() => {}
             CatalogOp::CreateCluster { name, replication_factor, .. } => {
                 self.create_cluster(name, *replication_factor)?;
             }
@@ -303,6 +339,18 @@ impl Catalog {
             self.last_invalidation_version = self.version;
         }
         Ok(())
+    }
+
+    /// Returns whether `operation` has `IF NOT EXISTS` and its object exists.
+    pub fn is_skipped(&self, operation: &CatalogOp) -> bool {
+        match operation {
+            CatalogOp::CreateItem { name, if_not_exists: true, .. } => {
+                self.find_item(&name.schema, &name.item).is_some()
+            }
+            CatalogOp::CreateSchema { name, if_not_exists: true, .. } => self.schemas.contains_key(name),
+            CatalogOp::CreateCluster { name, if_not_exists: true, .. } => self.find_cluster(name).is_some(),
+            _ => false,
+        }
     }
 
     /// Returns the item `id`, or the error for an item that was dropped after a statement was bound.
@@ -353,6 +401,9 @@ impl Catalog {
         }
         self.require_role(&item.owner)?;
         item.dependencies.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
+        if self.items.contains_key(&item.id) || item.dependencies.last() >= Some(&item.id) {
+            return Err(SqlError::internal(format!("identifier {} is in use or precedes a dependency", item.id)));
+        }
         match &item.kind {
             ItemKind::MaterializedView(view) if !self.clusters.contains_key(&view.cluster) => {
                 return Err(build_dropped_cluster_error(view.cluster));

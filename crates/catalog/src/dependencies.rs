@@ -2,19 +2,22 @@
 //!
 //! # Invariant
 //!
-//! A cut commits a transaction only if its dependencies hold in the catalog before that cut's own changes.
+//! A cut commits a transaction only if its dependencies hold in the catalog at its position in the serial order. Within
+//! a cut that is: single-log transactions, cross-log transactions each with its DDL, and then DDL without rows.
 //!
-//! - The coordinator checks them when it decides a cross-log transaction.
+//! - The coordinator checks them when it decides a cross-log transaction. Every transaction with DDL counts as one.
 //! - A log has no catalog of the time of a cut. So the client checks them, and its record names the catalog version that
 //!   it checked. Each cut names the oldest version since which no plan was invalidated, and aborts the records of older ones.
 //!   The client then checks again and lets the coordinator decide, so unrelated DDL costs a transaction one retry at most.
+
+use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
 
 use crate::{Catalog, CatalogOp};
 
-/// What a transaction needs from the catalog. Once it does not hold, it never holds again.
+/// What a transaction needs from the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CatalogDependencies {
     /// The tables and views that the transaction read or wrote.
@@ -23,10 +26,22 @@ pub struct CatalogDependencies {
     pub is_restore: bool,
     /// The catalog version of its plan, if the oracle has not confirmed that it was current.
     pub plan_version: Option<u64>,
+    /// The tables that it read, each with the number of columns that it saw.
+    pub column_counts: Vec<(CollectionId, usize)>,
+    /// Its DDL, which the cut that commits its rows applies.
+    pub operations: Vec<CatalogOp>,
 }
 
 impl CatalogDependencies {
-    /// Fails unless the dependencies hold in `catalog`, which must not be older than the transaction's.
+    /// Checks the dependencies, and returns what a commit would make of `catalog`.
+    pub fn predict_catalog<'a>(&self, catalog: &'a Catalog) -> SqlResult<Cow<'a, Catalog>> {
+        self.check_catalog(catalog)?;
+        let mut next = Cow::Borrowed(catalog);
+        self.operations.iter().try_for_each(|operation| next.to_mut().apply(operation, 0))?;
+        Ok(next)
+    }
+
+    /// Fails unless all but `operations` holds in `catalog`, which must not be older than the transaction's.
     pub fn check_catalog(&self, catalog: &Catalog) -> SqlResult<()> {
         // This comes first, because the name of a dropped relation may have a new meaning.
         if let Some(version) = self.plan_version {
@@ -40,7 +55,7 @@ impl CatalogDependencies {
             let message = "another process has finished the restore";
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
-        Ok(())
+        self.column_counts.iter().try_for_each(|(table, count)| catalog.check_no_added_column(*table, *count))
     }
 }
 

@@ -13,11 +13,13 @@ mod decode;
 mod dependencies;
 mod environment;
 mod format;
+mod guards;
 mod item;
 mod layout;
 pub mod metadata;
 mod physical_plan;
 mod privileges;
+mod reservations;
 mod restore;
 mod row_order;
 
@@ -25,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{ClusterId, CollectionId};
+use tidemark_repr::{ClusterId, CollectionId, LogId, PartitionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub use apply::{SYSTEM_SCHEMAS, check_column_count};
@@ -33,9 +35,11 @@ pub use decode::{build_failing_plan, decode_with_definitions};
 pub use dependencies::CatalogDependencies;
 pub use environment::{ViewEnvironment, ViewInput};
 pub use format::{format_name, format_options, format_retention};
+pub use guards::build_concurrent_ddl_error;
 pub use item::*;
 pub use physical_plan::{HotKeys, PhysicalPlan, StagePlan};
 pub use privileges::{RequiredPrivileges, RoleIdentity};
+pub use reservations::IdKind;
 pub use restore::RestoreStep;
 pub use row_order::{OrderOrigin, RowOrder};
 
@@ -80,6 +84,8 @@ pub struct Catalog {
     /// What restores have done to this catalog.
     #[serde(default)]
     restores: restore::RestoreState,
+    #[serde(default)]
+    reservations: Arc<reservations::Reservations>,
 }
 
 impl Default for Catalog {
@@ -115,6 +121,7 @@ impl Default for Catalog {
             items: BTreeMap::new(),
             indexes: BTreeMap::new(),
             restores: restore::RestoreState::default(),
+            reservations: Arc::default(),
         }
     }
 }
@@ -140,12 +147,12 @@ impl Catalog {
         self.items.get(self.schemas.get(schema)?.items.get(name)?)
     }
 
-    /// Returns all items in creation order, which puts each after its dependencies.
+    /// Returns all items by identifier, which puts each after its dependencies.
     pub fn list_items(&self) -> impl DoubleEndedIterator<Item = &Arc<Item>> {
         self.items.values()
     }
 
-    /// Returns the tables and materialized views in creation order.
+    /// Returns the tables and materialized views by identifier.
     pub fn list_collections(&self) -> impl DoubleEndedIterator<Item = &Arc<Item>> {
         self.list_items().filter(|item| item.is_collection())
     }
@@ -187,6 +194,12 @@ impl Catalog {
     pub fn is_temporal(&self, id: CollectionId) -> bool {
         let mut items = self.list_transitive_dependencies(id).into_iter();
         items.any(|item| item.as_materialized_view().is_some_and(|view| view.is_temporal))
+    }
+
+    /// Returns the log of a table partition, or `None` if the collection is no table.
+    pub fn get_log(&self, partition: PartitionId) -> Option<LogId> {
+        let table = self.get_item(partition.collection)?.as_table()?;
+        Some(table.partition_count.map_or(metadata::Metadata::DEFAULT_LOG, |_| LogId(partition.index + 1)))
     }
 
     /// Returns the schema `name`.

@@ -254,8 +254,7 @@ impl Metadata {
 
     /// Returns the log of a table partition, or `None` if the collection is no table.
     pub fn get_log(&self, partition: PartitionId) -> Option<LogId> {
-        let table = self.catalog.get_item(partition.collection)?.as_table()?;
-        Some(table.partition_count.map_or(Self::DEFAULT_LOG, |_| LogId(partition.index + 1)))
+        self.catalog.get_log(partition)
     }
 
     /// Lists the partitions with the current rows of `collection`; none if it does not exist.

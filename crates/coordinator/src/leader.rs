@@ -170,16 +170,18 @@ impl Leader {
         self.schedule.record_cut(time.timestamp, now_ms);
         let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
+        let min_catalog_version = state.metadata.catalog.get_last_invalidation_version();
+        let logs = self.cut_builder.build_advances(time.timestamp, min_catalog_version, |decision| {
+            match state.find_outcome(decision.id) {
+                Some(_) => false,
+                None => draft.commit_transaction(&decision.dependencies).is_ok(),
+            }
+        });
         for (request_id, request) in std::mem::take(&mut self.requests) {
             if state.find_result(request_id).is_none() {
                 command.results.push((request_id, draft.handle_request(request)));
             }
         }
-        let catalog = &state.metadata.catalog;
-        let logs =
-            self.cut_builder.build_advances(time.timestamp, catalog.get_last_invalidation_version(), |decision| {
-                state.find_outcome(decision.id).is_none() && decision.dependencies.check_catalog(catalog).is_ok()
-            });
         draft.push_changes(mark_logs_initialized(&state.metadata, &logs));
         if now_ms >= self.next_maintenance_ms {
             self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;

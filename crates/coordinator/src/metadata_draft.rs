@@ -1,7 +1,7 @@
 //! The metadata changes of one cut, while the leader collects them.
 
-use tidemark_catalog::CatalogOp;
 use tidemark_catalog::metadata::{Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, Role};
+use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_protocol::control::Registration;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_timeline::LostCuts;
@@ -50,6 +50,15 @@ impl MetadataDraft {
         for change in changes {
             self.try_push_change(change).expect("only a change to the catalog can fail");
         }
+    }
+
+    /// Checks the `dependencies` of a transaction and adds its DDL. On an error nothing changes.
+    pub(crate) fn commit_transaction(&mut self, dependencies: &CatalogDependencies) -> SqlResult<()> {
+        dependencies.check_catalog(&self.metadata.catalog)?;
+        if dependencies.operations.is_empty() {
+            return Ok(());
+        }
+        self.handle_request(ChangeRequest::ExecuteDdl(dependencies.operations.clone()))
     }
 
     pub(crate) fn handle_request(&mut self, request: ChangeRequest) -> SqlResult<()> {

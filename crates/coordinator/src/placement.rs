@@ -81,9 +81,8 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
     let workers: Vec<NodeId> = metadata.list_nodes(Role::Ingest).filter(is_eligible).map(|node| node.id).collect();
     let mut loads = Loads::new(metadata, metadata.logs.values().flat_map(|log| &log.replicas));
     let mut leaders = Loads::new(metadata, metadata.logs.values().filter_map(|log| log.replicas.first()));
-    let partition_counts = metadata.catalog.list_items().filter_map(|item| item.as_table()?.partition_count);
     let mut changes = Vec::new();
-    for id in (0..=partition_counts.max().unwrap_or(0)).map(LogId) {
+    for id in (0..=metadata.catalog.get_max_partition_count()).map(LogId) {
         if metadata.logs.contains_key(&id) || workers.len() < replica_count {
             continue;
         }

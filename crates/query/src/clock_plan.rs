@@ -277,8 +277,13 @@ fn compares_columns(operator: &RelationExpr, columns: &ClockColumns) -> bool {
 
 /// Returns a superset of the rows for which the scalar at `index` of `operator` affects the result.
 fn build_scalar_input(operator: &RelationExpr, index: usize) -> Option<RelationExpr> {
+    // The predicates on the clock, which are left out, may reject a row for which another predicate fails.
+    let ignore_errors = |predicate: &ScalarExpr| match predicate.can_fail() {
+        true => ScalarExpr::TrueOnError(Box::new(predicate.clone())),
+        false => predicate.clone(),
+    };
     let list_stable = |predicates: &[ScalarExpr]| -> Vec<ScalarExpr> {
-        predicates.iter().filter(|predicate| is_stable(predicate)).cloned().collect()
+        predicates.iter().filter(|predicate| is_stable(predicate)).map(ignore_errors).collect()
     };
     Some(match (operator, operator.list_inputs().as_slice()) {
         (RelationExpr::Values { .. }, _) => RelationExpr::new_unit(),

@@ -89,3 +89,16 @@ async fn a_transaction_reads_its_own_partial_upserts() {
         query_rows(&client, "ROLLBACK").await;
     }
 }
+
+#[tokio::test]
+async fn upserts_of_different_columns_do_not_exceed_the_row_limit() {
+    let (_cluster, client) = start_with_table("a text, b text").await;
+    let value = "x".repeat(9 << 20);
+    copy_changes(&client, "t (id, a)", &format!("U,1,{value}")).await.unwrap();
+    assert_eq!(copy_changes(&client, "t (id, b)", &format!("U,1,{value}")).await.unwrap_err(), "54000");
+    copy_changes(&client, "t (id, b)", "U,1,small").await.unwrap();
+    assert_eq!(
+        query_rows(&client, "SELECT length(a), b FROM t WHERE id = 1").await,
+        [format!("{}|small", value.len())]
+    );
+}

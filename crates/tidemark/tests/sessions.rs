@@ -162,12 +162,10 @@ async fn ddl_in_a_transaction_block_is_atomic() {
     let ddl = "BEGIN; CREATE TABLE lanes (id int PRIMARY KEY, site text); CREATE INDEX ON lanes (site)";
     query_rows(&client, ddl).await;
     assert_eq!(query_error(&other, "SELECT * FROM lanes").await.0, "42P01");
-    assert_eq!(query_error(&client, "INSERT INTO lanes VALUES (1, 'north')").await.0, "25001");
-    query_rows(&client, &format!("ROLLBACK; {ddl}")).await;
+    query_rows(&client, &format!("ROLLBACK; {ddl}; INSERT INTO lanes VALUES (1, 'north')")).await;
     query_rows(&other, "CREATE TABLE yards (id int PRIMARY KEY, site text)").await;
-    assert_eq!(query_error(&client, "COMMIT").await.0, "40001");
-    query_rows(&client, &format!("{ddl}; COMMIT")).await;
-    assert_eq!(query_rows(&other, "SELECT count(*) FROM lanes").await, ["0"]);
+    query_rows(&client, "COMMIT").await;
+    assert_eq!(query_rows(&other, "TABLE lanes").await, ["1|north"]);
 }
 
 #[tokio::test]

@@ -71,12 +71,13 @@ impl<Dependencies> CutBuilder<Dependencies> {
     }
 
     /// Returns the log advances of the cut at `timestamp`, which must commit before the next is built.
-    /// `may_commit` must refuse a decision that already has an outcome, or whose dependencies no longer hold.
+    /// The cut commits exactly the decisions that `try_commit` accepts, in the order of the calls. It must refuse one
+    /// that already has an outcome, or whose dependencies do not hold.
     pub fn build_advances(
         &mut self,
         timestamp: Timestamp,
         min_catalog_version: u64,
-        may_commit: impl Fn(&CommitDecision<Dependencies>) -> bool,
+        mut try_commit: impl FnMut(&CommitDecision<Dependencies>) -> bool,
     ) -> Vec<LogAdvance> {
         let mut advances = BTreeMap::new();
         for (log, (_, head)) in std::mem::take(&mut self.heads) {
@@ -88,11 +89,15 @@ impl<Dependencies> CutBuilder<Dependencies> {
                 LogAdvance { log, position: head.position, tables, commits: Vec::new(), min_catalog_version },
             );
         }
-        self.decisions.retain(|id, decision| timestamp <= id.deadline && may_commit(decision));
+        self.decisions.retain(|id, _| timestamp <= id.deadline);
         let positions = &self.positions;
         let is_covered =
             |(log, prepare): &(LogId, LogPosition)| positions.get(log).is_some_and(|cut| cut.index >= prepare.index);
         for (id, decision) in self.decisions.extract_if(.., |_, decision| decision.prepares.iter().all(is_covered)) {
+            let is_committed = try_commit(&decision);
+            if !is_committed {
+                continue;
+            }
             for (log, _) in decision.prepares {
                 let unchanged = LogAdvance {
                     log,

@@ -252,6 +252,12 @@ impl ControlClient {
 
     /// Applies `operations` atomically, waits until they are published, and returns their timestamp.
     pub async fn execute_ddl(&self, operations: Vec<CatalogOp>) -> SqlResult<Timestamp> {
+        Self::check_ddl_size(&operations)?;
+        self.change_metadata(ControlRequest::ExecuteDdl { request_id: rand::random(), operations }).await
+    }
+
+    /// Fails with 54000 if `operations` are too large for one transaction.
+    pub fn check_ddl_size(operations: &[CatalogOp]) -> SqlResult<()> {
         let byte_count =
             tidemark_runtime::Frame::encode(&operations).map_or(usize::MAX, |frame| frame.get_byte_count());
         if byte_count > MAX_DDL_BYTES {
@@ -259,7 +265,7 @@ impl ControlClient {
                 format!("the definitions of one transaction take {byte_count} bytes; the limit is {MAX_DDL_BYTES}");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        self.change_metadata(ControlRequest::ExecuteDdl { request_id: rand::random(), operations }).await
+        Ok(())
     }
 
     /// Marks the node `name` as draining.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidemark_catalog::CatalogDependencies;
 use tidemark_catalog::metadata::Metadata;
+use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp};
 use tidemark_protocol::control::{CommitDecision, CommitOutcome};
 use tidemark_protocol::write::{
     CommitError, CommitRequest, MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteResponse,
@@ -71,14 +71,14 @@ impl WriteClient {
     }
 
     /// Commits `request` atomically and durably, and returns its timestamp. The caller must wait until
-    /// that timestamp is published before it acknowledges the write. A request without writes commits
-    /// at its read timestamp.
+    /// that timestamp is published before it acknowledges the write. A request without writes and DDL
+    /// commits at its read timestamp.
     ///
     /// Leader changes are retried internally and never apply a transaction twice. If the future is
     /// dropped, the outcome is unknown.
     pub async fn commit(&self, mut request: CommitRequest) -> Result<Timestamp, CommitError> {
         request.writes.retain(|writes| !writes.changes.is_empty());
-        if request.writes.is_empty() {
+        if request.writes.is_empty() && request.dependencies.operations.is_empty() {
             return Ok(request.read_timestamp);
         }
         let memory = MemoryReservation::reserve_bytes(request.get_byte_size()).map_err(CommitError::Refused)?;
@@ -86,9 +86,16 @@ impl WriteClient {
         let (is_blind, deadline) = (request.reads.is_empty(), request.deadline.unwrap_or(Timestamp::MAX));
         let dependencies = std::mem::take(&mut request.dependencies);
         let metadata = self.wait_and_check_dependencies(&dependencies).await?;
-        let parts = split_request(request, &metadata).map_err(CommitError::Refused)?;
+        let mut parts = split_request(request, &dependencies, &metadata.catalog).map_err(CommitError::Refused)?;
+        let has_ddl = !dependencies.operations.is_empty();
+        if has_ddl {
+            // A cut records the outcome of a transaction only for its logs.
+            let last_log = parts.keys().next_back().copied().unwrap_or(Metadata::DEFAULT_LOG);
+            parts.entry(last_log).or_default();
+            Box::pin(self.request_missing_logs(last_log, &metadata)).await?;
+        }
         let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();
-        if parts.len() == 1 {
+        if parts.len() == 1 && !has_ddl {
             return self.commit_parts(&parts, &dependencies, is_blind, deadline).await;
         }
         // A task of its own finishes or aborts the prepares even if the caller is cancelled.
@@ -100,6 +107,19 @@ impl WriteClient {
         task.await.unwrap_or_else(|error| Err(CommitError::Unknown(error.to_string())))
     }
 
+    /// Makes the coordinator create the logs through `last_log`, which a table of the transaction's own DDL can need.
+    async fn request_missing_logs(&self, last_log: LogId, metadata: &Metadata) -> Result<(), CommitError> {
+        if metadata.logs.contains_key(&last_log) {
+            return Ok(());
+        }
+        let result =
+            self.workers.control.execute_ddl(vec![CatalogOp::ReserveLogs { partition_count: last_log.0 }]).await;
+        result.map(drop).map_err(|error| {
+            let message = format!("cannot create log {last_log}: {}", error.message);
+            CommitError::Refused(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message))
+        })
+    }
+
     /// Returns the latest metadata if `dependencies` hold in it. Otherwise it fails once that metadata is published, because
     /// the error reveals it.
     async fn wait_and_check_dependencies(
@@ -108,7 +128,7 @@ impl WriteClient {
     ) -> Result<Arc<Metadata>, CommitError> {
         let control = &self.workers.control;
         let metadata = control.get_metadata();
-        let Err(error) = dependencies.check_catalog(&metadata.catalog) else { return Ok(metadata) };
+        let Err(error) = dependencies.predict_catalog(&metadata.catalog).map(drop) else { return Ok(metadata) };
         let publication = timeout(COMMIT_TIMEOUT, control.wait_until_published(metadata.timestamp)).await;
         Err(publication.map_or_else(|_| build_timeout_error(), |_| CommitError::Refused(error)))
     }
@@ -130,14 +150,14 @@ impl WriteClient {
         let byte_size: usize = parts.iter().map(|part| part.request.get_byte_size()).sum();
         let allowance_ms = (byte_size / BYTES_PER_MS) as u64;
         let expiry = Instant::now() + COMMIT_TIMEOUT + Duration::from_millis(allowance_ms);
-        let mut lifetime_ms = if parts.len() == 1 { SINGLE_LOG_LIFETIME_MS } else { CROSS_LOG_LIFETIME_MS };
-        let mut has_catalog_changed = false;
+        let mut needs_coordinator = parts.len() > 1 || !dependencies.operations.is_empty();
+        let mut lifetime_ms = if needs_coordinator { CROSS_LOG_LIFETIME_MS } else { SINGLE_LOG_LIFETIME_MS };
         while Instant::now() < expiry {
             let published = control.get_published().timestamp;
             let id =
                 TransactionId { deadline: deadline.min(published + lifetime_ms + allowance_ms), nonce: rand::random() };
             let result = match parts {
-                [part] if !has_catalog_changed => commit_in_one_log(part, id, expiry).await,
+                [part] if !needs_coordinator => commit_in_one_log(part, id, expiry).await,
                 _ => self.commit_across_logs(parts, dependencies, id, is_blind, expiry).await,
             };
             match result {
@@ -150,7 +170,7 @@ impl WriteClient {
                     lifetime_ms = SINGLE_LOG_LIFETIME_MS.min(2 * lifetime_ms);
                     timeout(EXPIRY_BACKOFF, control.wait_until_published(id.deadline)).await.ok();
                 }
-                Err(AttemptError::CatalogChanged) => (has_catalog_changed, lifetime_ms) = (true, CROSS_LOG_LIFETIME_MS),
+                Err(AttemptError::CatalogChanged) => (needs_coordinator, lifetime_ms) = (true, CROSS_LOG_LIFETIME_MS),
             }
             self.wait_and_check_dependencies(dependencies).await?;
         }
@@ -228,16 +248,22 @@ fn build_attempt_error(delivery: Delivery, log: LogId) -> AttemptError {
 }
 
 /// Splits `request` by log and checks the size of each part.
-fn split_request(request: CommitRequest, metadata: &Metadata) -> Result<BTreeMap<LogId, CommitRequest>, SqlError> {
+fn split_request(
+    request: CommitRequest,
+    dependencies: &CatalogDependencies,
+    catalog: &Catalog,
+) -> Result<BTreeMap<LogId, CommitRequest>, SqlError> {
+    // The transaction can read a table that it drops, and write one that it creates.
+    let next_catalog = dependencies.predict_catalog(catalog)?;
     let get_log = |partition: PartitionId| {
-        metadata.get_log(partition).ok_or_else(|| {
+        catalog.get_log(partition).or_else(|| next_catalog.get_log(partition)).ok_or_else(|| {
             let message = format!("the table with id {} was dropped during the transaction", partition.collection);
             SqlError::new(SqlState::UNDEFINED_TABLE, message)
         })
     };
     let create_part = || CommitRequest {
         read_timestamp: request.read_timestamp,
-        catalog_version: metadata.catalog.get_version(),
+        catalog_version: catalog.get_version(),
         ..CommitRequest::default()
     };
     let mut parts = BTreeMap::new();

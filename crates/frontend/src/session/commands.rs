@@ -29,7 +29,6 @@ impl Session {
             }
             SessionCommand::Commit | SessionCommand::Rollback => {
                 self.warn_outside_block();
-                self.warn_of_partial_commit();
                 self.reset_transaction(false);
                 "ROLLBACK"
             }

@@ -47,9 +47,6 @@ impl Session {
         let compiled = &portal.prepared.compiled;
         let command = compiled.as_session_command();
         self.check_transaction_usable(command)?;
-        if self.needs_partial_commit(compiled) {
-            Box::pin(self.commit_partially()).await?;
-        }
         if command.is_none() && matches!(portal.state, PortalState::Unstarted) && self.is_snapshot_catalog_outdated() {
             Box::pin(self.wait_and_fail_if_revoked(&portal.prepared)).await?;
         }

@@ -12,6 +12,7 @@ mod look_ahead;
 mod lost_snapshot;
 mod modes;
 mod parked_reads;
+mod pending_ddl;
 mod pipeline;
 mod portal;
 mod prepare;
@@ -218,7 +219,6 @@ impl Session {
             tracing::error!(error = error.to_string(), "a statement failed with an internal error");
         }
         metrics::counter!("tidemark_sql_errors_total", "sqlstate" => error.state.to_string()).increment(1);
-        let error = self.add_partial_commit_detail(error);
         self.connection.output.write_error(Severity::Error, &error);
         self.fail_transaction();
         Ok(())

@@ -24,14 +24,24 @@ impl Session {
         let (latest, user) = (self.frontend.node.control.get_metadata(), &self.settings.bind_context.user);
         // A statement that does not compile reports that when it runs.
         let result = match self.find_catalog().and_then(|catalog| self.resolve_plan(prepared, catalog).ok()) {
-            Some(compiled) => latest.catalog.check_required_privileges(user, &compiled.privileges),
-            None => latest.catalog.check_role_exists(user),
+            Some(compiled) if !self.needs_own_grant(&compiled) => {
+                latest.catalog.check_required_privileges(user, &compiled.privileges)
+            }
+            _ => latest.catalog.check_role_exists(user),
         };
         if result.is_err() {
             // The error reveals a change to the catalog, which must not be visible ahead of the oracle.
             self.wait_until_published(latest.timestamp).await?;
         }
         result
+    }
+
+    /// Returns whether `compiled` is permitted only by DDL of the transaction, which no other catalog has.
+    fn needs_own_grant(&self, compiled: &Compiled) -> bool {
+        let snapshot = self.transaction.snapshot.as_ref().filter(|_| self.transaction.pending_ddl.is_some());
+        snapshot.is_some_and(|snapshot| {
+            snapshot.catalog.check_required_privileges(&self.settings.bind_context.user, &compiled.privileges).is_err()
+        })
     }
 
     /// Returns an `error` of executing `compiled`, which is valid for `catalog`, as the user may see it.

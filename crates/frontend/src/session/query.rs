@@ -66,12 +66,10 @@ impl Session {
         let work =
             self.transaction.work.as_deref().filter(|_| scope != ReadScope::Historical).unwrap_or(&unrecorded_work);
         let (values, report) = (borrow_context!(self, snapshot.timestamp), WaitReport::default());
-        let pending_ddl_check = self.check_no_pending_ddl();
         let queries: smallvec::SmallVec<[_; 1]> = requests
             .map(|request| {
                 let query = &request.compiled.as_select()?.query;
                 if !query.get_collections().is_empty() {
-                    pending_ddl_check.clone()?;
                     self.transaction.has_read |= scope != ReadScope::Historical;
                 }
                 Ok((query, &**request.parameters))

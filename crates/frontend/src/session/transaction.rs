@@ -1,19 +1,19 @@
 //! The state of a transaction, from its first statement to its commit.
 //!
-//! A transaction changes either rows or the catalog, because only then is its commit one atomic
-//! step. Both kinds of change stay in the session until that commit. Any error other than 40003
-//! means that nothing was changed. [`super::ddl`] says how an implicit transaction can have both.
+//! Changes to rows and to the catalog stay in the session until the commit, which is one atomic step. Any error other
+//! than 40003 means that nothing was changed.
 
 use std::collections::BTreeSet;
 
 use tidemark_client::ReadSnapshot;
+use tidemark_protocol::write::CommitRequest;
 use tidemark_query::Transaction;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_sql::plan::SessionCommand;
 use tokio::time::Instant;
 
 use super::Session;
-use super::ddl::{ImplicitDdl, PendingDdl};
+use super::pending_ddl::PendingDdl;
 use crate::settings::SettingsSnapshot;
 use crate::threads::move_task;
 
@@ -60,7 +60,6 @@ pub struct TransactionState {
     /// Whether a statement that writes rows has run.
     pub has_written: bool,
     pub pending_ddl: Option<PendingDdl>,
-    pub implicit_ddl: ImplicitDdl,
     savepoints: Vec<Savepoint>,
 }
 
@@ -117,9 +116,13 @@ impl Session {
         }
     }
 
-    /// Refuses access to rows after uncommitted DDL.
+    /// Refuses a read outside the transaction's snapshot after uncommitted DDL, which that read would not see.
     pub(super) fn check_no_pending_ddl(&self) -> SqlResult<()> {
-        self.transaction.pending_ddl.as_ref().map_or(Ok(()), |_| Err(build_mixed_transaction_error()))
+        if self.transaction.pending_ddl.as_ref().is_none_or(|ddl| ddl.list_operations().next().is_none()) {
+            return Ok(());
+        }
+        let message = "SUBSCRIBE and AS OF cannot follow DDL in one transaction";
+        Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).with_hint("Put COMMIT after the DDL."))
     }
 
     /// Records an error. Unless a savepoint can revive the transaction, its holds are released at once.
@@ -155,26 +158,30 @@ impl Session {
     /// Commits the changes so far and releases the snapshot. Settings and portals stay.
     pub(super) async fn commit_changes(&mut self) -> SqlResult<()> {
         move_task(&self.frontend.node_runtime).await;
-        let has_written = self.transaction.has_written;
-        self.commit_rows().await?;
-        let Some(ddl) = self.transaction.pending_ddl.take() else { return Ok(()) };
-        self.transaction.implicit_ddl.has_partial_commit |= has_written;
-        self.commit_pending_ddl(ddl).await
-    }
-
-    async fn commit_rows(&mut self) -> SqlResult<()> {
-        let work = self.transaction.work.take();
-        // The hold lasts until the logs have validated the reads.
-        let snapshot = self.transaction.snapshot.take();
-        (self.transaction.has_read, self.transaction.has_written) = (false, false);
+        let transaction = &mut self.transaction;
+        let is_repeatable = transaction.block == Block::Implicit && !transaction.has_read && !transaction.has_written;
+        (transaction.has_read, transaction.has_written) = (false, false);
+        // The hold of the snapshot lasts until the logs have validated the reads.
+        let (snapshot, work, ddl) =
+            (transaction.snapshot.take(), transaction.work.take(), transaction.pending_ddl.take());
         self.connection.get_handle().activity.lock().held_timestamp = None;
-        let mut request =
-            work.zip(snapshot.as_ref()).and_then(|(work, snapshot)| work.into_commit_request(&snapshot.catalog));
+        let mut request = work.zip(snapshot.as_ref()).and_then(|(work, ReadSnapshot { catalog, .. })| {
+            work.into_commit_request(catalog, ddl.as_ref().map_or(catalog, |ddl| &ddl.catalog))
+        });
         if self.transaction.is_snapshot_unconfirmed {
             self.transaction.is_snapshot_unconfirmed = false;
             self.guard_or_confirm_plan(request.as_mut()).await?;
         }
-        let Some(request) = request else { return Ok(()) };
+        match (ddl, request) {
+            (None, None) => Ok(()),
+            (None, Some(request)) => self.commit_request(request).await,
+            (Some(ddl), None) if is_repeatable => Box::pin(self.commit_repeatable_ddl(ddl)).await,
+            (Some(ddl), request) => Box::pin(self.commit_observed_ddl(ddl, request)).await,
+        }
+    }
+
+    /// Sends `request` to its logs, and waits until its commit is published.
+    pub(super) async fn commit_request(&mut self, request: CommitRequest) -> SqlResult<()> {
         self.connection.check_interruptions()?;
         let start = Instant::now();
         let outcome = self.connection.wait_for(self.frontend.writes.commit(request)).await;
@@ -241,12 +248,6 @@ impl Session {
             Block::Explicit | Block::Failed => Ok(()),
         }
     }
-}
-
-pub(super) fn build_mixed_transaction_error() -> SqlError {
-    let message = "a transaction block cannot both change the catalog and access rows";
-    SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)
-        .with_hint("Commit between the two, or use autocommit for DDL.")
 }
 
 /// Converts an `interruption` that came after a commit was sent.

@@ -114,7 +114,6 @@ impl Session {
         copy_data: &[u8],
         position: Position,
     ) -> SqlResult<MutationResult> {
-        self.check_no_pending_ddl()?;
         let is_autocommit = self.transaction.block == Block::Implicit
             && self.transaction.is_fresh()
             && self.wait_and_test_last_statement(position).await?;

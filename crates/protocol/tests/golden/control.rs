@@ -140,7 +140,13 @@ fn control_messages_keep_their_bytes() {
         coordinator_index: Some(2),
         cluster: Some(("c".into(), 3)),
     };
-    let dependencies = CatalogDependencies { relations: vec![COLLECTION], is_restore: true, plan_version: Some(7) };
+    let dependencies = CatalogDependencies {
+        relations: vec![COLLECTION],
+        is_restore: true,
+        plan_version: Some(7),
+        column_counts: vec![(COLLECTION, 8)],
+        operations: vec![CatalogOp::CreateRole { name: "r".into(), options: Default::default() }.with_reserved_id(9)],
+    };
     let decision =
         CommitDecision { id: TRANSACTION, prepares: vec![(LogId(1), POSITION)], tables: Vec::new(), dependencies };
     let requests = [

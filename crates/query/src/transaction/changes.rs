@@ -5,9 +5,10 @@
 //!
 //! The log checks no constraint, and needs no check if the row with the defaults passes and no `CHECK` reads both a
 //! listed and an omitted column: each constraint then sees only values of that row, or only values of the old row.
-//! Otherwise the statement reads the old rows and writes whole ones.
+//! The limit on a row's size needs no check if all listed values are small. Otherwise the statement reads the old rows
+//! and writes whole ones.
 
-use tidemark_catalog::{Check, Item};
+use tidemark_catalog::{Check, Item, Table};
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::write::{DELETE, PartitionWrites};
 use tidemark_repr::{Datum, Key, RowBatch, RowPacker, RowRef, SqlResult, SqlState};
@@ -15,7 +16,7 @@ use tidemark_sql::plan::CopyFromPlan;
 
 use super::Transaction;
 use super::copy::RowCompleter;
-use super::table_writer::{TableWriter, get_table};
+use super::table_writer::{TableWriter, get_small_value_bytes, get_table, measure_large_values};
 use crate::{ReadSource, StatementContext};
 
 impl Transaction {
@@ -30,7 +31,8 @@ impl Transaction {
         let table = get_table(&plan.table)?;
         let kept_columns: Vec<usize> =
             (0..table.columns.len()).filter(|column| !plan.columns.contains(column)).collect();
-        if !table.checks.iter().any(|check| needs_old_row(check, &kept_columns)) {
+        let may_exceed_row_limit = !kept_columns.is_empty() && has_large_value(table, rows);
+        if !may_exceed_row_limit && !table.checks.iter().any(|check| needs_old_row(check, &kept_columns)) {
             let result = build_blind_writes(plan, rows, &kept_columns, context).await;
             let violations = [SqlState::NOT_NULL_VIOLATION, SqlState::CHECK_VIOLATION];
             // A default that violates a constraint is an error only for a new row.
@@ -80,8 +82,7 @@ impl Transaction {
         let batches = self.writes.list_unresolved_changes(item.id);
         if !batches.is_empty() {
             let (peeks, _) = self.record_key_peeks(item, &list_upserts(&batches), context)?;
-            let stored_rows =
-                if peeks.is_empty() { Vec::new() } else { Box::pin(source.peek_all(context, peeks, &|| None)).await? };
+            let stored_rows = Box::pin(self.fetch_committed_rows(peeks, context, source)).await?;
             self.writes.resolve_changes(item, &stored_rows);
         }
         Ok(())
@@ -103,6 +104,12 @@ async fn build_blind_writes(
     completer.process_rows(rows, write).await?;
     let writes = writer.into_partition_writes().into_iter();
     Ok(writes.map(|writes| PartitionWrites { kept_columns: kept_columns.to_vec(), ..writes }).collect())
+}
+
+fn has_large_value(table: &Table, rows: &RowBatch) -> bool {
+    let small_bytes = get_small_value_bytes(table);
+    rows.get_byte_size() > small_bytes
+        && rows.iter().any(|(row, _)| row.as_bytes().len() > small_bytes && measure_large_values(table, row) > 0)
 }
 
 /// Returns whether `check` can fail for a merged row although the old row passed it when it was written.

@@ -62,7 +62,7 @@ impl Transaction {
         let values = plan.context_values.iter().map(|value| context.values.get_value(value)).collect();
         let read = ClockRead { plan: plan.clone(), parameters, values, system_rows: context.system_rows.to_vec() };
         self.clock_reads.pending.lock().push(Arc::new(read));
-        if self.has_writes() || self.clock_reads.pending.lock().len() >= MAX_PENDING_COUNT {
+        if self.needs_validation() || self.clock_reads.pending.lock().len() >= MAX_PENDING_COUNT {
             self.resolve_clock_reads(context, source).await?;
         }
         Ok(())

@@ -9,6 +9,7 @@ mod buffer;
 mod changes;
 mod clock_reads;
 mod copy;
+mod ddl;
 mod mutation;
 mod read_set;
 mod table_writer;
@@ -42,6 +43,10 @@ pub struct Transaction {
     reads: Mutex<ReadSet>,
     clock_reads: ClockReads,
     has_unrecorded_reads: AtomicBool,
+    /// The catalog of the snapshot, once the transaction has DDL.
+    committed_catalog: Option<Arc<Catalog>>,
+    /// Whether that DDL has changed or dropped a relation of `committed_catalog`.
+    has_changed_relations: bool,
     /// The savepoints, oldest first, each with the length of `writes` at its creation.
     savepoints: Vec<(String, usize)>,
 }
@@ -71,11 +76,6 @@ impl Transaction {
     /// Returns whether a commit has anything to write.
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty()
-    }
-
-    /// Returns the tables that have buffered writes.
-    pub fn list_written_tables(&self) -> &[tidemark_repr::CollectionId] {
-        &self.writes.written_tables
     }
 
     /// Executes `query` and returns its rows. Several queries may run concurrently. Tables and materialized
@@ -173,27 +173,39 @@ impl Transaction {
         })
     }
 
-    /// Returns what the logs must validate and write, or `None` if there are no writes. `catalog` is the
-    /// one that the statements used.
-    pub fn into_commit_request(self, catalog: &Catalog) -> Option<CommitRequest> {
-        self.has_writes().then(|| {
-            let (read_set, writes) = (self.reads.into_inner(), self.writes.into_partition_writes());
-            let mut relations: Vec<_> =
-                writes.iter().map(|writes| writes.partition.collection).chain(read_set.list_relations()).collect();
-            relations.sort_unstable();
-            relations.dedup();
-            let dependencies = CatalogDependencies { relations, ..CatalogDependencies::default() };
-            let (read_timestamp, reads) = read_set.into_partition_reads(catalog);
-            let deadline = self.clock_reads.get_deadline().filter(|_| !planted::is_active("skipped-clock-deadline"));
-            CommitRequest {
-                read_timestamp,
-                deadline,
-                dependencies,
-                catalog_version: catalog.get_version(),
-                reads,
-                writes,
-            }
+    /// Returns what the logs must validate and write, or `None` if that is nothing. `catalog` is that of the snapshot,
+    /// and `final_catalog` also has the transaction's DDL.
+    pub fn into_commit_request(self, catalog: &Catalog, final_catalog: &Catalog) -> Option<CommitRequest> {
+        if !self.needs_validation() {
+            return None;
+        }
+        let (read_set, mut writes) = (self.reads.into_inner(), self.writes.into_partition_writes());
+        let used_relations = writes.iter().map(|writes| writes.partition.collection).chain(read_set.list_relations());
+        let mut relations: Vec<_> = used_relations.filter(|id| catalog.get_item(*id).is_some()).collect();
+        relations.sort_unstable();
+        relations.dedup();
+        writes.retain(|writes| final_catalog.get_item(writes.partition.collection).is_some());
+        let deadline = self.clock_reads.get_deadline().filter(|_| !planted::is_active("skipped-clock-deadline"));
+        if writes.is_empty() && relations.is_empty() && deadline.is_none() {
+            return None;
+        }
+        let mut column_counts = Vec::from_iter(catalog.list_column_counts(read_set.list_tables()));
+        column_counts.dedup();
+        let dependencies = CatalogDependencies { relations, column_counts, ..CatalogDependencies::default() };
+        let (read_timestamp, reads) = read_set.into_partition_reads(catalog);
+        Some(CommitRequest {
+            read_timestamp,
+            deadline,
+            dependencies,
+            catalog_version: catalog.get_version(),
+            reads,
+            writes,
         })
+    }
+
+    /// Returns whether the commit depends on what the transaction has read.
+    fn needs_validation(&self) -> bool {
+        self.has_writes() || self.has_changed_relations
     }
 
     /// Adds what `peeks` read to the read set.
@@ -211,7 +223,7 @@ impl Transaction {
     }
 
     fn is_recording(&self) -> bool {
-        !self.is_read_only || self.has_writes()
+        !self.is_read_only || self.needs_validation()
     }
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {

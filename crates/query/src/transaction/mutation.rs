@@ -284,7 +284,7 @@ impl Transaction {
         self.resolve_kept_columns(item, context, source).await?;
         let (peeks, key_count) = self.record_key_peeks(item, rows, context)?;
         let own_rows = self.writes.list_own_rows(item, &peeks);
-        let mut found = concatenate_batches(source.peek_all(context, peeks, &|| None).await?.into_iter());
+        let mut found = concatenate_batches(self.fetch_committed_rows(peeks, context, source).await?.into_iter());
         if let Some(own_rows) = own_rows {
             found = self.writes.overlay_rows(item, &found, own_rows);
         }

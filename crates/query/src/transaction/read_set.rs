@@ -63,12 +63,17 @@ impl ReadSet {
 
     /// Returns the relations that were read directly. A drop of any of their inputs also drops them.
     pub(super) fn list_relations(&self) -> impl Iterator<Item = CollectionId> {
-        let tables = self.tables.keys().map(|partition| partition.collection);
-        self.views.iter().chain(&self.inlined_relations).copied().chain(tables)
+        self.views.iter().chain(&self.inlined_relations).copied().chain(self.list_tables())
     }
 
-    /// Returns the read timestamp and the reads of each table partition.
+    /// Returns the tables that were read directly, ascending, once for each of their partitions.
+    pub(super) fn list_tables(&self) -> impl Iterator<Item = CollectionId> {
+        self.tables.keys().map(|partition| partition.collection)
+    }
+
+    /// Returns the read timestamp and the reads of each table partition of `catalog`.
     pub(super) fn into_partition_reads(mut self, catalog: &Catalog) -> (Timestamp, Vec<PartitionReads>) {
+        self.tables.retain(|partition, _| catalog.get_item(partition.collection).is_some());
         let views = std::mem::take(&mut self.views);
         for collection in views.into_iter().flat_map(|view| catalog.list_base_tables(view)) {
             for index in 0..catalog.get_item(collection).map_or(1, |item| item.get_partition_count()) {

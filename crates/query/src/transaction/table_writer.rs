@@ -12,7 +12,7 @@ use tidemark_repr::{
 
 use crate::StatementContext;
 
-/// The largest size of an encoded row.
+/// The largest size of a row, as [`measure_large_values`] counts it.
 const MAX_ROW_BYTES: usize = 16 << 20;
 /// Values in error details are cut to this many characters.
 const MAX_DETAIL_VALUE_LENGTH: usize = 64;
@@ -67,7 +67,7 @@ impl<'a> TableWriter<'a> {
     pub(super) fn upsert_row(&mut self, row: &RowRef, datums: &[Datum<'_>]) -> SqlResult<()> {
         self.check_row(datums)?;
         let byte_size = row.as_bytes().len();
-        if byte_size > MAX_ROW_BYTES {
+        if byte_size > MAX_ROW_BYTES && measure_large_values(self.table, row) > MAX_ROW_BYTES {
             let message = format!("a row of {byte_size} bytes exceeds the limit of {MAX_ROW_BYTES} bytes");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
@@ -110,6 +110,19 @@ impl<'a> TableWriter<'a> {
         };
         written.map(build).collect()
     }
+}
+
+/// Returns the size up to which a value of `table` is small. A row of only small values is within the limit.
+pub(super) fn get_small_value_bytes(table: &Table) -> usize {
+    MAX_ROW_BYTES / table.columns.len()
+}
+
+/// Returns the size of the values of `row` that are not small. Only they count toward the limit, so an upsert of small
+/// values keeps a row within it, whatever the other columns hold.
+pub(super) fn measure_large_values(table: &Table, row: &RowRef) -> usize {
+    let mut values = row.iter();
+    let sizes = std::iter::from_fn(|| values.next_encoded()).map(|value| value.as_bytes().len());
+    sizes.filter(|size| *size > get_small_value_bytes(table)).sum()
 }
 
 #[inline]

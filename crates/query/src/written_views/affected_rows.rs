@@ -114,7 +114,7 @@ impl<S: ReadSource> WrittenViewSource<'_, S> {
             max_bytes: context.memory_limit_bytes,
         };
         let peeks = (0..item.get_partition_count()).map(build_peek).collect();
-        let batches = self.stored.peek_all(context, peeks, &|| None).await?;
+        let batches = self.transaction.fetch_committed_rows(peeks, context, self.stored).await?;
         let old_values = batches.iter().flatten().map(|(value, _)| value.to_row());
         let new_rows = versions.iter().filter_map(|(_, row)| row.as_ref());
         Ok(Some(old_values.chain(new_rows.map(|row| Row::pack([row.get_datum(column)]))).collect()))

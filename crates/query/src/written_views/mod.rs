@@ -1,8 +1,9 @@
-//! Reads of materialized views that depend on a transaction's own writes.
+//! Reads of materialized views that depend on a transaction's own writes or DDL.
 //!
 //! A stored view has committed rows only. A peek of a view with a written base table is therefore answered from
 //! the view's definition, restricted to what the peek selects. That evaluation runs in the same transaction and
-//! through the same source, so it sees the writes in tables and in further views.
+//! through the same source, so it sees the writes in tables and in further views. A view that the transaction has created
+//! is answered in the same way, and a table that it has created has no stored rows.
 //!
 //! A view fails as a whole, so a read of some rows also evaluates those that the writes can make fail. If the stored
 //! view fails, the whole definition is evaluated, because the writes may have corrected every failing row.
@@ -47,8 +48,8 @@ impl<S: ReadSource> ReadSource for WrittenViewSource<'_, S> {
         peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        let has_writes = self.transaction.has_writes() && !planted::is_active("stored-view-after-write");
-        if has_writes && peeks.iter().any(|peek| self.reads_written_view(context.catalog, peek)) {
+        let has_changes = self.transaction.has_uncommitted_changes() && !planted::is_active("stored-view-after-write");
+        if has_changes && peeks.iter().any(|peek| self.is_answered_locally(context.catalog, peek)) {
             let without_lookups = || peeks.into_iter().map(|peek| KeyedPeek { peek, lookup: None }).collect();
             return self.answer_round(context, rebuild_peeks().unwrap_or_else(without_lookups)).await;
         }
@@ -65,9 +66,10 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
         tables.into_iter().any(|table| self.transaction.get_writes().has_table(table))
     }
 
-    fn reads_written_view(&self, catalog: &Catalog, peek: &Peek) -> bool {
+    fn is_answered_locally(&self, catalog: &Catalog, peek: &Peek) -> bool {
         let collection = peek.partition.collection;
-        find_definition(catalog, collection).is_some() && self.is_written(catalog, collection)
+        self.transaction.has_created(collection)
+            || find_definition(catalog, collection).is_some() && self.is_written(catalog, collection)
     }
 
     /// Returns whether `collection` is a written table or depends on one.
@@ -83,7 +85,7 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
     ) -> BoxFuture<'f, SqlResult<Vec<RowBatch>>> {
         let (mut written_flags, mut evaluations, mut others) = (Vec::new(), Vec::new(), Vec::new());
         for keyed in peeks {
-            let is_written = self.reads_written_view(context.catalog, &keyed.peek);
+            let is_written = self.is_answered_locally(context.catalog, &keyed.peek);
             written_flags.push(is_written);
             if is_written {
                 evaluations.push(self.answer_peek(context, keyed));
@@ -117,6 +119,12 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
         view: CollectionId,
         predicates: Vec<ScalarExpr>,
     ) -> SqlResult<RowBatch> {
+        if self.transaction.has_created(view) {
+            return match find_definition(context.catalog, view) {
+                Some(_) => self.evaluate_subset(context, view, Vec::new()).await,
+                None => Ok(RowBatch::default()),
+            };
+        }
         if predicates.is_empty() || probe_views(std::iter::once(view), context, self.stored).await.is_err() {
             return self.evaluate_subset(context, view, Vec::new()).await;
         }

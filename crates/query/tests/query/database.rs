@@ -86,7 +86,7 @@ impl Database {
         let mut transaction = Transaction::new(false);
         let rows =
             self.execute_statement(&mut transaction, sql, &[]).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
-        if let Some(request) = transaction.into_commit_request(&self.catalog) {
+        if let Some(request) = transaction.into_commit_request(&self.catalog, &self.catalog) {
             self.apply_commit(request);
         }
         rows

@@ -30,7 +30,7 @@ async fn a_transaction_reads_its_own_writes() {
     let smallest = "SELECT id FROM accounts ORDER BY balance LIMIT 1";
     assert_eq!(run_statements(&database, &mut transaction, smallest).await, ["3"]);
     assert_eq!(database.run_statement(LIST_ACCOUNTS).await, ["1|10", "2|20", "3|30"]);
-    database.apply_commit(transaction.into_commit_request(&database.catalog).unwrap());
+    database.apply_commit(transaction.into_commit_request(&database.catalog, &database.catalog).unwrap());
     assert_eq!(database.run_statement(LIST_ACCOUNTS).await, ["2|20", "3|5", "4|40"]);
 }
 
@@ -107,7 +107,7 @@ async fn the_read_set_covers_what_was_read() {
     ] {
         let mut transaction = Transaction::new(false);
         run_statements(&database, &mut transaction, &format!("{sql}; INSERT INTO notes VALUES ('x')")).await;
-        let reads = transaction.into_commit_request(&database.catalog).unwrap().reads;
+        let reads = transaction.into_commit_request(&database.catalog, &database.catalog).unwrap().reads;
         let key_count: usize = reads.iter().map(|reads| reads.keys.len()).sum();
         let filter_count: usize = reads.iter().map(|reads| reads.filters.len()).sum();
         assert_eq!((key_count, filter_count, reads.iter().filter(|reads| reads.is_whole).count()), expected, "{sql}");

@@ -147,7 +147,7 @@ async fn load_partition(
             kept_columns: Vec::new(),
         };
         let dependencies =
-            CatalogDependencies { relations: vec![partition.collection], is_restore: true, plan_version: None };
+            CatalogDependencies { relations: vec![partition.collection], is_restore: true, ..Default::default() };
         let request = CommitRequest { writes: vec![rows], dependencies, ..CommitRequest::default() };
         for attempt in 1.. {
             match writes.commit(request.clone()).await {

@@ -1,0 +1,71 @@
+//! Operations that fail if concurrent DDL has changed what the binder checked.
+//!
+//! `ADD COLUMN` conflicts with three things that [`Catalog::apply`] cannot see by itself: rows that were written for
+//! another position of the column, a new materialized view whose whole-row reference lacks it, and a read of all columns.
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use crate::*;
+
+impl CatalogOp {
+    /// Returns whether the operation only checks the catalog.
+    pub(crate) fn is_guard(&self) -> bool {
+        matches!(
+            self,
+            Self::RequireVersion(_)
+                | Self::RequireRole(_)
+                | Self::RequireColumnCount { .. }
+                | Self::RequireReaders { .. }
+        )
+    }
+}
+
+impl Catalog {
+    /// Returns the guards that must precede `operation`, which was bound against this catalog.
+    pub fn list_guards(&self, operation: &CatalogOp) -> Vec<CatalogOp> {
+        let to_guard = |(table, column_count)| CatalogOp::RequireColumnCount { table, column_count };
+        match operation {
+            CatalogOp::AddColumn { table, .. } => {
+                let readers = CatalogOp::RequireReaders { table: *table, views: self.list_readers(*table).collect() };
+                self.list_column_counts([*table]).map(to_guard).chain([readers]).collect()
+            }
+            CatalogOp::CreateItem { kind, .. } if let ItemKind::MaterializedView(view) = kind.as_ref() => {
+                self.list_column_counts(view.plan.list_collections()).map(to_guard).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns each table among `ids` with the number of its columns.
+    pub fn list_column_counts(
+        &self,
+        ids: impl IntoIterator<Item = CollectionId>,
+    ) -> impl Iterator<Item = (CollectionId, usize)> {
+        ids.into_iter().filter_map(|id| Some((id, self.get_item(id)?.as_table()?.columns.len())))
+    }
+
+    /// Returns the materialized views whose plans read `table`.
+    fn list_readers(&self, table: CollectionId) -> impl Iterator<Item = CollectionId> {
+        let views = self.items.range(table..).filter_map(|(id, item)| Some((*id, item.as_materialized_view()?)));
+        views.filter(move |(_, view)| view.plan.list_collections().contains(&table)).map(|(id, _)| id)
+    }
+
+    pub(crate) fn check_no_added_column(&self, table: CollectionId, column_count: usize) -> SqlResult<()> {
+        let item = self.require_item(table)?;
+        if item.get_columns().len() == column_count {
+            return Ok(());
+        }
+        Err(build_concurrent_ddl_error(format_args!("a column was added to {}", item.name)))
+    }
+
+    pub(crate) fn check_no_added_reader(&self, table: CollectionId, views: &BTreeSet<CollectionId>) -> SqlResult<()> {
+        let Some(view) = self.list_readers(table).find(|view| !views.contains(view)) else { return Ok(()) };
+        Err(build_concurrent_ddl_error(format_args!("materialized view {} was created", self.require_item(view)?.name)))
+    }
+}
+
+/// Returns error 40001 for a `change` to the catalog.
+pub fn build_concurrent_ddl_error(change: impl std::fmt::Display) -> SqlError {
+    let message = format!("could not serialize access because {change} during the transaction");
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction.")
+}

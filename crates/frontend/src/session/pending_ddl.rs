@@ -1,0 +1,156 @@
+//! The uncommitted DDL of a transaction, and the catalog that its statements see.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidemark_catalog::{Catalog, CatalogOp, IdKind, build_concurrent_ddl_error};
+use tidemark_client::ControlClient;
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_sql::BindContext;
+use tidemark_sql::plan::DdlPlan;
+
+use crate::statement::{Action, Parsed};
+
+/// A reservation costs a cut, and an unused identifier nearly nothing. This many cover most transactions.
+const MIN_RESERVED_ID_COUNT: usize = 8;
+
+/// A DDL statement with the settings that it ran with.
+#[derive(Clone)]
+pub struct DdlSource {
+    pub parsed: Arc<Parsed>,
+    pub context: Arc<BindContext>,
+}
+
+impl DdlSource {
+    pub fn compile_plan(&self, catalog: &Arc<Catalog>) -> SqlResult<DdlPlan> {
+        get_ddl_plan(&self.parsed.compile(catalog, &self.context, &[])?.action).cloned()
+    }
+}
+
+struct DdlStatement {
+    source: DdlSource,
+    /// What the binder returned, without passwords.
+    bound_operations: Vec<CatalogOp>,
+    /// What the commit applies, with guards and reserved identifiers.
+    operations: Vec<CatalogOp>,
+}
+
+/// The DDL statements of a transaction so far.
+#[derive(Clone)]
+pub struct PendingDdl {
+    /// The catalog with the statements applied. Plans identify it by its address, so it is never changed in place.
+    pub catalog: Arc<Catalog>,
+    /// The version of the catalog before the first statement.
+    pub base_version: u64,
+    statements: Vec<Arc<DdlStatement>>,
+    unused_ids: BTreeMap<IdKind, Range<u32>>,
+}
+
+impl PendingDdl {
+    pub fn new(catalog: Arc<Catalog>) -> Self {
+        Self { base_version: catalog.get_version(), catalog, statements: Vec::new(), unused_ids: BTreeMap::new() }
+    }
+
+    pub fn list_operations(&self) -> impl Iterator<Item = &CatalogOp> {
+        self.statements.iter().flat_map(|statement| &statement.operations)
+    }
+
+    /// Appends a statement whose `plan` is for `self.catalog`. Nothing can name the objects of the transaction's last
+    /// statement, so with `is_last` they get their identifiers at the commit.
+    pub async fn append_statement(
+        mut self,
+        source: DdlSource,
+        plan: &DdlPlan,
+        is_last: bool,
+        control: &ControlClient,
+    ) -> SqlResult<Self> {
+        let (mut catalog, mut operations) = (Catalog::clone(&self.catalog), Vec::new());
+        for operation in &plan.operations {
+            if catalog.is_skipped(operation) {
+                continue;
+            }
+            operations.extend(catalog.list_guards(operation));
+            let operation = match operation.get_id_kind().filter(|_| !is_last) {
+                Some(kind) => operation.clone().with_reserved_id(self.take_or_reserve_id(kind, control).await?),
+                None => operation.clone(),
+            };
+            catalog.apply(&operation, control.get_published().timestamp)?;
+            operations.push(operation);
+        }
+        self.catalog = Arc::new(catalog);
+        self.statements.push(Arc::new(DdlStatement { source, bound_operations: erase_passwords(plan), operations }));
+        Ok(self)
+    }
+
+    async fn take_or_reserve_id(&mut self, kind: IdKind, control: &ControlClient) -> SqlResult<u32> {
+        let ids = self.unused_ids.entry(kind).or_default();
+        if Range::is_empty(ids) {
+            // Doubling keeps the number of reservations logarithmic.
+            *ids = reserve_ids(kind, self.statements.len().max(MIN_RESERVED_ID_COUNT) as u32, control).await?;
+        }
+        ids.next().ok_or_else(|| SqlError::internal("a reservation has no identifier"))
+    }
+
+    /// Runs the statements again on the later `catalog`, where they can have another effect.
+    pub async fn repeat_statements(self, catalog: Arc<Catalog>, control: &ControlClient) -> SqlResult<Self> {
+        let mut repeated = Self::new(catalog);
+        for (index, statement) in self.statements.iter().enumerate() {
+            let (plan, is_last) =
+                (statement.source.compile_plan(&repeated.catalog)?, index + 1 == self.statements.len());
+            repeated = repeated.append_statement(statement.source.clone(), &plan, is_last, control).await?;
+        }
+        Ok(repeated)
+    }
+
+    /// Fails unless each statement is permitted and has the same effect in the later `catalog`.
+    pub fn check_statements(&self, mut catalog: Arc<Catalog>) -> SqlResult<()> {
+        if catalog.get_version() == self.base_version {
+            return Ok(());
+        }
+        for statement in &self.statements {
+            let plan = statement.source.compile_plan(&catalog)?;
+            if erase_passwords(&plan) != statement.bound_operations {
+                return Err(build_concurrent_ddl_error(format_args!("an object that {} uses changed", plan.tag)));
+            }
+            let mut next_catalog = Arc::unwrap_or_clone(catalog);
+            statement.operations.iter().try_for_each(|operation| next_catalog.apply(operation, 0))?;
+            catalog = Arc::new(next_catalog);
+        }
+        Ok(())
+    }
+}
+
+async fn reserve_ids(kind: IdKind, count: u32, control: &ControlClient) -> SqlResult<Range<u32>> {
+    let token = rand::random();
+    control.execute_ddl(vec![CatalogOp::ReserveIds { token, kind, count }]).await.map_err(|error| {
+        match error.state {
+            // Whatever became of the reservation, the statement has no effect.
+            SqlState::STATEMENT_COMPLETION_UNKNOWN => SqlError::new(
+                SqlState::CANNOT_CONNECT_NOW,
+                "no coordinator leader has answered a request for identifiers",
+            ),
+            _ => error,
+        }
+    })?;
+    let ids = control.get_metadata().catalog.find_reserved_ids(token);
+    ids.ok_or_else(|| build_concurrent_ddl_error("too many other transactions created objects"))
+}
+
+/// Returns the operations of `plan` without their verifiers, whose salts differ each time a statement is compiled.
+fn erase_passwords(plan: &DdlPlan) -> Vec<CatalogOp> {
+    let mut operations = plan.operations.clone();
+    for operation in &mut operations {
+        if let CatalogOp::CreateRole { options, .. } | CatalogOp::AlterRole { options, .. } = operation {
+            options.password_verifier = None;
+        }
+    }
+    operations
+}
+
+pub fn get_ddl_plan(action: &Action) -> SqlResult<&DdlPlan> {
+    match action {
+        Action::Ddl(plan) => Ok(plan),
+        _ => Err(SqlError::internal("DDL was compiled to another statement")),
+    }
+}
