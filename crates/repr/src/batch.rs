@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{read_varint, write_varint};
 use crate::shared_bytes::deserialize_shared;
+use crate::short_bytes::append_bytes;
 use crate::{Diff, Row, RowRef, SqlError, Timestamp, WorkingSet};
 
 /// An immutable sequence of `(row, diff)` entries.
@@ -131,7 +132,7 @@ pub struct RowBatchIter<'a>(&'a [u8]);
 impl<'a> Iterator for RowBatchIter<'a> {
     type Item = (&'a RowRef, Diff);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let zigzag = read_varint(&mut self.0)?;
         let length = usize::try_from(read_varint(&mut self.0)?).ok()?;
@@ -179,9 +180,14 @@ impl RowBatchBuilder {
     /// Appends one entry.
     #[inline]
     pub fn push(&mut self, row: &RowRef, diff: Diff) {
-        write_varint((diff << 1 ^ diff >> 63) as u64, &mut self.bytes);
-        write_varint(row.as_bytes().len() as u64, &mut self.bytes);
-        self.bytes.extend_from_slice(row.as_bytes());
+        let (zigzag, length) = ((diff << 1 ^ diff >> 63) as u64, row.as_bytes().len() as u64);
+        if zigzag | length < 0x80 {
+            self.bytes.extend_from_slice(&[zigzag as u8, length as u8]);
+        } else {
+            write_varint(zigzag, &mut self.bytes);
+            write_varint(length, &mut self.bytes);
+        }
+        append_bytes(row.as_bytes(), &mut self.bytes);
         self.entry_count += 1;
     }
 

@@ -18,6 +18,9 @@
 //! | 64 to 127 | text | 0 to 63 bytes |
 //! | 128 to 255 | integer 0 to 127 | none |
 
+use std::hint::select_unpredictable;
+
+use crate::short_bytes::append_bytes;
 use crate::{Datum, Interval, Numeric, RowRef};
 
 const NULL: u8 = 0;
@@ -76,15 +79,26 @@ pub(crate) fn write_varint(mut value: u64, output: &mut Vec<u8>) {
     output.push(value as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let (value, rest) = match input {
+        [byte @ ..0x80, rest @ ..] => (u64::from(*byte), rest),
+        _ => split_long_varint(input)?,
+    };
+    *input = rest;
+    Some(value)
+}
+
+/// It takes `input` by value, so that the caller's cursor stays in registers.
+#[inline(never)]
+fn split_long_varint(mut input: &[u8]) -> Option<(u64, &[u8])> {
     let mut value = 0;
     let mut shift = 0;
     while shift < u64::BITS {
         let byte = *input.split_off_first()?;
         value |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return Some(value);
+            return Some((value, input));
         }
         shift += 7;
     }
@@ -116,31 +130,47 @@ fn write_wide_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
     write_variable(WIDE_NUMERIC, value.to_string().as_bytes(), output);
 }
 
-/// Appends the encoding of `datum`.
-#[inline]
+#[inline(always)]
+fn write_integer(value: i64, output: &mut Vec<u8>) {
+    let long_length = (72 - (value ^ (value >> 63)).leading_zeros()) as u8 / 8;
+    // A column often has integers of both forms, so a branch would be mispredicted.
+    let short_form = (SMALL_INT | value as u8, 0);
+    let (tag, length) =
+        select_unpredictable((0..=127).contains(&value), short_form, (INT + long_length - 1, long_length));
+    write_prefix((u128::from(value as u64) << 8 | u128::from(tag)).to_le_bytes(), 1 + usize::from(length), output);
+}
+
+#[inline(always)]
+fn write_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
+    let Some((coefficient, scale)) = value.to_parts() else { return write_wide_numeric(value, output) };
+    let length = (136 - (coefficient ^ (coefficient >> 127)).leading_zeros()) as usize / 8;
+    output.extend_from_slice(&[NUMERIC + length as u8 - 1, scale]);
+    write_prefix(coefficient.to_le_bytes(), length, output);
+}
+
+/// Appends the encoding of `datum`. A number is encoded in the caller, where it is still in registers.
+#[inline(always)]
 pub(crate) fn write_datum(datum: Datum<'_>, output: &mut Vec<u8>) {
+    match datum {
+        Datum::Int(value) => write_integer(value, output),
+        Datum::Numeric(value) => write_numeric(value, output),
+        _ => write_any_datum(datum, output),
+    }
+}
+
+fn write_any_datum(datum: Datum<'_>, output: &mut Vec<u8>) {
     match datum {
         Datum::Null => output.push(NULL),
         Datum::Bool(value) => output.push(FALSE + u8::from(value)),
-        Datum::Int(value @ 0..=127) => output.push(SMALL_INT + value as u8),
-        Datum::Int(value) => {
-            let length = (72 - (value ^ (value >> 63)).leading_zeros()) as usize / 8;
-            output.push(INT + length as u8 - 1);
-            write_prefix(value.to_le_bytes(), length, output);
-        }
+        Datum::Int(value) => write_integer(value, output),
         Datum::Float(value) => {
             let value = if value.is_nan() { f64::NAN } else { value };
             write_fixed(FLOAT, value.to_le_bytes(), output);
         }
-        Datum::Numeric(value) => {
-            let Some((coefficient, scale)) = value.to_parts() else { return write_wide_numeric(value, output) };
-            let length = (136 - (coefficient ^ (coefficient >> 127)).leading_zeros()) as usize / 8;
-            output.extend_from_slice(&[NUMERIC + length as u8 - 1, scale]);
-            write_prefix(coefficient.to_le_bytes(), length, output);
-        }
+        Datum::Numeric(value) => write_numeric(value, output),
         Datum::Text(value) if value.len() <= usize::from(SHORT_TEXT_LAST - SHORT_TEXT) => {
             output.push(SHORT_TEXT + value.len() as u8);
-            output.extend_from_slice(value.as_bytes());
+            append_bytes(value.as_bytes(), output);
         }
         Datum::Text(value) => write_variable(TEXT, value.as_bytes(), output),
         Datum::Date(value) => write_fixed(DATE, value.to_le_bytes(), output),

@@ -11,6 +11,7 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::write_prefix;
+use crate::short_bytes::append_bytes;
 use crate::small_bytes::{SmallBytes, compare_through_deref};
 use crate::{Datum, RowRef, WorkingSet, jsonb};
 
@@ -113,7 +114,7 @@ impl KeyPacker {
     }
 
     /// Appends a column in ascending order with NULL last.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, datum: Datum<'_>) {
         write_key(datum, &mut self.0);
     }
@@ -134,7 +135,7 @@ impl KeyPacker {
     /// Appends bytes that are already encoded.
     #[inline]
     pub fn push_bytes(&mut self, bytes: &[u8]) {
-        self.0.extend_from_slice(bytes);
+        append_bytes(bytes, &mut self.0);
     }
 
     /// Replaces the contents with `datums` and returns the bytes.
@@ -215,9 +216,9 @@ pub(crate) fn write_integer(value: i64, output: &mut Vec<u8>) {
     let length = (71 - value.unsigned_abs().leading_zeros()) / 8;
     let tag = i64::from(INT_ZERO) + value.signum() * i64::from(length);
     let bits = if value < 0 { !value.unsigned_abs() } else { value as u64 };
-    output.push(tag as u8);
-    let bytes = bits.wrapping_shl(64 - 8 * length).to_be_bytes();
-    write_prefix(bytes, length as usize, output);
+    // With one store, the loads that hash the key need not wait for it to reach the cache.
+    let bytes = (tag as u128) << 120 | u128::from(bits.wrapping_shl(64 - 8 * length)) << 56;
+    write_prefix(bytes.to_be_bytes(), 1 + length as usize, output);
 }
 
 /// Writes a terminated byte string. The bytes 0 and 1 are escaped as (1, 1) and (1, 2).
@@ -250,7 +251,7 @@ pub(crate) fn write_decimal(is_negative: bool, digits: &str, scale: i64, output:
     }
 }
 
-#[inline]
+#[inline(always)]
 fn write_key(datum: Datum<'_>, output: &mut Vec<u8>) {
     match datum {
         Datum::Int(value) => write_integer(value, output),

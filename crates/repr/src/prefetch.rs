@@ -25,11 +25,23 @@ fn iter_lines(start: usize, byte_count: usize) -> impl Iterator<Item = usize> {
     (first_line..start + byte_count).step_by(CACHE_LINE_BYTES)
 }
 
+/// Starts loading `byte_count` bytes at `start`. The number of prefetches does not depend on the alignment, so the loop
+/// is predictable or unrolled.
+#[inline(always)]
+pub(crate) fn prefetch_range(start: usize, byte_count: usize) {
+    for line in 0..byte_count.div_ceil(CACHE_LINE_BYTES) {
+        prefetch_address(start.wrapping_add(line * CACHE_LINE_BYTES));
+    }
+    // A word is usually aligned, and so within one line.
+    if byte_count > size_of::<u64>() {
+        prefetch_address(start.wrapping_add(byte_count - 1));
+    }
+}
+
 /// Starts loading `value`, or the beginning of a large one, into the cache.
-#[inline]
+#[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    let byte_count = size_of_val(value).min(MAX_PREFETCHED_BYTES);
-    iter_lines(std::ptr::from_ref(value).addr(), byte_count).for_each(prefetch_address);
+    prefetch_range(std::ptr::from_ref(value).addr(), size_of_val(value).min(MAX_PREFETCHED_BYTES));
 }
 
 /// Starts loading the memory that the next elements of `buffer` are written to.

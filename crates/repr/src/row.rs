@@ -6,16 +6,18 @@
 
 use std::borrow::Borrow;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{read_datum, split_datum, write_datum};
+use crate::short_bytes::{append_bytes, are_bytes_equal};
 use crate::small_bytes::{SmallBytes, compare_through_deref};
 use crate::{Datum, SqlError, SqlResult, WorkingSet};
 
 /// A borrowed row.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Eq, PartialOrd, Ord)]
 #[repr(transparent)]
 pub struct RowRef([u8]);
 
@@ -89,6 +91,20 @@ impl RowRef {
     }
 }
 
+impl PartialEq for RowRef {
+    #[inline(always)]
+    fn eq(&self, other: &Self) -> bool {
+        are_bytes_equal(&self.0, &other.0)
+    }
+}
+
+impl Hash for RowRef {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.hash(state);
+    }
+}
+
 impl fmt::Debug for RowRef {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_list().entries(self).finish()
@@ -152,7 +168,7 @@ impl<'a> Iterator for Datums<'a> {
         read_datum(&mut self.0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn nth(&mut self, index: usize) -> Option<Datum<'a>> {
         self.skip_columns(index);
         self.next()
@@ -164,7 +180,7 @@ impl<'a> Iterator for Datums<'a> {
     }
 }
 
-/// An owned row of 24 bytes. Up to 22 encoded bytes are inline; a clone never allocates.
+/// An owned row of 24 bytes. Up to 23 encoded bytes are inline; a clone never allocates.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Row(SmallBytes);
@@ -241,7 +257,7 @@ impl RowPacker {
     }
 
     /// Appends one column.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, datum: Datum<'_>) {
         write_datum(datum, &mut self.0);
     }
@@ -257,7 +273,7 @@ impl RowPacker {
     /// Appends all columns of `row` by copying its bytes.
     #[inline]
     pub fn push_row(&mut self, row: &RowRef) {
-        self.0.extend_from_slice(row.as_bytes());
+        append_bytes(row.as_bytes(), &mut self.0);
     }
 
     /// Returns the columns appended so far.

@@ -1,36 +1,91 @@
 //! An immutable byte string that is inline when short and reference-counted otherwise.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const INLINE_CAPACITY: usize = 22;
+use crate::short_bytes::{compare_bytes, load_word};
+
+const INLINE_CAPACITY: usize = 23;
+
+/// A length up to [`INLINE_CAPACITY`]. Its other values tag the enums around it, such as `Option<Row>`.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+#[expect(dead_code, reason = "only `InlineBytes::new` creates values, by transmuting")]
+#[rustfmt::skip]
+enum InlineLength {
+    L0, L1, L2, L3, L4, L5, L6, L7, L8, L9, L10, L11, L12, L13, L14, L15, L16, L17, L18, L19, L20, L21, L22, L23,
+}
+
+/// The bytes, padded with zeros, and then the length. They are built and compared as three words, in registers.
+#[derive(Clone, Copy)]
+#[repr(C, align(8))]
+pub(crate) struct InlineBytes([u8; INLINE_CAPACITY], InlineLength);
+
+impl InlineBytes {
+    /// `words` are little-endian, and zero from the byte at `length`.
+    #[inline(always)]
+    const fn new(words: [u64; 3], length: usize) -> Self {
+        assert!(length <= INLINE_CAPACITY);
+        let last_word = words[2] << 8 >> 8 | (length as u64) << 56;
+        // SAFETY: only the last byte has invalid values, and it is `length`, which is an `InlineLength`.
+        unsafe { std::mem::transmute::<[u64; 3], Self>([words[0].to_le(), words[1].to_le(), last_word.to_le()]) }
+    }
+
+    #[inline(always)]
+    fn as_slice(&self) -> &[u8] {
+        &self.0[..self.1 as usize]
+    }
+
+    /// Strings that differ only in trailing zeros are ordered by the length in the last word.
+    #[inline(always)]
+    fn get_sort_words(self) -> (u64, u64, u64) {
+        // SAFETY: `Self` has no padding.
+        unsafe { std::mem::transmute::<Self, [u64; 3]>(self) }.map(u64::from_be).into()
+    }
+}
+
+impl PartialEq for InlineBytes {
+    #[inline(always)]
+    fn eq(&self, other: &Self) -> bool {
+        self.get_sort_words() == other.get_sort_words()
+    }
+}
+
+impl Eq for InlineBytes {}
 
 /// Equal strings have the same variant and the same padding, so inline ones compare without a call.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) enum SmallBytes {
-    Inline(u8, [u8; INLINE_CAPACITY]),
+    Inline(InlineBytes),
     Shared(Arc<[u8]>),
 }
 
-impl SmallBytes {
-    pub const EMPTY: Self = Self::Inline(0, [0; INLINE_CAPACITY]);
+const _: () = assert!(size_of::<Option<SmallBytes>>() == 24);
 
-    #[inline]
+impl SmallBytes {
+    pub const EMPTY: Self = Self::Inline(InlineBytes::new([0; 3], 0));
+
+    #[inline(always)]
     pub fn new(bytes: &[u8]) -> Self {
-        if bytes.len() > INLINE_CAPACITY {
-            return Self::Shared(bytes.into());
-        }
-        let mut inline = [0; INLINE_CAPACITY];
-        inline[..bytes.len()].copy_from_slice(bytes);
-        Self::Inline(bytes.len() as u8, inline)
+        let length = bytes.len();
+        // The last 8 bytes overlap the previous word, whose part is shifted out.
+        let load_last_word = |word_end: usize| load_word(&bytes[length - 8..]) >> (8 * (word_end - length));
+        let words = match length {
+            0..=8 => [load_word(bytes), 0, 0],
+            9..=16 => [load_word(bytes), load_last_word(16), 0],
+            17..=INLINE_CAPACITY => [load_word(bytes), load_word(&bytes[8..]), load_last_word(24)],
+            _ => return Self::Shared(bytes.into()),
+        };
+        Self::Inline(InlineBytes::new(words, length))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn as_slice(&self) -> &[u8] {
         match self {
-            Self::Inline(length, bytes) => &bytes[..usize::from(*length)],
+            Self::Inline(bytes) => bytes.as_slice(),
             Self::Shared(bytes) => bytes,
         }
     }
@@ -41,6 +96,15 @@ impl SmallBytes {
         match self {
             Self::Inline(..) => 0,
             Self::Shared(bytes) => bytes.len() + 2 * size_of::<usize>(),
+        }
+    }
+
+    /// Compares like the slices.
+    #[inline(always)]
+    pub fn compare_with(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Inline(left), Self::Inline(right)) => left.get_sort_words().cmp(&right.get_sort_words()),
+            _ => compare_bytes(self.as_slice(), other.as_slice()),
         }
     }
 }
@@ -98,7 +162,7 @@ macro_rules! compare_through_deref {
         impl Ord for $owner {
             #[inline]
             fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-                (**self).cmp(&**other)
+                self.0.compare_with(&other.0)
             }
         }
 

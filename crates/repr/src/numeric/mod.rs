@@ -202,6 +202,9 @@ impl<'a> Numeric<'a> {
 
     /// Rounds to an integer. Returns `None` for NaN or if the result is out of range.
     pub fn to_integer(self) -> Option<i64> {
+        if let Some((integer, 0)) = self.to_parts() {
+            return integer.try_into().ok();
+        }
         self.round(0, &Arena::new()).ok()?.to_finite_parts()?.0.try_into().ok()
     }
 
