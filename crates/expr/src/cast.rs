@@ -147,7 +147,17 @@ impl Cast {
     }
 
     /// Converts `datum`.
+    #[inline]
     pub fn apply<'a>(&self, datum: Datum<'a>, arena: &'a Arena) -> SqlResult<Datum<'a>> {
+        // Arithmetic on mixed operands and sums of integers need these for every row.
+        match (&datum, &self.to) {
+            (Datum::Int(value), ScalarType::Numeric(None)) => Ok(Datum::Numeric((*value).into())),
+            (Datum::Numeric(_), ScalarType::Int4 | ScalarType::Int8) => self.convert_number(datum, arena),
+            _ => self.convert_any_datum(datum, arena),
+        }
+    }
+
+    fn convert_any_datum<'a>(&self, datum: Datum<'a>, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         let Self { from, to, zone, .. } = *self;
         let converted = match (datum, from.get_element_type(), to.get_element_type()) {
             (Datum::Null, ..) => return Ok(datum),

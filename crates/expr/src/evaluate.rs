@@ -55,6 +55,7 @@ impl<'a> Scope<'a, '_> {
     fn evaluate_compound(&self, expression: &'a ScalarExpr) -> SqlResult<Datum<'a>> {
         match expression {
             ScalarExpr::Call { function, arguments } => match arguments.as_slice() {
+                [operand] => function.apply(&[self.evaluate(operand)?], self.arena),
                 [left, right] => {
                     let operands = [self.evaluate(left)?, self.evaluate(right)?];
                     match function {

@@ -4,6 +4,7 @@
 //! and what the entry points to. Updates are therefore applied in small groups. Each level is
 //! prefetched for the whole group before the next one is read, so that the cache misses overlap.
 
+use tidemark_repr::short_bytes::append_bytes;
 use tidemark_repr::{Diff, KeyPacker, RowBatch, RowRef, SqlResult, WorkingSet};
 
 use crate::graph::{Operator, Output};
@@ -135,9 +136,9 @@ impl<O: KeyedOperator> Operator for Keyed<O> {
         let hash = self.table.hash_key(self.key.as_bytes());
         self.table.prefetch_bucket(hash);
         let key_start = self.queued_bytes.len();
-        self.queued_bytes.extend_from_slice(self.key.as_bytes());
+        append_bytes(self.key.as_bytes(), &mut self.queued_bytes);
         let row_start = self.queued_bytes.len();
-        self.queued_bytes.extend_from_slice(row.as_bytes());
+        append_bytes(row.as_bytes(), &mut self.queued_bytes);
         let row_end = self.queued_bytes.len();
         self.queue.push(QueuedUpdate { hash, port: port as u8, diff, key_start, row_start, row_end });
         if self.queue.len() == GROUP_LENGTH {

@@ -8,12 +8,12 @@
 
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::{Arena, Diff, Key, KeyPacker, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Arena, Diff, KeyPacker, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
 
 use super::keyed::{KeyedOperator, Update};
 use crate::consolidation::take_consolidated;
 use crate::graph::Output;
-use crate::state::{KeyTable, OrderedMultiset, SlotIndex, SortEntryPacker, split_sort_entry};
+use crate::state::{KeyTable, OrderedMultiset, SlotIndex, SortEntry, SortEntryPacker};
 
 const SELECTED: usize = 1;
 const REST: usize = 2;
@@ -30,24 +30,24 @@ struct Group<'a> {
 }
 
 impl Group<'_> {
-    fn add_to_tier(&mut self, tier: usize, entry: &[u8], count: Diff) {
+    fn add_to_tier(&mut self, tier: usize, entry: &SortEntry, count: Diff) {
         if tier == SELECTED {
-            self.changes.push(split_sort_entry(entry).1, count);
+            self.changes.push(entry.get_row(), count);
         }
         if tier != REST || self.keeps_rest {
             self.tiers[tier].insert_copies(entry, count);
         }
     }
 
-    fn remove_from_tier(&mut self, tier: usize, entry: &[u8], count: Diff) -> Diff {
+    fn remove_from_tier(&mut self, tier: usize, entry: &SortEntry, count: Diff) -> Diff {
         let removed_count = self.tiers[tier].remove_copies(entry, count);
         if tier == SELECTED && removed_count > 0 {
-            self.changes.push(split_sort_entry(entry).1, -removed_count);
+            self.changes.push(entry.get_row(), -removed_count);
         }
         removed_count
     }
 
-    fn move_copies(&mut self, source: usize, target: usize, entry: Key, count: Diff) {
+    fn move_copies(&mut self, source: usize, target: usize, entry: SortEntry, count: Diff) {
         self.remove_from_tier(source, &entry, count);
         self.add_to_tier(target, &entry, count);
     }
@@ -57,10 +57,10 @@ impl Group<'_> {
         self.tiers[tier].get_total() - self.capacities[tier]
     }
 
-    fn insert_copies(&mut self, entry: &[u8], count: Diff) {
+    fn insert_copies(&mut self, entry: &SortEntry, count: Diff) {
         let accepts_entry = |tier: &usize| {
             let last = self.tiers[*tier].get_last();
-            self.get_excess(*tier) < 0 || last.is_some_and(|(last, _)| *entry < **last)
+            self.get_excess(*tier) < 0 || last.is_some_and(|(last, _)| entry < last)
         };
         let first_tier = (0..REST).find(accepts_entry).unwrap_or(REST);
         self.add_to_tier(first_tier, entry, count);
@@ -74,7 +74,7 @@ impl Group<'_> {
     }
 
     /// Returns how many of the `count` copies were not present.
-    fn remove_copies(&mut self, entry: &[u8], mut count: Diff) -> Diff {
+    fn remove_copies(&mut self, entry: &SortEntry, mut count: Diff) -> Diff {
         for tier in (0..=REST).rev() {
             if count > 0 {
                 count -= self.remove_from_tier(tier, entry, count);
@@ -161,8 +161,8 @@ impl KeyedOperator for TopK {
         Ok(true)
     }
 
-    fn prefetch_state(&self, tiers: &Tiers, _: Update) {
-        tiers.iter().for_each(OrderedMultiset::prefetch_elements);
+    fn prefetch_state(&self, tiers: &Tiers, update: Update) {
+        tiers.iter().for_each(|tier| tier.prefetch_row(update.row));
     }
 
     fn apply_update(
@@ -176,7 +176,7 @@ impl KeyedOperator for TopK {
         if diff > 0 && !self.early_retractions.is_empty() {
             diff = self.cancel_early_retractions(row, diff);
         }
-        let entry = self.entry_packer.pack_entry(row);
+        let entry = &SortEntry::new(self.entry_packer.pack_entry(row));
         let mut group = Group {
             tiers: groups.get_value(slot_index),
             capacities: self.capacities,

@@ -9,6 +9,7 @@
 use std::hash::BuildHasher;
 
 use tidemark_repr::hash::RandomState;
+use tidemark_repr::short_bytes::are_bytes_equal;
 use tidemark_repr::{Key, WorkingSet, prefetch_value};
 
 use super::paged_vec::PagedVec;
@@ -129,7 +130,8 @@ impl<V: Default> KeyTable<V> {
     /// Returns the slot of `key`, whose hash is `hash`. It holds the default value if the key is new.
     #[inline]
     pub fn find_or_insert(&mut self, hash: u32, key: &[u8]) -> SlotIndex {
-        let is_match = |bucket: Bucket| bucket.hash == hash && *self.slots[bucket.slot_index as usize].key == *key;
+        let is_match =
+            |bucket: Bucket| bucket.hash == hash && are_bytes_equal(&self.slots[bucket.slot_index as usize].key, key);
         let position = self.probe_buckets(hash, is_match);
         match self.buckets[position] {
             bucket if bucket.is_empty() => self.insert_key(position, hash, key),

@@ -12,7 +12,7 @@ mod sort_entry;
 
 pub(crate) use equal_rows::EqualRows;
 pub(crate) use key_table::{KeyTable, SlotIndex};
-pub(crate) use ordered_multiset::OrderedMultiset;
+pub(crate) use ordered_multiset::{OrderedMultiset, SortEntry};
 pub(crate) use row_multiset::RowMultiset;
 pub(crate) use sort_entry::{SortEntryPacker, split_sort_entry};
 

@@ -1,31 +1,82 @@
-//! A multiset of byte strings in lexicographic order, with logarithmic updates.
+//! A multiset of [sort entries](super::sort_entry) that knows its first and its last one.
 
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 
-use tidemark_repr::{Diff, Key, prefetch_value};
+use smallvec::SmallVec;
+use tidemark_expr::{Element, ExtremeMultiset};
+use tidemark_repr::short_bytes::{are_bytes_equal, compare_bytes};
+use tidemark_repr::{Diff, RowRef};
 
-use super::ELEMENT_OVERHEAD_BYTES;
+use super::split_sort_entry;
 
-/// The largest number of distinct elements that is kept in a sorted vector.
-const MAX_VECTOR_LENGTH: usize = 24;
+/// It fits a sort key and a row of a few numbers, so comparing them follows no pointer.
+const INLINE_ENTRY_BYTES: usize = 40;
 
-enum Elements {
-    Vector(Vec<(Key, Diff)>),
-    Tree(BTreeMap<Key, Diff>),
-}
+/// An owned sort entry.
+#[derive(Eq)]
+pub(crate) struct SortEntry(SmallVec<[u8; INLINE_ENTRY_BYTES]>);
 
-impl Default for Elements {
-    fn default() -> Self {
-        Self::Vector(Vec::new())
+impl SortEntry {
+    #[inline]
+    pub fn new(entry: &[u8]) -> Self {
+        Self(SmallVec::from_slice(entry))
+    }
+
+    #[inline]
+    pub fn get_row(&self) -> &RowRef {
+        split_sort_entry(&self.0).1
     }
 }
 
-/// An ordered multiset. Every stored multiplicity is positive.
+/// A derived implementation would copy byte by byte.
+impl Clone for SortEntry {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self::new(&self.0)
+    }
+}
+
+impl PartialEq for SortEntry {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        are_bytes_equal(&self.0, &other.0)
+    }
+}
+
+impl Ord for SortEntry {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare_bytes(&self.0, &other.0)
+    }
+}
+
+impl PartialOrd for SortEntry {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// The row determines the entry, so its bucket can be prefetched before the sort key is encoded.
+impl Hash for SortEntry {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.get_row().hash(state);
+    }
+}
+
+impl Element for SortEntry {
+    fn get_heap_size(&self) -> usize {
+        if self.0.spilled() { self.0.len() } else { 0 }
+    }
+}
+
+/// Every stored multiplicity is positive.
 #[derive(Default)]
 pub(crate) struct OrderedMultiset {
-    elements: Elements,
+    entries: ExtremeMultiset<SortEntry>,
     total: Diff,
-    byte_size: usize,
 }
 
 impl OrderedMultiset {
@@ -34,92 +85,37 @@ impl OrderedMultiset {
         self.total
     }
 
-    /// Returns the approximate size of the elements. It is zero only if there are none.
+    /// Returns the approximate size of the entries. It is zero only if there are none.
     pub fn get_byte_size(&self) -> usize {
-        self.byte_size
+        if self.total == 0 { 0 } else { self.entries.get_heap_size() }
     }
 
-    /// Starts loading a small multiset into the cache.
-    pub fn prefetch_elements(&self) {
-        if let Elements::Vector(vector) = &self.elements
-            && !vector.is_empty()
-        {
-            prefetch_value(&vector[..]);
-        }
+    /// Starts loading what an update of `row` reads.
+    #[inline]
+    pub fn prefetch_row(&self, row: &RowRef) {
+        self.entries.prefetch_element(row);
     }
 
-    fn count_elements(&self) -> usize {
-        match &self.elements {
-            Elements::Vector(vector) => vector.len(),
-            Elements::Tree(tree) => tree.len(),
-        }
+    /// Returns the smallest entry and its multiplicity.
+    pub fn get_first(&self) -> Option<(&SortEntry, Diff)> {
+        self.entries.get_end(false)
     }
 
-    /// Returns the smallest element and its multiplicity.
-    pub fn get_first(&self) -> Option<(&Key, Diff)> {
-        match &self.elements {
-            Elements::Vector(vector) => vector.first().map(|(bytes, count)| (bytes, *count)),
-            Elements::Tree(tree) => tree.first_key_value().map(|(bytes, count)| (bytes, *count)),
-        }
+    /// Returns the largest entry and its multiplicity.
+    pub fn get_last(&self) -> Option<(&SortEntry, Diff)> {
+        self.entries.get_end(true)
     }
 
-    /// Returns the largest element and its multiplicity.
-    pub fn get_last(&self) -> Option<(&Key, Diff)> {
-        match &self.elements {
-            Elements::Vector(vector) => vector.last().map(|(bytes, count)| (bytes, *count)),
-            Elements::Tree(tree) => tree.last_key_value().map(|(bytes, count)| (bytes, *count)),
-        }
-    }
-
-    /// Adds `count` copies of `element`. `count` must be positive.
-    pub fn insert_copies(&mut self, element: &[u8], count: Diff) {
-        let old_length = self.count_elements();
-        match &mut self.elements {
-            Elements::Vector(vector) => {
-                match vector.binary_search_by(|(bytes, _)| bytes[..].cmp(element)) {
-                    Ok(index) => vector[index].1 += count,
-                    Err(index) => {
-                        if vector.is_empty() {
-                            vector.reserve_exact(1);
-                        }
-                        vector.insert(index, (Key::from_bytes(element), count));
-                    }
-                }
-                if vector.len() > MAX_VECTOR_LENGTH {
-                    self.elements = Elements::Tree(vector.drain(..).collect());
-                }
-            }
-            Elements::Tree(tree) => {
-                *tree.entry(Key::from_bytes(element)).or_default() += count;
-            }
-        }
+    /// Adds `count` copies of `entry`. `count` must be positive.
+    pub fn insert_copies(&mut self, entry: &SortEntry, count: Diff) {
+        self.entries.replace_count(entry, |old_count| old_count + count);
         self.total += count;
-        self.byte_size += (self.count_elements() - old_length) * (element.len() + ELEMENT_OVERHEAD_BYTES);
     }
 
-    /// Removes up to `count` copies of `element` and returns how many were removed.
-    pub fn remove_copies(&mut self, element: &[u8], count: Diff) -> Diff {
-        let old_length = self.count_elements();
-        let removed_count = match &mut self.elements {
-            Elements::Vector(vector) => match vector.binary_search_by(|(bytes, _)| bytes[..].cmp(element)) {
-                Ok(index) if vector[index].1 > count => {
-                    vector[index].1 -= count;
-                    count
-                }
-                Ok(index) => vector.remove(index).1,
-                Err(_) => 0,
-            },
-            Elements::Tree(tree) => match tree.remove_entry(element) {
-                Some((bytes, stored_count)) if stored_count > count => {
-                    tree.insert(bytes, stored_count - count);
-                    count
-                }
-                Some((_, stored_count)) => stored_count,
-                None => 0,
-            },
-        };
+    /// Removes up to `count` copies of `entry` and returns how many were removed.
+    pub fn remove_copies(&mut self, entry: &SortEntry, count: Diff) -> Diff {
+        let removed_count = count.min(self.entries.replace_count(entry, |old_count| (old_count - count).max(0)));
         self.total -= removed_count;
-        self.byte_size -= (old_length - self.count_elements()) * (element.len() + ELEMENT_OVERHEAD_BYTES);
         removed_count
     }
 }

@@ -1,10 +1,6 @@
 //! An unordered multiset of encoded rows, with constant-time updates.
 
-use std::hash::BuildHasher;
-
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
-use tidemark_repr::hash::RandomState;
+use tidemark_repr::prefetchable_table::{PrefetchableTable, TableEntry};
 use tidemark_repr::{Diff, Row, RowRef, prefetch_value};
 
 /// The largest number of distinct rows that is searched linearly.
@@ -19,9 +15,13 @@ pub(crate) struct StoredRow {
     pub match_count: Diff,
 }
 
-pub(crate) struct RowTable {
-    hasher: RandomState,
-    rows: HashTable<StoredRow>,
+impl TableEntry for StoredRow {
+    type Key = RowRef;
+
+    #[inline]
+    fn get_key(&self) -> &RowRef {
+        &self.row
+    }
 }
 
 /// The rows of one join input that share a key.
@@ -31,7 +31,7 @@ pub(crate) enum RowMultiset {
     Empty,
     Single(StoredRow),
     Vector(Vec<StoredRow>),
-    Table(Box<RowTable>),
+    Table(PrefetchableTable<StoredRow>),
 }
 
 impl RowMultiset {
@@ -42,7 +42,7 @@ impl RowMultiset {
             Self::Empty => 0,
             Self::Single(_) => 1,
             Self::Vector(rows) => rows.len(),
-            Self::Table(table) => table.rows.len(),
+            Self::Table(table) => table.len(),
         }
     }
 
@@ -50,10 +50,7 @@ impl RowMultiset {
     #[inline]
     pub fn prefetch_row(&self, row: &RowRef) {
         match self {
-            Self::Table(table) => {
-                // Reads only the control bytes. The first candidate is almost always the row.
-                table.rows.iter_hash(table.hasher.hash_one(row)).take(1).for_each(prefetch_value);
-            }
+            Self::Table(table) => table.prefetch_entry(row),
             _ => self.prefetch_all_rows(),
         }
     }
@@ -62,9 +59,9 @@ impl RowMultiset {
     #[inline]
     pub fn prefetch_all_rows(&self) {
         match self {
-            Self::Single(stored) => prefetch_value(&*stored.row),
+            Self::Single(stored) if stored.row.get_heap_size() > 0 => prefetch_value(&*stored.row),
             Self::Vector(rows) => prefetch_value(&rows[..]),
-            Self::Empty | Self::Table(_) => {}
+            Self::Empty | Self::Single(_) | Self::Table(_) => {}
         }
     }
 
@@ -93,15 +90,21 @@ impl RowMultiset {
                     None => rows.push(create_row()),
                 }
                 if rows.len() > MAX_VECTOR_LENGTH {
-                    *self = Self::Table(Box::new(RowTable::from_rows(std::mem::take(rows))));
+                    *self = Self::Table(PrefetchableTable::from_entries(rows.drain(..)));
                 } else if rows.len() <= 1 {
                     *self = rows.pop().map_or(Self::Empty, Self::Single);
                 }
             }
             Self::Table(table) => {
-                table.update_row(row, diff, create_row);
-                if table.rows.len() <= MAX_VECTOR_LENGTH / 2 {
-                    *self = Self::Vector(table.rows.drain().collect());
+                let add_diff = |stored: &mut StoredRow| {
+                    stored.multiplicity += diff;
+                    stored.multiplicity != 0
+                };
+                let was_present = table.update_entry(row, add_diff);
+                if !was_present {
+                    table.insert_entry(create_row());
+                } else if table.len() <= MAX_VECTOR_LENGTH / 2 {
+                    *self = Self::Vector(table.take_entries().collect());
                 }
             }
         }
@@ -114,39 +117,7 @@ impl RowMultiset {
             Self::Empty => Ok(()),
             Self::Single(row) => std::iter::once(row).try_for_each(visit),
             Self::Vector(rows) => rows.iter_mut().try_for_each(visit),
-            Self::Table(table) => table.rows.iter_mut().try_for_each(visit),
-        }
-    }
-}
-
-impl RowTable {
-    fn from_rows(stored_rows: Vec<StoredRow>) -> Self {
-        let hasher = RandomState::default();
-        let hash_row = |stored: &StoredRow| hasher.hash_one(&*stored.row);
-        let mut rows = HashTable::with_capacity(stored_rows.len());
-        for row in stored_rows {
-            rows.insert_unique(hash_row(&row), row, hash_row);
-        }
-        Self { hasher, rows }
-    }
-
-    fn update_row(&mut self, row: &RowRef, diff: Diff, create_row: impl FnOnce() -> StoredRow) {
-        let hash_row = |stored: &StoredRow| self.hasher.hash_one(&*stored.row);
-        let hash = self.hasher.hash_one(row);
-        match self.rows.entry(hash, |stored| *stored.row == *row, hash_row) {
-            Entry::Vacant(entry) => {
-                entry.insert(create_row());
-            }
-            Entry::Occupied(mut entry) if entry.get().multiplicity != -diff => {
-                entry.get_mut().multiplicity += diff;
-            }
-            Entry::Occupied(entry) => {
-                entry.remove();
-                // Iteration costs the capacity, so the capacity must follow the row count.
-                if self.rows.len() * 8 < self.rows.capacity() {
-                    self.rows.shrink_to(self.rows.len() * 2, hash_row);
-                }
-            }
+            Self::Table(table) => table.iter_mut().try_for_each(visit),
         }
     }
 }

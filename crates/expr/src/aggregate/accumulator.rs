@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use tidemark_repr::{Arena, Datum, Diff, Key, Row, SqlResult, consolidate};
 
 use super::collect::finish_collection;
+use super::extremes::ExtremeMultiset;
 use super::multiset::{Multiset, SortedRow};
 use super::sum::{Moments, Sum};
 use super::word::WordType;
@@ -33,7 +34,9 @@ enum State {
         best: Option<SortedRow>,
     },
     /// The inputs of `min` or `max` while they all fit one [`WordType`], which the first one sets.
-    Words(Option<WordType>, Multiset<i64>),
+    Words(Option<WordType>, ExtremeMultiset<i64>),
+    /// The same for `count(DISTINCT ...)`, with the number of words whose count is positive.
+    DistinctWords(Option<WordType>, ExtremeMultiset<i64>, u32),
     /// The first arguments that are not NULL.
     Values(Multiset),
     /// The whole argument lists.
@@ -46,18 +49,20 @@ impl Accumulator {
     pub fn new(function: &AggregateFunction, is_distinct: bool) -> Self {
         use AggregateKind as Kind;
         let state = Self(match function.kind {
+            Kind::Count if is_distinct => return Self(State::DistinctWords(None, ExtremeMultiset::default(), 0)),
             Kind::Count => State::Count(0),
             Kind::Sum(_) | Kind::Avg(_) => State::Sum(Sum::default()),
             Kind::Dispersion { .. } => State::Moments(Box::default()),
             Kind::BoolAnd | Kind::BoolOr => return Self(State::Booleans([0; 2])),
-            Kind::Min | Kind::Max => return Self(State::Words(None, Multiset::default())),
+            Kind::Min | Kind::Max => return Self(State::Words(None, ExtremeMultiset::default())),
             Kind::BitAnd | Kind::BitOr => return Self(State::Values(Multiset::default())),
             _ => State::Arguments(Multiset::default()),
         });
-        if !is_distinct {
-            return state;
-        }
-        Self(State::Distinct(Box::new(Distinct { encodings: BTreeMap::new(), row_bytes: 0, inner: state })))
+        if is_distinct { state.into_distinct() } else { state }
+    }
+
+    fn into_distinct(self) -> Self {
+        Self(State::Distinct(Box::new(Distinct { encodings: BTreeMap::new(), row_bytes: 0, inner: self })))
     }
 
     /// Creates a state for positive diffs only, in which `min` and `max` keep a single value.
@@ -76,8 +81,20 @@ impl Accumulator {
         left == right || matches!((left.kind, right.kind), (Min | Max, Min | Max) | (Sum(_) | Avg(_), Sum(_) | Avg(_)))
     }
 
+    /// If an update of `arguments` would wait for memory, starts loading that and returns a copy of the only argument.
+    /// Updates commute, so the caller can apply this one later.
+    #[inline(always)]
+    pub fn prefetch_update(&self, arguments: &[Datum<'_>]) -> Option<Datum<'static>> {
+        let (State::Words(_, words) | State::DistinctWords(_, words, _), [value]) = (&self.0, arguments) else {
+            return None;
+        };
+        let (word_type, word) = WordType::split_datum(*value)?;
+        words.prefetch_element(&word);
+        Some(word_type.build_datum(word))
+    }
+
     /// Adds `diff` occurrences of `arguments`.
-    #[inline]
+    #[inline(always)]
     pub fn update(&mut self, arguments: &[Datum<'_>], diff: Diff) {
         match (&mut self.0, arguments) {
             (State::Count(_), [Datum::Null, ..]) => {}
@@ -92,15 +109,17 @@ impl Accumulator {
             (State::Distinct(distinct), _) => distinct.update(arguments, diff),
             (State::Arguments(rows), _) => rows.update(SortedRow::pack(arguments), diff),
             (_, Datum::Null) => {}
-            (State::Words(word_type, words), value) => match WordType::split_datum(value) {
-                Some((value_type, word)) if *word_type.get_or_insert(value_type) == value_type => {
-                    words.update(word, diff)
+            (State::Words(word_type, words), value) => match extract_word(word_type, value) {
+                Some(word) => _ = words.replace_count(&word, |count| count.wrapping_add(diff)),
+                None => self.convert_and_update(Self(State::Values(Multiset::default())), arguments, diff),
+            },
+            (State::DistinctWords(word_type, words, distinct_count), value) => match extract_word(word_type, value) {
+                Some(word) if *distinct_count < u32::MAX => {
+                    let old_count = words.replace_count(&word, |count| count.wrapping_add(diff));
+                    *distinct_count += u32::from(old_count.wrapping_add(diff) > 0);
+                    *distinct_count -= u32::from(old_count > 0);
                 }
-                _ => {
-                    std::mem::replace(self, Self(State::Values(Multiset::default())))
-                        .replay_inputs(&mut |arguments, diff| self.update(arguments, diff));
-                    self.update(arguments, diff);
-                }
+                _ => self.convert_and_update(Self(State::Count(0)).into_distinct(), arguments, diff),
             },
             (State::Values(values), value) => values.update(SortedRow::pack(&[value]), diff),
             (State::Moments(moments), value) => moments.update(&value, diff),
@@ -118,6 +137,13 @@ impl Accumulator {
             }
             _ => {}
         }
+    }
+
+    /// Moves the inputs so far to the `empty` state of a more general kind, and then updates that.
+    #[cold]
+    fn convert_and_update(&mut self, empty: Self, arguments: &[Datum<'_>], diff: Diff) {
+        std::mem::replace(self, empty).replay_inputs(&mut |arguments, diff| self.update(arguments, diff));
+        self.update(arguments, diff);
     }
 
     /// Adds all inputs of `other`, which was created in the same way.
@@ -138,7 +164,7 @@ impl Accumulator {
                 sink(&[Datum::Bool(true)], *true_count);
             }
             State::Extreme { best, .. } => best.iter().for_each(|best| sink(&[best.get_value()], 1)),
-            State::Words(word_type, words) => {
+            State::Words(word_type, words) | State::DistinctWords(word_type, words, _) => {
                 words
                     .iter()
                     .for_each(|(word, diff)| sink(&[word_type.map(|found| found.build_datum(*word)).into()], diff));
@@ -154,11 +180,19 @@ impl Accumulator {
     }
 
     /// Returns the result for the inputs so far.
+    #[inline(always)]
     pub fn finish<'a>(&'a self, function: &AggregateFunction, arena: &'a Arena) -> SqlResult<Datum<'a>> {
+        match (&self.0, &function.kind) {
+            (State::Count(count), _) => Ok(Datum::Int(*count)),
+            (State::Sum(sum), AggregateKind::Sum(result_type)) => sum.compute_total(*result_type, arena),
+            _ => self.finish_other_state(function, arena),
+        }
+    }
+
+    fn finish_other_state<'a>(&'a self, function: &AggregateFunction, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         Ok(match (&self.0, function.kind) {
-            (State::Count(count), _) => Datum::Int(*count),
+            (State::DistinctWords(.., distinct_count), _) => Datum::from(*distinct_count),
             (State::Sum(sum), AggregateKind::Avg(result_type)) => sum.compute_average(result_type, arena)?,
-            (State::Sum(sum), AggregateKind::Sum(result_type)) => sum.compute_total(result_type, arena)?,
             (State::Moments(moments), AggregateKind::Dispersion { is_float, is_sample, is_root }) => {
                 moments.compute_dispersion(is_float, is_sample, is_root, arena)?
             }
@@ -172,18 +206,25 @@ impl Accumulator {
             }
             (State::Values(rows) | State::Arguments(rows), _) => finish_collection(rows, function, arena)?,
             (State::Distinct(distinct), _) => distinct.inner.finish(function, arena)?,
-            (State::Sum(_) | State::Moments(_), _) => return Err(crate::function::report_bad_arguments(function, &[])),
+            (State::Count(_) | State::Sum(_) | State::Moments(_), _) => {
+                return Err(crate::function::report_bad_arguments(function, &[]));
+            }
         })
     }
 
     /// Returns the approximate number of heap bytes, without visiting the stored values.
+    #[inline(always)]
     pub fn get_heap_size(&self) -> usize {
+        if matches!(self.0, State::Count(_) | State::Sum(Sum::Single { .. })) { 0 } else { self.measure_heap() }
+    }
+
+    fn measure_heap(&self) -> usize {
         match &self.0 {
             State::Count(_) | State::Booleans(_) => 0,
             State::Sum(sum) => sum.get_heap_size(),
             State::Moments(moments) => moments.get_heap_size(),
             State::Extreme { best, .. } => best.as_ref().map_or(0, |best| best.0.get_heap_size()),
-            State::Words(_, words) => words.get_heap_size(),
+            State::Words(_, words) | State::DistinctWords(_, words, _) => words.get_heap_size(),
             State::Values(rows) | State::Arguments(rows) => rows.get_heap_size(),
             State::Distinct(distinct) => {
                 let entry_bytes = distinct.encodings.len() * size_of::<(Key, Encodings)>();
@@ -191,6 +232,14 @@ impl Accumulator {
             }
         }
     }
+}
+
+/// Returns the word of `value` if it has `word_type`, which the first word sets.
+#[inline]
+fn extract_word(word_type: &mut Option<WordType>, value: Datum<'_>) -> Option<i64> {
+    let (value_type, word) = WordType::split_datum(value)?;
+    let word_type = *word_type.get_or_insert(value_type);
+    (word_type == value_type).then_some(word)
 }
 
 /// The encodings of one value, such as `1.0` and `1.00`, in byte order and with their counts.

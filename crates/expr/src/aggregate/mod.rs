@@ -2,6 +2,7 @@
 
 mod accumulator;
 mod collect;
+mod extremes;
 mod multiset;
 mod sum;
 mod word;
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{ScalarType, SqlResult, TimeZone};
 
 pub use accumulator::Accumulator;
+pub use extremes::ExtremeMultiset;
+pub use multiset::Element;
 
 use crate::Resolution;
 use crate::builtin::json_conversion::{JsonAggregate, JsonType};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Datum, Diff, Row};
+use tidemark_repr::{Datum, Diff, Row, prefetch_value};
 
 /// The greatest number of entries in a sorted vector, whose insertions take linear time.
 const MAX_VECTOR_ENTRIES: usize = 64;
@@ -37,8 +37,9 @@ impl PartialOrd for SortedRow {
     }
 }
 
-/// What a [`Multiset`] can hold.
-pub(super) trait Element: Ord {
+/// What a multiset can hold.
+pub trait Element: Ord + Clone {
+    /// Returns the number of heap bytes that the element owns.
     fn get_heap_size(&self) -> usize;
 }
 
@@ -74,29 +75,61 @@ impl<T: Ord> Default for Multiset<T> {
 }
 
 impl<T: Element> Multiset<T> {
+    /// `entries` have distinct elements and nonzero counts.
+    pub fn from_entries(mut entries: Vec<(T, Diff)>) -> Self {
+        entries.sort_unstable();
+        if entries.len() <= MAX_VECTOR_ENTRIES {
+            return Self { vector: entries, tree: None };
+        }
+        let element_bytes = entries.iter().map(|(element, _)| element.get_heap_size()).sum();
+        Self {
+            vector: Vec::new(),
+            tree: Some(Box::new(Tree { entries: entries.into_iter().collect(), element_bytes })),
+        }
+    }
+
+    pub fn into_entries(self) -> impl Iterator<Item = (T, Diff)> {
+        self.vector.into_iter().chain(self.tree.into_iter().flat_map(|tree| tree.entries))
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.tree.as_ref().map_or(self.vector.len(), |tree| tree.entries.len())
+    }
+
+    /// Starts loading a short vector.
+    #[inline]
+    pub fn prefetch_entries(&self) {
+        prefetch_value(&self.vector[..]);
+    }
+
     pub fn update(&mut self, element: T, diff: Diff) {
-        if diff == 0 {
-            return;
-        }
+        self.replace_count(&element, |count| count.wrapping_add(diff));
+    }
+
+    /// Replaces the count of `element`, which is zero if it is absent, by `compute_count` of it. Returns the old count.
+    pub fn replace_count(&mut self, element: &T, compute_count: impl Fn(Diff) -> Diff) -> Diff {
         if let Some(tree) = &mut self.tree {
-            return tree.update(element, diff);
+            return tree.replace_count(element.clone(), compute_count);
         }
-        match self.vector.binary_search_by(|entry| entry.0.cmp(&element)) {
-            Ok(index) => match self.vector[index].1.wrapping_add(diff) {
-                0 => drop(self.vector.remove(index)),
-                count => self.vector[index].1 = count,
-            },
-            Err(index) if self.vector.len() < MAX_VECTOR_ENTRIES => {
-                self.vector.reserve_exact(usize::from(self.vector.is_empty()));
-                self.vector.insert(index, (element, diff));
-            }
-            Err(_) => {
-                let tree = self.tree.insert(Box::new(Tree { entries: BTreeMap::new(), element_bytes: 0 }));
-                for (element, diff) in std::mem::take(&mut self.vector).into_iter().chain([(element, diff)]) {
-                    tree.update(element, diff);
+        let position = self.vector.binary_search_by(|entry| entry.0.cmp(element));
+        let old_count = position.map_or(0, |index| self.vector[index].1);
+        match (position, compute_count(old_count)) {
+            (Ok(index), 0) => drop(self.vector.remove(index)),
+            (Ok(index), count) => self.vector[index].1 = count,
+            (Err(_), 0) => {}
+            (Err(index), count) => {
+                // Most sets stay tiny, and a vector's own growth starts at four entries.
+                if self.vector.len() < 2 {
+                    self.vector.reserve_exact(1);
+                }
+                self.vector.insert(index, (element.clone(), count));
+                if self.vector.len() > MAX_VECTOR_ENTRIES {
+                    *self = Self::from_entries(std::mem::take(&mut self.vector));
                 }
             }
         }
+        old_count
     }
 
     /// Returns the entries in ascending order.
@@ -108,17 +141,23 @@ impl<T: Element> Multiset<T> {
             .chain(tree_entries.map(|(element, diff)| (element, *diff)))
     }
 
-    /// Returns the greatest or the least element with a positive count.
+    /// Returns the greatest or the least element with its count.
     #[inline]
-    pub fn find_extreme(&self, is_max: bool) -> Option<&T> {
-        let entry = match (&self.tree, is_max) {
+    pub fn get_end(&self, is_max: bool) -> Option<(&T, Diff)> {
+        let (element, count) = match (&self.tree, is_max) {
             (None, false) => self.vector.first().map(|(element, diff)| (element, diff)),
             (None, true) => self.vector.last().map(|(element, diff)| (element, diff)),
             (Some(tree), false) => tree.entries.first_key_value(),
             (Some(tree), true) => tree.entries.last_key_value(),
         }?;
-        if *entry.1 > 0 {
-            return Some(entry.0);
+        Some((element, *count))
+    }
+
+    /// Returns the greatest or the least element with a positive count.
+    #[inline]
+    pub fn find_extreme(&self, is_max: bool) -> Option<&T> {
+        if let (element, 1..) = self.get_end(is_max)? {
+            return Some(element);
         }
         let mut present = self.iter().filter(|entry| entry.1 > 0).map(|entry| entry.0);
         if is_max { present.next_back() } else { present.next() }
@@ -137,20 +176,22 @@ impl<T: Element> Multiset<T> {
 }
 
 impl<T: Element> Tree<T> {
-    fn update(&mut self, element: T, diff: Diff) {
+    fn replace_count(&mut self, element: T, compute_count: impl Fn(Diff) -> Diff) -> Diff {
         let byte_count = element.get_heap_size();
-        match self.entries.entry(element) {
-            Entry::Vacant(entry) => {
-                entry.insert(diff);
+        let entry = self.entries.entry(element);
+        let old_count = if let Entry::Occupied(entry) = &entry { *entry.get() } else { 0 };
+        match (entry, compute_count(old_count)) {
+            (Entry::Vacant(_), 0) => {}
+            (Entry::Vacant(entry), count) => {
+                entry.insert(count);
                 self.element_bytes += byte_count;
             }
-            Entry::Occupied(mut entry) => match entry.get().wrapping_add(diff) {
-                0 => {
-                    entry.remove();
-                    self.element_bytes = self.element_bytes.saturating_sub(byte_count);
-                }
-                count => *entry.get_mut() = count,
-            },
+            (Entry::Occupied(entry), 0) => {
+                entry.remove();
+                self.element_bytes = self.element_bytes.saturating_sub(byte_count);
+            }
+            (Entry::Occupied(entry), count) => *entry.into_mut() = count,
         }
+        old_count
     }
 }

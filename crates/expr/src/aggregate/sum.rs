@@ -270,19 +270,27 @@ impl Sum {
         }
     }
 
+    #[inline(always)]
     pub fn compute_total<'a>(&self, result_type: ScalarType, arena: &'a Arena) -> SqlResult<Datum<'a>> {
-        if self.count_inputs() == 0 {
-            return Ok(Datum::Null);
+        if let Self::Single { index, count, high, low } = *self
+            && count != 0
+        {
+            let total = join_halves(high, low);
+            let narrow_total = u8::try_from(index).ok().and_then(|scale| Numeric::from_parts(total, scale));
+            match (result_type, narrow_total.filter(|total| !total.is_nan())) {
+                (ScalarType::Int8, _) => return check_integer(total.try_into().ok(), ScalarType::Int8),
+                (ScalarType::Numeric(_), Some(total)) => return Ok(total.into()),
+                _ => {}
+            }
         }
-        let (index, total) = match self {
-            Self::Single { index, high, low, .. } => (*index, join_halves(*high, *low)),
-            Self::Multiple(bins) => return bins.compute_total(result_type, arena),
-        };
-        let narrow_total = u8::try_from(index).ok().and_then(|scale| Numeric::from_parts(total, scale));
-        match (result_type, narrow_total.filter(|total| !total.is_nan())) {
-            (ScalarType::Int8, _) => check_integer(total.try_into().ok(), result_type),
-            (ScalarType::Numeric(_), Some(total)) => Ok(total.into()),
-            _ => self.clone().into_bins().compute_total(result_type, arena),
+        self.compute_total_of_bins(result_type, arena)
+    }
+
+    fn compute_total_of_bins<'a>(&self, result_type: ScalarType, arena: &'a Arena) -> SqlResult<Datum<'a>> {
+        match self {
+            _ if self.count_inputs() == 0 => Ok(Datum::Null),
+            Self::Single { .. } => self.clone().into_bins().compute_total(result_type, arena),
+            Self::Multiple(bins) => bins.compute_total(result_type, arena),
         }
     }
 
