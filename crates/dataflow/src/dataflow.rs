@@ -27,6 +27,7 @@ pub struct Dataflow {
     inputs: Vec<Vec<Edge>>,
     nodes: Vec<Node>,
     step: Step,
+    is_result_consolidated: bool,
     working_set: WorkingSet,
 }
 
@@ -52,6 +53,7 @@ impl Dataflow {
             inputs: builder.inputs,
             nodes: builder.nodes,
             step: Step::default(),
+            is_result_consolidated: builder.is_result_consolidated,
             working_set: WorkingSet::default(),
         }
     }
@@ -108,7 +110,9 @@ impl Dataflow {
         self.step.limits.check_usage(self.get_state_bytes())?;
         let mut errors = std::mem::take(&mut self.step.errors).into_iter().collect();
         tidemark_repr::consolidate(&mut errors);
-        Ok(UpdateBatch { timestamp, rows: take_consolidated(&mut self.step.rows), errors })
+        let rows =
+            if self.is_result_consolidated { self.step.rows.finish() } else { take_consolidated(&mut self.step.rows) };
+        Ok(UpdateBatch { timestamp, rows, errors })
     }
 
     /// Returns the next timestamp at which a temporal filter changes the result. The caller must

@@ -7,6 +7,7 @@
 //! they reach another join or several readers. Otherwise each level of a plan would multiply them.
 
 mod join;
+mod reduce;
 
 use tidemark_expr::{ContextValue, LocalId, Mfp, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult};
@@ -14,14 +15,16 @@ use tidemark_repr::{CollectionId, SqlError, SqlResult};
 use crate::Source;
 use crate::graph::{Edge, Node, Operator};
 use crate::operator::{
-    Consolidate, FlatMap, Keyed, KeyedOperator, Reduce, Scale, Sharded, TemporalFilter, Threshold, TopK, Transform,
-    Values, Window, report_misplaced_mz_now, uses_mz_now,
+    Consolidate, FlatMap, Keyed, KeyedOperator, Scale, Sharded, TemporalFilter, Threshold, TopK, Transform, Values,
+    Window, report_misplaced_mz_now, uses_mz_now,
 };
 
 #[derive(Clone, Copy)]
 enum Producer {
     /// A collection that is not a source yet, because its `Mfp` may still grow.
     Collection(CollectionId),
+    /// The index of a pending aggregate.
+    Reduce(usize),
     Input(usize),
     Node(usize),
 }
@@ -55,6 +58,10 @@ pub(crate) struct GraphBuilder {
     pub sources: Vec<Source>,
     pub inputs: Vec<Vec<Edge>>,
     pub nodes: Vec<Node>,
+    /// Whether the result has each row at most once per step.
+    pub is_result_consolidated: bool,
+    /// An element is taken when its node is added.
+    pending_reduces: Vec<Option<reduce::PendingReduce>>,
     /// For each node, whether it can emit many more updates than net changes.
     is_redundant: Vec<bool>,
     /// The enclosing `Let` bindings, innermost last.
@@ -161,12 +168,8 @@ impl GraphBuilder {
                 let sides = [inputs.remove(0), inputs.remove(0)];
                 self.add_binary_join(*kind, sides, keys, residual)?
             }
-            // Every instance would create the only group, so this operator has no shards.
-            RelationExpr::Reduce { group_key, aggregates, .. } if group_key.is_empty() => {
-                self.add_node(Keyed::new(Reduce::new(group_key, aggregates, is_monotonic)), inputs, arity)
-            }
             RelationExpr::Reduce { group_key, aggregates, .. } => {
-                self.add_keyed_node(|| Ok(Reduce::new(group_key, aggregates, is_monotonic)), inputs, arity)?
+                self.add_reduce(inputs.remove(0), group_key, aggregates)
             }
             RelationExpr::Distinct { .. } => self.add_keyed_node(|| Ok(Threshold::new(1)), inputs, arity)?,
             RelationExpr::Threshold { .. } => self.add_keyed_node(|| Ok(Threshold::new(i64::MAX)), inputs, arity)?,
@@ -262,6 +265,7 @@ impl GraphBuilder {
                     self.inputs.len() - 1
                 }))
             }
+            Producer::Reduce(index) => self.materialize_reduce(index, &mfp),
             _ if mfp.is_identity() => producer,
             _ => {
                 let input = Stream::new(producer, mfp.input_arity);
@@ -271,6 +275,7 @@ impl GraphBuilder {
     }
 
     fn connect_result(&mut self, stream: Stream) {
+        self.is_result_consolidated = self.is_consolidated(&stream);
         let producer = self.materialize_stream(stream);
         self.add_edge(producer, Edge::Result);
     }
@@ -279,7 +284,9 @@ impl GraphBuilder {
         match producer {
             Producer::Input(index) => self.inputs[index].push(edge),
             Producer::Node(index) => self.nodes[index].consumers.push(edge),
-            Producer::Collection(_) => unreachable!("materialize_stream returns no collection"),
+            Producer::Collection(_) | Producer::Reduce(_) => {
+                unreachable!("materialize_stream returns an input or a node")
+            }
         }
     }
 }

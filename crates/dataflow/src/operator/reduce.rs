@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use tidemark_expr::{Accumulator, AggregateExpr, AggregateFunction, ScalarExpr};
-use tidemark_repr::{Arena, Datum, KeyPacker, Row, RowPacker, SqlError, SqlResult, WorkingSet, prefetch_value};
+use tidemark_expr::{Accumulator, AggregateExpr, AggregateFunction, Mfp, MfpEvaluator, ScalarExpr};
+use tidemark_repr::{Arena, Datum, Diff, KeyPacker, Row, RowPacker, SqlError, SqlResult, WorkingSet, prefetch_value};
 
 use super::RETAINED_LIST_CAPACITY;
 use super::decoder::{KeyEvaluator, RowDecoder};
@@ -27,6 +27,17 @@ pub(crate) struct Group {
     is_key_row_known: bool,
 }
 
+/// The number of updates of accumulators whose cache misses overlap.
+const MAX_PREFETCHED_UPDATES: usize = 32;
+
+/// An update of one accumulator, which waits until the accumulator's memory is in the cache.
+struct PrefetchedUpdate {
+    slot_index: SlotIndex,
+    accumulator_index: usize,
+    argument: Datum<'static>,
+    diff: Diff,
+}
+
 /// `GROUP BY` with aggregates.
 pub(crate) struct Reduce {
     key_evaluator: KeyEvaluator,
@@ -38,6 +49,9 @@ pub(crate) struct Reduce {
     /// share an accumulator, and so do `sum` and `avg`.
     results: Vec<(AggregateFunction, usize)>,
     empty_accumulators: Box<[Accumulator]>,
+    /// Applied to the key and the results of a group.
+    output_evaluator: Option<MfpEvaluator>,
+    prefetched_updates: Vec<PrefetchedUpdate>,
     decoder: RowDecoder,
     row_packer: RowPacker,
     arena: Arena,
@@ -45,9 +59,9 @@ pub(crate) struct Reduce {
     accumulator_bytes: usize,
 }
 
-/// Appends the arguments of `aggregate` to the columns of `row`, and returns their positions.
+/// Returns the positions of the arguments of `aggregate` in `columns`, to which it appends computed ones.
 /// Returns `None` if the aggregate's filter rejects the row.
-#[inline]
+#[inline(always)]
 pub(super) fn append_arguments<'a>(
     aggregate: &'a AggregateExpr,
     columns: &mut Vec<Datum<'a>>,
@@ -57,6 +71,9 @@ pub(super) fn append_arguments<'a>(
         && !filter.evaluate(columns, arena)?.is_true()
     {
         return Ok(None);
+    }
+    if let [ScalarExpr::Column(column)] = aggregate.arguments[..] {
+        return Ok(Some(column..column + 1));
     }
     let start = columns.len();
     for argument in &aggregate.arguments {
@@ -90,7 +107,7 @@ fn share_accumulators(
 }
 
 impl Reduce {
-    pub fn new(group_key: &[ScalarExpr], aggregates: &[AggregateExpr], is_monotonic: bool) -> Self {
+    pub fn new(group_key: &[ScalarExpr], aggregates: &[AggregateExpr], output_mfp: &Mfp, is_monotonic: bool) -> Self {
         let create_accumulator = match is_monotonic {
             true => Accumulator::new_monotonic,
             false => Accumulator::new,
@@ -100,6 +117,8 @@ impl Reduce {
             key_evaluator: KeyEvaluator::new(group_key.to_vec()),
             lacks_global_group: group_key.is_empty(),
             results,
+            output_evaluator: (!output_mfp.is_identity()).then(|| MfpEvaluator::new(output_mfp.clone())),
+            prefetched_updates: Vec::new(),
             empty_accumulators: (aggregates.iter())
                 .map(|aggregate| create_accumulator(&aggregate.function, aggregate.is_distinct))
                 .collect(),
@@ -127,7 +146,12 @@ impl Reduce {
 
     /// Fails before it changes `group`, so that a row is counted by all aggregates or by none.
     #[inline]
-    fn accumulate_row(&mut self, Update { row, diff, .. }: Update, group: &mut Group) -> SqlResult<()> {
+    fn accumulate_row(
+        &mut self,
+        Update { row, diff, .. }: Update,
+        group: &mut Group,
+        slot_index: SlotIndex,
+    ) -> SqlResult<()> {
         let mut decoded = self.decoder.decode_row(row);
         let mut ranges = ArgumentRanges::new();
         for aggregate in &self.aggregates {
@@ -145,14 +169,41 @@ impl Reduce {
             group.key_rows.update_row(self.row_packer.as_row(), diff);
             group.is_key_row_known = is_unique;
         }
-        for (accumulator, range) in group.accumulators.iter_mut().zip(&ranges) {
-            if let Some(range) = range {
-                self.accumulator_bytes -= accumulator.get_heap_size();
-                accumulator.update(&decoded.columns[range.clone()], diff);
-                self.accumulator_bytes += accumulator.get_heap_size();
+        for (accumulator_index, (accumulator, range)) in group.accumulators.iter_mut().zip(&ranges).enumerate() {
+            let Some(arguments) = range.clone().map(|range| &decoded.columns[range]) else { continue };
+            match accumulator.prefetch_update(arguments) {
+                Some(argument) => {
+                    self.prefetched_updates.push(PrefetchedUpdate { slot_index, accumulator_index, argument, diff })
+                }
+                None => update_accumulator(accumulator, arguments, diff, &mut self.accumulator_bytes),
             }
         }
         Ok(())
+    }
+
+    /// Applies the oldest `update_count` of the prefetched updates.
+    fn apply_prefetched_updates(&mut self, update_count: usize, groups: &mut KeyTable<Group>) {
+        for update in self.prefetched_updates.drain(..update_count) {
+            let accumulator = &mut groups.get_value(update.slot_index).accumulators[update.accumulator_index];
+            update_accumulator(accumulator, &[update.argument], update.diff, &mut self.accumulator_bytes);
+        }
+    }
+
+    /// Returns what `group` contributes to the output.
+    #[inline]
+    fn finish_group(&mut self, group: &Group) -> SqlResult<Option<Row>> {
+        let Some(key_row) = group.key_rows.get_representative() else { return Ok(None) };
+        self.arena.reset();
+        self.row_packer.clear();
+        self.row_packer.push_row(key_row);
+        for (function, index) in &self.results {
+            self.row_packer.push(group.accumulators[*index].finish(function, &self.arena)?);
+        }
+        let row = match &mut self.output_evaluator {
+            Some(evaluator) => evaluator.evaluate(self.row_packer.as_row())?,
+            None => Some(self.row_packer.as_row()),
+        };
+        Ok(row.map(Row::from))
     }
 
     fn flush_group(
@@ -163,15 +214,7 @@ impl Reduce {
     ) -> SqlResult<()> {
         let group = groups.get_value(slot_index);
         group.is_changed = false;
-        self.arena.reset();
-        let result = group.key_rows.get_representative().map(|key_row| {
-            self.row_packer.clear();
-            self.row_packer.push_row(key_row);
-            for (function, index) in &self.results {
-                (self.row_packer).push(group.accumulators[*index].finish(function, &self.arena)?);
-            }
-            Ok(self.row_packer.finish())
-        });
+        let result = self.finish_group(group).transpose();
         if result != group.emitted {
             if let Some(previous) = &group.emitted {
                 output.emit_result(previous, -1)?;
@@ -187,6 +230,13 @@ impl Reduce {
         }
         Ok(())
     }
+}
+
+#[inline(always)]
+fn update_accumulator(accumulator: &mut Accumulator, arguments: &[Datum], diff: Diff, total_bytes: &mut usize) {
+    *total_bytes -= accumulator.get_heap_size();
+    accumulator.update(arguments, diff);
+    *total_bytes += accumulator.get_heap_size();
 }
 
 /// Returns whether every datum that equals `datum` has the same bytes in a row.
@@ -227,12 +277,17 @@ impl KeyedOperator for Reduce {
         slot_index: SlotIndex,
         output: &mut Output,
     ) -> SqlResult<()> {
+        if self.prefetched_updates.len() >= MAX_PREFETCHED_UPDATES {
+            // The loads for the newer half are still in progress.
+            self.apply_prefetched_updates(self.prefetched_updates.len() - MAX_PREFETCHED_UPDATES / 2, groups);
+        }
         let group = groups.get_value(slot_index);
         self.mark_changed(group, slot_index);
-        self.accumulate_row(update, group).or_else(|error| output.emit_error(error, update.diff))
+        self.accumulate_row(update, group, slot_index).or_else(|error| output.emit_error(error, update.diff))
     }
 
     fn flush_step(&mut self, groups: &mut KeyTable<Group>, output: &mut Output) -> SqlResult<()> {
+        self.apply_prefetched_updates(self.prefetched_updates.len(), groups);
         if std::mem::take(&mut self.lacks_global_group) {
             // One extra key row keeps the only group in the output when the input is empty.
             let slot_index = groups.find_or_insert(groups.hash_key(&[]), &[]);

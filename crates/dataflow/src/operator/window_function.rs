@@ -124,8 +124,8 @@ impl<'a> SlidingAggregate<'a> {
         let evaluate_arguments = |(row, index): (&InputRow<'a>, i64)| {
             let mut columns = row.columns.clone();
             let range = append_arguments(aggregate, &mut columns, arena)?;
-            columns.extend(is_ordered.then_some(Datum::Int(index)));
-            Ok(range.map(|range| columns.split_off(range.start)))
+            let sort_key = is_ordered.then_some(Datum::Int(index));
+            Ok(range.map(|range| columns.drain(range).chain(sort_key).collect()))
         };
         Self {
             arguments: rows.iter().zip(0..).map(evaluate_arguments).collect(),
