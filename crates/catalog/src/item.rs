@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_expr::{RelationExpr, ScalarExpr};
-use tidemark_repr::{ClusterId, CollectionId, Column, Row, TimeZone, Timestamp};
+use tidemark_expr::{Mfp, RelationExpr, ScalarExpr};
+use tidemark_repr::{ClusterId, CollectionId, Column, Row, TimeZone, Timestamp, compute_partition};
 
 use crate::{RowOrder, ViewEnvironment};
 
@@ -266,6 +266,12 @@ impl Item {
     /// peeks and streams resolve the partition of a view to those of its current generation.
     pub fn get_partition_count(&self) -> u32 {
         self.as_table().and_then(|table| table.partition_count).unwrap_or(1)
+    }
+
+    /// Returns the only partition of a table whose rows can pass the filter of `mfp`, if that fixes its partition columns.
+    pub fn find_fixed_partition(&self, mfp: &Mfp) -> Option<u32> {
+        let table = self.as_table()?;
+        Some(compute_partition(mfp.find_fixed_values(&table.partition_columns)?, table.partition_count?))
     }
 
     /// Returns the `RETAIN HISTORY` duration of a collection, or 0.

@@ -9,6 +9,7 @@
 mod apply;
 mod collection_graph;
 mod copies;
+pub mod copy_selection;
 mod decode;
 mod dependencies;
 mod environment;
@@ -161,6 +162,13 @@ impl Catalog {
     pub fn list_indexes(&self, collection: CollectionId) -> impl Iterator<Item = (&Arc<Item>, &Index)> {
         let ids = self.indexes.get(&collection).into_iter().flat_map(|ids| ids.iter());
         ids.filter_map(|id| self.items.get(id)).filter_map(|item| Some((item, item.as_index()?)))
+    }
+
+    /// Lists the columns of the primary key of `collection`, if it has one, and of each of its indexes.
+    pub fn list_index_columns(&self, collection: CollectionId) -> impl Iterator<Item = &[usize]> {
+        let key_columns = self.get_item(collection).map(|item| item.get_key_columns());
+        let indexes = self.list_indexes(collection).map(|(_, index)| index.columns.as_slice());
+        key_columns.filter(|columns| !columns.is_empty()).into_iter().chain(indexes)
     }
 
     /// Returns `id` and every item that it depends on, transitively.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Stage, Timestamp};
 use tidemark_timeline::Lane;
 
-pub use crate::copies::CopyDescriptor;
+pub use crate::copies::{CopyDescriptor, CopyRoutes, ServingRange, ServingRanges};
 pub use crate::layout::{Generation, Layout, LayoutChange};
 use crate::{Catalog, CatalogOp};
 
@@ -145,6 +145,9 @@ pub struct Metadata {
     /// The serving copies.
     #[serde(default)]
     pub copies: Arc<BTreeMap<CollectionId, CopyDescriptor>>,
+    /// How the serving workers split every copy.
+    #[serde(default)]
+    pub serving_ranges: Arc<ServingRanges>,
     /// The highest generation that a view or a copy has had.
     #[serde(default)]
     pub last_generation: u32,
@@ -170,6 +173,8 @@ pub enum MetadataChange {
     SetThrottles(NodeId, Vec<CollectionId>),
     /// Adds, replaces or removes the serving copy of a collection.
     SetCopy(CollectionId, Option<CopyDescriptor>),
+    /// Replaces the ranges of the serving workers.
+    SetServingRanges(ServingRanges),
     /// Changes the generations of a view.
     ChangeLayout(CollectionId, LayoutChange),
 }
@@ -208,6 +213,7 @@ impl Metadata {
             MetadataChange::SetCopy(collection, None) => {
                 Arc::make_mut(&mut self.copies).remove(collection);
             }
+            MetadataChange::SetServingRanges(ranges) => self.serving_ranges = Arc::new(ranges.clone()),
             MetadataChange::SetLog(log, descriptor) => {
                 Arc::make_mut(&mut self.logs).insert(*log, descriptor.clone());
             }
@@ -268,16 +274,20 @@ impl Metadata {
 
     /// Returns the nodes that hold `partition`; none if it is dropped, retired or not placed yet.
     pub fn get_replicas(&self, partition: PartitionId) -> &[NodeId] {
+        if let Some(replicas) = self.find_copy_replicas(partition) {
+            return replicas;
+        }
         let view = self.get_generation(partition).and_then(|view| view.replicas.get(partition.index as usize));
         let replicas = view.or_else(|| Some(&self.logs.get(&self.get_log(partition)?)?.replicas));
         replicas.map_or(&[], Vec::as_slice)
     }
 
-    /// Returns the number of view and log replicas on `node`, retiring ones included.
+    /// Returns the number of view replicas, log replicas and serving ranges on `node`, retiring ones included.
     pub fn count_replicas(&self, node: NodeId) -> usize {
         let logs = self.logs.values().flat_map(|log| log.replicas.iter().chain(&log.retiring));
         let views = self.list_view_partitions().flat_map(|(_, nodes)| nodes);
-        logs.chain(views).filter(|replica| **replica == node).count()
+        let serving_workers = self.serving_ranges.iter().map(|range| &range.node);
+        logs.chain(views).chain(serving_workers).filter(|replica| **replica == node).count()
     }
 
     /// Returns the node that relays the feed and the reports of `node`, if it has a relay.

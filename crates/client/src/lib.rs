@@ -10,6 +10,7 @@ mod cluster;
 mod control;
 mod introspection;
 mod link;
+mod lookups;
 mod peek;
 mod stream;
 mod write;
@@ -21,7 +22,8 @@ use tidemark_runtime::{DeploymentIdentity, Network};
 pub use cluster::{ClusterView, Fallbacks};
 pub use control::{ControlClient, ControlConfig, FeedHub, OracleClient, ReadCoordinator, ReadSnapshot};
 pub use introspection::IntrospectionClient;
-pub use peek::{PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch};
+pub use lookups::LookupMonitor;
+pub use peek::{MAX_PREFETCH_PEEK_COUNT, PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch};
 pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream};
 pub use write::WriteClient;
 

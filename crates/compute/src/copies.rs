@@ -4,33 +4,39 @@ use std::sync::Arc;
 
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Item, ItemKind, MaterializedView};
+use tidemark_client::ControlClient;
 use tidemark_expr::{Function, ScalarExpr};
-use tidemark_repr::{ClusterId, HashRange, NodeId, PartitionId, planted};
+use tidemark_protocol::control::Report;
+use tidemark_repr::{ClusterId, NodeId, PartitionId, Stage, planted};
 
-fn find_shard(metadata: &Metadata, node: NodeId) -> Option<HashRange> {
-    let shards = metadata.list_shards(metadata.get_lane(node)?);
-    shards.into_iter().find(|(owner, _)| *owner == node).map(|(_, shard)| shard)
+/// Copies may have this fraction of a worker's memory. While a range moves, the worker holds its old and its new share,
+/// and the snapshot of the new one. The rest is for history and buffers.
+const CAPACITY_DIVISOR: usize = 4;
+
+/// Tells the coordinator how many bytes of rows fit in `memory_limit_bytes`.
+pub(crate) fn report_capacity(control: &ControlClient, memory_limit_bytes: usize) {
+    control.send_report(Report::CopyCapacity(memory_limit_bytes / CAPACITY_DIVISOR));
 }
 
 /// Lists the partitions of copies that `node` holds.
 pub(crate) fn list_copies(metadata: &Metadata, node: NodeId) -> Vec<PartitionId> {
-    let Some(shard) = find_shard(metadata, node) else { return Vec::new() };
-    let collections = metadata.copies.keys();
-    collections.filter_map(|id| Some(PartitionId::new_copy(*id, metadata.find_copy(*id)?.generation, shard))).collect()
+    let ranges = metadata.serving_ranges.iter().filter(|range| range.node == node);
+    ranges.flat_map(|range| metadata.list_copy_partitions(range.range)).collect()
 }
 
 /// Returns the definition of `partition`, which [`list_copies`] has returned.
 pub(crate) fn define_copy(metadata: &Metadata, node: NodeId, partition: PartitionId) -> Option<Arc<Item>> {
     let (item, copy) = (metadata.catalog.get_item(partition.collection)?, metadata.find_copy(partition.collection)?);
     let key = copy.columns.iter().copied().map(ScalarExpr::Column).collect();
-    let mut shard = find_shard(metadata, node)?;
+    let Stage::Copy(mut range) = partition.stage else { return None };
     if planted::is_active("stale-copy-range") {
-        shard.end = shard.end.min(shard.start + HashRange::SIZE / 2);
+        let earlier = metadata.serving_ranges.iter().find(|other| other.node == node && other.range != range);
+        range = earlier.map_or(range, |earlier| earlier.range);
     }
     let view = MaterializedView {
         columns: item.get_columns().to_vec(),
         key_columns: item.get_key_columns().to_vec(),
-        plan: item.build_get().filter(vec![ScalarExpr::new_call(Function::IsInRange(shard, None), key)]),
+        plan: item.build_get().filter(vec![ScalarExpr::new_call(Function::IsInRange(range, None), key)]),
         query_sql: String::new(),
         environment: None,
         is_temporal: false,

@@ -13,7 +13,7 @@ use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
-use crate::copies::{define_copy, list_copies};
+use crate::copies::{define_copy, list_copies, report_capacity};
 use crate::frontiers::FrontierReporter;
 use crate::input_sinces::InputSinces;
 use crate::scheduler::{Scheduler, Task};
@@ -113,6 +113,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         control: control.clone(),
         config,
     });
+    report_capacity(&control, worker.config.view_memory_limit_bytes);
     tidemark_runtime::spawn(worker.host.report_throttles(control.clone()));
     let mut placements =
         Placements { worker: worker.clone(), running_views: BTreeMap::new(), task_locks: BTreeMap::new() };

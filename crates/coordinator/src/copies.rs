@@ -1,83 +1,181 @@
-//! The choice of serving copies, from the lookups that the frontends report.
+//! The leader's decisions about serving copies: which collections have one, and which worker holds which range.
+//!
+//! A move adds the new ranges and marks the old ones as retiring. Those keep serving until the new ones have caught up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_catalog::metadata::{CopyDescriptor, Metadata, MetadataChange, NodeStatus};
-use tidemark_repr::{CollectionId, NodeId, PartitionId};
-use tidemark_timeline::{Lane, PacedPartition};
+use tidemark_catalog::copy_selection::{CopyDemand, CopyDemands, CopyLimits, CopySelector};
+use tidemark_catalog::metadata::{CopyDescriptor, Metadata, MetadataChange, Role, ServingRange, ServingRanges};
+use tidemark_repr::{CollectionId, HashRange, NodeId, PartitionId, Stage};
+use tidemark_timeline::{FrontierMerger, Lane, PacedPartition};
 
-/// A collection gets a copy at this many lookups per second, which a person at a prompt does not reach.
-const MIN_LOOKUP_RATE: u32 = 5;
-/// A copy is dropped after this long below that rate. Dashboards that pause for less keep theirs.
-const IDLE_TIMEOUT_MS: u64 = 600_000;
+use crate::placement::{is_eligible, is_up};
+use crate::serving_ranges::{LanePlan, split_evenly};
 
-type Lookups = BTreeMap<CollectionId, (Vec<usize>, u32)>;
+/// A copy is split by other columns once those are looked up this many times as often. That rebuilds it.
+const KEY_CHANGE_FACTOR: f32 = 2.0;
 
-#[derive(Default)]
 pub(crate) struct CopyPolicy {
-    reports: BTreeMap<NodeId, Lookups>,
-    /// When each copy last had the minimum rate.
-    used_at_ms: BTreeMap<CollectionId, u64>,
+    demands: BTreeMap<NodeId, CopyDemands>,
+    /// The bytes of rows that each serving worker has memory for.
+    capacities: BTreeMap<NodeId, usize>,
+    selector: CopySelector,
+    /// A worker's report covers the current ranges from this metadata version on.
+    ranges_version: u64,
 }
 
 impl CopyPolicy {
-    pub(crate) fn record_lookups(&mut self, frontend: NodeId, lookups: Lookups) {
-        self.reports.insert(frontend, lookups);
+    pub(crate) fn new(metadata: &Metadata) -> Self {
+        let (demands, capacities, selector) = Default::default();
+        Self { demands, capacities, selector, ranges_version: metadata.version }
     }
 
-    /// Returns the changes that create copies for frequent lookups, and drop those that are idle or outdated.
+    pub(crate) fn record_demands(&mut self, frontend: NodeId, demands: CopyDemands) {
+        self.demands.insert(frontend, demands);
+    }
+
+    pub(crate) fn record_capacity(&mut self, worker: NodeId, capacity_bytes: usize) {
+        self.capacities.insert(worker, capacity_bytes);
+    }
+
+    /// Returns the changes that create the copies which are worth their cost and fit, and drop the others.
     pub(crate) fn review_copies(&mut self, metadata: &Metadata, now_ms: u64) -> Vec<MetadataChange> {
-        self.reports.retain(|node, _| metadata.get_node(*node).is_some_and(|node| node.status == NodeStatus::Up));
-        self.used_at_ms.retain(|collection, _| metadata.copies.contains_key(collection));
-        let mut rates = BTreeMap::<(CollectionId, &[usize]), u32>::new();
-        for (collection, (columns, count)) in self.reports.values().flatten() {
-            *rates.entry((*collection, columns)).or_default() += count;
-        }
-        let mut frequent: Vec<_> = rates.into_iter().filter(|(_, rate)| *rate >= MIN_LOOKUP_RATE).collect();
-        // Of two keys of one collection, the more frequent one comes last and wins.
-        frequent.sort_by_key(|(_, rate)| *rate);
-        let mut changes = BTreeMap::new();
-        for ((collection, columns), _) in frequent {
-            // A partitioned table is split by key already, and its lookups name a partition.
-            let item = metadata.catalog.get_item(collection).filter(|item| item.get_partition_count() == 1);
-            match (metadata.find_copy(collection), item) {
-                (Some(copy), _) if copy.columns == columns => {
-                    self.used_at_ms.insert(collection, now_ms);
+        self.demands.retain(|node, _| is_up(metadata, *node));
+        self.capacities.retain(|node, _| metadata.get_node(*node).is_some());
+        let outdated = metadata.copies.keys().filter(|collection| metadata.find_copy(**collection).is_none());
+        let mut changes: BTreeMap<_, _> = outdated.map(|collection| (*collection, None)).collect();
+        // A new leader changes no copy before it knows the capacities and that collection's demand.
+        if let Some(live_bytes) = self.compute_capacity_bytes(metadata) {
+            let (demands, limits) =
+                (self.merge_demands(metadata), CopyLimits { live_bytes, change_bytes_per_second: usize::MAX });
+            let has_copy = |collection| metadata.find_copy(collection).is_some();
+            let selected = BTreeSet::from_iter(self.selector.select_copies(&demands, has_copy, limits, now_ms));
+            for (collection, demand) in demands {
+                let columns = selected.contains(&collection).then_some(demand.columns);
+                if metadata.find_copy(collection).map(|copy| &copy.columns) != columns.as_ref() {
+                    changes
+                        .insert(collection, columns.and_then(|columns| describe_copy(metadata, collection, columns)));
                 }
-                (None, Some(item)) => {
-                    let copy = CopyDescriptor {
-                        generation: metadata.last_generation + 1,
-                        created_at: metadata.timestamp,
-                        columns: columns.to_vec(),
-                        column_count: item.get_columns().len(),
-                    };
-                    changes.insert(collection, Some(copy));
-                }
-                _ => {}
-            }
-        }
-        for &collection in metadata.copies.keys() {
-            let used_at_ms = *self.used_at_ms.entry(collection).or_insert(now_ms);
-            if metadata.find_copy(collection).is_none() || now_ms >= used_at_ms + IDLE_TIMEOUT_MS {
-                changes.entry(collection).or_insert(None);
             }
         }
         changes.into_iter().map(|(collection, copy)| MetadataChange::SetCopy(collection, copy)).collect()
     }
+
+    /// Returns the size of all copies at which the first worker is full, if every worker with a range has reported.
+    fn compute_capacity_bytes(&self, metadata: &Metadata) -> Option<usize> {
+        let mut shares = BTreeMap::<NodeId, usize>::new();
+        for range in metadata.serving_ranges.iter().filter(|range| !range.is_retiring) {
+            *shares.entry(range.node).or_default() += usize::from(range.range.get_width());
+        }
+        let scale_capacity = |(node, share): (NodeId, usize)| {
+            Some(self.capacities.get(&node)?.saturating_mul(HashRange::SIZE.into()) / share)
+        };
+        shares.into_iter().map(scale_capacity).min()?
+    }
+
+    /// Sums the lookups of all frontends, and keeps one list of columns for each collection.
+    fn merge_demands(&self, metadata: &Metadata) -> CopyDemands {
+        let mut sums = BTreeMap::<CollectionId, BTreeMap<&[usize], CopyDemand>>::new();
+        for (collection, demand) in self.demands.values().flatten() {
+            let sum = sums.entry(*collection).or_default().entry(&demand.columns);
+            sum.and_modify(|sum| {
+                sum.lookups_per_second += demand.lookups_per_second;
+                sum.live_bytes = sum.live_bytes.max(demand.live_bytes);
+            })
+            .or_insert_with(|| demand.clone());
+        }
+        let choose_columns = |(collection, sums): (CollectionId, BTreeMap<&[usize], CopyDemand>)| {
+            let weigh_demand = |demand: &CopyDemand| match metadata.find_copy(collection) {
+                // The sum keeps the columns of an unused copy.
+                Some(copy) if copy.columns == demand.columns => demand.lookups_per_second * KEY_CHANGE_FACTOR + 1.0,
+                _ => demand.lookups_per_second,
+            };
+            Some((
+                collection,
+                sums.into_values().max_by(|left, right| weigh_demand(left).total_cmp(&weigh_demand(right)))?,
+            ))
+        };
+        sums.into_iter().filter_map(choose_columns).collect()
+    }
+
+    /// Returns the change that gives the ranges of lost workers to others, starts a move or finishes one.
+    pub(crate) fn review_ranges(&mut self, metadata: &Metadata, frontiers: &FrontierMerger) -> Option<MetadataChange> {
+        let ranges = Lane::ALL.into_iter().flat_map(|lane| {
+            let mut ranges: Vec<_> =
+                metadata.serving_ranges.iter().copied().filter(|range| range.lane == lane).collect();
+            ranges.retain(|range| is_up(metadata, range.node));
+            let is_needed = |range: &ServingRange| !range.is_retiring || !self.is_replaced(range, metadata, frontiers);
+            ranges.retain(is_needed);
+            plan_ranges(metadata, lane, ranges)
+        });
+        let ranges = ServingRanges::from(ranges.collect::<Vec<_>>());
+        if ranges == *metadata.serving_ranges {
+            return None;
+        }
+        self.ranges_version = metadata.version;
+        Some(MetadataChange::SetServingRanges(ranges))
+    }
+
+    /// Returns whether the successors of `retiring` are current in every copy in which it is.
+    fn is_replaced(&self, retiring: &ServingRange, metadata: &Metadata, frontiers: &FrontierMerger) -> bool {
+        let list_exceptions = |range: &ServingRange| {
+            let report =
+                frontiers.get_report(range.node).filter(|report| report.metadata_version >= self.ranges_version)?;
+            let partitions = report.exceptions.iter().map(|exception| exception.partition);
+            let partitions = partitions.filter(|partition| partition.stage == Stage::Copy(range.range));
+            Some(partitions.map(|partition| partition.collection).collect::<BTreeSet<_>>())
+        };
+        let excused = list_exceptions(retiring).unwrap_or_default();
+        let is_successor = |range: &&ServingRange| {
+            range.lane == retiring.lane && !range.is_retiring && range.range.overlaps(retiring.range)
+        };
+        let mut successors = metadata.serving_ranges.iter().filter(is_successor);
+        successors.all(|range| list_exceptions(range).is_some_and(|collections| collections.is_subset(&excused)))
+    }
 }
 
-/// Lists the partitions of all copies. Each range of one lane is paired with one of the other as its replica.
+fn describe_copy(metadata: &Metadata, collection: CollectionId, columns: Vec<usize>) -> Option<CopyDescriptor> {
+    let column_count = metadata.catalog.get_item(collection)?.get_columns().len();
+    Some(CopyDescriptor {
+        generation: metadata.last_generation + 1,
+        created_at: metadata.timestamp,
+        columns,
+        column_count,
+    })
+}
+
+/// Returns the next ranges of `lane`, whose live workers hold `current`.
+fn plan_ranges(metadata: &Metadata, lane: Lane, current: Vec<ServingRange>) -> Vec<ServingRange> {
+    let workers = metadata.list_nodes(Role::Serving).filter(is_eligible).filter(|node| node.lane == Some(lane));
+    let workers: Vec<_> = workers.map(|node| node.id).collect();
+    let build_range = |(range, node)| ServingRange { range, node, lane, is_retiring: false };
+    if workers.is_empty() || current.is_empty() || metadata.copies.is_empty() {
+        return split_evenly(&workers).into_iter().map(build_range).collect();
+    }
+    let existing = current.iter().filter(|range| !range.is_retiring && workers.contains(&range.node));
+    let existing: Vec<_> = existing.map(|range| (range.range, range.node)).collect();
+    let mut plan = LanePlan::cover_hashes(&existing, &workers);
+    // With one move at a time, a worker holds at most its old and its new share.
+    if !current.iter().any(|range| range.is_retiring) {
+        plan.balance_shares();
+    }
+    let assignments = plan.into_assignments();
+    let replaced = current.into_iter().filter(|range| !assignments.contains(&(range.range, range.node)));
+    let retiring = replaced.map(|range| ServingRange { is_retiring: true, ..range });
+    retiring.chain(assignments.iter().copied().map(build_range)).collect()
+}
+
+/// Lists, for each copy and each interval between two bounds of ranges, the partitions that contain the interval.
 pub(crate) fn list_paced_copies(metadata: &Metadata) -> Vec<PacedPartition> {
-    let lanes = Lane::ALL.map(|lane| (lane, metadata.list_shards(lane)));
-    let range_count = lanes.iter().map(|(_, shards)| shards.len()).max().unwrap_or(0);
+    let starts: BTreeSet<u16> = metadata.serving_ranges.iter().map(|range| range.range.start).collect();
     let mut partitions = Vec::new();
     for (&collection, copy) in metadata.copies.iter() {
-        for index in 0..range_count {
-            let replicas = lanes.iter().filter_map(|(lane, shards)| {
-                let (node, shard) = shards.get(index * shards.len() / range_count)?;
-                Some((PartitionId::new_copy(collection, copy.generation, *shard), *node, *lane))
-            });
-            partitions.push(replicas.collect());
+        for start in &starts {
+            let ranges = metadata.serving_ranges.iter().filter(|range| range.range.contains(*start));
+            let describe_replica = |range: &ServingRange| {
+                (PartitionId::new_copy(collection, copy.generation, range.range), range.node, range.lane)
+            };
+            partitions.push(ranges.map(describe_replica).collect());
         }
     }
     partitions

@@ -74,7 +74,7 @@ impl Leader {
             monitor: NodeMonitor::default(),
             log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
-            copies: CopyPolicy::default(),
+            copies: CopyPolicy::new(&state.metadata),
             requests: BTreeMap::new(),
             last_cut: state.last_cut,
             published: PublishedTimestamp::default(),
@@ -128,7 +128,8 @@ impl Leader {
             (Report::Throttles(collections), Some(record)) => record.throttles = Some(collections),
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
-            (Report::Lookups(lookups), Some(_)) => self.copies.record_lookups(node, lookups),
+            (Report::Lookups(demands), Some(_)) => self.copies.record_demands(node, demands),
+            (Report::CopyCapacity(capacity_bytes), Some(_)) => self.copies.record_capacity(node, capacity_bytes),
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => {
                 self.history.record_holds(node, summary, self.last_cut, self.active_ms)
@@ -210,6 +211,7 @@ impl Leader {
 
     fn review_placement(&mut self, draft: &mut MetadataDraft) {
         draft.push_changes(assign_lanes(draft.get_metadata()));
+        draft.push_changes(self.copies.review_ranges(draft.get_metadata(), &self.frontiers));
         draft.push_changes(self.copies.review_copies(draft.get_metadata(), self.active_ms));
         draft.push_changes(update_layouts(draft.get_metadata()));
         let health = ReportedHealth { leader: self, metadata: draft.get_metadata() };

@@ -18,6 +18,7 @@ mod metadata_draft;
 mod node_monitor;
 mod placement;
 mod register;
+mod serving_ranges;
 mod slow_replicas;
 mod state;
 mod stored;

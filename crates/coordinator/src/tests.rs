@@ -1,5 +1,7 @@
 //! The leader against the replicated state, with simulated workers and time.
 
+mod copies;
+
 use std::collections::BTreeSet;
 
 use clap::Parser;

@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidemark_client::{IntrospectionClient, NodeContext, PeekClient, ReadCoordinator, StreamClient, WriteClient};
+use tidemark_client::{
+    IntrospectionClient, LookupMonitor, NodeContext, PeekClient, ReadCoordinator, StreamClient, WriteClient,
+};
 use tidemark_dataplane::PartitionCache;
 use tidemark_query::ClusterSource;
+use tidemark_repr::PartitionId;
 use tidemark_repr::memory::NodeMemory;
 use tidemark_runtime::ThreadPriority;
 use tidemark_runtime::task::Handle;
@@ -68,13 +71,16 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY)
     };
     let read_runtime = OwnedRuntime::start_pool("read", worker_count, ThreadPriority::Interactive)?;
+    let lookups = LookupMonitor::start(&node);
     let (cache, reads, peeks) = {
         let _context = read_runtime.handle.enter();
         let reads = ReadCoordinator::start(&node.network, &node.control);
         let peeks = PeekClient::with_rounds(&node, Some(reads.get_oracle().clone()));
-        (PartitionCache::start(&node, config.cache), reads, peeks)
+        (PartitionCache::start(&node, &lookups, config.cache), reads, peeks)
     };
-    tidemark_runtime::spawn(peeks.clone().report_lookups(node.control.clone()));
+    let reported_cache = cache.clone();
+    let is_cached = move |collection| reported_cache.get_upper(PartitionId::new(collection, 0)).is_some();
+    tidemark_runtime::spawn(lookups.clone().report_demands(node.control.clone(), is_cached));
     let thread_count = config.session_threads.map_or(worker_count, usize::from);
     let threads = (0..thread_count).map(|_| SessionThread::start(&node).map(Arc::new));
     let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;
@@ -90,7 +96,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         statements: StatementCache::default(),
         encodings: EncodingCache::default(),
         reads,
-        source: ClusterSource::new(peeks, cache.clone(), node.control.clone()),
+        source: ClusterSource::new(peeks, cache.clone(), lookups, node.control.clone()),
         cache,
         _read_runtime: read_runtime,
         streams,

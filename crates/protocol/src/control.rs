@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidemark_catalog::copy_selection::CopyDemands;
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate, Role};
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_repr::{CollectionId, LogId, NodeId, SqlResult, Timestamp};
@@ -116,8 +117,10 @@ pub enum Report {
     Throttles(Vec<CollectionId>),
     /// The milliseconds in which slow ingest workers answer a frontend; `u32::MAX` for no answer.
     RoundTrips(BTreeMap<NodeId, u32>),
-    /// The columns by which a frontend has mostly looked up each collection in the last second, and how often.
-    Lookups(BTreeMap<CollectionId, (Vec<usize>, u32)>),
+    /// The collections that a frontend looks up on workers.
+    Lookups(CopyDemands),
+    /// The bytes of rows that a serving worker has memory for.
+    CopyCapacity(usize),
 }
 
 /// A starting node's description of itself.

@@ -1,10 +1,11 @@
 //! The messages of peeks: reads of one partition at one timestamp.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_expr::{AggregateExpr, ColumnOrder, Mfp, ScalarExpr};
-use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp};
+use tidemark_repr::{Key, NodeId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp};
 use tidemark_store::Selection;
 use tidemark_timeline::Versions;
 
@@ -37,6 +38,19 @@ impl Peek {
             (Selection::Keys { keys, .. }, _) => keys.len() > MAX_LOOKUP_ROW_COUNT,
             (Selection::Range(_), Some(Reduction::Limit(limit))) => *limit > MAX_LOOKUP_ROW_COUNT,
             _ => true,
+        }
+    }
+
+    /// Returns columns and keys such that the peek reads only rows with one of those keys, unless it is a scan.
+    pub fn find_lookup(&self) -> Option<(&[usize], Cow<'_, [Key]>)> {
+        match &self.selection {
+            _ if self.is_scan() => None,
+            Selection::Keys { columns, keys } => Some((columns, Cow::Borrowed(keys))),
+            // The plan of a range repeats its bounds.
+            selection => {
+                let (columns, keys) = self.plan.as_ref()?.mfp.find_required_keys(selection.get_columns())?;
+                Some((columns, Cow::Owned(keys)))
+            }
         }
     }
 

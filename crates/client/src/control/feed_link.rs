@@ -48,6 +48,7 @@ enum ReportKey {
     Throttles,
     RoundTrips,
     Lookups,
+    CopyCapacity,
 }
 
 impl ReportKey {
@@ -58,6 +59,7 @@ impl ReportKey {
             Report::LogHead(head) => Self::LogHead(head.log),
             Report::LogStatus(status) => Self::LogStatus(status.log),
             Report::Lookups(_) => Self::Lookups,
+            Report::CopyCapacity(_) => Self::CopyCapacity,
             Report::Holds(_) => Self::Holds,
             Report::Throttles(_) => Self::Throttles,
             Report::RoundTrips(_) => Self::RoundTrips,

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tidemark_protocol::control::Report;
 use tidemark_protocol::peek::{Peek, PeekRequest, ReadMode};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
@@ -19,10 +18,9 @@ use tokio::time::Instant;
 
 use super::Prefetch;
 use super::mailbox::{Delivery, Event, Mailbox};
-use super::prefetch::Replies;
 use super::requests::{Assignment, ClientState, Request, Target, assign_peek};
 use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_final_refusal};
-use crate::{ClusterView, ControlClient, OracleClient};
+use crate::{ClusterView, OracleClient};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(160));
 
@@ -57,29 +55,8 @@ impl PeekClient {
     }
 
     /// Sends the lookups among `peeks` for a timestamp that is not known yet, but is at least `lower`.
-    pub fn prefetch_peeks(&self, lower: Timestamp, mut peeks: Vec<Peek>) -> Option<Prefetch> {
-        let routing = self.0.cluster.load_routing();
-        peeks.retain(|peek| !peek.is_scan() && !routing.are_all_replicas_lagging(peek.partition));
-        let peeks = Arc::new(peeks);
-        if !self.0.load_peers(&routing).shards.is_empty() {
-            self.0.lookups.record_peeks(&peeks);
-        }
-        let assignments = self.0.assign_peeks(&routing, (&peeks, lower, ReadMode::Prefetch));
-        let replies =
-            Arc::new(Replies::new(peeks.len(), assignments.iter().flat_map(|assignment| &assignment.indexes).copied()));
-        let requests =
-            self.0.send_requests(&routing, (&peeks, lower, ReadMode::Prefetch), assignments, replies.clone());
-        // A second request costs a round trip, and the interval is at least two.
-        let deadline = Instant::now() + Duration::from_millis(routing.pace.interval_ms);
-        (!requests.is_empty()).then_some(Prefetch { peeks, replies, requests, deadline })
-    }
-
-    /// Tells the coordinator once per second which lookups were prefetched, so that it can choose the serving copies.
-    pub async fn report_lookups(self, control: ControlClient) {
-        loop {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            control.send_report(Report::Lookups(self.0.lookups.take_counts()));
-        }
+    pub fn prefetch_peeks(&self, lower: Timestamp, peeks: Vec<Peek>) -> Option<Prefetch> {
+        self.0.send_prefetch(lower, peeks)
     }
 
     /// Takes one token of the node's budget for fallbacks, and returns whether there was one.
@@ -171,7 +148,7 @@ impl PeekCall {
     /// Returns the start time of the call.
     fn send_first_requests(&mut self) -> Instant {
         let (routing, started_at) = (self.client.cluster.load_routing(), Instant::now());
-        let assignments = self.client.assign_peeks(&routing, (&self.peeks, self.timestamp, ReadMode::Wait));
+        let assignments = self.client.assign_peeks(&routing, &self.peeks, self.timestamp);
         let primaries = assignments.iter().filter(|assignment| assignment.target.is_primary);
         let is_assigned = primaries.map(|assignment| assignment.indexes.len()).sum::<usize>() == self.peeks.len();
         self.started_at = Some(started_at);

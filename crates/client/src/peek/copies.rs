@@ -1,68 +1,52 @@
-//! Lookups in serving copies: which workers hold a key, and which lookups need a copy.
+//! Lookups in serving copies: which workers hold the keys of a peek.
 
-use std::collections::BTreeMap;
-
-use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tidemark_catalog::metadata::Metadata;
+use tidemark_catalog::Catalog;
 use tidemark_protocol::peek::Peek;
-use tidemark_repr::{CollectionId, HashRange, NodeId, PartitionId, hash_key};
+use tidemark_repr::{NodeId, PartitionId, hash_key};
 use tidemark_store::Selection;
 use tidemark_timeline::Lane;
 
 use crate::cluster::Routing;
 
-/// The serving workers of each lane that has any, in the order of their ranges.
-pub(super) struct ShardMap(Vec<Vec<(NodeId, HashRange)>>);
+/// At most one partition of a copy for each lane, with its worker.
+pub(super) type CopyTargets = SmallVec<[(NodeId, PartitionId); 2]>;
 
-impl ShardMap {
-    pub fn new(metadata: &Metadata) -> Self {
-        Self(Lane::ALL.into_iter().map(|lane| metadata.list_shards(lane)).filter(|shards| !shards.is_empty()).collect())
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Returns, for each lane, the healthy partition of a copy that has all keys of `peek`.
-    pub fn find_copies(&self, routing: &Routing, peek: &Peek) -> SmallVec<[(NodeId, PartitionId); 2]> {
-        let (Selection::Keys { columns, keys }, collection) = (&peek.selection, peek.partition.collection) else {
-            return SmallVec::new();
-        };
-        let copy = routing.metadata.find_copy(collection).filter(|copy| *copy.columns == **columns);
-        let find_copy = |shards: &Vec<(NodeId, HashRange)>| {
-            let generation = copy?.generation;
-            let mut ranges = keys.iter().map(|key| HashRange::compute_index(hash_key(key), shards.len() as u32));
-            let shard = ranges.next()?;
-            let is_in_one_range = ranges.all(|other| other == shard);
-            let (node, range) = shards[shard as usize];
-            let partition = PartitionId::new_copy(collection, generation, range);
-            (is_in_one_range && routing.summary.get_lagging_upper(partition, node).is_none())
-                .then_some((node, partition))
-        };
-        self.0.iter().filter_map(find_copy).collect()
-    }
+/// Returns the healthy partitions of a copy that have all keys of `peek`. They answer for the whole collection.
+pub(super) fn find_copies(routing: &Routing, peek: &Peek) -> CopyTargets {
+    let find_targets = || {
+        let routes = routing.metadata.find_copy_routes(peek.partition.collection, &routing.summary)?;
+        let (_, keys) = peek.find_lookup().filter(|(columns, _)| *columns == routes.get_columns())?;
+        let hashes: SmallVec<[u16; 8]> = keys.iter().map(|key| hash_key(key)).collect();
+        let find_target = |lane| routes.find_partition(lane, |range| hashes.iter().all(|hash| range.contains(*hash)));
+        Some(Lane::ALL.into_iter().filter_map(find_target).collect())
+    };
+    find_targets().unwrap_or_default()
 }
 
-/// The columns by which each collection is mostly looked up, with their lead over all other columns.
-#[derive(Default)]
-pub(super) struct LookupCounts(Mutex<tidemark_repr::hash::HashMap<CollectionId, (Vec<usize>, u32)>>);
-
-impl LookupCounts {
-    pub fn record_peeks(&self, peeks: &[Peek]) {
-        let mut counts = self.0.lock();
-        for peek in peeks {
-            let Selection::Keys { columns, .. } = &peek.selection else { continue };
-            let (leader, lead) = counts.entry(peek.partition.collection).or_default();
-            if *lead == 0 {
-                *leader = columns.to_vec();
-            }
-            *lead = if **leader == **columns { *lead + 1 } else { *lead - 1 };
+/// Returns the number of leading `peeks` that together read their keys in the whole collection, if any do.
+///
+/// A query sends a key only to its partition if the key determines one, and otherwise to every partition in order.
+pub(super) fn count_spanning_peeks(catalog: &Catalog, peeks: &[Peek]) -> Option<usize> {
+    let first = peeks.first()?;
+    let item = catalog.get_item(first.partition.collection)?;
+    let partition_count = item.get_partition_count() as usize;
+    if partition_count == 1 {
+        return Some(1);
+    }
+    let is_repetition = |(index, peek): (u32, &Peek)| {
+        peek.partition == PartitionId::new(item.id, index)
+            && peek.selection == first.selection
+            && peek.plan == first.plan
+    };
+    if peeks.get(..partition_count).is_some_and(|peeks| (0..).zip(peeks).all(is_repetition)) {
+        return Some(partition_count);
+    }
+    let is_routed_by_key = match &first.selection {
+        Selection::Keys { columns, .. } => {
+            item.as_table()?.partition_columns.iter().all(|column| columns.contains(column))
         }
-    }
-
-    pub fn take_counts(&self) -> BTreeMap<CollectionId, (Vec<usize>, u32)> {
-        let counts = std::mem::take(&mut *self.0.lock());
-        counts.into_iter().collect()
-    }
+        _ => item.find_fixed_partition(&first.plan.as_ref()?.mfp) == Some(first.partition.index),
+    };
+    is_routed_by_key.then_some(1)
 }

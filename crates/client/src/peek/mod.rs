@@ -5,8 +5,10 @@ mod copies;
 mod gateway;
 mod mailbox;
 mod prefetch;
+mod replies;
 mod requests;
 
 pub use client::{PeekCall, PeekClient};
 pub use gateway::{PeekGateway, ResponseBatch};
 pub use prefetch::Prefetch;
+pub use replies::MAX_PREFETCH_PEEK_COUNT;

@@ -2,149 +2,231 @@
 //!
 //! A prefetch is only a cache. It answers a peek that equals one of its own, from one reply whose interval contains the
 //! timestamp. The statement is planned and executed as without it, with the catalog and the own writes of that time.
+//!
+//! A reply is therefore valid for any transaction. The lookups of a hot key share the requests that are in flight, so
+//! the load of its workers depends on the number of frontends and on the round trip, but not on the rate of reads.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::ops::Range;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tidemark_protocol::peek::{Outcome, Outcomes, Peek};
-use tidemark_repr::{RowBatch, Timestamp};
-use tidemark_timeline::Versions;
+use smallvec::SmallVec;
+use tidemark_catalog::Catalog;
+use tidemark_protocol::peek::{Peek, ReadMode};
+use tidemark_repr::{RowBatch, Timestamp, hash_key};
 use tokio::time::Instant;
 
-use super::mailbox::Recipient;
-use super::requests::Request;
+use super::copies::count_spanning_peeks;
+use super::replies::{Interest, MAX_PREFETCH_PEEK_COUNT, Replies};
+use super::requests::{Assignment, ClientState, Request, assign_copies, assign_peek};
+use crate::cluster::Routing;
 
+/// A lookup that is in flight this often is not sent again. An earlier request is more likely to end before the
+/// timestamp, so a lookup that meets a single one by chance still sends its own.
+const MAX_IN_FLIGHT_COUNT: usize = 2;
+/// Keys that share one of these slots only cost each other comparisons.
+const SLOT_COUNT: usize = 256;
+/// The calls that a slot remembers. With 20 lookups each, they cover several hundred views.
+const MAX_SLOT_CALL_COUNT: usize = 32;
+
+/// The requests that one transaction has sent.
+struct Call {
+    peeks: Arc<Vec<Peek>>,
+    /// For each peek, the number of partitions that it answers for. It exceeds 1 only in a serving copy.
+    spans: Vec<usize>,
+    /// The catalog for which it was routed. A serving copy lacks the columns that a later one adds.
+    catalog_version: u64,
+    replies: Arc<Replies>,
+    requests: Vec<Request>,
+    /// No statement waits for a reply after this time.
+    deadline: Instant,
+}
+
+impl Call {
+    /// Returns the index of `peek`. The peeks mostly come in the same order, so the search starts at `start`.
+    fn find_index(&self, peek: &Peek, start: usize) -> Option<usize> {
+        (start..self.peeks.len()).chain(0..start).find(|index| self.peeks[*index] == *peek)
+    }
+
+    /// Pairs the index of each of its peeks with the positions in `peeks` that it answers and that lack an answer.
+    fn match_peeks(
+        &self,
+        catalog: &Catalog,
+        peeks: &[Peek],
+        answers: &[Option<RowBatch>],
+    ) -> Vec<(usize, Range<usize>)> {
+        let (mut matches, mut next_index) = (Vec::with_capacity(self.peeks.len().min(peeks.len())), 0);
+        for position in (0..peeks.len()).filter(|position| answers[*position].is_none()) {
+            let Some(index) = self.find_index(&peeks[position], next_index) else { continue };
+            let span = self.spans[index];
+            if span == 1 || count_spanning_peeks(catalog, &peeks[position..]) == Some(span) {
+                matches.push((index, position..position + span));
+            }
+            next_index = index + 1;
+        }
+        matches
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        for request in &self.requests {
+            request.link.close_route(request.id);
+        }
+    }
+}
+
+/// The latest calls whose first keys have similar hashes, newest first.
 #[derive(Default)]
-struct Reply {
-    /// The reply with the longest interval so far. All start at the same time.
-    versions: Option<Versions<RowBatch>>,
-    /// The replicas that have yet to respond.
-    open_count: usize,
-    is_awaited: bool,
-}
+struct Slot(Mutex<VecDeque<Weak<Call>>>);
 
-impl Reply {
-    fn find_rows(&self, timestamp: Timestamp) -> Option<&RowBatch> {
-        self.versions.as_ref()?.find_result(timestamp)
-    }
-
-    fn is_settled(&self, timestamp: Timestamp) -> bool {
-        self.open_count == 0 || self.find_rows(timestamp).is_some()
-    }
-}
-
-#[derive(Default)]
-struct Contents {
-    replies: Vec<Reply>,
-    /// The timestamp of the statement that waits, and the number of replies that it waits for.
-    timestamp: Timestamp,
-    awaited_count: usize,
-    is_disconnected: bool,
-    waker: Option<Waker>,
-}
-
-impl Contents {
-    fn is_ready(&self) -> bool {
-        self.awaited_count == 0 || self.is_disconnected
-    }
-
-    fn await_replies(&mut self, timestamp: Timestamp, indexes: impl Iterator<Item = usize>) {
-        self.replies.iter_mut().for_each(|reply| reply.is_awaited = false);
-        for index in indexes {
-            self.replies[index].is_awaited = !self.replies[index].is_settled(timestamp);
-        }
-        self.timestamp = timestamp;
-        self.awaited_count = self.replies.iter().filter(|reply| reply.is_awaited).count();
-    }
-
-    fn record_outcome(&mut self, index: usize, outcome: Outcome) {
-        let Some(reply) = self.replies.get_mut(index) else { return };
-        reply.open_count = reply.open_count.saturating_sub(1);
-        if let Outcome::Versions(versions) = outcome
-            && reply.versions.as_ref().is_none_or(|known| known.get_upper() < versions.get_upper())
-        {
-            reply.versions = Some(versions);
-        }
-        if reply.is_awaited && reply.is_settled(self.timestamp) {
-            reply.is_awaited = false;
-            self.awaited_count -= 1;
-        }
-    }
-}
-
-pub(super) struct Replies(Mutex<Contents>);
-
-impl Replies {
-    /// Expects one outcome for each of `sent_indexes`.
-    pub fn new(peek_count: usize, sent_indexes: impl Iterator<Item = u32>) -> Self {
-        let mut replies: Vec<_> = std::iter::repeat_with(Reply::default).take(peek_count).collect();
-        sent_indexes.for_each(|index| replies[index as usize].open_count += 1);
-        Self(Mutex::new(Contents { replies, ..Contents::default() }))
-    }
-
-    fn update_contents(&self, change: impl FnOnce(&mut Contents)) {
-        let mut contents = self.0.lock();
-        change(&mut contents);
-        let waker = if contents.is_ready() { contents.waker.take() } else { None };
-        drop(contents);
-        waker.into_iter().for_each(Waker::wake);
-    }
-}
-
-impl Recipient for Replies {
-    fn record_outcomes(&self, _: u64, outcomes: Outcomes, _: bool) {
-        self.update_contents(|contents| {
-            outcomes.into_iter().for_each(|(index, outcome)| contents.record_outcome(index as usize, outcome));
+impl Slot {
+    fn list_in_flight(&self, catalog_version: u64, now: Instant) -> Vec<Arc<Call>> {
+        let mut calls = Vec::new();
+        self.0.lock().retain(|call| {
+            let call = call.upgrade().filter(|call| call.deadline > now && call.replies.is_in_flight());
+            let is_in_flight = call.is_some();
+            calls.extend(call.filter(|call| call.catalog_version == catalog_version));
+            is_in_flight
         });
+        calls
     }
 
-    fn record_disconnect(&self, _: u64) {
-        self.update_contents(|contents| contents.is_disconnected = true);
+    fn add_call(&self, call: &Arc<Call>) {
+        let mut calls = self.0.lock();
+        calls.push_front(Arc::downgrade(call));
+        calls.truncate(MAX_SLOT_CALL_COUNT);
+    }
+}
+
+/// The prefetches of one client that may be in flight.
+pub(super) struct RecentCalls(Vec<Slot>);
+
+impl Default for RecentCalls {
+    fn default() -> Self {
+        Self(std::iter::repeat_with(Slot::default).take(SLOT_COUNT).collect())
+    }
+}
+
+impl RecentCalls {
+    fn get_slot(&self, peeks: &[Peek]) -> &Slot {
+        let hash = peeks.iter().find_map(|peek| Some(hash_key(peek.find_lookup()?.1.first()?)));
+        &self.0[usize::from(hash.unwrap_or(0)) % SLOT_COUNT]
+    }
+}
+
+/// A call that is being assembled, and the calls of others that spare it some peeks.
+#[derive(Default)]
+struct CallPlan {
+    /// The position among the transaction's peeks of each one to send.
+    positions: Vec<usize>,
+    spans: Vec<usize>,
+    assignments: Vec<Assignment>,
+    shared_calls: SmallVec<[Arc<Call>; 1]>,
+}
+
+impl CallPlan {
+    /// Relies on the newest of `in_flight` that has `peek`, if enough of them do. Returns the number of peeks that it answers.
+    fn share_peek(&mut self, peek: &Peek, in_flight: &[Arc<Call>]) -> Option<usize> {
+        let mut calls = in_flight.iter().filter_map(|call| Some((call, call.find_index(peek, 0)?)));
+        let (newest, index) = calls.next()?;
+        calls.nth(MAX_IN_FLIGHT_COUNT - 2)?;
+        if !self.shared_calls.iter().any(|call| Arc::ptr_eq(call, newest)) {
+            self.shared_calls.push(newest.clone());
+        }
+        Some(newest.spans[index])
+    }
+
+    /// Assigns the peek at `position` to serving copies, or else to replicas. Returns the number of peeks that it answers.
+    fn add_peek(
+        &mut self,
+        client: &ClientState,
+        routing: &Routing,
+        lower: Timestamp,
+        peeks: &[Peek],
+        position: usize,
+    ) -> usize {
+        let (peek, index) = (&peeks[position], self.positions.len() as u32);
+        let copies = client.find_reachable_copies(routing, peek);
+        let span = copies.first().and_then(|_| count_spanning_peeks(&routing.metadata.catalog, &peeks[position..]));
+        if span.is_some() {
+            assign_copies(&mut self.assignments, &copies, index);
+        } else {
+            for target in client.choose_replicas(routing, peek, lower) {
+                assign_peek(&mut self.assignments, target, index);
+            }
+        }
+        self.positions.push(position);
+        self.spans.push(span.unwrap_or(1));
+        span.unwrap_or(1)
+    }
+}
+
+impl ClientState {
+    /// See [`PeekClient::prefetch_peeks`](super::PeekClient::prefetch_peeks).
+    pub(super) fn send_prefetch(&self, lower: Timestamp, mut peeks: Vec<Peek>) -> Option<Prefetch> {
+        let (routing, now) = (self.cluster.load_routing(), Instant::now());
+        peeks.retain(|peek| !peek.is_scan() && !routing.are_all_replicas_lagging(peek.partition));
+        let (slot, catalog_version) = (self.recent_calls.get_slot(&peeks), routing.metadata.catalog.get_version());
+        let in_flight = slot.list_in_flight(catalog_version, now);
+        let (mut plan, mut position) = (CallPlan::default(), 0);
+        while let Some(peek) = peeks.get(position) {
+            // The rest would take a second round trip anyway.
+            if plan.positions.len() == MAX_PREFETCH_PEEK_COUNT {
+                return None;
+            }
+            let shared_count = plan.share_peek(peek, &in_flight);
+            position += shared_count.unwrap_or_else(|| plan.add_peek(self, &routing, lower, &peeks, position));
+        }
+        let CallPlan { positions, spans, assignments, shared_calls: mut calls } = plan;
+        if !calls.is_empty() {
+            metrics::counter!("tidemark_shared_prefetches_total").increment(1);
+        }
+        if !assignments.is_empty() {
+            positions.iter().enumerate().for_each(|(index, position)| peeks.swap(index, *position));
+            peeks.truncate(positions.len());
+            let (peeks, sent_indexes) =
+                (Arc::new(peeks), assignments.iter().flat_map(|assignment| &assignment.indexes));
+            let replies = Arc::new(Replies::new(peeks.len(), sent_indexes.copied()));
+            let requests =
+                self.send_requests(&routing, (&peeks, lower, ReadMode::Prefetch), assignments, replies.clone());
+            // A second request costs a round trip, and the interval is at least two.
+            let deadline = now + std::time::Duration::from_millis(routing.pace.interval_ms);
+            calls.insert(0, Arc::new(Call { peeks, spans, catalog_version, replies, requests, deadline }));
+            slot.add_call(&calls[0]);
+        }
+        (!calls.is_empty()).then_some(Prefetch { calls })
     }
 }
 
 /// The peeks that a transaction is expected to make, with the replies so far.
 pub struct Prefetch {
-    pub(super) peeks: Arc<Vec<Peek>>,
-    pub(super) replies: Arc<Replies>,
-    pub(super) requests: Vec<Request>,
-    /// No statement waits for a reply after this time.
-    pub(super) deadline: Instant,
+    calls: SmallVec<[Arc<Call>; 1]>,
 }
 
 impl Prefetch {
-    /// Fills the missing `answers` to `peeks` that a reply has at `timestamp`. It waits for replies that are on their way.
-    pub async fn wait_for_answers(&self, timestamp: Timestamp, peeks: &[Peek], answers: &mut [Option<RowBatch>]) {
-        let mut next_index = 0;
-        // The peeks mostly come in the same order, so the search starts after the previous match.
-        let mut find_index = |peek: &Peek| {
-            let index =
-                (next_index..self.peeks.len()).chain(0..next_index).find(|index| self.peeks[*index] == *peek)?;
-            next_index = index + 1;
-            Some(index)
-        };
-        let missing = peeks.iter().zip(answers).filter(|(_, answer)| answer.is_none());
-        let matches: Vec<_> = missing.filter_map(|(peek, answer)| Some((find_index(peek)?, answer))).collect();
-        self.replies.0.lock().await_replies(timestamp, matches.iter().map(|(index, _)| *index));
-        let replies = poll_fn(|context| {
-            let mut contents = self.replies.0.lock();
-            contents.waker = (!contents.is_ready()).then(|| context.waker().clone());
-            if contents.is_ready() { Poll::Ready(()) } else { Poll::Pending }
-        });
-        tokio::time::timeout_at(self.deadline, replies).await.ok();
-        let contents = self.replies.0.lock();
-        for (index, answer) in matches {
-            *answer = contents.replies[index].find_rows(timestamp).cloned();
-        }
-    }
-}
-
-impl Drop for Prefetch {
-    fn drop(&mut self) {
-        for request in &self.requests {
-            request.link.close_route(request.id);
+    /// Fills the missing `answers` to `peeks` that a reply has at `timestamp`, whose catalog is `catalog`. It waits for
+    /// replies that are on their way. Equal lookups in all partitions of a table may get all their rows in the first answer.
+    pub async fn wait_for_answers(
+        &self,
+        catalog: &Catalog,
+        timestamp: Timestamp,
+        peeks: &[Peek],
+        answers: &mut [Option<RowBatch>],
+    ) {
+        for call in self.calls.iter().filter(|call| call.catalog_version == catalog.get_version()) {
+            let matches = call.match_peeks(catalog, peeks, answers);
+            let interest =
+                Interest { timestamp, peek_bits: matches.iter().fold(0, |bits, (index, _)| bits | 1 << index) };
+            let replies = poll_fn(|context| call.replies.poll_settled(interest, context));
+            tokio::time::timeout_at(call.deadline, replies).await.ok();
+            for (index, positions) in matches {
+                let Some(rows) = call.replies.find_rows(index, timestamp) else { continue };
+                answers[positions.start] = Some(rows);
+                answers[positions][1..].fill_with(|| Some(RowBatch::default()));
+            }
         }
     }
 }

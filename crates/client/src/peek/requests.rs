@@ -10,9 +10,10 @@ use tidemark_repr::hash::HashMap;
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_runtime::Service;
 
-use super::copies::{LookupCounts, ShardMap};
+use super::copies::{CopyTargets, find_copies};
 use super::gateway::choose_gateways;
 use super::mailbox::{PeekRoute, Recipient};
+use super::prefetch::RecentCalls;
 use crate::OracleClient;
 use crate::cluster::{ClusterView, Routing};
 use crate::link::{Link, LinkPool, Route};
@@ -59,6 +60,14 @@ pub(super) fn assign_peek(assignments: &mut Vec<Assignment>, target: Target, ind
     &mut assignments[position]
 }
 
+/// Assigns the lookup `index` to each of `copies`.
+pub(super) fn assign_copies(assignments: &mut Vec<Assignment>, copies: &CopyTargets, index: u32) {
+    for (node, partition) in copies {
+        let target = Target { node: *node, is_scan: false, is_primary: false };
+        assign_peek(assignments, target, index).copies.push(*partition);
+    }
+}
+
 /// The connections of a [`PeekClient`](super::PeekClient).
 pub(super) struct ClientState {
     pub cluster: ClusterView,
@@ -68,15 +77,14 @@ pub(super) struct ClientState {
     /// The client whose rounds take the lookups along.
     rounds: Option<OracleClient>,
     peers: ArcSwapOption<Peers>,
-    pub lookups: LookupCounts,
+    pub recent_calls: RecentCalls,
 }
 
 /// What is derived from one version of the routing.
-pub(super) struct Peers {
+struct Peers {
     routing: Routing,
     /// The gateway of each worker.
     gateways: HashMap<NodeId, NodeId>,
-    pub shards: ShardMap,
 }
 
 impl ClientState {
@@ -86,20 +94,19 @@ impl ClientState {
             scan_links: LinkPool::new(&cluster, Service::Scan),
             next_request_id: AtomicU64::new(0),
             peers: ArcSwapOption::empty(),
-            lookups: LookupCounts::default(),
+            recent_calls: RecentCalls::default(),
             cluster,
             rounds,
         }
     }
 
-    pub fn load_peers(&self, routing: &Routing) -> Arc<Peers> {
+    fn load_peers(&self, routing: &Routing) -> Arc<Peers> {
         let is_current = |known: &Routing| {
             Arc::ptr_eq(&known.metadata, &routing.metadata) && Arc::ptr_eq(&known.summary, &routing.summary)
         };
         self.peers.load_full().filter(|peers| is_current(&peers.routing)).unwrap_or_else(|| {
             let gateways = choose_gateways(routing, self.cluster.node_id);
-            let peers =
-                Arc::new(Peers { routing: routing.clone(), gateways, shards: ShardMap::new(&routing.metadata) });
+            let peers = Arc::new(Peers { routing: routing.clone(), gateways });
             self.peers.store(Some(peers.clone()));
             peers
         })
@@ -109,40 +116,51 @@ impl ClientState {
         if is_scan { &self.scan_links } else { &self.lookup_links }
     }
 
-    /// Assigns each of `peeks` that has a replica to its best one, and each lookup also to one in the other lane.
-    /// A lookup that has serving copies goes to those, and to its best replica only if `mode` is `Wait`.
-    pub fn assign_peeks(
-        &self,
-        routing: &Routing,
-        (peeks, timestamp, mode): (&[Peek], Timestamp, ReadMode),
-    ) -> Vec<Assignment> {
-        let (mut assignments, peers) = (Vec::new(), self.load_peers(routing));
+    /// Returns the serving copies that can answer `peek` for its whole collection, and whose workers respond.
+    pub fn find_reachable_copies(&self, routing: &Routing, peek: &Peek) -> CopyTargets {
+        let mut copies = find_copies(routing, peek);
+        copies.retain(|(node, _)| {
+            self.lookup_links.get_link(&routing.metadata, *node).is_some_and(|link| !link.is_suspect())
+        });
+        copies
+    }
+
+    /// Assigns each of `peeks` at `timestamp` to its best replica. A lookup also goes to its serving copies, or else to
+    /// the other lane.
+    pub fn assign_peeks(&self, routing: &Routing, peeks: &[Peek], timestamp: Timestamp) -> Vec<Assignment> {
+        let mut assignments = Vec::new();
         for (index, peek) in (0..).zip(peeks) {
-            let is_scan = peek.is_scan();
-            let mut copies = peers.shards.find_copies(routing, peek);
-            copies.retain(|(node, _)| {
-                !is_scan && self.lookup_links.get_link(&routing.metadata, *node).is_some_and(|link| !link.is_suspect())
-            });
-            for (node, partition) in &copies {
-                let target = Target { node: *node, is_scan, is_primary: false };
-                assign_peek(&mut assignments, target, index).copies.push(*partition);
-            }
-            if !copies.is_empty() && mode != ReadMode::Wait {
-                continue;
-            }
-            let replicas =
-                self.get_pool(is_scan).rank_replicas(routing, peek.partition, peek.get_earliest_time(timestamp));
-            let mut replicas: SmallVec<[_; 3]> = replicas.collect();
-            replicas.sort_unstable();
-            let Some(((best_rank, node), others)) = replicas.split_first() else { continue };
-            assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: true }, index);
-            if let Some((_, node)) =
-                others.iter().find(|(rank, _)| !is_scan && copies.is_empty() && rank.is_alternative_to(best_rank))
+            let mut copies = self.find_reachable_copies(routing, peek);
+            // Each peek takes its first answer, so a copy must not answer with the rows of further partitions.
+            let find_item = || routing.metadata.catalog.get_item(peek.partition.collection);
+            copies.retain(|_| find_item().is_some_and(|item| item.get_partition_count() == 1));
+            assign_copies(&mut assignments, &copies, index);
+            for target in
+                self.choose_replicas(routing, peek, timestamp).filter(|target| target.is_primary || copies.is_empty())
             {
-                assign_peek(&mut assignments, Target { node: *node, is_scan, is_primary: false }, index);
+                assign_peek(&mut assignments, target, index);
             }
         }
         assignments
+    }
+
+    /// Returns the best replica for `peek` at `timestamp`, and for a lookup also one in the other lane.
+    pub fn choose_replicas(
+        &self,
+        routing: &Routing,
+        peek: &Peek,
+        timestamp: Timestamp,
+    ) -> impl Iterator<Item = Target> + use<> {
+        let is_scan = peek.is_scan();
+        let replicas = self.get_pool(is_scan).rank_replicas(routing, peek.partition, peek.get_earliest_time(timestamp));
+        let mut replicas: SmallVec<[_; 3]> = replicas.collect();
+        replicas.sort_unstable();
+        let alternative = replicas.iter().skip(1).find(|(rank, _)| !is_scan && rank.is_alternative_to(&replicas[0].0));
+        let choices = [(replicas.first(), true), (alternative, false)];
+        choices
+            .map(|(replica, is_primary)| replica.map(|(_, node)| Target { node: *node, is_scan, is_primary }))
+            .into_iter()
+            .flatten()
     }
 
     /// Sends `assignments` of `peeks`. Primary requests have `mode`, and no other request waits.

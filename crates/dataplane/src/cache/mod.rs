@@ -1,4 +1,4 @@
-//! A reader's own copies of the partitions in which it looks up keys most often.
+//! A frontend's own copies, with the whole range of keys, of the collections that it often looks up.
 //!
 //! # Invariant
 //!
@@ -7,14 +7,13 @@
 //! Nothing waits for a copy and it takes no hold, so it affects cost only.
 
 mod controller;
-mod policy;
 mod writer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwap;
-use tidemark_client::ClusterView;
+use tidemark_client::{ClusterView, LookupMonitor};
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::hash::HashMap;
@@ -25,7 +24,7 @@ use crate::peek::read_bounded;
 
 /// A peek with more keys, or a higher limit, goes to a worker, so that it does not occupy the caller's thread.
 const MAX_ROW_COUNT: usize = 128;
-/// The same for the index entries of a range. A top-k rejects most rows at a glance, and may read more.
+/// The same for the index entries of a range or a list. A top-k rejects most rows at a glance, and may read more.
 const MAX_RANGE_ENTRY_COUNT: usize = 1024;
 const MAX_TOP_K_ENTRY_COUNT: usize = 8192;
 
@@ -47,26 +46,28 @@ impl Default for CacheConfig {
     }
 }
 
-/// What readers ask of one partition.
-#[derive(Default)]
-struct Usage {
-    /// The lookups since the controller's last round.
-    lookup_count: AtomicU32,
-    /// Whether a range of the primary key was read, which needs an ordered index.
-    has_key_range: AtomicBool,
+impl CacheConfig {
+    /// Returns the size above which a partition is not cached. It bounds the snapshot that is held while a copy loads.
+    fn get_partition_limit_bytes(&self) -> usize {
+        self.cache_bytes / 8
+    }
 }
 
-/// One partition of the catalog.
+/// An ordered index that the copies of a collection get once a read has needed it.
+struct OptionalIndex {
+    columns: Vec<usize>,
+    is_needed: AtomicBool,
+}
+
+/// The copy of one partition.
 struct Entry {
-    key_columns: Arc<[usize]>,
-    usage: Arc<Usage>,
-    store: Option<Arc<Partition>>,
+    store: Arc<Partition>,
+    indexes: Arc<[OptionalIndex]>,
 }
 
 type Entries = ArcSwap<HashMap<PartitionId, Entry>>;
 
-/// Answers lookups by primary key, short ranges of it and small top-k reads from local copies. It chooses the
-/// copies from the lookups that it sees.
+/// Answers lookups, short ranges and small top-k reads from local copies.
 #[derive(Clone)]
 pub struct PartitionCache {
     entries: Arc<Entries>,
@@ -75,11 +76,16 @@ pub struct PartitionCache {
 }
 
 impl PartitionCache {
-    /// Creates an empty cache. The current runtime maintains it until the last clone is dropped.
-    pub fn start(cluster: impl Into<ClusterView>, config: CacheConfig) -> Self {
+    /// Creates an empty cache. The current runtime maintains it for the demands of `lookups`, until the last clone is dropped.
+    pub fn start(cluster: impl Into<ClusterView>, lookups: &LookupMonitor, config: CacheConfig) -> Self {
         let entries = Arc::<Entries>::default();
         if config.cache_bytes > 0 {
-            tidemark_runtime::spawn(controller::run_controller(cluster.into(), config, Arc::downgrade(&entries)));
+            tidemark_runtime::spawn(controller::run_controller(
+                cluster.into(),
+                config,
+                lookups.watch_demands(),
+                Arc::downgrade(&entries),
+            ));
         }
         Self {
             entries,
@@ -91,19 +97,14 @@ impl PartitionCache {
     /// Returns the upper of the copy of `partition`, if there is one that has loaded its snapshot.
     pub fn get_upper(&self, partition: PartitionId) -> Option<Timestamp> {
         let entries = self.entries.load();
-        let store = entries.get(&partition)?.store.as_ref()?;
+        let store = &entries.get(&partition)?.store;
         store.is_hydrated().then(|| store.get_upper())
     }
 
     /// Returns a test for whether a partition has a copy that has passed `timestamp`.
     pub fn build_readable_test(&self, timestamp: Timestamp) -> impl Fn(PartitionId) -> bool + use<> {
         let entries = self.entries.load();
-        move |partition| {
-            entries
-                .get(&partition)
-                .and_then(|entry| entry.store.as_ref())
-                .is_some_and(|store| store.get_upper() > timestamp)
-        }
+        move |partition| entries.get(&partition).is_some_and(|entry| entry.store.get_upper() > timestamp)
     }
 
     /// Returns the answer of each of `peeks` that a copy can give at `timestamp` without waiting.
@@ -121,24 +122,37 @@ impl PartitionCache {
 }
 
 impl Entry {
+    /// Returns whether an ordered index starts with `columns`, and has the controller build it.
+    fn request_index(&self, columns: &[usize]) -> bool {
+        let index = self.indexes.iter().find(|index| index.columns.starts_with(columns));
+        // A load leaves the cache line shared between the session threads.
+        if let Some(index) = index.filter(|index| !index.is_needed.load(Ordering::Relaxed)) {
+            index.is_needed.store(true, Ordering::Relaxed);
+        }
+        index.is_some()
+    }
+
+    fn read_ordered_index(&self, timestamp: Timestamp, peek: &Peek) -> Option<RowBatch> {
+        let has_index = self.request_index(peek.selection.get_columns());
+        has_index.then(|| read_bounded(&self.store, timestamp, peek, MAX_RANGE_ENTRY_COUNT))?
+    }
+
     fn answer_peek(&self, timestamp: Timestamp, peek: &Peek) -> Option<RowBatch> {
         match (&peek.selection, peek.plan.as_deref()) {
-            (Selection::Keys { columns, keys }, _) if keys.len() <= MAX_ROW_COUNT && **columns == *self.key_columns => {
-                self.usage.lookup_count.fetch_add(1, Ordering::Relaxed);
-                read_bounded(self.store.as_ref()?, timestamp, peek, MAX_ROW_COUNT)
+            (Selection::Keys { keys, .. }, _) if keys.len() > MAX_ROW_COUNT => None,
+            (Selection::Keys { columns, .. }, _) if columns.iter().eq(self.store.get_key_columns()) => {
+                read_bounded(&self.store, timestamp, peek, MAX_ROW_COUNT)
             }
-            (Selection::Range(range), Some(PeekPlan { reduction: Reduction::Limit(..=MAX_ROW_COUNT), .. }))
-                if self.key_columns.starts_with(&range.columns) =>
-            {
-                self.usage.has_key_range.store(true, Ordering::Relaxed);
-                read_bounded(self.store.as_ref()?, timestamp, peek, MAX_RANGE_ENTRY_COUNT)
+            (Selection::Keys { .. }, _)
+            | (Selection::Range(_), Some(PeekPlan { reduction: Reduction::Limit(..=MAX_ROW_COUNT), .. })) => {
+                self.read_ordered_index(timestamp, peek)
             }
             (Selection::All, Some(PeekPlan { reduction: Reduction::TopK { limit: ..=MAX_ROW_COUNT, .. }, mfp }))
                 if mfp
                     .list_scalars()
                     .all(|scalar| matches!(scalar, ScalarExpr::Column(_) | ScalarExpr::Literal(..))) =>
             {
-                read_bounded(self.store.as_ref()?, timestamp, peek, MAX_TOP_K_ENTRY_COUNT)
+                read_bounded(&self.store, timestamp, peek, MAX_TOP_K_ENTRY_COUNT)
             }
             _ => None,
         }

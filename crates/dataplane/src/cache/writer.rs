@@ -46,15 +46,19 @@ impl CopyWriter {
 
     /// Fills the copy until `stream` fails or an advance does not fit.
     pub async fn follow_stream(self, mut stream: UpdateStream) {
-        let writer = Arc::new(Mutex::new(self));
+        let (store, writer) = (self.store.clone(), Arc::new(Mutex::new(self)));
         let inline_writer = writer.clone();
         stream.set_inline_handler(move |advance| inline_writer.lock().apply_if_cheap(advance));
-        while let Ok(advance) = stream.recv_unhandled(Timestamp::MAX).await {
-            let mut writer = writer.lock();
-            if !writer.has_room(&advance) {
+        while let Ok(mut advance) = stream.recv_unhandled(Timestamp::MAX).await {
+            if !writer.lock().has_room(&advance) {
                 return;
             }
-            writer.apply_advance(advance);
+            // A snapshot has many chunks, and this thread also delivers the replies to reads.
+            for update in advance.updates.drain(..) {
+                store.append(update.batch);
+                tokio::task::yield_now().await;
+            }
+            writer.lock().apply_advance(advance);
         }
     }
 

@@ -169,13 +169,17 @@ impl Replica {
     }
 
     pub fn start_scan(&self, timestamp: Timestamp, selection: Selection) -> Result<Scan, Refusal> {
-        let columns = selection.get_columns();
-        let is_key_prefix = !columns.is_empty() && self.store.get_key_columns().starts_with(columns);
-        let scan = self.read_store(|store| store.scan(timestamp, selection))?;
-        if is_key_prefix && scan.is_sequential() {
+        self.request_key_index(&selection);
+        self.read_store(|store| store.scan(timestamp, selection))
+    }
+
+    /// Has the ordered index on the primary key built if `selection` needs it.
+    pub fn request_key_index(&self, selection: &Selection) {
+        let (columns, key_columns) = (selection.get_columns(), self.store.get_key_columns());
+        let uses_hash_index = matches!(selection, Selection::Keys { .. }) && columns == key_columns;
+        if !columns.is_empty() && key_columns.starts_with(columns) && !uses_hash_index {
             self.needs_key_index.store(true, Ordering::Relaxed);
         }
-        Ok(scan)
     }
 
     pub fn is_key_index_missing(&self) -> bool {

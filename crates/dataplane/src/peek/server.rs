@@ -103,9 +103,17 @@ impl Server {
             PeekRequest::Read { id, timestamp, mode, peeks: PeekList::Decoded(peeks), .. } => {
                 self.lookup_count.increment(peeks.len() as u64);
                 let replicas = host.replicas.load();
-                let try_peek = |peek: &Peek| match (mode, &replicas.get(&peek.partition)?.store) {
-                    (ReadMode::Prefetch, store) => read_versions(store, timestamp, peek).map(Outcome::Versions),
-                    (_, store) => read_bounded(store, timestamp, peek, CHUNK_ENTRY_COUNT).map(Outcome::Rows),
+                let try_peek = |peek: &Peek| {
+                    let replica = replicas.get(&peek.partition)?;
+                    let outcome = match mode {
+                        ReadMode::Prefetch => read_versions(&replica.store, timestamp, peek).map(Outcome::Versions),
+                        _ => read_bounded(&replica.store, timestamp, peek, CHUNK_ENTRY_COUNT).map(Outcome::Rows),
+                    };
+                    // A serving copy gets no other reads that would show which index it lacks.
+                    if outcome.is_none() {
+                        replica.request_key_index(&peek.selection);
+                    }
+                    outcome
                 };
                 let answer_peek =
                     |(index, peek)| (index, try_peek(&peek).unwrap_or(Outcome::Refused(Refusal::Unavailable)));

@@ -139,8 +139,8 @@ impl SharedScan {
 fn start_index_scan(task: &StreamTask, as_of: Timestamp) -> Option<Scan> {
     let mfp = task.stream.mfp.as_ref()?;
     let (metadata, key_columns) = (task.host.cluster.get_metadata(), task.replica.store.get_key_columns());
-    let indexes = metadata.catalog.list_indexes(task.replica.id.collection).map(|(_, index)| index.columns.as_slice());
-    let mut lookups: Vec<_> = indexes.chain([key_columns]).filter_map(|index| mfp.find_required_keys(index)).collect();
+    let indexes = metadata.catalog.list_index_columns(task.replica.id.collection);
+    let mut lookups: Vec<_> = indexes.filter_map(|index| mfp.find_required_keys(index)).collect();
     lookups.sort_by_key(|(columns, _)| Reverse((*columns == key_columns, columns.len())));
     for (columns, keys) in lookups {
         let scan =

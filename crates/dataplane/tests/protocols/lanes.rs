@@ -25,9 +25,14 @@ fn create_client_without_timeouts(deployment: &Deployment) -> PeekClient {
 }
 
 /// Returns the values that `prefetch` has for `peek` at `timestamp`.
-async fn read_values(prefetch: &Prefetch, timestamp: Timestamp, peek: Peek) -> Option<Vec<i64>> {
-    let mut answers = [None];
-    run_with_timeout(prefetch.wait_for_answers(timestamp, &[peek], &mut answers)).await;
+async fn read_values(
+    deployment: &Deployment,
+    prefetch: &Prefetch,
+    timestamp: Timestamp,
+    peek: Peek,
+) -> Option<Vec<i64>> {
+    let (catalog, mut answers) = (&deployment.client_view.get_metadata().catalog, [None]);
+    run_with_timeout(prefetch.wait_for_answers(catalog, timestamp, &[peek], &mut answers)).await;
     Some(unpack_rows(answers[0].as_ref()?).into_iter().map(|(row, _)| row[1]).collect())
 }
 
@@ -49,6 +54,7 @@ async fn a_prefetch_answers_only_its_own_peeks_within_the_interval_of_one_reply(
     rewrite_rows(&hosted[0], 110, 1);
     rewrite_rows(&hosted[1], 110, 1);
     rewrite_rows(&hosted[1], 120, 2);
+    let replacement = deployment.create_view("replacement", &[1, 2]);
     let peeks = vec![build_lookup(partition, 0), build_lookup(partition, 1)];
     let client = create_client_without_timeouts(&deployment);
     let prefetch = client.prefetch_peeks(105, peeks).unwrap();
@@ -62,13 +68,12 @@ async fn a_prefetch_answers_only_its_own_peeks_within_the_interval_of_one_reply(
         (110, 2, None),
     ] {
         assert_eq!(
-            read_values(&prefetch, timestamp, build_lookup(partition, key)).await,
+            read_values(&deployment, &prefetch, timestamp, build_lookup(partition, key)).await,
             expected,
             "key {key} at {timestamp}"
         );
     }
-    let replacement = deployment.create_view("replacement", &[1, 2]);
-    assert_eq!(read_values(&prefetch, 110, build_lookup(replacement, 0)).await, None);
+    assert_eq!(read_values(&deployment, &prefetch, 110, build_lookup(replacement, 0)).await, None);
 }
 
 #[tokio::test]
@@ -84,7 +89,7 @@ async fn a_prefetch_has_no_rows_for_a_time_at_which_another_key_fails_the_view()
     hosted.advance_upper(120);
     let client = create_client_without_timeouts(&deployment);
     let prefetch = client.prefetch_peeks(105, vec![build_lookup(partition, 0)]).unwrap();
-    assert_eq!(read_values(&prefetch, 110, build_lookup(partition, 0)).await, None);
+    assert_eq!(read_values(&deployment, &prefetch, 110, build_lookup(partition, 0)).await, None);
 }
 
 #[tokio::test]

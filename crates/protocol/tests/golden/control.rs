@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_catalog::copy_selection::CopyDemand;
 use tidemark_catalog::metadata::*;
 use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, DEFAULT_ROLE, PhysicalPlan, StagePlan};
 use tidemark_expr::{RelationExpr, RouteId};
@@ -84,6 +85,15 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
             COLLECTION,
             Some(CopyDescriptor { generation: 2, created_at: 3, columns: vec![4], column_count: 5 }),
         ),
+        MetadataChange::SetServingRanges(
+            vec![ServingRange {
+                range: tidemark_repr::HashRange::ALL,
+                node: NODE,
+                lane: Lane::Second,
+                is_retiring: true,
+            }]
+            .into(),
+        ),
     ]
 }
 
@@ -120,7 +130,14 @@ fn feed_messages_keep_their_bytes() {
         Report::Holds(holds),
         Report::Throttles(vec![COLLECTION]),
         Report::RoundTrips([(NODE, 1)].into()),
-        Report::Lookups([(COLLECTION, (vec![2], 3))].into()),
+        Report::Lookups(
+            [(
+                COLLECTION,
+                CopyDemand { columns: vec![2], lookups_per_second: 3.0, live_bytes: 4, change_bytes_per_second: 5 },
+            )]
+            .into(),
+        ),
+        Report::CopyCapacity(6),
     ];
     let reports = reports.map(|report| FeedRequest::Reports(vec![NodeReport { node: NODE, sequence: (1, 2), report }]));
     let mut encodings = Encodings::default();

@@ -26,7 +26,7 @@ use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::Metadata;
-use tidemark_client::{ControlClient, PeekCall, PeekClient};
+use tidemark_client::{ControlClient, LookupMonitor, PeekCall, PeekClient};
 use tidemark_dataplane::PartitionCache;
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
@@ -53,6 +53,7 @@ pub struct ClusterSource {
 
 struct SourceState {
     cache: PartitionCache,
+    lookups: LookupMonitor,
     control: ControlClient,
     changes: RwLock<ChangeTracker>,
     /// The base tables of views that have lagged, or `None` for those with a temporal filter.
@@ -115,13 +116,14 @@ impl Drop for ReportingCall<'_> {
 
 impl ClusterSource {
     /// Creates the source, and starts a task on the current runtime that follows the cuts.
-    pub fn new(peeks: PeekClient, cache: PartitionCache, control: ControlClient) -> Self {
+    pub fn new(peeks: PeekClient, cache: PartitionCache, lookups: LookupMonitor, control: ControlClient) -> Self {
         let cuts = control.subscribe_cuts();
         let prefetch_counts =
             ["miss", "hit"].map(|outcome| metrics::counter!("tidemark_prefetched_reads_total", "outcome" => outcome));
         let (changes, base_tables) = Default::default();
         let state = Arc::new(SourceState {
             cache,
+            lookups,
             control,
             changes,
             base_tables,

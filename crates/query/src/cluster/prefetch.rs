@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidemark_client::Prefetch;
+use tidemark_client::{MAX_PREFETCH_PEEK_COUNT, Prefetch};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::{PartitionId, RowBatch, RowRef, SqlResult};
 use tidemark_store::Selection;
@@ -15,8 +15,6 @@ use tidemark_store::Selection;
 use super::ClusterSource;
 use crate::{PreparedQuery, ReadSource, RebuildPeeks, StatementContext, Transaction};
 
-/// The most peeks of a prefetch, and the most lookups that are remembered of a transaction. A dashboard has up to 30.
-const MAX_PEEK_COUNT: usize = 64;
 /// The number of different dashboards that are remembered of a session.
 const MAX_SEQUENCE_COUNT: usize = 4;
 
@@ -25,18 +23,15 @@ const MAX_SEQUENCE_COUNT: usize = 4;
 pub struct SessionPrefetch {
     current: Option<Prefetch>,
     is_fully_cached: bool,
-    /// The catalog version for which `current` was sent. A serving copy lacks the columns that a later one adds.
-    catalog_version: u64,
     /// The first lookup of the current transaction, and the later ones with the same keys.
     sequence: Mutex<Vec<Peek>>,
     /// The same of earlier transactions, newest first.
     sequences: VecDeque<Vec<Peek>>,
 }
 
-/// Returns the keys of `peek` if they are all that its statement has bound.
 fn get_keys(peek: &Peek) -> Option<&[tidemark_repr::Key]> {
-    match (&peek.selection, &peek.plan) {
-        (Selection::Keys { keys, .. }, None) => Some(keys),
+    match &peek.selection {
+        Selection::Keys { keys, .. } => Some(keys),
         _ => None,
     }
 }
@@ -69,23 +64,24 @@ impl SessionPrefetch {
     ) {
         self.finish_transaction();
         let is_cached = source.state.cache.build_readable_test(context.timestamp);
-        let mut collections = queries.iter().flatten().flat_map(|(query, _)| query.get_collections());
-        if collections.all(|collection| is_cached(PartitionId::new(*collection, 0))) {
+        let needs_worker = |query: &PreparedQuery| {
+            !query.get_collections().iter().all(|collection| is_cached(PartitionId::new(*collection, 0)))
+        };
+        let remote_queries = queries.iter().flatten().filter(|(query, _)| needs_worker(query));
+        let remote_queries: Vec<_> = remote_queries.copied().map(Ok).collect();
+        if remote_queries.is_empty() {
             self.is_fully_cached = true;
             return;
         }
         let recorder = PeekRecorder::default();
-        Transaction::new(true).execute_queries(queries, context, &recorder).now_or_never();
+        Transaction::new(true).execute_queries(&remote_queries, context, &recorder).now_or_never();
         let mut peeks = recorder.0.into_inner();
         if let ([first], false) = (peeks.as_slice(), is_final) {
             self.sequence.get_mut().push(first.clone());
             peeks.extend(self.predict_lookups(first));
         }
         peeks.retain(|peek| !is_cached(peek.partition));
-        if peeks.len() <= MAX_PEEK_COUNT {
-            self.catalog_version = context.catalog.get_version();
-            self.current = source.peeks.prefetch_peeks(context.timestamp, peeks);
-        }
+        self.current = source.peeks.prefetch_peeks(context.timestamp, peeks);
     }
 
     /// Returns whether the cache holds every collection of the current transaction's first statements.
@@ -110,7 +106,7 @@ impl SessionPrefetch {
         for peek in peeks {
             let Some(first_keys) = sequence.first().and_then(get_keys) else { return };
             let is_related = first_keys.len() == 1 && get_keys(peek) == Some(first_keys);
-            if is_related && sequence.len() < MAX_PEEK_COUNT && !sequence.contains(peek) {
+            if is_related && sequence.len() < MAX_PREFETCH_PEEK_COUNT && !sequence.contains(peek) {
                 sequence.push(peek.clone());
             }
         }
@@ -149,10 +145,10 @@ impl ReadSource for PrefetchedSource<'_> {
     ) -> SqlResult<Vec<RowBatch>> {
         let state = &self.source.state;
         let mut answers = state.cache.answer_peeks(context.timestamp, &peeks);
-        let is_current = self.prefetch.catalog_version == context.catalog.get_version();
-        if let Some(prefetch) = self.prefetch.current.as_ref().filter(|_| is_current) {
+        state.lookups.record_peeks(&peeks);
+        if let Some(prefetch) = &self.prefetch.current {
             self.prefetch.record_lookups(&peeks);
-            Box::pin(prefetch.wait_for_answers(context.timestamp, &peeks, &mut answers)).await;
+            Box::pin(prefetch.wait_for_answers(context.catalog, context.timestamp, &peeks, &mut answers)).await;
             state.prefetch_counts[usize::from(answers.iter().all(Option::is_some))].increment(1);
         }
         self.source.fetch_missing_answers(context, peeks, answers, rebuild_peeks).await

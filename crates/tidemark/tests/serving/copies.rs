@@ -1,8 +1,12 @@
-//! Serving copies. The frontend's cache is off, because it would answer these reads.
+//! Serving copies.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use tokio_postgres::{Client, Statement};
 
 use crate::common::{Node, TestCluster, query_rows, wait_until};
+use crate::start_without_cache;
 
 const KEY_COUNT: i32 = 16;
 /// `scans` has no index on `dock`, so no lookup of `dock_load` is recomputed.
@@ -11,8 +15,7 @@ const SCHEMA: &str = "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight i
     CREATE MATERIALIZED VIEW dock_load AS SELECT dock, sum(100 / weight) AS total FROM scans GROUP BY dock";
 
 async fn start_cluster() -> (TestCluster, Client, Vec<Node>) {
-    let flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
-    let cluster = TestCluster::start(&[&flags[..], &["--serving-workers=4", "--set=frontend.cache-bytes=0"]].concat());
+    let cluster = start_without_cache(&["--serving-workers=4"]);
     let client = cluster.connect(0).await;
     query_rows(&client, SCHEMA).await;
     let workers = cluster.list_nodes().into_iter().filter(|node| node.role == "serving").collect();
@@ -91,4 +94,64 @@ async fn a_list_is_copied_by_the_column_that_is_looked_up() {
     let sql = "SELECT count(*) FROM (SELECT id FROM scans WHERE dock = $1 ORDER BY weight, id LIMIT 50) list";
     let statement = client.prepare(sql).await.unwrap();
     wait_until_served(&cluster, &workers, 2, async || check_lookups(&client, &statement, 10).await).await;
+}
+
+#[tokio::test]
+async fn a_partitioned_table_is_copied_whether_or_not_its_key_determines_the_partition() {
+    let (cluster, client, workers) = start_cluster().await;
+    for (table, sql, expected) in [
+        ("by_id", "SELECT weight FROM by_id WHERE id = $1", 3),
+        ("by_dock", "SELECT sum(weight)::bigint FROM by_dock WHERE dock = $1", 30),
+        (
+            "in_order",
+            "SELECT sum(id / 16) FROM (SELECT id FROM in_order WHERE dock = $1 ORDER BY id DESC LIMIT 3) list",
+            24,
+        ),
+    ] {
+        for statement in [
+            format!(
+                "CREATE TABLE {table} (id int PRIMARY KEY, dock int, weight bigint) PARTITION BY HASH (id) PARTITIONS 3"
+            ),
+            format!("CREATE INDEX ON {table} (dock, id)"),
+            format!("INSERT INTO {table} SELECT id, dock, 3 FROM scans"),
+        ] {
+            query_rows(&client, &statement).await;
+        }
+        let statement = client.prepare(sql).await.unwrap();
+        wait_until_served(&cluster, &workers, 2, async || check_lookups(&client, &statement, expected).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copy_builds_the_index_for_a_prefix_of_its_key() {
+    let (cluster, client, workers) = start_cluster().await;
+    let query = "SELECT dock, slot, count(*) FROM scans, generate_series(1, 400) slot GROUP BY dock, slot";
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW slots AS {query}")).await;
+    let statement = client.prepare("SELECT count(*) FROM slots WHERE dock = $1").await.unwrap();
+    wait_until_served(&cluster, &workers, 2, async || check_lookups(&client, &statement, 400).await).await;
+}
+
+#[tokio::test]
+async fn concurrent_lookups_of_one_key_share_their_requests() {
+    const SESSION_COUNT: usize = 20;
+    // A prefetch stays in flight for one tick.
+    let cluster = start_without_cache(&["--set=coordinator.tick=500ms"]);
+    let clients = join_all((0..SESSION_COUNT).map(|_| cluster.connect(0))).await;
+    query_rows(&clients[0], "CREATE TABLE docks (id int PRIMARY KEY, load int); INSERT INTO docks VALUES (1, 0)").await;
+    let (frontend, worker) = (cluster.get_node("frontend-0"), cluster.get_node("ingest-0"));
+    wait_until(async || {
+        let expected = query_rows(&clients[0], "UPDATE docks SET load = load + 1 RETURNING load").await;
+        let earlier_count = worker.fetch_metric("tidemark_immediate_lookups_total").await;
+        let reads = join_all(clients.iter().map(|client| query_rows(client, "SELECT load FROM docks WHERE id = 1")));
+        let resume_worker = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            worker.send_signal(libc::SIGCONT);
+        };
+        worker.send_signal(libc::SIGSTOP);
+        assert_eq!(tokio::join!(reads, resume_worker).0, vec![expected; SESSION_COUNT]);
+        let lookup_count = worker.fetch_metric("tidemark_immediate_lookups_total").await - earlier_count;
+        (lookup_count == 2.0).then_some(()).ok_or(format!("the worker received {lookup_count} lookups"))
+    })
+    .await;
+    assert!(frontend.fetch_metric("tidemark_shared_prefetches_total").await >= (SESSION_COUNT - 2) as f64);
 }

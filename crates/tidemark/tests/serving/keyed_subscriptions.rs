@@ -2,7 +2,8 @@
 
 use tokio_postgres::Client;
 
-use crate::common::{Node, TestCluster, query_integer, query_rows, wait_until};
+use crate::common::{Node, query_integer, query_rows, wait_until};
+use crate::start_without_cache;
 
 /// Returns the snapshot of `query` at `as_of`, sorted, without the columns of the subscription.
 async fn fetch_snapshot(client: &Client, query: &str, as_of: i64) -> Vec<String> {
@@ -25,7 +26,7 @@ async fn count_snapshot_scans(client: &Client, worker: &Node, query: &str, as_of
 
 #[tokio::test]
 async fn a_snapshot_of_listed_keys_reads_an_index() {
-    let cluster = TestCluster::start_small();
+    let cluster = start_without_cache(&[]);
     let client = cluster.connect(0).await;
     for sql in [
         "CREATE TABLE scans (id int PRIMARY KEY, dock int, price numeric) WITH (RETAIN HISTORY FOR '1h')",

@@ -5,3 +5,12 @@ mod common;
 mod copies;
 mod keyed_subscriptions;
 mod unprepared_reads;
+
+use common::TestCluster;
+
+/// Starts one node of each required role with `flags`. The frontend's cache is off, so that every read needs a worker.
+fn start_without_cache(flags: &[&str]) -> TestCluster {
+    let topology =
+        ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
+    TestCluster::start(&[&topology, flags, &["--set=frontend.cache-bytes=0"]].concat())
+}

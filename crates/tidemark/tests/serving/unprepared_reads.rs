@@ -1,9 +1,10 @@
-//! Queries that are parsed in the request that runs them. The frontend's cache is off, so each needs a worker.
+//! Queries that are parsed in the request that runs them.
 
 use tidemark_bench::{Connection, Target};
 
 use crate::common::proxied_frontend::ProxiedFrontend;
 use crate::common::{Node, TestCluster, query_rows, wait_until};
+use crate::start_without_cache;
 
 const SCHEMA: &str = "CREATE TABLE scans (id int PRIMARY KEY, dock int, label text);
     CREATE INDEX ON scans (dock);
@@ -12,8 +13,7 @@ const LOOKUP_SQL: &str = "SELECT label FROM scans WHERE id = 3";
 const LIST_SQL: &str = "SELECT id FROM scans WHERE dock = 1 ORDER BY id DESC LIMIT 2";
 
 async fn start_cluster() -> TestCluster {
-    let flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
-    let cluster = TestCluster::start(&[&flags[..], &["--set=frontend.cache-bytes=0"]].concat());
+    let cluster = start_without_cache(&[]);
     query_rows(&cluster.connect(0).await, SCHEMA).await;
     cluster
 }
