@@ -1,18 +1,15 @@
 //! The exact frontiers and sizes of a worker's partitions.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_catalog::metadata::{NodeDescriptor, NodeStatus, Role};
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_repr::NodeId;
 use tidemark_repr::memory::MemoryUsage;
+use tidemark_runtime::timing::STATUS_TIMEOUT;
 use tidemark_runtime::{Message, RpcPool, Service};
 
 use crate::ClusterView;
-
-/// A worker that does not answer within this time is left out.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Asks workers for the state of their partitions.
 #[derive(Clone)]

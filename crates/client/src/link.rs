@@ -9,13 +9,12 @@ use tidemark_catalog::metadata::{Metadata, NodeDescriptor};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_runtime::task::Handle;
+use tidemark_runtime::timing::RETRY_INTERVAL;
 use tidemark_runtime::{Frame, Message, Network, RpcError, Sender, Service};
 use tokio::time::Instant;
 
 use crate::cluster::{ClusterView, Routing, is_node_down};
 
-/// A failed link is replaced no sooner than this after it was created.
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// A worker that lost a race against another replica is avoided for at least this long.
 const PENALTY_DURATION: Duration = Duration::from_millis(500);
 
@@ -109,7 +108,7 @@ impl<R: Route> Link<R> {
 
     fn needs_replacement(&self, node: &NodeDescriptor) -> bool {
         self.incarnation < node.incarnation
-            || self.is_closed.load(Ordering::Relaxed) && self.created_at.elapsed() >= RECONNECT_INTERVAL
+            || self.is_closed.load(Ordering::Relaxed) && self.created_at.elapsed() >= RETRY_INTERVAL
     }
 
     async fn receive_responses(&self, network: Network, address: String, service: Service) -> Result<(), RpcError> {

@@ -1,11 +1,11 @@
 //! Purges the log below the snapshot and deletes its segments.
 
 use openraft::async_runtime::WatchReceiver;
+use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tokio::time::sleep;
 
 use crate::raft::{Raft, to_position};
 use crate::replica::{Replica, run_blocking};
-use crate::supervisor::MAINTENANCE_INTERVAL;
 
 /// The entries that all logs of a host keep below their snapshots. Their slots in the index take 14 MiB.
 const RETAINED_ENTRY_COUNT: u64 = 1 << 18;

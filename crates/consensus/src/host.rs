@@ -6,12 +6,12 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_repr::NodeId;
 use tidemark_runtime::task::{Handle, Runtime};
+use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tidemark_runtime::{Network, Service, Superseded, serve_requests};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
@@ -26,9 +26,6 @@ use crate::{Error, Group, GroupConfig, GroupId, IncarnationSource, Incarnations,
 /// One commit passes through about ten small tasks. With a second thread, most hops between them wake
 /// that thread, which costs more than the task (journal/log-throughput.md).
 const WORKER_THREAD_COUNT: usize = 1;
-
-/// A probe costs a handshake, and a leader that accepts none is replaced after a few of these intervals.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the current RPC address of a node. It is called for every request, so it must be cheap.
 pub type AddressResolver = Arc<dyn Fn(NodeId) -> Option<String> + Send + Sync>;
@@ -153,7 +150,7 @@ impl RaftHost {
 
 /// Keeps track of which other voters of the open groups accept connections.
 async fn probe_voters(node_id: NodeId, transport: Arc<Transport>, replicas: Replicas) {
-    let mut interval = tokio::time::interval(PROBE_INTERVAL);
+    let mut interval = tokio::time::interval(BACKGROUND_INTERVAL);
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         interval.tick().await;

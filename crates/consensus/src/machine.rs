@@ -7,18 +7,16 @@ use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_repr::{LogPosition, NodeId};
+use tidemark_runtime::timing::RETRY_INTERVAL;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use crate::replica::run_blocking;
 use crate::{Entry, Error, Group, Result, Snapshot, Term};
-
-const CONFIRM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Deterministic state. The methods run on one task of the caller's runtime and must not block.
 pub trait StateMachine: Send + 'static {
@@ -127,7 +125,7 @@ impl<Output: Send + 'static> ReplicatedMachine<Output> {
             let position = loop {
                 match self.group.confirm_committed().await {
                     Ok(position) => break position,
-                    Err(_) => tokio::time::sleep(CONFIRM_RETRY_INTERVAL).await,
+                    Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
                 }
             };
             self.state.applied.subscribe().wait_for(|applied| *applied >= Some(position)).await.ok();

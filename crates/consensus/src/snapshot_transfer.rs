@@ -7,16 +7,13 @@ use std::collections::HashMap;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_runtime::timing::OPERATION_TIMEOUT;
 use tokio::time::Instant;
 
 use crate::snapshot::{CHUNK_BYTES, SnapshotDescriptor, StoredSnapshot};
-
-/// A replaced snapshot stays readable by a peer for this long after the peer's last request.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Transfer {
     snapshot: Arc<StoredSnapshot>,
@@ -54,7 +51,7 @@ impl Transfers {
     }
 
     pub fn expire_transfers(&self) {
-        self.0.lock().retain(|_, transfer| transfer.last_used_at.elapsed() < TRANSFER_TIMEOUT);
+        self.0.lock().retain(|_, transfer| transfer.last_used_at.elapsed() < OPERATION_TIMEOUT);
     }
 
     /// Reads the next chunk of the transfer `id`, which must start at `offset`. Blocks.

@@ -1,11 +1,11 @@
 //! Collects the reports that a starting replica needs, and applies the rule of [`crate::rejoin`] to them.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidemark_repr::{LogPosition, NodeId, planted};
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, RETRY_INTERVAL, WARNING_INTERVAL};
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
@@ -13,11 +13,6 @@ use crate::rejoin::{Decision, Reports, decide_rejoin, find_unreported_nodes, get
 use crate::replica::Replica;
 use crate::transport::{Request, Response};
 use crate::wal::{Body, LogEntry, Membership, Vote};
-
-const REPORT_INTERVAL: Duration = Duration::from_millis(25);
-const REJOIN_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// The interval of the queries that a running replica repeats. They matter only after rare faults.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The result of [`rejoin_group`].
 pub struct Rejoin {
@@ -32,7 +27,7 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
     if planted::is_active("stale-disk-vote") && replica.build_report().last.is_some() {
         return Ok(Rejoin { is_creator: false, informed_nodes: [replica.node_id].into() });
     }
-    let mut warning_time = Instant::now() + REJOIN_WARNING_INTERVAL;
+    let mut warning_time = Instant::now() + WARNING_INTERVAL;
     loop {
         let members = replica.members.lock().clone();
         let incarnation = replica.transport.incarnations.get_own();
@@ -62,10 +57,10 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
                 Some(loss) => tracing::error!(group = %replica.id, "{loss}"),
                 None => tracing::warn!(group = %replica.id, ?decision, "the replica cannot rejoin yet"),
             }
-            warning_time = Instant::now() + REJOIN_WARNING_INTERVAL;
+            warning_time = Instant::now() + WARNING_INTERVAL;
         }
         replica.update_status(|status| (status.awaited_peers, status.storage_error) = (awaited_peers, loss));
-        sleep(REPORT_INTERVAL).await;
+        sleep(RETRY_INTERVAL).await;
     }
 }
 
@@ -136,7 +131,7 @@ pub fn has_reached_floor(replica: &Replica) -> bool {
 /// never fsynced or committed and that its holder has since lost, which would block all elections.
 pub async fn refresh_floor(replica: &Replica) -> anyhow::Result<()> {
     loop {
-        sleep(REFRESH_INTERVAL).await;
+        sleep(BACKGROUND_INTERVAL).await;
         let members = replica.members.lock().clone();
         if !has_reached_floor(replica)
             && let (Decision::Rejoin, reports) = collect_reports(replica, &members, || Request::GetReport).await
@@ -157,6 +152,6 @@ pub async fn announce_to_voters(replica: &Replica, mut informed_nodes: BTreeSet<
                 informed_nodes.extend(result.is_ok().then_some(voter));
             }
         }
-        sleep(REFRESH_INTERVAL).await;
+        sleep(BACKGROUND_INTERVAL).await;
     }
 }

@@ -3,12 +3,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, LogIdOptionExt};
 use tidemark_repr::NodeId;
+use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tokio::time::sleep;
 
 use crate::Term;
@@ -17,8 +17,6 @@ use crate::raft::{Raft, RaftMetrics, start_raft, to_position, to_term};
 use crate::replica::Replica;
 use crate::startup::{Rejoin, announce_to_voters, has_reached_floor, refresh_floor, rejoin_group};
 use crate::succession::choose_successor;
-
-pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs `replica` until it is closed, and then releases its directory.
 pub async fn supervise_replica(replica: Arc<Replica>) {

@@ -14,6 +14,7 @@ use openraft::type_config::alias::VoteOf;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{Incarnation, LogPosition, NodeId};
+use tidemark_runtime::timing::LONG_CALL_TIMEOUT;
 use tidemark_runtime::{Network, RpcPool, Service};
 
 use crate::incarnation::{IncarnationError, IncarnationSource, IncarnationTable};
@@ -24,7 +25,6 @@ use crate::succession::{Advice, Reachability};
 use crate::{AddressResolver, Error, GroupId, Result};
 
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
-const BULK_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -170,9 +170,9 @@ impl Transport {
 
     async fn exchange_messages(&self, target: NodeId, group: GroupId, request: Request) -> Result<Response, Refusal> {
         let (pool, timeout) = match &request {
-            Request::Append(request) if !request.entries.is_empty() => (&self.entries, BULK_TIMEOUT),
-            Request::AppendNext(_) => (&self.entries, BULK_TIMEOUT),
-            Request::ReadChunk { .. } => (&self.snapshots, BULK_TIMEOUT),
+            Request::Append(request) if !request.entries.is_empty() => (&self.entries, LONG_CALL_TIMEOUT),
+            Request::AppendNext(_) => (&self.entries, LONG_CALL_TIMEOUT),
+            Request::ReadChunk { .. } => (&self.snapshots, LONG_CALL_TIMEOUT),
             // Bounded by the timeouts of the follower's chunk requests and by connection heartbeats.
             Request::InstallSnapshot { .. } => (&self.snapshots, Duration::MAX),
             _ => (&self.control, CONTROL_TIMEOUT),

@@ -39,6 +39,7 @@ use tidemark_consensus::{
 };
 use tidemark_protocol::control::{ControlRequest, ControlResponse};
 use tidemark_repr::NodeId;
+use tidemark_runtime::timing::RETRY_INTERVAL;
 use tidemark_runtime::{Network, Service, serve_requests};
 use tokio::time::Instant;
 
@@ -48,8 +49,6 @@ use term::LeaderTerm;
 
 /// The number of commands between two snapshots of the replicated state.
 const SNAPSHOT_INTERVAL: u64 = 6000;
-/// The pause before a leader whose command failed tries again.
-const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a coordinator needs from its process.
 pub struct CoordinatorContext {

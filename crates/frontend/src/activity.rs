@@ -17,14 +17,13 @@ use tidemark_catalog::metadata::{NodeStatus, Role};
 use tidemark_client::NodeContext;
 use tidemark_protocol::sessions::{Activity, PeerRequest, PeerResponse, SessionDescription, Signal, SignalAuthority};
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState};
+use tidemark_runtime::timing::STATUS_TIMEOUT;
 use tidemark_runtime::{RpcPool, Service, serve_requests};
 
 /// Each frontend owns a range of this many process identifiers.
 const PROCESS_ID_RANGE: i32 = 1_000_000;
 /// The number of ranges that fit into a positive 32-bit integer.
 const RANGE_COUNT: u32 = (i32::MAX / PROCESS_ID_RANGE) as u32;
-/// A frontend that does not answer within this time is skipped.
-const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const EMPTY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The part of a session that other tasks can reach.
@@ -190,7 +189,7 @@ impl SessionRegistry {
         for peer in metadata.list_nodes(Role::Frontend) {
             if peer.id != own_id && peer.status == NodeStatus::Up && is_selected(peer.id) {
                 let (client, request) = (self.peers.get_client(&peer.address), request.clone());
-                calls.push(tokio::time::timeout(PEER_TIMEOUT, async move { client.call(request).await }));
+                calls.push(tokio::time::timeout(STATUS_TIMEOUT, async move { client.call(request).await }));
             }
         }
         let local_response = is_selected(own_id).then(|| self.answer_request(request));

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidemark_protocol::sessions::Signal;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_runtime::timing::CLOSE_TIMEOUT;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::activity::{Registration, SessionHandle};
@@ -21,8 +22,6 @@ const FLUSH_THRESHOLD_BYTES: usize = 64 << 10;
 /// A statement keeps waiting this long after its client closes the stream, because a client may
 /// close right after it has sent a write.
 const DISCONNECT_DELAY: Duration = Duration::from_secs(1);
-/// The longest wait to send the error that closes a connection.
-const FATAL_SEND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The connection of an authenticated client.
 pub struct Connection {
@@ -153,7 +152,7 @@ impl Connection {
     pub async fn send_fatal_error(&mut self, error: &SqlError) {
         if !self.is_desynchronized && error.state != SqlState::CONNECTION_FAILURE {
             self.output.write_error(Severity::Fatal, error);
-            let _ = tokio::time::timeout(FATAL_SEND_TIMEOUT, self.socket.send(self.output.as_bytes())).await;
+            let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.socket.send(self.output.as_bytes())).await;
         }
     }
 

@@ -6,13 +6,11 @@ use std::time::Duration;
 use tidemark_catalog::RoleIdentity;
 use tidemark_protocol::sessions::Signal;
 use tidemark_repr::{Row, SqlResult};
+use tidemark_runtime::timing::CLOSE_TIMEOUT;
 use tokio::task::AbortHandle;
 
 use crate::introspection::build_runtime_rows;
 use crate::server::Frontend;
-
-/// How long terminated sessions get to tell their clients.
-const TERMINATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running frontend. Its lookups use the latest catalog that this node knows, so they need no oracle.
 #[derive(Clone)]
@@ -52,7 +50,7 @@ impl FrontendHandle {
     pub async fn stop(&self, timeout: Duration) {
         self.listener_task.abort();
         let sessions = &self.frontend.sessions;
-        for (signal, timeout) in [(Signal::Drain, timeout), (Signal::Terminate, TERMINATION_TIMEOUT)] {
+        for (signal, timeout) in [(Signal::Drain, timeout), (Signal::Terminate, CLOSE_TIMEOUT)] {
             sessions.close_sessions(signal);
             let _ = tokio::time::timeout(timeout, sessions.wait_until_empty()).await;
         }

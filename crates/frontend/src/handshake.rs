@@ -2,12 +2,12 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, decode_utf8};
 use tidemark_runtime::net::TcpStream;
+use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, OPERATION_TIMEOUT};
 use tokio::time::timeout;
 
 use crate::activity::Registration;
@@ -19,10 +19,6 @@ use crate::session::Session;
 use crate::settings::Values;
 use crate::threads::SessionThread;
 
-/// Each of the two phases, encryption and authentication, must finish within this time.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A connection is refused if the oracle does not answer within this time.
-const ORACLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The sessions that superusers may open beyond `max_connections`.
 const RESERVED_CONNECTION_COUNT: usize = 8;
 /// The prefix of protocol extensions among the startup parameters.
@@ -35,7 +31,7 @@ pub async fn open_session(
     stream: TcpStream,
     peer: SocketAddr,
 ) -> Option<Box<Session>> {
-    let negotiation = timeout(HANDSHAKE_TIMEOUT, negotiate_encryption(&frontend, Socket::new(stream))).await;
+    let negotiation = timeout(OPERATION_TIMEOUT, negotiate_encryption(&frontend, Socket::new(stream))).await;
     let (socket, is_encrypted, request) = negotiation.ok()?.ok()?;
     let mut handshake = Handshake { frontend: &frontend, socket, output: Output::default(), peer, is_encrypted };
     let result = match request {
@@ -47,7 +43,7 @@ pub async fn open_session(
             return None;
         }
         Ok(StartupRequest::Session { minor_version, parameters }) => {
-            timeout(HANDSHAKE_TIMEOUT, handshake.admit_client(minor_version, &parameters)).await.ok()?
+            timeout(OPERATION_TIMEOUT, handshake.admit_client(minor_version, &parameters)).await.ok()?
         }
         Ok(StartupRequest::Tls | StartupRequest::Gss) => Err(build_violation("repeated encryption request")),
         Err(error) => Err(error),
@@ -64,7 +60,7 @@ pub async fn open_session(
                 tracing::info!(%peer, error = error.to_string(), "refused a SQL connection");
             }
             output.write_error(Severity::Fatal, &error);
-            let _ = timeout(HANDSHAKE_TIMEOUT, socket.send(output.as_bytes())).await;
+            let _ = timeout(OPERATION_TIMEOUT, socket.send(output.as_bytes())).await;
             socket.close().await;
             None
         }
@@ -118,8 +114,8 @@ impl Handshake<'_> {
         }
         let user =
             find_parameter(parameters, "user").ok_or_else(|| build_refusal("the startup message names no user"))?;
-        let snapshot = timeout(ORACLE_TIMEOUT, self.frontend.reads.acquire_read_snapshot()).await.map_err(|_| {
-            let message = format!("no majority of the coordinators answered within {ORACLE_TIMEOUT:?}");
+        let snapshot = timeout(LONG_CALL_TIMEOUT, self.frontend.reads.acquire_read_snapshot()).await.map_err(|_| {
+            let message = format!("no majority of the coordinators answered within {LONG_CALL_TIMEOUT:?}");
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
         })?;
         if let Some(verifier) = self.frontend.security.find_verifier(&snapshot.catalog, user) {

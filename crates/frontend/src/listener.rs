@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_runtime::net::TcpListener;
+use tidemark_runtime::timing::RETRY_INTERVAL;
 use tokio::sync::Semaphore;
 
 use crate::handshake::open_session;
@@ -27,8 +28,6 @@ const MAX_FAST_HANDSHAKE_COUNT: usize = 64;
 const SLOW_HANDSHAKE_TIME: Duration = Duration::from_millis(20);
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 16_384;
-/// The pause after a failed `accept`, such as when no file descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A client that vanishes is detected after this idle time and three unanswered probes.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -83,7 +82,7 @@ pub async fn accept_clients(
             Ok(connection) => connection,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a SQL connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                tokio::time::sleep(RETRY_INTERVAL).await;
                 continue;
             }
         };

@@ -37,6 +37,7 @@ pub mod simulation;
 pub mod task;
 pub mod thread;
 mod thread_priority;
+pub mod timing;
 mod transport;
 
 pub use identity::{DeploymentIdentity, Superseded};

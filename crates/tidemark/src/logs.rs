@@ -1,17 +1,14 @@
 //! `tidemark logs` and `tidemark force-rejoin`.
 
-use std::time::Duration;
-
 use anyhow::{Context, ensure};
 use tidemark_catalog::metadata::{Metadata, NodeDescriptor, NodeStatus, Role};
 use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus};
 use tidemark_repr::NodeId;
+use tidemark_runtime::timing::CALL_TIMEOUT;
 use tidemark_runtime::{Network, RpcClient, Service};
 
 use crate::deployment::TargetOptions;
 use crate::status::print_table;
-
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The options of `tidemark force-rejoin`.
 #[derive(clap::Args)]

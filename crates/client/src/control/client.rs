@@ -10,6 +10,7 @@ use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration, Report,
 };
 use tidemark_repr::{LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_runtime::timing::{CALL_TIMEOUT, RETRY_INTERVAL};
 use tidemark_runtime::{Network, RpcClient, RpcError, Service, Superseded};
 use tidemark_timeline::{
     Compaction, Cut, CutHistory, FrontierReport, FrontierSummary, Lineage, LogHead, LostCuts, OracleValue, Pace,
@@ -20,8 +21,6 @@ use tokio::sync::{broadcast, watch};
 use super::feed::Feed;
 use super::feed_link::FeedLink;
 
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A request fails if no leader answers it within this time.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -311,13 +310,13 @@ impl ControlClient {
                 let known = *leader.borrow_and_update();
                 if let Some(coordinator) = known.and_then(|(_, id)| coordinators.get(id.0 as usize)) {
                     let epoch = self.get_feed().lineage.borrow().get_epoch();
-                    let call = tokio::time::timeout(ATTEMPT_TIMEOUT, coordinator.call((epoch, request.clone())));
+                    let call = tokio::time::timeout(CALL_TIMEOUT, coordinator.call((epoch, request.clone())));
                     last_failure = tokio::select! {
                         result = call => match result {
                             Ok(Ok(ControlResponse::NotLeader)) => "the last known leader has stepped down".into(),
                             Ok(Ok(response)) => return response,
                             Ok(Err(error)) => error.to_string(),
-                            Err(_) => format!("the leader did not answer within {ATTEMPT_TIMEOUT:?}"),
+                            Err(_) => format!("the leader did not answer within {CALL_TIMEOUT:?}"),
                         },
                         _ = leader.changed() => continue,
                     };

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::{FeedMessage, FeedRequest, NodeReport, Report};
 use tidemark_repr::{LogId, NodeId};
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, HEARTBEAT_INTERVAL, RETRY_INTERVAL};
 use tidemark_runtime::{Network, Sender, Service};
 use tidemark_timeline::Lineage;
 use tokio::sync::Notify;
@@ -19,8 +20,6 @@ use tokio::time::Instant;
 
 use super::feed::Feed;
 
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A node that hears nothing from its relay for this long returns to the coordinators.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(80);
 /// A relay that has heard nothing for this long lets its group go, in case only it is cut off.
@@ -29,8 +28,6 @@ const MAX_BRIDGED_SILENCE: Duration = Duration::from_millis(750);
 const RELAY_BATCH_WINDOW: Duration = Duration::from_micros(500);
 /// Each exception in a frontier report delays the next full report by this much.
 const INTERVAL_PER_EXCEPTION: Duration = Duration::from_millis(1);
-/// A missing metadata snapshot is requested again after this long.
-const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
@@ -301,7 +298,7 @@ impl FeedLink {
                 tracing::debug!(%error, "feed connection ended");
             }
             self.remove_source(source);
-            tokio::time::sleep(RECONNECT_INTERVAL).await;
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 
@@ -318,7 +315,7 @@ impl FeedLink {
         loop {
             let message = receiver.receive().await?;
             if self.feed.apply_message(&message).is_err()
-                && snapshot_requested_at.is_none_or(|time| time.elapsed() > SNAPSHOT_RETRY_INTERVAL)
+                && snapshot_requested_at.is_none_or(|time| time.elapsed() > BACKGROUND_INTERVAL)
             {
                 snapshot_requested_at = Some(Instant::now());
                 sender.send(&self.build_subscription())?;

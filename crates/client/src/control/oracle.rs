@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_protocol::oracle::{OracleMessage, OracleReply};
+use tidemark_runtime::timing::RETRY_INTERVAL;
 use tidemark_runtime::{DeferredWrites, Network, RpcError, Sender, Service, batch_writes};
 use tidemark_timeline::{OracleRounds, OracleValue, RegisterAgreement, RoundAction};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// A register with this many unsent bytes is skipped.
 const MAX_BACKLOG_BYTES: usize = 1 << 16;
 
@@ -83,7 +83,7 @@ impl OracleClient {
                         tracing::debug!(%error, "oracle connection ended");
                     }
                     client.0.oracle.lock().registers[index] = None;
-                    tokio::time::sleep(RECONNECT_INTERVAL).await;
+                    tokio::time::sleep(RETRY_INTERVAL).await;
                 }
             });
         }

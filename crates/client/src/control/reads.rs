@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
@@ -10,12 +9,12 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::Report;
 use tidemark_repr::{CollectionId, Timestamp, planted};
 use tidemark_runtime::Network;
+use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::{LocalHolds, OracleSamples, OracleValue, SnapshotHold, SubscriptionHold};
 use tokio::time::Instant;
 
 use super::{ControlClient, OracleClient};
 
-const HOLD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of metadata versions kept for reads that trail the latest one.
 const MAX_METADATA_VERSIONS: usize = 32;
 
@@ -102,7 +101,7 @@ impl ReadCoordinator {
     /// oracle does not answer: a write that waits for it can fail without an unknown outcome.
     pub fn hold_published_snapshot(&self) -> Option<ReadSnapshot> {
         // The oracle is sampled at this interval, and the stall timeout covers the round trips.
-        let max_age_ms = HOLD_REPORT_INTERVAL.as_millis() as u64 + self.control.get_pace().get_stall_timeout_ms();
+        let max_age_ms = MAINTENANCE_INTERVAL.as_millis() as u64 + self.control.get_pace().get_stall_timeout_ms();
         self.find_timestamp_of_age(max_age_ms)?;
         let published = self.control.get_published();
         self.state.lock().build_snapshot(published)
@@ -163,7 +162,7 @@ impl ReadCoordinator {
             let started_ms = self.get_now_ms();
             let value = self.oracle.advance(self.control.get_published()).await;
             self.state.lock().samples.record_round(started_ms, value.timestamp);
-            tokio::time::sleep(HOLD_REPORT_INTERVAL).await;
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         }
     }
 
@@ -172,7 +171,7 @@ impl ReadCoordinator {
             let published = self.control.get_published().timestamp;
             let holds = self.state.lock().holds.build_report(published);
             self.control.send_report(Report::Holds(holds));
-            tokio::time::sleep(HOLD_REPORT_INTERVAL).await;
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         }
     }
 }

@@ -14,6 +14,7 @@ use tidemark_protocol::write::{
 };
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{LogId, LogPosition, PartitionId, SqlError, SqlState, Timestamp};
+use tidemark_runtime::timing::{OPERATION_TIMEOUT, RETRY_INTERVAL};
 use tidemark_runtime::{Network, RpcPool, Service};
 use tidemark_timeline::TransactionId;
 use tokio::time::{Instant, timeout};
@@ -23,8 +24,6 @@ use super::route::{Delivery, LogRoute, Workers};
 use super::throttle::wait_until_admitted;
 use crate::ControlClient;
 
-/// A commit fails if it takes longer than this, plus its allowance for size.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time from the published timestamp to the deadline of a single-log transaction.
 const SINGLE_LOG_LIFETIME_MS: u64 = 10_000;
 /// The same for the first attempt of a cross-log transaction. It is also how long the prepare of a
@@ -32,8 +31,6 @@ const SINGLE_LOG_LIFETIME_MS: u64 = 10_000;
 const CROSS_LOG_LIFETIME_MS: u64 = 2_000;
 /// Timeouts and lifetimes grow by one millisecond for this many bytes.
 const BYTES_PER_MS: usize = 5_000;
-/// The longest wait for a newer published timestamp after an attempt has expired.
-const EXPIRY_BACKOFF: Duration = Duration::from_millis(100);
 
 /// The route of each log that has been written.
 pub(super) type Routes = Mutex<HashMap<LogId, Arc<LogRoute>>>;
@@ -129,7 +126,7 @@ impl WriteClient {
         let control = &self.workers.control;
         let metadata = control.get_metadata();
         let Err(error) = dependencies.predict_catalog(&metadata.catalog).map(drop) else { return Ok(metadata) };
-        let publication = timeout(COMMIT_TIMEOUT, control.wait_until_published(metadata.timestamp)).await;
+        let publication = timeout(OPERATION_TIMEOUT, control.wait_until_published(metadata.timestamp)).await;
         Err(publication.map_or_else(|_| build_timeout_error(), |_| CommitError::Refused(error)))
     }
 
@@ -149,7 +146,7 @@ impl WriteClient {
         let control = &self.workers.control;
         let byte_size: usize = parts.iter().map(|part| part.request.get_byte_size()).sum();
         let allowance_ms = (byte_size / BYTES_PER_MS) as u64;
-        let expiry = Instant::now() + COMMIT_TIMEOUT + Duration::from_millis(allowance_ms);
+        let expiry = Instant::now() + OPERATION_TIMEOUT + Duration::from_millis(allowance_ms);
         let mut needs_coordinator = parts.len() > 1 || !dependencies.operations.is_empty();
         let mut lifetime_ms = if needs_coordinator { CROSS_LOG_LIFETIME_MS } else { SINGLE_LOG_LIFETIME_MS };
         while Instant::now() < expiry {
@@ -168,7 +165,7 @@ impl WriteClient {
                 }
                 Err(AttemptError::Expired) => {
                     lifetime_ms = SINGLE_LOG_LIFETIME_MS.min(2 * lifetime_ms);
-                    timeout(EXPIRY_BACKOFF, control.wait_until_published(id.deadline)).await.ok();
+                    timeout(RETRY_INTERVAL, control.wait_until_published(id.deadline)).await.ok();
                 }
                 Err(AttemptError::CatalogChanged) => (needs_coordinator, lifetime_ms) = (true, CROSS_LOG_LIFETIME_MS),
             }
@@ -229,7 +226,7 @@ async fn prepare_part(
 }
 
 fn build_timeout_error() -> CommitError {
-    let message = format!("no cut committed the write within {COMMIT_TIMEOUT:?}");
+    let message = format!("no cut committed the write within {OPERATION_TIMEOUT:?}");
     CommitError::Refused(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message))
 }
 
@@ -240,7 +237,7 @@ fn build_attempt_error(delivery: Delivery, log: LogId) -> AttemptError {
         Delivery::Answered(WriteResponse::Conflict) => CommitError::Conflict,
         Delivery::Answered(WriteResponse::Refused(error)) => CommitError::Refused(error),
         Delivery::Undelivered => CommitError::Refused(
-            SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("log {log} had no leader for {COMMIT_TIMEOUT:?}"))
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("log {log} had no leader for {OPERATION_TIMEOUT:?}"))
                 .with_hint("Check the ingest workers with `tidemark status`."),
         ),
         delivery => CommitError::Unknown(format!("unexpected answer from log {log}: {delivery:?}")),

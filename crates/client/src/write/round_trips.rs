@@ -12,10 +12,11 @@ use futures::future::join_all;
 use tidemark_protocol::control::Report;
 use tidemark_protocol::write::{WriteOperation, WriteRequest};
 use tidemark_repr::{LogId, NodeId};
+use tidemark_runtime::timing::CALL_TIMEOUT;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::Routes;
-use super::route::{CALL_TIMEOUT, Workers};
+use super::route::Workers;
 
 /// The interval is random, so that the probes do not follow the period of a worker's stalls.
 const PROBE_INTERVAL_MS: Range<u64> = 150..350;

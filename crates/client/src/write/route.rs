@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidemark_protocol::write::{Submission, WriteOperation, WriteRequest, WriteResponse};
 use tidemark_repr::{LogId, NodeId};
+use tidemark_runtime::timing::CALL_TIMEOUT;
 use tidemark_runtime::{RpcError, RpcPool};
 use tidemark_timeline::TransactionId;
 use tokio::sync::{Notify, watch};
@@ -21,8 +22,6 @@ const SUSPICION_DELAY: Duration = Duration::from_millis(100);
 const SEARCH_TIMEOUT: Duration = Duration::from_millis(100);
 /// The pause between two searches.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(10);
-/// The longest wait for one probe or abort.
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The connections to all ingest workers.
 pub(super) struct Workers {

@@ -20,12 +20,12 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_repr::LogPosition;
 use tidemark_runtime::fs;
 use tidemark_runtime::thread::{BlockingMutex, Condvar, JoinHandle};
+use tidemark_runtime::timing::RETRY_INTERVAL;
 use tokio::sync::{Notify, oneshot};
 
 pub use self::frame::{decode_header_frame, encode_header_frame};
@@ -42,8 +42,6 @@ use crate::disk_space::DiskSpace;
 
 /// The approximate limit on the entries of one read or one replication request.
 pub const READ_BATCH_BYTES: u64 = 4 << 20;
-/// The pause before a failed file operation is repeated.
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The parameters of a replica's files.
 #[derive(Clone)]

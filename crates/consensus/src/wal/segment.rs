@@ -4,9 +4,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_runtime::fs::{self, File};
+use tidemark_runtime::timing::OPERATION_TIMEOUT;
 use tokio::time::Instant;
 
 use super::frame::Framing;
@@ -14,8 +14,6 @@ use super::record::{LogEntry, Record};
 use super::stored::StoredRecord;
 
 const EXTENSION: &str = "wal";
-/// A failed read stops the replica, so it outlasts a burst of connections that takes all descriptors.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A segment that exists on disk.
 pub struct Segment {
@@ -57,9 +55,9 @@ impl SegmentReader {
     }
 }
 
-/// Opens `path`, waiting up to [`OPEN_TIMEOUT`] for a free descriptor.
+/// Opens `path`, waiting up to [`OPERATION_TIMEOUT`] for a free descriptor.
 fn open_with_retries(path: &Path) -> io::Result<File> {
-    let deadline = Instant::now() + OPEN_TIMEOUT;
+    let deadline = Instant::now() + OPERATION_TIMEOUT;
     loop {
         let error = match File::open(path) {
             Ok(file) => return Ok(file),

@@ -10,6 +10,7 @@ use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_runtime::net::TcpStream;
 use tidemark_runtime::task::Handle;
+use tidemark_runtime::timing::CLOSE_TIMEOUT;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -23,8 +24,6 @@ const INPUT_BUFFER_BYTES: usize = 8 << 10;
 const MAX_READ_BYTES: usize = 1 << 20;
 /// The largest frame that a client may send before it is authenticated.
 const MAX_STARTUP_BYTES: usize = 10_000;
-/// The longest wait to close a stream, which blocks only while the client does not read.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A byte stream to a client.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {

@@ -8,13 +8,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use futures::Stream;
 use tidemark_consensus::{Error as ConsensusError, Group, Snapshot};
 use tidemark_repr::{LogPosition, Timestamp};
 use tidemark_runtime::task::spawn_blocking;
+use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::{Cut, CutHistory, LogAdvance, LostCuts, TransactionId};
 use tokio::sync::broadcast;
 
@@ -22,9 +22,6 @@ use super::ReplicaContext;
 use crate::checkpoint::{CheckpointHeader, CheckpointReader};
 use crate::protocol::{BatchDecoder, Record};
 use crate::tables::Tables;
-
-/// The pause after a failed attempt to get cuts or a checkpoint.
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// One cut, as far as it concerns one log.
 pub(super) struct CutStep {
@@ -164,7 +161,7 @@ impl CutReader {
             Ok(CutHistory::Compacted { through }) => return self.find_checkpoint(through).await,
             Err(error) => {
                 tracing::warn!(%log, %error, "cannot fetch missed cuts");
-                tokio::time::sleep(RETRY_INTERVAL).await;
+                tokio::time::sleep(MAINTENANCE_INTERVAL).await;
             }
         }
         Ok(None)
@@ -226,7 +223,7 @@ impl CutReader {
             }
         }
         tracing::warn!(%log, required, "no reachable replica has a checkpoint at or after the required cut");
-        tokio::time::sleep(RETRY_INTERVAL).await;
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         Ok(None)
     }
 

@@ -12,7 +12,6 @@ mod takeover;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use anyhow::Context;
 use futures::StreamExt;
@@ -20,6 +19,7 @@ use parking_lot::Mutex;
 use tidemark_consensus::{Group, Term};
 use tidemark_protocol::write::{LogReplicaStatus, WriteOperation, WriteResponse};
 use tidemark_repr::{LogId, NodeId, Timestamp};
+use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
@@ -132,9 +132,6 @@ impl ReplicaHandle {
     }
 }
 
-/// A replica on a full disk applies no cuts, so a timer has to start the checkpoint that frees its log.
-const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_secs(1);
-
 struct Replica {
     context: Arc<ReplicaContext>,
     state: LogState,
@@ -166,7 +163,7 @@ impl Replica {
         let mut background_tasks = tidemark_runtime::task::JoinSet::new();
         background_tasks.spawn(membership::follow_membership(self.context.clone()));
         let mut request_batch = Vec::new();
-        let mut checkpoint_timer = tokio::time::interval(CHECKPOINT_POLL_INTERVAL);
+        let mut checkpoint_timer = tokio::time::interval(BACKGROUND_INTERVAL);
         checkpoint_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {

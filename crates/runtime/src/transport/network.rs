@@ -18,10 +18,8 @@ use super::sender::Outbox;
 use super::{Message, NodeCredentials, Receiver, RpcError, Sender, Service};
 use crate::DeploymentIdentity;
 use crate::net::{ReadHalf, TcpListener, TcpStream, WriteHalf, split_stream};
+use crate::timing::{CALL_TIMEOUT, WARNING_INTERVAL};
 
-/// Callers redial many times per second, so refusals by incompatible peers are logged at most this often.
-const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further connections are closed at once. Otherwise, in a storm, every handshake would time out.
 pub(super) const MAX_CONCURRENT_HANDSHAKES: usize = 256;
 const ACCEPT_BACKLOG: usize = 4096;
@@ -156,10 +154,10 @@ impl Network {
         address: &str,
         service: Service,
     ) -> Result<Connection<Out, In>, RpcError> {
-        match tokio::time::timeout(HANDSHAKE_TIMEOUT, self.dial(address, service)).await {
+        match tokio::time::timeout(CALL_TIMEOUT, self.dial(address, service)).await {
             Ok(Ok(socket)) => Ok(socket.into_connection(service)),
             Ok(Err(error)) => Err(RpcError::NotSent(format!("{address}: {error:#}"))),
-            Err(_) => Err(RpcError::NotSent(format!("{address}: no handshake within {HANDSHAKE_TIMEOUT:?}"))),
+            Err(_) => Err(RpcError::NotSent(format!("{address}: no handshake within {CALL_TIMEOUT:?}"))),
         }
     }
 
@@ -198,7 +196,7 @@ impl NetworkState {
 
     fn log_refusal(&self, peer: &str, reason: &str) {
         let mut logged_at = self.refusal_logged_at.lock();
-        if logged_at.is_none_or(|time| time.elapsed() >= REFUSAL_LOG_INTERVAL) {
+        if logged_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
             *logged_at = Some(Instant::now());
             tracing::warn!(peer, reason, "a peer is incompatible");
         }
@@ -245,7 +243,7 @@ async fn accept_connections(listener: TcpListener, state: Weak<NetworkState>) {
         crate::spawn(async move {
             let _permit = permit;
             let handshake = state.accept_connection(stream);
-            if let Ok(Err(error)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
+            if let Ok(Err(error)) = tokio::time::timeout(CALL_TIMEOUT, handshake).await {
                 tracing::debug!(%peer, "handshake failed: {error:#}");
             }
         });

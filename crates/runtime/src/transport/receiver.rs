@@ -3,7 +3,6 @@
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -12,8 +11,8 @@ use tokio::time::{Interval, MissedTickBehavior};
 use super::receive_buffer::ReceiveBuffer;
 use super::sender::Outbox;
 use super::{MAX_FRAME_BYTES, RpcError};
+use crate::timing::BACKGROUND_INTERVAL;
 
-const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The connection fails after this many consecutive checks without a byte. Counting checks instead
 /// of elapsed time keeps a pause of this process from being blamed on the peer.
 const MAX_SILENT_CHECKS: u32 = 5;
@@ -38,7 +37,7 @@ impl<T: DeserializeOwned> Receiver<T> {
         stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
         received_bytes: metrics::Counter,
     ) -> Self {
-        let mut silence_check = tokio::time::interval(SILENCE_CHECK_INTERVAL);
+        let mut silence_check = tokio::time::interval(BACKGROUND_INTERVAL);
         silence_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let watched = outbox.clone();
         Self {
@@ -77,7 +76,7 @@ impl<T: DeserializeOwned> Receiver<T> {
                     if self.silent_check_count < MAX_SILENT_CHECKS {
                         continue;
                     }
-                    format!("no heartbeat for {:?}", SILENCE_CHECK_INTERVAL * MAX_SILENT_CHECKS)
+                    format!("no heartbeat for {:?}", BACKGROUND_INTERVAL * MAX_SILENT_CHECKS)
                 }
             };
             return Err(self.record_failure(cause));

@@ -19,9 +19,8 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use super::{FRAME_HEADER_BYTES, MAX_FRAME_BYTES, RpcError};
+use crate::timing::HEARTBEAT_INTERVAL;
 
-/// An idle connection sends an empty frame this often.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A write buffer above this capacity is freed when its connection is idle.
 const RETAINED_BUFFER_BYTES: usize = 1 << 18;
 

@@ -1,15 +1,13 @@
 //! The recorder of the metrics that the roles report through the `metrics` facade.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 
 /// The upper bounds of the buckets of every histogram.
 pub const BUCKET_BOUNDS_SECONDS: [f64; 16] =
     [0.0001, 0.0002, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 10.0];
-/// Histogram samples are buffered for at most this long, whether or not anything scrapes them.
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The process's recorder.
 pub struct Exporter(PrometheusHandle);
@@ -23,7 +21,7 @@ impl Exporter {
         let maintained = handle.clone();
         tidemark_runtime::thread::Builder::new().name("metrics".into()).spawn(move || {
             loop {
-                tidemark_runtime::thread::sleep(UPKEEP_INTERVAL);
+                tidemark_runtime::thread::sleep(BACKGROUND_INTERVAL);
                 maintained.run_upkeep();
             }
         })?;

@@ -12,6 +12,7 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tidemark_catalog::metadata::Role;
 use tidemark_runtime::net::{TcpListener, TcpStream};
+use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, RETRY_INTERVAL};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 
@@ -19,13 +20,9 @@ use super::{Monitor, gauges, overview};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 256;
-/// The limit for a TLS handshake, and for the wait for each request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection is closed after this time, so that a client that stops reading releases its permit.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-/// The pause after a failed `accept`, such as when no file descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
@@ -59,7 +56,7 @@ pub async fn accept_connections(monitor: Arc<Monitor>, listener: TcpListener) {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
     }
@@ -68,7 +65,7 @@ pub async fn accept_connections(monitor: Arc<Monitor>, listener: TcpListener) {
 async fn serve_connection(monitor: Arc<Monitor>, stream: TcpStream) -> anyhow::Result<()> {
     match &monitor.access.tls_acceptor {
         Some(acceptor) => {
-            serve_requests(&monitor, tokio::time::timeout(REQUEST_TIMEOUT, acceptor.accept(stream)).await??).await
+            serve_requests(&monitor, tokio::time::timeout(LONG_CALL_TIMEOUT, acceptor.accept(stream)).await??).await
         }
         None => serve_requests(&monitor, stream).await,
     }
@@ -80,13 +77,13 @@ async fn serve_requests(monitor: &Monitor, stream: impl AsyncRead + AsyncWrite +
             |request| async move { Ok::<_, Infallible>(route_request(monitor, &request).await) },
         );
     let mut builder = hyper::server::conn::http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(REQUEST_TIMEOUT).max_buf_size(MAX_REQUEST_BYTES);
+    builder.timer(TokioTimer::new()).header_read_timeout(LONG_CALL_TIMEOUT).max_buf_size(MAX_REQUEST_BYTES);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
     if let Ok(result) = tokio::time::timeout(MAX_CONNECTION_AGE, connection.as_mut()).await {
         return Ok(result?);
     }
     connection.as_mut().graceful_shutdown();
-    Ok(tokio::time::timeout(REQUEST_TIMEOUT, connection).await??)
+    Ok(tokio::time::timeout(LONG_CALL_TIMEOUT, connection).await??)
 }
 
 async fn route_request(monitor: &Monitor, request: &Request<Incoming>) -> Response {

@@ -24,6 +24,7 @@ use tidemark_frontend::FrontendHandle;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::node::NodeHealth;
 use tidemark_repr::memory::{NodeMemory, release_free_memory};
+use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, STATUS_TIMEOUT};
 use tidemark_runtime::{Network, RpcPool, Service, serve_requests};
 use tokio::time::Instant;
 
@@ -32,10 +33,6 @@ use self::exporter::Exporter;
 
 /// The default of the standard library.
 const LISTEN_BACKLOG: u32 = 128;
-/// A request to another node is left out of a response after this time.
-const PEER_TIMEOUT: Duration = Duration::from_millis(750);
-/// The interval at which the published timestamp is sampled for progress.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The allocator keeps a free page for four seconds anyway, so a shorter interval would gain little.
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -143,7 +140,7 @@ impl Monitor {
             if std::mem::replace(&mut previous, published) != published {
                 *self.advanced_at.lock() = Instant::now();
             }
-            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         }
     }
 
@@ -153,6 +150,6 @@ impl Monitor {
     }
 
     async fn describe_cluster(&self) -> Option<ClusterDescription> {
-        tokio::time::timeout(PEER_TIMEOUT, self.control.get()?.describe_cluster()).await.ok()?.ok()
+        tokio::time::timeout(STATUS_TIMEOUT, self.control.get()?.describe_cluster()).await.ok()?.ok()
     }
 }

@@ -17,7 +17,7 @@ use tidemark_repr::{CollectionId, Datum, Row};
 use tokio::time::Instant;
 
 use super::exporter::BUCKET_BOUNDS_SECONDS;
-use super::{Monitor, PEER_TIMEOUT};
+use super::{Monitor, STATUS_TIMEOUT};
 use crate::lag::{self, Lag, LagCause};
 
 /// The limit is per kind, because every subscribed collection has an older hold than most transactions.
@@ -73,7 +73,7 @@ pub async fn build_overview(
 }
 
 async fn read_relation(frontend: &FrontendHandle, name: &str, user: &RoleIdentity) -> Vec<Record> {
-    let result = tokio::time::timeout(2 * PEER_TIMEOUT, frontend.read_system_relation(name, user)).await;
+    let result = tokio::time::timeout(2 * STATUS_TIMEOUT, frontend.read_system_relation(name, user)).await;
     let columns = tidemark_sql::get_system_columns(name).unwrap_or_default();
     let convert_row = |row: &Row| {
         columns.iter().zip(row.iter()).map(|(column, datum)| (column.name.clone(), convert_datum(datum))).collect()
@@ -124,7 +124,7 @@ fn describe_collection(metadata: &Metadata, item: &Item, frontier: &Record, lag:
 async fn fetch_health(monitor: &Monitor, node: &NodeDescriptor) -> Option<(NodeHealth, f64)> {
     let client = (node.status == NodeStatus::Up).then(|| monitor.peers.get_client(&node.address))?;
     let started_at = Instant::now();
-    let health = tokio::time::timeout(PEER_TIMEOUT, client.call(())).await.ok()?.ok()?;
+    let health = tokio::time::timeout(STATUS_TIMEOUT, client.call(())).await.ok()?.ok()?;
     Some((health, started_at.elapsed().as_secs_f64() * 1e3))
 }
 

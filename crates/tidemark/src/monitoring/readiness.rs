@@ -11,7 +11,7 @@ use tidemark_client::ControlClient;
 use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus};
 use tidemark_runtime::{RpcClient, Service};
 
-use super::{Monitor, PEER_TIMEOUT};
+use super::{Monitor, STATUS_TIMEOUT};
 use crate::lag::{self, Lag, LagCause};
 
 /// Longer than a coordinator election, during which reads continue.
@@ -37,7 +37,7 @@ impl Monitor {
                 require(!node.is_draining, "draining")?;
                 let frontend = self.frontend.get().ok_or("not serving SQL yet")?;
                 // Without the leader's feed, the read timestamp can advance here while `metadata` is stale.
-                let result = tokio::time::timeout(PEER_TIMEOUT, frontend.wait_for_read_snapshot()).await;
+                let result = tokio::time::timeout(STATUS_TIMEOUT, frontend.wait_for_read_snapshot()).await;
                 require(result.is_ok(), "cannot get a read timestamp and its catalog from the coordinators")
             }
             Role::Ingest => self.check_log_replicas(metadata.count_replicas(node.id)).await.and(check_worker(control)),
@@ -52,7 +52,7 @@ impl Monitor {
             self.network.connect::<(), ()>(address, Service::Oracle).await.ok()?;
             RpcClient::<(), Option<String>>::new(&self.network, address, Service::Admin).call(()).await.ok()
         };
-        let response = tokio::time::timeout(PEER_TIMEOUT, fetch_storage_error).await.ok().flatten();
+        let response = tokio::time::timeout(STATUS_TIMEOUT, fetch_storage_error).await.ok().flatten();
         let storage_error = response.ok_or("catching up with the other coordinators")?;
         require(storage_error.is_none(), "the coordinator cannot write to the disk")
     }
@@ -61,7 +61,7 @@ impl Monitor {
     async fn check_log_replicas(&self, expected_count: usize) -> Result<(), String> {
         let client =
             RpcClient::<_, Vec<LogReplicaStatus>>::new(&self.network, self.network.get_address(), Service::Admin);
-        let result = tokio::time::timeout(PEER_TIMEOUT, client.call(LogAdminRequest::ListReplicas)).await;
+        let result = tokio::time::timeout(STATUS_TIMEOUT, client.call(LogAdminRequest::ListReplicas)).await;
         let replicas = result.ok().and_then(Result::ok).filter(|replicas| replicas.len() >= expected_count);
         for replica in replicas.ok_or("opening its logs")? {
             let log = replica.log;

@@ -2,16 +2,13 @@
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use tidemark_catalog::metadata::Role;
+use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tidemark_timeline::Lineage;
 use tokio::sync::watch;
 
 use crate::files;
-
-/// The file trails the cuts by up to this long. Each write costs two fsyncs, which compete with the logs'.
-const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 fn get_path(data_directory: &Path) -> PathBuf {
     data_directory.join("lineage.json")
@@ -31,7 +28,7 @@ pub async fn store_changes(data_directory: &Path, role: Role, mut lineage: watch
             tracing::warn!("{error:#}");
             lineage.mark_changed();
         }
-        tokio::time::sleep(WRITE_INTERVAL).await;
+        tokio::time::sleep(BACKGROUND_INTERVAL).await;
     }
     std::future::pending().await
 }

@@ -10,6 +10,7 @@ use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, Role};
 use tidemark_protocol::node::{CoordinatorList, IdentityQuery, IdentityResponse, IdentityStatus};
+use tidemark_runtime::timing::{RETRY_INTERVAL, WARNING_INTERVAL};
 use tidemark_runtime::{DeploymentIdentity, Network, RpcClient, Service, serve_requests};
 use tidemark_timeline::Lineage;
 use tokio::sync::watch;
@@ -27,9 +28,6 @@ use crate::files;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that is cut off delays a coordinator's start by this much. Raft's requests have the same timeout.
 const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// Nodes start in any order, so a shorter wait is normal.
-const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The contents of `identity.json`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

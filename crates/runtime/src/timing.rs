@@ -1,0 +1,36 @@
+//! The fixed durations that all roles share, one for each job.
+//!
+//! None of them is on the path of a healthy read or write. Whatever is, such as a hedge or a stall timeout, derives from
+//! measured delays instead.
+
+use std::time::Duration;
+
+/// The pause before a failed operation is repeated. Twenty attempts per second cost nothing, and add little to a failover.
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The interval of periodic work that a recovery or the release of memory waits for.
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The interval of periodic work that costs a handshake, a transfer or an fsync, or that nothing urgent waits for.
+pub const BACKGROUND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// An idle connection or node sends a message this often, which is five times per node timeout.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+
+/// A lasting condition is logged this often. Nodes start in any order, so a shorter wait is normal.
+pub const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The longest wait for a peer that the caller can leave out. It is below the 1 s that health probes usually allow.
+pub const STATUS_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// The longest wait for one handshake or small request, which covers several round trips between continents.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The longest wait for a request that carries megabytes, or that may span a change of leader.
+pub const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The limit of an operation with all its retries. It outlasts several failovers and the replacement of a log replica.
+pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The longest wait to send the last bytes to a client, which blocks only while the client does not read.
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
