@@ -66,7 +66,7 @@ pub fn extract_prefix(bytes: &[u8]) -> u64 {
 
 /// Returns the first 8 of `bytes`, padded with zeros, as a little-endian number.
 #[inline(always)]
-pub(crate) fn load_word(bytes: &[u8]) -> u64 {
+pub fn load_word(bytes: &[u8]) -> u64 {
     let length = bytes.len();
     match length {
         8.. => u64::from_le_bytes(get_ends(bytes).0),

@@ -11,14 +11,15 @@ use std::borrow::Cow;
 use tidemark_protocol::write::{DELETE, UPSERT};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{
-    Arena, Column, Datum, Diff, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState, TimeZone,
-    parse_binary, parse_text,
+    Arena, Column, Datum, Diff, RowBatch, RowBatchBuilder, RowPacker, ScalarType, SqlError, SqlResult, SqlState,
+    TimeZone, parse_binary, parse_text,
 };
 use tidemark_runtime::ThreadPriority;
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
 use super::dates::DateOrder;
 use super::records::{Field, RecordReader};
+use super::words::parse_plain_integer;
 use super::{BINARY_SIGNATURE, build_format_error, resolve_encoding};
 use crate::protocol::Reader;
 
@@ -248,8 +249,19 @@ impl<'a> Decoder<'a> {
             let is_ignored = diff == DELETE && !key_flags[index];
             let value = if is_ignored && has_only_key { None } else { values.next() };
             self.column = Some(column);
+            if is_ignored {
+                self.packer.push(Datum::Null);
+                continue;
+            }
+            if let (Some(Value::Text(text)), ScalarType::Int4 | ScalarType::Int8) = (value, column.scalar_type)
+                && let Some(integer) = parse_plain_integer(text)
+                && (matches!(column.scalar_type, ScalarType::Int8) || i32::try_from(integer).is_ok())
+            {
+                self.packer.push(Datum::Int(integer));
+                continue;
+            }
             self.packer.push(match value {
-                _ if is_ignored => Datum::Null,
+                Some(Value::Text(text)) if matches!(column.scalar_type, ScalarType::Text) => Datum::Text(text),
                 Some(Value::Text(text)) => {
                     let text = match self.date_order.normalize(text, column, self.line_number)? {
                         Cow::Borrowed(text) => text,

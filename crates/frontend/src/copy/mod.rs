@@ -7,6 +7,7 @@ mod encode;
 mod records;
 #[cfg(test)]
 mod tests;
+mod words;
 
 use charset::Charset;
 pub use decode::{CopyInput, decode_rows};

@@ -6,10 +6,12 @@
 
 use std::borrow::Cow;
 
+use tidemark_repr::short_bytes::are_bytes_equal;
 use tidemark_repr::{SqlError, SqlResult, decode_utf8};
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
 use super::build_format_error;
+use super::words::find_first_of;
 
 /// One field, with quotes and escapes removed.
 #[derive(Debug)]
@@ -111,11 +113,10 @@ impl<'a> RecordReader<'a> {
     }
 
     /// Advances to the next delimiter, line end or `special` byte, and returns the skipped text.
+    #[inline(always)]
     fn read_plain_text(&mut self, special: u8) -> &'a str {
         let remaining = &self.input[self.position..];
-        let delimiter = self.options.delimiter;
-        let is_stop = |byte| byte == delimiter || byte == special || matches!(byte, b'\n' | b'\r');
-        let length = remaining.bytes().position(is_stop).unwrap_or(remaining.len());
+        let length = find_first_of(remaining.as_bytes(), [self.options.delimiter, special, b'\n', b'\r']);
         self.position += length;
         &remaining[..length]
     }
@@ -137,7 +138,7 @@ impl<'a> RecordReader<'a> {
             self.read_plain_text(b'\\');
         }
         let raw_text = &self.input[start..self.position];
-        let is_null_marker = raw_text == self.options.null;
+        let is_null_marker = are_bytes_equal(raw_text.as_bytes(), self.options.null.as_bytes());
         let text = match has_escape && !is_null_marker {
             true => unescape_text(raw_text)?.into(),
             false => raw_text.into(),
