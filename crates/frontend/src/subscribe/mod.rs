@@ -8,6 +8,7 @@ mod copy;
 mod envelope;
 mod evaluation;
 mod failures;
+mod input;
 mod multiset;
 mod position;
 mod sequencer;
@@ -17,17 +18,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_client::{StreamAdvance, UpdateStream};
+use tidemark_client::StreamAdvance;
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
-use tidemark_protocol::stream::StreamSource;
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{Datum, PartitionId, Row, RowPacker, SqlError, SqlResult, Timestamp};
+use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, Timestamp};
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
+use self::input::InputStream;
 pub use self::position::{check_position, check_resume_time};
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
@@ -53,9 +54,7 @@ pub struct SubscriptionRequest<'a> {
 pub struct Subscription {
     access: ReadAccess,
     catalog: Arc<Catalog>,
-    stream: UpdateStream,
-    /// The dataflow source of each stream source.
-    source_indexes: Vec<usize>,
+    stream: InputStream,
     evaluation: Evaluation,
     /// The `AS OF` time, until the dataflow has completed it.
     snapshot_hold: Option<SnapshotHold>,
@@ -91,23 +90,9 @@ impl Subscription {
         let first_live_time = up_to.map_or(read_timestamp, |up_to| read_timestamp.min(up_to.saturating_sub(1)));
         let limit_bytes = frontend.config.max_result_bytes;
         let evaluation = Evaluation::new(&relation, plan, &catalog, as_of, first_live_time, limit_bytes)?;
-        let (mut sources, mut source_indexes, mut holds) = (Vec::new(), Vec::new(), Vec::new());
-        for (source_index, source) in evaluation.get_sources().iter().enumerate() {
-            let collection = source.collection;
-            let item = catalog
-                .get_item(collection)
-                .ok_or_else(|| SqlError::internal(format!("collection {collection} is not in the catalog")))?;
-            // The rows of a table can have more or fewer columns than its definition.
-            let mfp = (!source.mfp.is_identity()
-                || item.as_table().is_some()
-                || source.mfp.input_arity != item.get_columns().len())
-            .then(|| Arc::new(source.mfp.clone()));
-            for index in 0..item.get_partition_count() {
-                sources.push(StreamSource { partition: PartitionId::new(collection, index), mfp: mfp.clone() });
-                source_indexes.push(source_index);
-            }
-            holds.push(frontend.reads.hold_subscription(collection));
-        }
+        let sources = evaluation.get_sources();
+        let holds = sources.iter().map(|source| frontend.reads.hold_subscription(source.collection)).collect();
+        let stream = InputStream::open(frontend, &catalog, sources, evaluation.get_stream_start(), limit_bytes)?;
         let envelope = Envelope {
             column_count: relation.get_arity(),
             upsert_key_count: plan.upsert_key_count,
@@ -117,8 +102,7 @@ impl Subscription {
         Ok(Self {
             access,
             catalog,
-            stream: frontend.streams.open_with_snapshot_limit(sources, evaluation.get_stream_start(), limit_bytes),
-            source_indexes,
+            stream,
             evaluation,
             snapshot_hold: Some(snapshot_hold),
             sequencer: Sequencer::new(plan.with_progress, as_of, up_to),
@@ -187,7 +171,7 @@ impl Subscription {
         let advance = tokio::select! {
             biased;
             error = self.access.wait_until_revoked() => return Err(error),
-            advance = self.stream.recv() => advance.map_err(|error| error.to_sql_error(&self.catalog))?,
+            advance = self.stream.receive_advance() => advance.map_err(|error| error.to_sql_error(&self.catalog))?,
         };
         let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
         self.resize_memory(input_bytes)?;
@@ -216,7 +200,7 @@ impl Subscription {
     }
 
     fn process_advance(&mut self, advance: &StreamAdvance) -> SqlResult<()> {
-        let updates = advance.updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
+        let updates = advance.updates.iter().map(|update| (update.source, &update.batch));
         // The first advance of a stream completes its start time.
         self.snapshot_hold = None;
         self.evaluation.process_updates(updates, advance.upper, &mut self.sequencer)

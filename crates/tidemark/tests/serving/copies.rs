@@ -14,7 +14,7 @@ const SCHEMA: &str = "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight i
     INSERT INTO scans SELECT n, n % 16, 1 FROM generate_series(0, 159) n;
     CREATE MATERIALIZED VIEW dock_load AS SELECT dock, sum(100 / weight) AS total FROM scans GROUP BY dock";
 
-async fn start_cluster() -> (TestCluster, Client, Vec<Node>) {
+pub async fn start_cluster() -> (TestCluster, Client, Vec<Node>) {
     let cluster = start_without_cache(&["--serving-workers=4"]);
     let client = cluster.connect(0).await;
     query_rows(&client, SCHEMA).await;
@@ -23,14 +23,14 @@ async fn start_cluster() -> (TestCluster, Client, Vec<Node>) {
 }
 
 /// Looks up every key with `statement`, which must return `expected`.
-async fn check_lookups(client: &Client, statement: &Statement, expected: i64) {
+pub async fn check_lookups(client: &Client, statement: &Statement, expected: i64) {
     for key in 0..KEY_COUNT {
         assert_eq!(client.query_one(statement, &[&key]).await.unwrap().get::<_, i64>(0), expected, "key {key}");
     }
 }
 
 /// Repeats the lookups until each is answered from `copy_count` copies among `workers`, without a second request.
-async fn wait_until_served(cluster: &TestCluster, workers: &[Node], copy_count: i32, look_up_keys: impl AsyncFn()) {
+pub async fn wait_until_served(cluster: &TestCluster, workers: &[Node], copy_count: i32, look_up_keys: impl AsyncFn()) {
     let frontend = cluster.get_node("frontend-0");
     let count_requests = async || {
         let mut counts = vec![frontend.fetch_metric("tidemark_prefetched_reads_total{outcome=\"hit\"}").await];

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod copies;
+mod copy_subscriptions;
 mod keyed_subscriptions;
 mod unprepared_reads;
 
