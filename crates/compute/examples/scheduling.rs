@@ -1,11 +1,10 @@
-//! Compares ways to schedule the views of one worker.
+//! Measures how the CPU pool isolates the views of one worker.
 //!
 //! `taskset -c 0,1 cargo run --release -p tidemark-compute --example scheduling`
 //!
 //! Every 10 ms a tick wakes all views, as a cut does. The views are synthetic: a step spins for a fixed
-//! processor time, so the designs differ only in scheduling. Pacing waits for the slowest cheap view,
-//! so the latency of a tick lasts until that view has finished. A probe thread stands for the network
-//! thread that answers peeks, and measures how late it wakes.
+//! processor time. Pacing waits for the slowest cheap view, so the latency of a tick lasts until that view
+//! has finished. A probe thread stands for the network thread that answers peeks, and measures how late it wakes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -15,8 +14,11 @@ use clap::Parser;
 use futures::future::BoxFuture;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use tidemark_compute::scheduler::{Priority, Scheduler, SchedulerConfig, read_thread_processor_time};
+use tidemark_compute::SchedulerConfig;
+use tidemark_repr::work::charge_work;
 use tidemark_runtime::ThreadPriority;
+use tidemark_runtime::pool::{self, Priority, TaskControl};
+use tidemark_runtime::thread::get_cpu_time;
 use tokio::sync::mpsc;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,22 +31,8 @@ const EXPENSIVE_STEP: Duration = Duration::from_millis(100);
 
 #[derive(Parser)]
 struct Options {
-    /// Measure only the scheduler of this crate, with expensive views.
-    #[arg(long)]
-    isolation_only: bool,
     #[command(flatten)]
     scheduler: SchedulerConfig,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Design {
-    /// All views share two threads.
-    FixedPool,
-    ThreadPerView,
-    /// The scheduler of this crate without its priorities.
-    ElasticPool,
-    /// The scheduler of this crate.
-    WithPriorities,
 }
 
 struct Tick {
@@ -62,6 +50,7 @@ fn create_latencies() -> Latencies {
 fn spin_for(duration: Duration) {
     let deadline = Instant::now() + duration;
     while Instant::now() < deadline {}
+    charge_work(duration.as_nanos() as u64);
 }
 
 async fn run_cheap_view(is_changed: bool, mut ticks: mpsc::UnboundedReceiver<Arc<Tick>>, latencies: Latencies) {
@@ -77,8 +66,8 @@ async fn run_cheap_view(is_changed: bool, mut ticks: mpsc::UnboundedReceiver<Arc
 
 async fn run_expensive_view(is_stopped: Arc<AtomicBool>) {
     while !is_stopped.load(Ordering::Relaxed) {
-        let deadline = read_thread_processor_time() + EXPENSIVE_STEP;
-        while read_thread_processor_time() < deadline {
+        let deadline = get_cpu_time() + EXPENSIVE_STEP;
+        while get_cpu_time() < deadline {
             spin_for(CHEAP_STEP);
         }
         tokio::task::yield_now().await;
@@ -86,32 +75,12 @@ async fn run_expensive_view(is_stopped: Arc<AtomicBool>) {
 }
 
 fn run_probe(is_stopped: &AtomicBool, latencies: &Latencies) {
+    ThreadPriority::Interactive.apply_to_current_thread();
     while !is_stopped.load(Ordering::Relaxed) {
         let (started_at, interval) = (Instant::now(), Duration::from_millis(2));
         std::thread::sleep(interval);
         *latencies.lock() += started_at.elapsed().saturating_sub(interval).as_micros() as u64;
     }
-}
-
-/// Starts `views` and returns their completions.
-fn spawn_views(design: Design, views: Vec<BoxFuture<'static, ()>>) -> Vec<BoxFuture<'static, ()>> {
-    let mut config = Options::parse().scheduler;
-    if matches!(design, Design::ElasticPool) {
-        config.expensive_step_threshold = Duration::MAX.into();
-        config.view_priority = ThreadPriority::Normal;
-    }
-    let scheduler = Scheduler::new(&config, tidemark_runtime::task::Handle::current());
-    let spawn_view = |view| -> BoxFuture<'static, ()> {
-        let handle = match design {
-            Design::FixedPool => tokio::spawn(view),
-            Design::ThreadPerView => tokio::task::spawn_blocking(|| futures_lite::future::block_on(view)),
-            Design::ElasticPool | Design::WithPriorities => {
-                return Box::pin(scheduler.spawn_task(Priority::default(), view));
-            }
-        };
-        Box::pin(async { handle.await.expect("a view does not panic") })
-    };
-    views.into_iter().map(spawn_view).collect()
 }
 
 fn read_process_time() -> Duration {
@@ -137,7 +106,7 @@ fn send_ticks(senders: Vec<mpsc::UnboundedSender<Arc<Tick>>>) -> Duration {
     (read_process_time() - process_time) / TICK_COUNT
 }
 
-async fn measure_design(design: Design, view_count: usize, expensive_count: usize) {
+async fn measure_ticks(view_count: usize, expensive_count: usize) {
     let (tick_latencies, probe_latencies) = (create_latencies(), create_latencies());
     let is_stopped = Arc::new(AtomicBool::new(false));
     let (mut views, mut senders) = (Vec::<BoxFuture<()>>::new(), Vec::new());
@@ -147,7 +116,8 @@ async fn measure_design(design: Design, view_count: usize, expensive_count: usiz
         views.push(Box::pin(run_cheap_view(index % 3 == 0, receiver, tick_latencies.clone())));
         senders.push(sender);
     }
-    let completions = spawn_views(design, views);
+    let spawn_view = |view| pool::spawn_task(TaskControl::new_batched(Priority::Foreground), view);
+    let completions: Vec<_> = views.into_iter().map(spawn_view).collect();
     let processor_time = std::thread::scope(|scope| {
         scope.spawn(|| run_probe(&is_stopped, &probe_latencies));
         let processor_time = send_ticks(senders);
@@ -157,21 +127,15 @@ async fn measure_design(design: Design, view_count: usize, expensive_count: usiz
     futures::future::join_all(completions).await;
     let [p50, p99] = [0.5, 0.99].map(|quantile| tick_latencies.lock().value_at_quantile(quantile));
     let probe_p99 = probe_latencies.lock().value_at_quantile(0.99);
-    let (design, processor_us) = (format!("{design:?}"), processor_time.as_micros());
-    println!(
-        "{view_count:>5} {expensive_count:>9}  {design:<14} {p50:>11} {p99:>11} {probe_p99:>12} {processor_us:>15}"
-    );
+    let processor_us = processor_time.as_micros();
+    println!("{view_count:>5} {expensive_count:>9} {p50:>11} {p99:>11} {probe_p99:>12} {processor_us:>15}");
 }
 
 #[tokio::main(worker_threads = 2)]
 async fn main() {
-    println!("views expensive  design         tick_p50_us tick_p99_us probe_p99_us cpu_us_per_tick");
-    let isolation_only = Options::parse().isolation_only;
-    for (view_count, expensive_count) in [(38, 0), (375, 0), (38, 1), (38, 4)] {
-        for design in [Design::FixedPool, Design::ThreadPerView, Design::ElasticPool, Design::WithPriorities] {
-            if !isolation_only || (expensive_count > 0 && matches!(design, Design::WithPriorities)) {
-                measure_design(design, view_count, expensive_count).await;
-            }
-        }
+    pool::start(Options::parse().scheduler.build_pool_config());
+    println!("views expensive tick_p50_us tick_p99_us probe_p99_us cpu_us_per_tick");
+    for (view_count, expensive_count) in [(38, 0), (375, 0), (38, 1), (38, 4), (38, 16)] {
+        measure_ticks(view_count, expensive_count).await;
     }
 }

@@ -15,7 +15,6 @@ use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_timeline::Compaction;
 
 use crate::pipeline::{Pipeline, PipelineError};
-use crate::scheduler::Priority;
 use crate::view::{COMPACTED_RETRY_DELAY, View};
 
 /// How long a restoration waits for the other views of the worker to hydrate.
@@ -26,19 +25,14 @@ const RETRY_MARGIN_MS: u64 = 200;
 
 /// Extends `partition`, whose snapshot is at `as_of`, back to the view's since as far as the inputs
 /// allow. It does not keep the partition registered.
-pub(crate) async fn restore_history(
-    view: Arc<View>,
-    partition: Weak<HostedPartition>,
-    as_of: Timestamp,
-    priority: Priority,
-) {
+pub(crate) async fn restore_history(view: Arc<View>, partition: Weak<HostedPartition>, as_of: Timestamp) {
     let mut compaction_watch = view.worker.control.watch_compaction();
     // Before the first command every time is 0, and the holds are unknown.
     let _ = compaction_watch.wait_for(|compaction| compaction.get_index_since() > 0).await;
     let history = tokio::select! {
         biased;
         _ = compaction_watch.wait_for(|compaction| !is_history_required(&view, compaction, as_of)) => None,
-        history = replay_with_retries(&view, as_of, &priority) => history,
+        history = replay_with_retries(&view, as_of) => history,
     };
     let Some(partition) = partition.upgrade() else {
         return;
@@ -58,15 +52,11 @@ fn is_history_required(view: &View, compaction: &Compaction, as_of: Timestamp) -
 }
 
 /// Returns a since and all updates after it through `as_of`.
-async fn replay_with_retries(
-    view: &View,
-    as_of: Timestamp,
-    priority: &Priority,
-) -> Option<(Timestamp, Vec<UpdateBatch>)> {
+async fn replay_with_retries(view: &View, as_of: Timestamp) -> Option<(Timestamp, Vec<UpdateBatch>)> {
     let _ = tokio::time::timeout(HYDRATION_WAIT_TIMEOUT, view.worker.hydrating_views.closed()).await;
     let mut since = view.get_required_since();
     while since < as_of {
-        match replay_updates(view, since, as_of, priority).await {
+        match replay_updates(view, since, as_of).await {
             Ok(history) => return Some(history),
             Err(PipelineError::Input(StreamError::Compacted { since: input_since, .. })) => {
                 tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
@@ -86,17 +76,14 @@ async fn replay_updates(
     view: &View,
     mut since: Timestamp,
     as_of: Timestamp,
-    priority: &Priority,
 ) -> Result<(Timestamp, Vec<UpdateBatch>), PipelineError> {
     let mut pipeline = Pipeline::open(view, since)?;
     let mut advance = pipeline.receive_advance().await?;
     // The inputs have their history by now, so the holder of a slot waits for no other restoration.
     let _slot = view.worker.restoration_slots.acquire().await;
-    priority.move_to_background().await;
-    pipeline.load_snapshot(&mut advance, None)?;
+    pipeline.load_snapshot(&mut advance, None).await?;
     let (mut batches, mut byte_count, required_since) = (VecDeque::new(), 0, since);
     loop {
-        priority.move_to_background().await;
         advance.updates.retain(|update| update.batch.timestamp <= as_of);
         advance.upper = advance.upper.min(as_of + 1);
         let is_complete = advance.upper > as_of;

@@ -13,9 +13,9 @@
 mod copies;
 mod frontiers;
 mod history;
+mod hydration;
 mod input_sinces;
 mod pipeline;
-pub mod scheduler;
 mod view;
 mod worker;
 
@@ -23,8 +23,8 @@ use std::time::Duration;
 
 use tidemark_client::NodeContext;
 use tidemark_dataplane::HostConfig;
-
-use crate::scheduler::SchedulerConfig;
+use tidemark_runtime::ThreadPriority;
+use tidemark_runtime::pool::{self, PoolConfig};
 
 /// The settings of a compute worker.
 #[derive(Clone, Debug, clap::Args)]
@@ -47,6 +47,38 @@ pub struct Config {
     pub host: HostConfig,
 }
 
+/// The settings of a compute worker's CPU pool.
+#[derive(Clone, Debug, clap::Args)]
+pub struct SchedulerConfig {
+    /// How long a view may wait behind other views before another thread wakes.
+    #[arg(long, default_value_t = PoolConfig::default().batch_delay.into())]
+    pub view_stall_threshold: humantime::Duration,
+    /// The priority of the threads that step current views: normal, batch, batch+NICE or idle.
+    #[arg(long, default_value = "batch")]
+    pub view_priority: ThreadPriority,
+    /// The estimated processor time after which a step continues in the background.
+    #[arg(long, default_value_t = Duration::from_nanos(PoolConfig::default().max_foreground_work).into())]
+    pub expensive_step_threshold: humantime::Duration,
+    /// The priority of the threads for expensive steps, hydration and long scans. `idle` isolates the
+    /// other views best (journal/view-scheduling.md), but starves these on a saturated machine; use
+    /// it where a core is always free.
+    #[arg(long, default_value = "batch+10")]
+    pub expensive_view_priority: ThreadPriority,
+}
+
+impl SchedulerConfig {
+    /// Returns the settings of the pool.
+    pub fn build_pool_config(&self) -> PoolConfig {
+        PoolConfig {
+            foreground_priority: self.view_priority,
+            background_priority: self.expensive_view_priority,
+            max_foreground_work: self.expensive_step_threshold.as_nanos().try_into().unwrap_or(u64::MAX),
+            batch_delay: self.view_stall_threshold.into(),
+            ..PoolConfig::default()
+        }
+    }
+}
+
 /// Leaves a core each to the view's thread and to the writer of its output. One shard gains nothing.
 fn select_snapshot_thread_count() -> usize {
     match tidemark_runtime::thread::get_core_count() {
@@ -57,5 +89,6 @@ fn select_snapshot_thread_count() -> usize {
 
 /// Runs a compute worker until its connection to the coordinators is closed for good.
 pub async fn run(context: NodeContext, config: Config) -> anyhow::Result<()> {
+    pool::start(config.scheduler.build_pool_config());
     tidemark_runtime::spawn(worker::run_worker(context, config)).await?
 }

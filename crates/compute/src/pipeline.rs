@@ -1,8 +1,6 @@
 //! A dataflow together with the stream of its inputs.
 
-use std::convert::identity;
 use std::sync::Arc;
-use std::sync::mpsc::sync_channel;
 use std::vec::Drain;
 
 use tidemark_client::{SourceUpdate, StreamAdvance, StreamError, UpdateStream};
@@ -12,13 +10,10 @@ use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};
 use tidemark_store::Partition;
 
+use crate::hydration::{PoolExecutor, SnapshotWriter, append_batch};
 use crate::view::View;
 use crate::worker::Worker;
 
-/// A smaller snapshot is processed by the thread of its view alone.
-const MIN_PARALLEL_SNAPSHOT_BYTES: usize = 2 << 20;
-/// The chunks of a snapshot's output, of about 64 KiB each, that may wait for the store.
-const MAX_QUEUED_CHUNK_COUNT: usize = 256;
 /// One advance covers at most this much time after the next change of a temporal filter. Such changes
 /// need no input, so the stream's credit does not bound them.
 const MAX_TEMPORAL_ADVANCE_MS: u64 = 250;
@@ -29,7 +24,7 @@ pub(crate) enum PipelineError {
     /// An input is compacted or dropped.
     #[error(transparent)]
     Input(#[from] StreamError),
-    /// The dataflow was cancelled or exceeded a limit.
+    /// The dataflow has exceeded a limit.
     #[error(transparent)]
     Evaluation(#[from] SqlError),
 }
@@ -55,10 +50,7 @@ impl Pipeline {
         let definition = (view.item.as_materialized_view())
             .ok_or_else(|| SqlError::internal(format!("{} is not a materialized view", view.item.name)))?;
         let plan = tidemark_sql::optimizer::optimize(definition.plan.clone(), &view.catalog);
-        let limits = Limits {
-            memory_limit_bytes: view.worker.config.view_memory_limit_bytes,
-            is_cancelled: view.is_cancelled.clone(),
-        };
+        let limits = Limits { memory_limit_bytes: view.worker.config.view_memory_limit_bytes };
         let dataflow = Dataflow::new(&plan)?.with_limits(limits.clone());
         let (mut sources, mut source_indexes) = (Vec::new(), Vec::new());
         for (source_index, source) in dataflow.get_sources().iter().enumerate() {
@@ -107,20 +99,23 @@ impl Pipeline {
         Ok(advance)
     }
 
-    /// Removes the snapshot from `advance`, which must be the first one, and steps through it. The
-    /// result is added to `store`, or discarded if there is none.
-    pub fn load_snapshot(&mut self, advance: &mut StreamAdvance, store: Option<&Partition>) -> SqlResult<()> {
+    /// Removes the snapshot from `advance`, which must be the first one, and steps through it once it is
+    /// admitted. The result is added to `store`, or discarded if there is none.
+    pub async fn load_snapshot(
+        &mut self,
+        advance: &mut StreamAdvance,
+        store: Option<&Arc<Partition>>,
+    ) -> SqlResult<()> {
         let as_of = self.as_of;
         let chunk_count = advance.updates.partition_point(|update| update.batch.timestamp <= as_of);
         let inputs = advance.updates.drain(..chunk_count);
         let input_bytes: usize = inputs.as_slice().iter().map(|update| update.batch.get_byte_size()).sum();
         let worker = self.worker.clone();
+        let _admission = worker.hydration_queue.wait_for_admission(input_bytes).await;
+        let parallel_slot = store.and_then(|_| worker.hydration_queue.try_acquire_parallel_slot(input_bytes));
         let rest = match store {
-            Some(store)
-                if input_bytes >= MIN_PARALLEL_SNAPSHOT_BYTES
-                    && let Ok(_slot) = worker.parallel_snapshot_slots.try_acquire() =>
-            {
-                let dataflow = Dataflow::new_sharded(&self.plan, worker.config.snapshot_threads)?;
+            Some(store) if parallel_slot.is_some() => {
+                let dataflow = Dataflow::new_sharded(&self.plan, worker.config.snapshot_threads, &PoolExecutor)?;
                 self.dataflow = dataflow.with_limits(self.limits.clone());
                 self.step_snapshot_with_writer(inputs, store)?
             }
@@ -131,7 +126,7 @@ impl Pipeline {
             }
         };
         if let Some(store) = store {
-            store.append(rest);
+            append_batch(store, rest);
         }
         Ok(())
     }
@@ -145,22 +140,17 @@ impl Pipeline {
         self.dataflow.step(self.as_of)
     }
 
-    /// Lets another thread add the output to `store` while it is computed, and returns the rest.
-    fn step_snapshot_with_writer(&mut self, inputs: Drain<SourceUpdate>, store: &Partition) -> SqlResult<UpdateBatch> {
-        let as_of = self.as_of;
-        let (sender, receiver) = sync_channel(MAX_QUEUED_CHUNK_COUNT);
-        let append_chunks =
-            move || receiver.iter().map_while(identity).for_each(|rows| store.append(UpdateBatch::new(as_of, rows)));
-        std::thread::scope(|scope| {
-            let writer = std::thread::Builder::new().name("view-writer".into()).spawn_scoped(scope, append_chunks);
-            writer.map_err(|error| SqlError::internal(format!("cannot start a thread: {error}")))?;
-            let chunk_sender = sender.clone();
-            self.dataflow.stream_next_step(move |rows| drop(chunk_sender.send(Some(rows))));
-            let rest = self.step_snapshot(inputs);
-            // A dataflow that has failed still holds its sender.
-            sender.send(None).ok();
-            rest
-        })
+    /// Lets another job add the output to `store` while it is computed, and returns the rest.
+    fn step_snapshot_with_writer(
+        &mut self,
+        inputs: Drain<SourceUpdate>,
+        store: &Arc<Partition>,
+    ) -> SqlResult<UpdateBatch> {
+        let writer = SnapshotWriter::start(store.clone(), self.as_of);
+        self.dataflow.stream_next_step(writer.create_sink());
+        let rest = self.step_snapshot(inputs);
+        writer.wait_until_written();
+        rest
     }
 
     /// Steps through `advance`, which has no snapshot, and calls `emit` with each output, which

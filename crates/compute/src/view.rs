@@ -5,6 +5,7 @@
 //! failed. Older history is restored separately (see [`crate::history`]).
 //!
 //! A view's task runs only when it has a step to do. While it waits, the network thread advances its upper.
+//! The task runs in the background of the pool until the view has caught up, so hydration delays no current view.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -14,13 +15,15 @@ use std::time::Duration;
 use tidemark_catalog::{Catalog, Item};
 use tidemark_client::{StreamAdvance, StreamError};
 use tidemark_dataplane::HostedPartition;
+use tidemark_repr::work::{QUOTA, Work};
 use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_timeline::{Backoff, WorkerFrontiers, get_cut_upper};
 use tokio::time::Instant;
 
 use crate::history::restore_history;
+use crate::hydration::append_batch;
 use crate::pipeline::{Pipeline, PipelineError};
-use crate::scheduler::Priority;
 use crate::worker::Worker;
 
 /// The delays before a view that exceeded a limit is rebuilt.
@@ -32,8 +35,8 @@ pub(crate) const COMPACTED_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// How often a view that waits for its snapshot checks the sinces of the views that it reads.
 const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Work that takes longer than this reports its progress.
-const TIME_SLICE: Duration = Duration::from_millis(5);
+/// A view that works through a backlog reports its upper after this much work.
+const PROGRESS_REPORT_WORK: Work = 5 * QUOTA;
 
 /// One materialized view or serving copy that is placed on this worker.
 pub(crate) struct View {
@@ -44,12 +47,19 @@ pub(crate) struct View {
     pub catalog: Arc<Catalog>,
     /// Set, under the lock of the frontiers, when the placement is removed.
     pub is_cancelled: Arc<AtomicBool>,
-    pub priority: Priority,
+    pub task_control: TaskControl,
 }
 
 impl View {
     pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, catalog: Arc<Catalog>) -> Self {
-        Self { worker, partition, item, catalog, is_cancelled: Arc::default(), priority: Priority::default() }
+        Self {
+            worker,
+            partition,
+            item,
+            catalog,
+            is_cancelled: Arc::default(),
+            task_control: TaskControl::new_batched(Priority::Background),
+        }
     }
 
     pub fn get_partition_id(&self) -> PartitionId {
@@ -97,13 +107,21 @@ impl View {
         self.update_frontiers(|frontiers, id| frontiers.advance_partition(id, upper));
     }
 
-    /// Builds the view, and rebuilds it after each failure. Returns once the view is cancelled.
-    pub async fn maintain_view(self: Arc<Self>) {
+    /// Moves the task to the foreground if `upper` does not lag. `is_promoted` saves later calls the check.
+    fn promote_if_current(&self, upper: Timestamp, is_promoted: &mut bool) {
+        if !*is_promoted && upper > self.worker.control.get_pace().overdue {
+            self.task_control.set_priority(Priority::Foreground);
+            *is_promoted = true;
+        }
+    }
+
+    /// Builds the view at `as_of`, and rebuilds it after each failure. Returns once the view is cancelled.
+    pub async fn maintain_view(self: Arc<Self>, mut as_of: Timestamp) {
         let name = &self.item.name;
         let mut min_as_of = 0;
         let mut backoff = REBUILD_BACKOFF;
         loop {
-            let Err(error) = self.run_build(self.select_as_of(min_as_of)).await;
+            let Err(error) = self.run_build(as_of).await;
             if self.is_cancelled.load(Ordering::Relaxed) {
                 return;
             }
@@ -129,7 +147,9 @@ impl View {
                 self.worker.host.record_failure(self.get_partition_id(), failure);
             }
             self.report_hydrating(self.select_as_of(min_as_of));
+            self.task_control.set_priority(Priority::Background);
             tokio::time::sleep(delay).await;
+            as_of = self.select_as_of(min_as_of);
         }
     }
 
@@ -155,28 +175,27 @@ impl View {
             error = self.wait_for_newer_input(as_of) => return Err(error.into()),
         };
         let transfer_ms = started_at.elapsed().as_millis();
-        if as_of == self.item.created_at {
-            // Readers of a rebuilt view are waiting for it. A new view yields to existing ones.
-            self.priority.move_to_background().await;
-        }
-        pipeline.load_snapshot(&mut advance, Some(partition.get_store()))?;
+        pipeline.load_snapshot(&mut advance, Some(partition.get_store())).await?;
         self.apply_advance(&mut pipeline, advance, &partition)?;
         drop(hydration_guard);
         let total_ms = started_at.elapsed().as_millis();
         tracing::info!(view = %self.item.name, as_of, transfer_ms, total_ms, "hydrated the view");
 
-        let priority = Priority::default();
-        let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of, priority.clone());
-        let _restoration_task = self.worker.scheduler.spawn_task(priority, restoration);
+        let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of);
+        let _restoration_task = pool::spawn_task(TaskControl::new_batched(Priority::Background), restoration);
+        let mut is_promoted = false;
+        self.promote_if_current(partition.get_store().get_upper(), &mut is_promoted);
         let (view, idle_partition) = (self.clone(), partition.clone());
         let (mut idle_working_set, mut step_working_set) = (WorkingSet::default(), WorkingSet::default());
         pipeline.set_progress_handler(move |upper| {
             idle_working_set.prefetch_memory(|working_set| view.list_working_set(&idle_partition, working_set));
             view.advance_upper(&idle_partition, upper);
+            view.promote_if_current(upper, &mut is_promoted);
         });
         loop {
             partition.wait_for_history_room().await;
             let advance = run_in_later_poll(pipeline.receive_advance()).await?;
+            self.promote_if_current(advance.upper, &mut is_promoted);
             step_working_set.prefetch_memory(|working_set| {
                 partition.get_store().list_write_working_set(working_set);
                 self.list_working_set(&partition, working_set);
@@ -208,18 +227,19 @@ impl View {
     ) -> Result<(), SqlError> {
         let (upper, has_input) = (advance.upper, !advance.updates.is_empty());
         let started_at = Instant::now();
-        let mut reported_at = started_at;
+        let mut reported_work = self.task_control.get_used_work();
         pipeline.apply_advance(advance, |batch| {
             let timestamp = batch.timestamp;
-            partition.append(batch);
-            if get_cut_upper(timestamp) < upper && reported_at.elapsed() > TIME_SLICE {
+            append_batch(partition.get_store(), batch);
+            let used_work = self.task_control.get_used_work();
+            if get_cut_upper(timestamp) < upper && used_work - reported_work > PROGRESS_REPORT_WORK {
                 self.advance_upper(partition, timestamp + 1);
-                reported_at = Instant::now();
+                reported_work = used_work;
             }
         })?;
         self.assert_upper_advances(partition, upper);
         // The views that one cut wakes share their system calls.
-        self.worker.scheduler.get_deferred_writes().defer_writes(|| partition.advance_upper(upper));
+        pool::defer_writes(|| partition.advance_upper(upper));
         self.report_upper(upper);
         if has_input {
             self.worker.step_histogram.record(started_at.elapsed());
@@ -255,7 +275,7 @@ impl View {
     }
 }
 
-/// Waits for `future`, and yields if it is ready at once. With one step per poll, the scheduler flushes a
+/// Waits for `future`, and yields if it is ready at once. With one step per poll, the pool flushes a
 /// view's writes and sets its priority between any two steps, even if the view never catches up.
 async fn run_in_later_poll<T>(future: impl Future<Output = T>) -> T {
     let mut future = std::pin::pin!(future);

@@ -9,22 +9,19 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_client::{ControlClient, IntrospectionClient, NodeContext, StreamClient};
 use tidemark_dataplane::PartitionHost;
 use tidemark_repr::PartitionId;
+use tidemark_runtime::pool::{self, Task};
 use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
 use crate::copies::{define_copy, list_copies, report_capacity};
 use crate::frontiers::FrontierReporter;
+use crate::hydration::HydrationQueue;
 use crate::input_sinces::InputSinces;
-use crate::scheduler::{Scheduler, Task};
 use crate::view::View;
 
 /// The number of views that replay their history at the same time.
 const MAX_CONCURRENT_RESTORATIONS: usize = 2;
-
-/// The number of views that compute their snapshot on several threads at the same time. Further ones
-/// use one thread each, because the views then occupy the cores by themselves.
-const MAX_PARALLEL_SNAPSHOTS: usize = 2;
 
 /// What the views of one worker share.
 pub(crate) struct Worker {
@@ -33,12 +30,11 @@ pub(crate) struct Worker {
     pub host: PartitionHost,
     pub streams: StreamClient,
     pub input_sinces: InputSinces,
-    pub scheduler: Scheduler,
     pub reporter: FrontierReporter,
     /// Each view holds a receiver until it has loaded its snapshot.
     pub hydrating_views: watch::Sender<()>,
     pub restoration_slots: Semaphore,
-    pub parallel_snapshot_slots: Semaphore,
+    pub hydration_queue: HydrationQueue,
     pub step_histogram: metrics::Histogram,
 }
 
@@ -85,13 +81,15 @@ impl Placements {
             return;
         };
         let view = Arc::new(View::new(self.worker.clone(), id, item, metadata.catalog.clone()));
-        frontiers.insert_partition(view.get_partition_id(), view.select_as_of(0) + 1);
+        // Views that are placed together start at one timestamp, so their snapshots can share scans.
+        let as_of = view.select_as_of(0);
+        frontiers.insert_partition(view.get_partition_id(), as_of + 1);
         let lock = self.task_locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
         self.task_locks.insert(id, Arc::downgrade(&lock));
         let maintained_view = view.clone();
-        let task = self.worker.scheduler.spawn_task(view.priority.clone(), async move {
+        let task = pool::spawn_task(view.task_control.clone(), async move {
             let _guard = lock.lock_owned().await;
-            maintained_view.maintain_view().await;
+            maintained_view.maintain_view(as_of).await;
         });
         self.running_views.insert(id, RunningView { view, _task: task });
     }
@@ -104,11 +102,10 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         host: host.clone(),
         streams: StreamClient::new(&context),
         input_sinces: InputSinces::new(IntrospectionClient::new(&context)),
-        scheduler: Scheduler::new(&config.scheduler, tidemark_runtime::task::Handle::current()),
         reporter: FrontierReporter::new(control.clone(), host),
         hydrating_views: watch::Sender::new(()),
         restoration_slots: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
-        parallel_snapshot_slots: Semaphore::new(MAX_PARALLEL_SNAPSHOTS),
+        hydration_queue: HydrationQueue::new(),
         step_histogram: metrics::histogram!("tidemark_view_step_seconds"),
         control: control.clone(),
         config,

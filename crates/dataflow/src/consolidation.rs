@@ -8,6 +8,7 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use tidemark_repr::hash::RandomState;
+use tidemark_repr::work::{charge_rows, charge_sort};
 use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, RowRef};
 
 /// From this many updates, the table of a consolidation no longer fits the cache.
@@ -16,6 +17,7 @@ const MIN_PRECHECKED_COUNT: usize = 1 << 16;
 /// Returns true only if all rows differ. Sorting their hashes reads memory sequentially, and needs a
 /// fifth of the memory of the table.
 fn has_distinct_hashes(updates: &RowBatchBuilder) -> bool {
+    charge_sort(updates.len());
     let hasher = RandomState::default();
     let mut hashes = Vec::with_capacity(updates.len());
     hashes.extend(updates.iter().map(|(row, _)| hasher.hash_one(row)));
@@ -36,6 +38,7 @@ pub(crate) fn take_consolidated(updates: &mut RowBatchBuilder) -> RowBatch {
     let mut entries: Vec<(&RowRef, Diff)> = Vec::with_capacity(updates.len());
     let mut indexes = HashTable::<usize>::with_capacity(updates.len());
     for (row, diff) in updates.iter() {
+        charge_rows(1);
         let is_equal = |index: &usize| entries[*index].0 == row;
         match indexes.entry(hasher.hash_one(row), is_equal, |index| hasher.hash_one(entries[*index].0)) {
             Entry::Occupied(entry) => entries[*entry.get()].1 += diff,

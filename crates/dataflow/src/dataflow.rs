@@ -6,6 +6,7 @@ use tidemark_repr::{CollectionId, RowBatch, SqlResult, Timestamp, UpdateBatch, W
 use crate::builder::GraphBuilder;
 use crate::consolidation::take_consolidated;
 use crate::graph::{Edge, Limits, Node, Output, Step};
+use crate::operator::{ShardExecutor, Sharding};
 
 /// An input of a [`Dataflow`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,7 +20,7 @@ pub struct Source {
 /// The state of one incrementally maintained plan.
 ///
 /// For each timestamp in increasing order, [`push`](Self::push) its input batches and then
-/// [`step`](Self::step). The first step emits the snapshot. After an `Err` from either method the
+/// [`step`](Self::step). The first step emits the snapshot. If either method fails or is cancelled, the
 /// state is inconsistent and the dataflow must be dropped.
 pub struct Dataflow {
     sources: Vec<Source>,
@@ -37,14 +38,18 @@ impl Dataflow {
     /// Fails with 0A000 if the plan cannot be maintained: it is recursive, reads a system relation,
     /// is not deterministic, or uses `mz_now()` outside a temporal filter.
     pub fn new(plan: &RelationExpr) -> SqlResult<Self> {
-        Self::new_sharded(plan, 0)
+        Ok(Self::from_builder(GraphBuilder::build_plan(plan, None)?))
     }
 
     /// Like [`Dataflow::new`], but each join, aggregation and other operator with a key computes the
-    /// first step on up to `shard_count` threads of its own. Zero uses none. They inherit the priority of
-    /// the thread that pushes, and end with that step. The sources and the results are the same.
-    pub fn new_sharded(plan: &RelationExpr, shard_count: usize) -> SqlResult<Self> {
-        Ok(Self::from_builder(GraphBuilder::build_plan(plan, shard_count)?))
+    /// first step in up to `shard_count` jobs of `executor`. Zero uses none. The sources and the results are the same.
+    pub fn new_sharded(
+        plan: &RelationExpr,
+        shard_count: usize,
+        executor: &'static dyn ShardExecutor,
+    ) -> SqlResult<Self> {
+        let sharding = (shard_count > 0).then_some(Sharding { shard_count, executor });
+        Ok(Self::from_builder(GraphBuilder::build_plan(plan, sharding)?))
     }
 
     fn from_builder(builder: GraphBuilder) -> Self {
@@ -180,7 +185,7 @@ pub fn evaluate_operator(node: &RelationExpr, inputs: &[&RowBatch]) -> SqlResult
     evaluate_operator_with_limits(node, inputs, Limits::default())
 }
 
-/// Like [`evaluate_operator`], with a memory limit and cancellation.
+/// Like [`evaluate_operator`], with a memory limit.
 pub fn evaluate_operator_with_limits(node: &RelationExpr, inputs: &[&RowBatch], limits: Limits) -> SqlResult<RowBatch> {
     let is_monotonic = (inputs.iter()).all(|batch| batch.iter().all(|(_, diff)| diff >= 0));
     let builder = GraphBuilder::build_root_operator(node, inputs.len(), is_monotonic)?;

@@ -3,11 +3,12 @@
 //! Nodes are stored in topological order. An operator passes each output row to its consumers by a
 //! direct call, so no row is buffered between operators. A step ends by flushing the nodes in
 //! order; each is flushed after all its producers, so its input is complete by then.
-
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+//!
+//! Each row that crosses an edge is [charged](tidemark_repr::work), so a step can be suspended or cancelled between any
+//! two. An operator charges only for loops that may emit nothing.
 
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{
     Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
 };
@@ -26,23 +27,17 @@ pub(crate) type ChunkSink = Box<dyn FnMut(RowBatch) -> SqlResult<()> + Send>;
 pub struct Limits {
     /// Bounds the state of all operators, and the output of one step. Exceeding it gives 53200.
     pub memory_limit_bytes: usize,
-    /// Another thread sets this to end the evaluation with 57014.
-    pub is_cancelled: Arc<AtomicBool>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { memory_limit_bytes: usize::MAX, is_cancelled: Arc::default() }
+        Self { memory_limit_bytes: usize::MAX }
     }
 }
 
 impl Limits {
-    /// Fails if the evaluation is cancelled or `used_bytes` exceeds the limit.
+    /// Fails if `used_bytes` exceeds the limit.
     pub(crate) fn check_usage(&self, used_bytes: usize) -> SqlResult<()> {
-        if self.is_cancelled.load(Ordering::Relaxed) {
-            let message = "the evaluation was cancelled";
-            return Err(SqlError::new(SqlState::QUERY_CANCELED, message));
-        }
         if used_bytes > self.memory_limit_bytes {
             let limit = self.memory_limit_bytes;
             let message = format!("the evaluation exceeds the memory limit of {limit} bytes");
@@ -50,6 +45,12 @@ impl Limits {
         }
         Ok(())
     }
+}
+
+/// Accounts for one operator's work on `row`.
+#[inline]
+pub(crate) fn charge_row(row: &RowRef) {
+    charge_work(estimate_row_work(1, row.as_bytes().len()));
 }
 
 /// One node's transformation.
@@ -145,6 +146,7 @@ impl Output<'_> {
     #[inline]
     pub fn emit_row(&mut self, row: &RowRef, diff: Diff) -> SqlResult<()> {
         for edge in self.consumers {
+            charge_row(row);
             match *edge {
                 Edge::Node { node_index, port } => self.push_to_node(node_index, port, row, diff)?,
                 Edge::Result => self.step.push_result(row, diff)?,
@@ -197,11 +199,12 @@ impl Output<'_> {
     /// Changes the multiplicity of `error` in the result of the dataflow.
     #[cold]
     pub fn emit_error(&mut self, error: SqlError, diff: Diff) -> SqlResult<()> {
+        charge_rows(1);
         *self.step.errors.entry(error).or_default() += diff;
         self.check_limits(0)
     }
 
-    /// Fails if the evaluation is cancelled or `used_bytes` exceeds the memory limit.
+    /// Fails if `used_bytes` exceeds the memory limit.
     #[inline]
     pub fn check_limits(&self, used_bytes: usize) -> SqlResult<()> {
         self.step.limits.check_usage(used_bytes)

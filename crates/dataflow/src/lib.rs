@@ -41,3 +41,4 @@ mod state;
 
 pub use dataflow::{Dataflow, Source, evaluate_operator, evaluate_operator_with_limits};
 pub use graph::Limits;
+pub use operator::ShardExecutor;

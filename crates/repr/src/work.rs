@@ -13,7 +13,7 @@
 //! A computation is stopped by unwinding, not by an error, because SQL evaluation discards errors or turns them into the
 //! contents of a view. Unwinding calls no panic hook.
 //!
-//! **Rule:** a thread holds no lock while it charges work, except inside [`try_within_quota`], which never waits.
+//! **Rule:** a thread holds no lock while it charges work, except inside [`try_within_quota`] or [`run_without_waiting`].
 //!
 //! ```
 //! use tidemark_repr::work::{ROW_WORK, charge_rows, try_within_quota};
@@ -33,6 +33,9 @@ pub type Work = u64;
 
 /// The work of passing one short row through one operator.
 pub const ROW_WORK: Work = 64;
+
+/// The work of comparing two short values.
+pub const COMPARISON_WORK: Work = 4;
 
 /// The work between two decisions of a [`Supervisor`] or checks of an [`Interrupt`]. A switch of threads costs about a
 /// hundredth of it.
@@ -135,8 +138,7 @@ pub fn estimate_row_work(row_count: usize, byte_count: usize) -> Work {
 
 /// Accounts for sorting `row_count` rows.
 pub fn charge_sort(row_count: usize) {
-    // A comparison costs about an eighth of an operator.
-    charge_rows(row_count.saturating_mul(row_count.max(1).ilog2() as usize) / 8);
+    charge_work(COMPARISON_WORK * row_count as Work * Work::from(row_count.max(1).ilog2()));
 }
 
 /// Returns the result of `compute` and the work that it has charged.
@@ -194,6 +196,11 @@ pub fn try_within_quota<T>(quota: Work, compute: impl FnOnce() -> T) -> Option<T
         });
     }
     catch_stop(Stop::QuotaExceeded, compute)
+}
+
+/// Runs `compute`, which may hold locks, without ever waiting or unwinding. Its work counts towards the enclosing quota.
+pub fn run_without_waiting<T>(compute: impl FnOnce() -> T) -> T {
+    try_within_quota(Work::MAX, compute).expect("no work exceeds Work::MAX")
 }
 
 /// Runs `compute`, and abandons it within one [`QUOTA`] after `interrupt` is raised.

@@ -15,8 +15,8 @@ use tidemark_repr::{CollectionId, SqlError, SqlResult};
 use crate::Source;
 use crate::graph::{Edge, Node, Operator};
 use crate::operator::{
-    Consolidate, FlatMap, Keyed, KeyedOperator, Scale, Sharded, TemporalFilter, Threshold, TopK, Transform, Values,
-    Window, report_misplaced_mz_now, uses_mz_now,
+    Consolidate, FlatMap, Keyed, KeyedOperator, Scale, Sharded, Sharding, TemporalFilter, Threshold, TopK, Transform,
+    Values, Window, report_misplaced_mz_now, uses_mz_now,
 };
 
 #[derive(Clone, Copy)]
@@ -68,14 +68,13 @@ pub(crate) struct GraphBuilder {
     bindings: Vec<(LocalId, Stream)>,
     /// Whether the graph runs once, on insertions only.
     is_monotonic: bool,
-    /// The number of threads that compute the snapshot of each keyed operator. Zero uses none.
-    shard_count: usize,
+    sharding: Option<Sharding>,
 }
 
 impl GraphBuilder {
     /// Builds the graph of a whole plan.
-    pub fn build_plan(plan: &RelationExpr, shard_count: usize) -> SqlResult<Self> {
-        let mut builder = Self { shard_count, ..Self::default() };
+    pub fn build_plan(plan: &RelationExpr, sharding: Option<Sharding>) -> SqlResult<Self> {
+        let mut builder = Self { sharding, ..Self::default() };
         let stream = builder.add_plan(plan)?;
         builder.connect_result(stream);
         Ok(builder)
@@ -233,11 +232,11 @@ impl GraphBuilder {
         inputs: impl IntoIterator<Item = Stream>,
         arity: usize,
     ) -> SqlResult<Stream> {
-        if self.shard_count == 0 {
+        let Some(Sharding { shard_count, executor }) = self.sharding else {
             return Ok(self.add_node(Keyed::new(create_operator()?), inputs, arity));
-        }
-        let shard_operators = (0..self.shard_count).map(|_| create_operator()).collect::<SqlResult<_>>()?;
-        Ok(self.add_node(Sharded::new(create_operator()?, shard_operators), inputs, arity))
+        };
+        let shard_operators = (0..shard_count).map(|_| create_operator()).collect::<SqlResult<_>>()?;
+        Ok(self.add_node(Sharded::new(create_operator()?, shard_operators, executor), inputs, arity))
     }
 
     fn is_producer_redundant(&self, producer: Producer) -> bool {

@@ -17,7 +17,7 @@ use tidemark_repr::{
 use super::decoder::KeyEvaluator;
 use super::keyed::{KeyedOperator, Update};
 use crate::consolidation::take_consolidated;
-use crate::graph::Output;
+use crate::graph::{Output, charge_row};
 use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, RowMultiset, SlotIndex};
 
 const LEFT: usize = 0;
@@ -279,10 +279,10 @@ fn join_with_residual(
     emitter: &mut Emitter,
     output: &mut Output,
 ) -> SqlResult<Diff> {
-    output.check_limits(0)?;
     let mut match_count = 0;
     partners.visit_rows(|partner| {
         let pair = pack_pair(&mut emitter.packer, side, row, &partner.row);
+        charge_row(pair);
         let pair_diff = multiply_diffs(diff, partner.multiplicity)?;
         match residual.evaluate(pair) {
             Ok(Some(_)) => match_count += partner.multiplicity,

@@ -1,7 +1,7 @@
 //! Computes the snapshot of a keyed operator on several threads.
 //!
 //! A keyed operator's output is the sum of its outputs for each key. During the first step, each key
-//! therefore belongs to one *shard*: another instance of the operator, on a thread of its own. The
+//! therefore belongs to one *shard*: another instance of the operator, in a job of a [`ShardExecutor`]. The
 //! dataflow's thread routes the updates and passes the shards' output on. When the step ends, it merges
 //! their state into one instance, so later steps use no thread.
 //!
@@ -10,8 +10,9 @@
 
 use std::hash::BuildHasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::pin::Pin;
 
+use async_channel::{Receiver, Sender, bounded};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::hash::RandomState;
 use tidemark_repr::{Diff, KeyPacker, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, WorkingSet};
@@ -21,8 +22,29 @@ use crate::graph::{CHUNK_BYTES, Edge, Operator, Output, Step};
 
 const MAX_PENDING_CHUNK_COUNT: usize = 8;
 const MAX_QUEUED_EVENT_COUNT: usize = 64;
-/// Expressions are evaluated by nested calls.
-const STACK_SIZE_BYTES: usize = 32 << 20;
+
+/// Runs the shards of a snapshot at the same time as their dataflow.
+pub trait ShardExecutor: Sync {
+    /// Starts `run_shard` on another thread. Dropping the result may cancel it.
+    fn spawn_shard(&self, run_shard: Box<dyn FnOnce() + Send>) -> Box<dyn Send>;
+
+    /// Blocks a dataflow or a shard until `future` is ready.
+    fn block_on(&self, future: Pin<Box<dyn Future<Output = ()> + '_>>);
+}
+
+/// How the keyed operators of a dataflow compute its first step.
+#[derive(Clone, Copy)]
+pub(crate) struct Sharding {
+    /// At least one.
+    pub shard_count: usize,
+    pub executor: &'static dyn ShardExecutor,
+}
+
+fn wait_for<T>(executor: &dyn ShardExecutor, future: impl Future<Output = T>) -> T {
+    let mut result = None;
+    executor.block_on(Box::pin(async { result = Some(future.await) }));
+    result.expect("the future is ready")
+}
 
 /// The updates of each port.
 type Chunk = [RowBatch; 2];
@@ -47,7 +69,7 @@ struct Shard<O: KeyedOperator> {
     /// The operator and its input, until the first chunk starts the thread.
     unstarted: Option<(Keyed<O>, Receiver<Chunk>)>,
     /// Dropping it ends the shard's step.
-    chunks: SyncSender<Chunk>,
+    chunks: Sender<Chunk>,
     /// The updates of each port that are not sent yet.
     updates: [RowBatchBuilder; 2],
     pending_chunk_count: usize,
@@ -57,7 +79,10 @@ struct Shard<O: KeyedOperator> {
 /// The threads of the first step.
 struct ShardSet<O: KeyedOperator> {
     shards: Vec<Shard<O>>,
-    event_sender: SyncSender<Event<O>>,
+    executor: &'static dyn ShardExecutor,
+    /// The job of each shard that has started.
+    jobs: Vec<Box<dyn Send>>,
+    event_sender: Sender<Event<O>>,
     events: Receiver<Event<O>>,
     hasher: RandomState,
     key: KeyPacker,
@@ -72,17 +97,24 @@ pub(crate) struct Sharded<O: KeyedOperator> {
 
 impl<O: KeyedOperator> Sharded<O> {
     /// `operator` and `shard_operators`, of which there is at least one, are equal and have no state.
-    pub fn new(operator: O, shard_operators: Vec<O>) -> Self {
+    pub fn new(operator: O, shard_operators: Vec<O>, executor: &'static dyn ShardExecutor) -> Self {
         let merged = Keyed::new(operator);
         let create_shard = |operator| {
-            let (chunks, input) = sync_channel(MAX_PENDING_CHUNK_COUNT);
+            let (chunks, input) = bounded(MAX_PENDING_CHUNK_COUNT);
             let unstarted = Some((merged.create_shard(operator), input));
             Shard { unstarted, chunks, updates: Default::default(), pending_chunk_count: 0, state_bytes: 0 }
         };
         let shards = shard_operators.into_iter().map(create_shard).collect();
-        let (event_sender, events) = sync_channel(MAX_QUEUED_EVENT_COUNT);
-        let shard_set =
-            ShardSet { shards, event_sender, events, hasher: RandomState::default(), key: KeyPacker::new() };
+        let (event_sender, events) = bounded(MAX_QUEUED_EVENT_COUNT);
+        let shard_set = ShardSet {
+            shards,
+            executor,
+            jobs: Vec::new(),
+            event_sender,
+            events,
+            hasher: RandomState::default(),
+            key: KeyPacker::new(),
+        };
         Self { merged, shard_set: Some(Box::new(shard_set)) }
     }
 }
@@ -105,37 +137,35 @@ impl<O: KeyedOperator> ShardSet<O> {
         if self.shards[shard_index].updates.iter().all(RowBatchBuilder::is_empty) {
             return Ok(());
         }
-        self.start_shard(shard_index, output)?;
+        self.start_shard(shard_index, output);
         while self.shards[shard_index].pending_chunk_count == MAX_PENDING_CHUNK_COUNT {
             self.receive_event(output)?;
         }
         let shard = &mut self.shards[shard_index];
         shard.pending_chunk_count += 1;
         // A shard that has stopped reports why in an event.
-        shard.chunks.send(shard.updates.each_mut().map(RowBatchBuilder::finish)).ok();
+        wait_for(self.executor, shard.chunks.send(shard.updates.each_mut().map(RowBatchBuilder::finish))).ok();
         Ok(())
     }
 
-    /// Starts the thread of a shard unless it runs. It inherits the priority of the calling thread.
-    fn start_shard(&mut self, shard_index: usize, output: &Output) -> SqlResult<()> {
-        let Some((keyed, chunks)) = self.shards[shard_index].unstarted.take() else { return Ok(()) };
+    /// Starts the job of a shard unless it runs.
+    fn start_shard(&mut self, shard_index: usize, output: &Output) {
+        let Some((keyed, chunks)) = self.shards[shard_index].unstarted.take() else { return };
         let step = Step { timestamp: output.get_timestamp(), limits: output.step.limits.clone(), ..Step::default() };
-        let events = self.event_sender.clone();
-        let run_thread = move || {
-            let result = catch_unwind(AssertUnwindSafe(|| run_shard(keyed, shard_index, &chunks, step, &events)));
-            if let Err(error) = result.unwrap_or_else(|_| Err(SqlError::internal("the thread of a shard panicked"))) {
-                events.send(Event::Failed(error)).ok();
+        let (events, executor) = (self.event_sender.clone(), self.executor);
+        let run_job = move || {
+            let run = || run_shard(keyed, shard_index, &chunks, step, &events, executor);
+            let result = catch_unwind(AssertUnwindSafe(run));
+            if let Err(error) = result.unwrap_or_else(|_| Err(SqlError::internal("the job of a shard has unwound"))) {
+                wait_for(executor, events.send(Event::Failed(error))).ok();
             }
         };
-        let builder = std::thread::Builder::new().name("view-shard".into()).stack_size(STACK_SIZE_BYTES);
-        #[allow(clippy::disallowed_methods, reason = "the threads only compute, and the step waits for them")]
-        let thread = builder.spawn(run_thread);
-        thread.map(drop).map_err(|error| SqlError::internal(format!("cannot start a thread: {error}")))
+        self.jobs.push(executor.spawn_shard(Box::new(run_job)));
     }
 
     /// Waits for one event and handles it. Returns the operator of a shard that has finished.
     fn receive_event(&mut self, output: &mut Output) -> SqlResult<Option<Box<Keyed<O>>>> {
-        match self.events.recv().expect("the set holds a sender") {
+        match wait_for(self.executor, self.events.recv()).expect("the set holds a sender") {
             Event::Rows(rows) => rows.iter().try_for_each(|(row, diff)| output.emit_row(row, diff))?,
             Event::Applied { shard_index, state_bytes } => {
                 if let Some(shard) = self.shards.get_mut(shard_index) {
@@ -155,9 +185,9 @@ impl<O: KeyedOperator> ShardSet<O> {
     /// Completes the step in every shard, and moves their state to `merged`.
     fn merge_into(mut self, merged: &mut Keyed<O>, output: &mut Output) -> SqlResult<()> {
         (0..self.shards.len()).try_for_each(|shard_index| self.send_chunk(shard_index, output))?;
-        let started_count = self.shards.drain(..).filter(|shard| shard.unstarted.is_none()).count();
+        self.shards.clear();
         let mut finished = Vec::new();
-        while finished.len() < started_count {
+        while finished.len() < self.jobs.len() {
             finished.extend(self.receive_event(output)?.map(|keyed| *keyed));
         }
         merged.merge_shards(finished);
@@ -172,14 +202,16 @@ fn run_shard<O: KeyedOperator>(
     shard_index: usize,
     chunks: &Receiver<Chunk>,
     mut step: Step,
-    events: &SyncSender<Event<O>>,
+    events: &Sender<Event<O>>,
+    executor: &'static dyn ShardExecutor,
 ) -> SqlResult<()> {
     let events = events.clone();
-    let send_event = move |event| events.send(event).map_err(|_| SqlError::internal("the dataflow is dropped"));
+    let send_event =
+        move |event| wait_for(executor, events.send(event)).map_err(|_| SqlError::internal("the dataflow is dropped"));
     let send_rows = send_event.clone();
     step.sink = Some(Box::new(move |rows| send_rows(Event::Rows(rows))));
     let mut output = Output { consumers: &[Edge::Result], nodes: &mut [], first_node_index: 0, step: &mut step };
-    for chunk in chunks {
+    while let Ok(chunk) = wait_for(executor, chunks.recv()) {
         // With the right input of an outer join first, fewer left rows are deferred.
         for (port, updates) in chunk.iter().enumerate().rev() {
             updates.iter().try_for_each(|(row, diff)| keyed.push_row(port, row, diff, &mut output))?;

@@ -8,12 +8,16 @@
 
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Diff, KeyPacker, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
 
 use super::keyed::{KeyedOperator, Update};
 use crate::consolidation::take_consolidated;
 use crate::graph::Output;
 use crate::state::{KeyTable, OrderedMultiset, SlotIndex, SortEntry, SortEntryPacker};
+
+/// Adding a row to a tier, which is an ordered tree, costs about this many hash operators.
+const TIER_COST_FACTOR: usize = 4;
 
 const SELECTED: usize = 1;
 const REST: usize = 2;
@@ -31,6 +35,7 @@ struct Group<'a> {
 
 impl Group<'_> {
     fn add_to_tier(&mut self, tier: usize, entry: &SortEntry, count: Diff) {
+        charge_rows(TIER_COST_FACTOR);
         if tier == SELECTED {
             self.changes.push(entry.get_row(), count);
         }

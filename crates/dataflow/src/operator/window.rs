@@ -12,6 +12,7 @@ use std::ops::{Bound, Range};
 
 use smallvec::SmallVec;
 use tidemark_expr::{ColumnOrder, WindowExpr};
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Diff, Key, KeyPacker, Row, SqlResult};
 
 use super::RETAINED_LIST_CAPACITY;
@@ -84,6 +85,7 @@ impl Window {
                 partition.update_neighbours(entry, reach, &self.functions, output)?;
             }
         } else {
+            charge_rows(row_count);
             let mut rows: Vec<_> = partition.rows.iter_mut().filter(is_present).collect();
             let all_rows = 0..rows.len();
             update_outputs(&mut rows, all_rows, &self.functions, output)?;
@@ -146,6 +148,7 @@ fn update_outputs(
         .collect();
     let mut results = functions.evaluate_rows(&entries, output)?.into_iter();
     for (index, (_, copies)) in rows.iter_mut().enumerate() {
+        charge_rows(1);
         let current: SmallVec<_> = results.by_ref().take(copies.count as usize).collect();
         if !updated.contains(&index) || current == copies.emitted {
             continue;

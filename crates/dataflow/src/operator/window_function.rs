@@ -6,10 +6,11 @@ use tidemark_expr::{
     Accumulator, AggregateExpr, AggregateFunction, ColumnOrder, FrameBound, ScalarExpr, SortDirection, WindowExpr,
     WindowFrame,
 };
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, Diff, Row, RowPacker, SqlResult};
 
 use super::reduce::append_arguments;
-use crate::graph::Output;
+use crate::graph::{Output, charge_row};
 use crate::state::split_sort_entry;
 
 /// Returns the greatest distance from the current row at which `function` reads a row, or `None`
@@ -63,6 +64,7 @@ impl WindowFunctions {
                 packer.push(evaluator.evaluate_row(index, &arena)?);
                 Ok(())
             });
+            charge_row(packer.as_row());
             result_bytes += packer.as_row().as_bytes().len();
             output.check_limits(result_bytes)?;
             results.push(status.map(|()| packer.finish()));
@@ -72,8 +74,11 @@ impl WindowFunctions {
 }
 
 fn decode_rows<'a>(entries: &[&'a [u8]], order: &[ColumnOrder]) -> Vec<InputRow<'a>> {
-    let decode_row =
-        |entry: &&'a [u8]| InputRow { columns: split_sort_entry(entry).1.unpack(), peers: 0..0, dense_rank: 0 };
+    let decode_row = |entry: &&'a [u8]| {
+        let row = split_sort_entry(entry).1;
+        charge_row(row);
+        InputRow { columns: row.unpack(), peers: 0..0, dense_rank: 0 }
+    };
     let are_peers = |left: &InputRow, right: &InputRow| {
         order.iter().all(|item| left.columns[item.column] == right.columns[item.column])
     };
@@ -122,6 +127,7 @@ impl<'a> SlidingAggregate<'a> {
         let (mut function, is_ordered) = (aggregate.function.clone(), aggregate.follows_input_order());
         function.order.extend(is_ordered.then_some(SortDirection { descending: false, nulls_first: false }));
         let evaluate_arguments = |(row, index): (&InputRow<'a>, i64)| {
+            charge_rows(1);
             let mut columns = row.columns.clone();
             let range = append_arguments(aggregate, &mut columns, arena)?;
             let sort_key = is_ordered.then_some(Datum::Int(index));
@@ -138,6 +144,7 @@ impl<'a> SlidingAggregate<'a> {
 
     fn update_rows(&mut self, indexes: Range<usize>, diff: Diff) {
         for arguments in self.arguments[indexes].iter().flatten().flatten() {
+            charge_rows(1);
             self.accumulator.update(arguments, diff);
             self.result = None;
         }

@@ -10,6 +10,7 @@ use std::hash::BuildHasher;
 
 use tidemark_repr::hash::RandomState;
 use tidemark_repr::short_bytes::are_bytes_equal;
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Key, WorkingSet, prefetch_value};
 
 use super::paged_vec::PagedVec;
@@ -154,6 +155,8 @@ impl<V: Default> KeyTable<V> {
     }
 
     fn resize_buckets(&mut self, entry_count: usize) {
+        // Moving a bucket costs about a quarter of an operator.
+        charge_rows(entry_count / 4);
         let bucket_count = (entry_count * 2).next_power_of_two().max(MIN_BUCKET_COUNT);
         let buckets = std::mem::replace(&mut self.buckets, vec![Bucket::EMPTY; bucket_count]);
         self.insert_buckets(buckets, 0);

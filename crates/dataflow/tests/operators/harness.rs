@@ -139,11 +139,24 @@ pub struct Coverage {
     pub error_count: usize,
 }
 
+/// Gives each shard a thread.
+pub struct ThreadExecutor;
+
+impl tidemark_dataflow::ShardExecutor for ThreadExecutor {
+    fn spawn_shard(&self, run_shard: Box<dyn FnOnce() + Send>) -> Box<dyn Send> {
+        Box::new(std::thread::spawn(run_shard))
+    }
+
+    fn block_on(&self, future: futures::future::LocalBoxFuture<'_, ()>) {
+        futures::executor::block_on(future);
+    }
+}
+
 /// Checks `plan` over tables of about `table_length` rows, which end empty. Even seeds use shards.
 pub fn run_plan(plan: &RelationExpr, table_length: usize, seed: u64, coverage: &mut Coverage) {
     let mut run = Run {
         plan,
-        dataflow: Dataflow::new_sharded(plan, if seed.is_multiple_of(2) { 3 } else { 0 }).unwrap(),
+        dataflow: Dataflow::new_sharded(plan, if seed.is_multiple_of(2) { 3 } else { 0 }, &ThreadExecutor).unwrap(),
         tables: vec![Vec::new(); TABLE_COUNT],
         rows: Vec::new(),
         errors: Vec::new(),

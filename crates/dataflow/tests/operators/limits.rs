@@ -1,10 +1,9 @@
 //! Plans that are refused, and evaluations that are ended.
 
-use std::sync::atomic::Ordering;
-
 use tidemark_dataflow::{Dataflow, Limits, evaluate_operator_with_limits};
 use tidemark_expr::ScalarExpr::{self, Column};
 use tidemark_expr::{ContextValue, JoinKind, RelationExpr, TableFunction};
+use tidemark_repr::work::{QUOTA, ROW_WORK, measure_work, try_within_quota};
 use tidemark_repr::{Datum, Row, RowBatch, SqlState, TimeZone};
 
 use crate::harness::{KEY, VALUE};
@@ -40,21 +39,26 @@ fn plans_that_cannot_be_maintained_are_refused() {
 #[test]
 fn the_memory_limit_bounds_output_and_state() {
     for plan in [create_endless_series(), create_endless_series().distinct()] {
-        let limits = Limits { memory_limit_bytes: 100_000, ..Limits::default() };
+        let limits = Limits { memory_limit_bytes: 100_000 };
         let error = Dataflow::new(&plan).unwrap().with_limits(limits).step(1).unwrap_err();
         assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
     }
 }
 
 #[test]
-fn cancellation_ends_a_step_without_output() {
-    let limits = Limits::default();
-    let is_cancelled = limits.is_cancelled.clone();
-    let plan = create_reduce(create_endless_series(), &[], vec![]);
-    let mut dataflow = Dataflow::new(&plan).unwrap().with_limits(limits);
-    let step = std::thread::spawn(move || dataflow.step(1));
-    is_cancelled.store(true, Ordering::Relaxed);
-    assert_eq!(step.join().unwrap().unwrap_err().state, SqlState::QUERY_CANCELED);
+fn a_quota_ends_a_step_without_output() {
+    let mut dataflow = Dataflow::new(&create_reduce(create_endless_series(), &[], vec![])).unwrap();
+    assert!(try_within_quota(QUOTA, || dataflow.step(1)).is_none());
+}
+
+#[test]
+fn a_join_charges_for_the_pairs_that_it_rejects() {
+    let input: RowBatch = (0..300).map(|value| (Row::pack([Datum::Int(value); 4]), 1)).collect();
+    let is_negative = apply_operator("<", apply_operator("+", Column(0), Column(4)), create_integer(0));
+    let plan = create_join(JoinKind::Left, [get_table(0), get_table(1)], vec![], vec![is_negative]);
+    let (rows, work) = measure_work(|| evaluate_operator_with_limits(&plan, &[&input, &input], Limits::default()));
+    assert_eq!(rows.unwrap().len(), 300);
+    assert!(work >= 300 * 300 * ROW_WORK, "{work}");
 }
 
 #[test]

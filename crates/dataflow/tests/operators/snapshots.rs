@@ -7,7 +7,7 @@ use tidemark_expr::ScalarExpr::Column;
 use tidemark_expr::{JoinKind, MfpEvaluator, RelationExpr};
 use tidemark_repr::{Datum, Diff, Row, RowBatch, RowBatchBuilder, SqlResult, SqlState, Timestamp, UpdateBatch};
 
-use crate::harness::{ARITY, KEY, VALUE};
+use crate::harness::{ARITY, KEY, ThreadExecutor, VALUE};
 use crate::plans::*;
 
 const ROW_COUNT: i64 = 30_000;
@@ -43,7 +43,7 @@ fn shards_compute_the_same_snapshot_and_hand_over_their_state() {
         (create_top_k(get_table(0), &[KEY], create_order(VALUE, true, false), None, Some(1)), ROW_COUNT / 3),
     ] {
         let (expected, _) = step_all_rows(&mut Dataflow::new(&plan).unwrap(), 1, 1).unwrap();
-        let mut dataflow = Dataflow::new_sharded(&plan, SHARD_COUNT).unwrap();
+        let mut dataflow = Dataflow::new_sharded(&plan, SHARD_COUNT, &ThreadExecutor).unwrap();
         let (snapshot, chunk_count) = step_all_rows(&mut dataflow, 1, 1).unwrap();
         assert!(snapshot == expected && chunk_count > 1, "{chunk_count} chunks for {plan:?}");
         assert_eq!(snapshot.len() as i64, expected_count);
@@ -56,8 +56,8 @@ fn shards_compute_the_same_snapshot_and_hand_over_their_state() {
 #[test]
 fn the_memory_limit_bounds_the_state_of_shards_and_the_streamed_output() {
     for plan in [create_reduce(create_self_join(), &[], vec![]), get_table(0)] {
-        let limits = Limits { memory_limit_bytes: 1 << 20, ..Limits::default() };
-        let mut dataflow = Dataflow::new_sharded(&plan, SHARD_COUNT).unwrap().with_limits(limits);
+        let limits = Limits { memory_limit_bytes: 1 << 20 };
+        let mut dataflow = Dataflow::new_sharded(&plan, SHARD_COUNT, &ThreadExecutor).unwrap().with_limits(limits);
         assert_eq!(step_all_rows(&mut dataflow, 1, 1).unwrap_err().state, SqlState::OUT_OF_MEMORY);
     }
 }

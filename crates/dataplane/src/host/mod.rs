@@ -3,7 +3,6 @@
 mod budget;
 mod maintenance;
 mod replica;
-mod scan_pool;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
@@ -16,13 +15,13 @@ use tidemark_protocol::control::Report;
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_runtime::pool::AdmissionQueue;
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Changes, Partition, Scan, Selection};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use replica::{Replica, StreamHold};
-pub(crate) use scan_pool::{ScanPool, Urgency};
 
 use tidemark_client::ClusterView;
 use tidemark_protocol::replica::PartitionStatus;
@@ -44,7 +43,7 @@ pub struct HostConfig {
     /// Peeks that may wait for a timestamp or for a scan thread on a worker. Further ones fail.
     #[arg(long, default_value_t = Self::default().max_parked_peeks)]
     pub max_parked_peeks: usize,
-    /// Threads of a worker that run large scans and stream snapshots.
+    /// The scans for large snapshots of views and subscriptions that a worker runs at a time.
     #[arg(long, default_value_t = Self::default().scan_threads)]
     pub scan_threads: usize,
 }
@@ -61,7 +60,8 @@ pub(crate) struct HostState {
     pub cluster: ClusterView,
     pub config: HostConfig,
     pub replicas: ArcSwap<HashMap<PartitionId, Arc<Replica>>>,
-    pub scan_pool: ScanPool,
+    /// Admits the scans of large snapshots.
+    pub snapshot_admissions: AdmissionQueue,
     pub parking_slots: Arc<Semaphore>,
     /// The stream connections whose writes wait for [`PartitionHost::flush_streams`] or for their delay.
     pub delayed_connections: Mutex<Vec<Weak<Sender<StreamResponse>>>>,
@@ -132,7 +132,7 @@ impl PartitionHost {
         let state = Arc::new(HostState {
             cluster: cluster.into(),
             replicas: ArcSwap::default(),
-            scan_pool: ScanPool::start(config.scan_threads)?,
+            snapshot_admissions: AdmissionQueue::new(config.scan_threads),
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
             delayed_connections: Mutex::default(),
             failures: Mutex::default(),

@@ -1,7 +1,8 @@
 //! The worker's side of peeks.
 //!
 //! Short reads are answered on the connection's task, all of one request in one response. Peeks that
-//! must wait or scan move to one task per request, so they delay no other request.
+//! must wait or scan move to one task per request, so they delay no other request. A peek whose expressions
+//! exceed [`INLINE_QUOTA`] starts again on the CPU pool.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,23 +13,25 @@ use tidemark_client::{PeekGateway, ResponseBatch};
 use tidemark_protocol::peek::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::work::{INLINE_QUOTA, charge_work, estimate_row_work, try_within_quota};
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
+use tidemark_runtime::pool::{self, Priority};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Sender, batch_writes};
 use tidemark_store::{Partition, Scan, Selection};
 use tidemark_timeline::Versions;
 use tokio::task::AbortHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use super::evaluate::{PlanEvaluator, check_size};
-use crate::host::{HostState, Replica, Urgency};
+use crate::host::{HostState, Replica};
 
 /// The most index entries that one peek reads at a time, and on a network thread.
 const CHUNK_ENTRY_COUNT: usize = 512;
 /// A peek with a limit reads at least this many entries at a time.
 const MIN_CHUNK_ENTRY_COUNT: usize = 8;
-/// A scan that needs more time slices than this continues in the background.
-const INTERACTIVE_SLICE_COUNT: usize = 2;
+/// A scan that needs more slices than this continues in the background.
+const FOREGROUND_SLICE_COUNT: usize = 2;
 const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(25);
 /// No request is read while the client leaves this much of its responses unread.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -208,7 +211,7 @@ fn find_required_time(replica: &Replica, timestamp: Timestamp, peek: &Peek) -> T
     peek.get_earliest_time(timestamp).max(replica.store.get_as_of().min(timestamp))
 }
 
-fn start_peek(replica: &Replica, timestamp: Timestamp, mut peek: Peek) -> Progress {
+fn start_peek(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Progress {
     let mut read_timestamp = timestamp;
     if !planted::is_active("skipped-upper-check") {
         let upper = replica.store.get_upper();
@@ -217,7 +220,7 @@ fn start_peek(replica: &Replica, timestamp: Timestamp, mut peek: Peek) -> Progre
         }
         read_timestamp = timestamp.min(upper - 1);
     }
-    match read_without_waiting(replica, read_timestamp, &mut peek) {
+    match read_without_waiting(replica, read_timestamp, &peek) {
         Ok(progress) => progress,
         Err(Refusal::Compacted { .. }) if read_timestamp == timestamp => Progress::Compacted(peek),
         // The replica may have advanced and compacted past an earlier time; a retry reads a later one.
@@ -225,26 +228,28 @@ fn start_peek(replica: &Replica, timestamp: Timestamp, mut peek: Peek) -> Progre
     }
 }
 
-/// Takes the plan of `peek`, unless it fails.
-fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: &mut Peek) -> Result<Progress, Refusal> {
-    let (selection, plan, max_bytes) = (&peek.selection, &mut peek.plan, peek.max_bytes);
+fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: &Peek) -> Result<Progress, Refusal> {
+    let (selection, plan, max_bytes) = (&peek.selection, &peek.plan, peek.max_bytes);
     if plan.is_none()
         && !matches!(selection, Selection::Range(_))
         && let Some(rows) = replica.read_store(|store| store.try_lookup(timestamp, selection, CHUNK_ENTRY_COUNT))?
     {
         return Ok(Progress::Finished(check_size(rows.get_byte_size(), max_bytes).map(|()| rows).into()));
     }
-    let scan = replica.start_scan(timestamp, selection.clone())?;
-    let mut job = ScanJob::new(scan, plan.take(), max_bytes);
-    while !job.scan.needs_long_undo() && job.entry_count < CHUNK_ENTRY_COUNT && job.run_step() {}
+    let start_job = || Ok(ScanJob::new(replica.start_scan(timestamp, selection.clone())?, plan.clone(), max_bytes));
+    let mut job = start_job()?;
+    let attempt = job.try_steps_inline(CHUNK_ENTRY_COUNT);
+    if attempt.is_none() {
+        job = start_job()?;
+    }
     Ok(match job.result.take() {
         Some(result) => Progress::Finished(result.into()),
         None => Progress::Scanning(Box::new(job)),
     })
 }
 
-/// Answers `peek` from `store` on the calling thread, unless that takes more than `entry_limit` index entries.
-/// An error gives `None` too.
+/// Answers `peek` from `store` on the calling thread, unless that takes more than `entry_limit` index entries
+/// or its expressions are expensive. An error gives `None` too.
 pub(crate) fn read_bounded(
     store: &Arc<Partition>,
     timestamp: Timestamp,
@@ -259,7 +264,7 @@ pub(crate) fn read_bounded(
     if job.scan.is_sequential() && store.get_stats().row_count > entry_limit {
         return None;
     }
-    while !job.scan.needs_long_undo() && job.entry_count <= entry_limit && job.run_step() {}
+    job.try_steps_inline(entry_limit + 1)?;
     job.result?.ok()
 }
 
@@ -285,7 +290,6 @@ async fn finish_peek(
     mut progress: Progress,
     report_progress: impl Fn(),
 ) -> Result<Outcome, Refusal> {
-    let (mut reported_at, mut slice_count) = (Instant::now(), 0);
     loop {
         progress = match progress {
             Progress::Finished(outcome) => return Ok(outcome),
@@ -296,27 +300,27 @@ async fn finish_peek(
             }
             Progress::Compacted(peek) => {
                 let replica = host.wait_for_replica(peek.partition).await?;
-                let mut opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection));
-                let scan = loop {
-                    match tokio::time::timeout(PROGRESS_REPORT_INTERVAL, &mut opening).await {
-                        Ok(scan) => break scan?,
-                        Err(_) => report_progress(),
-                    }
-                };
+                let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection));
+                let scan = wait_with_reports(opening, &report_progress).await?;
                 Progress::Scanning(Box::new(ScanJob::new(scan, peek.plan, peek.max_bytes)))
             }
             Progress::Scanning(job) => {
-                slice_count += 1;
-                let is_interactive = slice_count <= INTERACTIVE_SLICE_COUNT && !job.is_full_aggregation;
-                let urgency = if is_interactive { Urgency::Interactive } else { Urgency::Background };
-                let mut job = host.scan_pool.run_slice(urgency, job, |job| job.run_step()).await;
-                if reported_at.elapsed() >= PROGRESS_REPORT_INTERVAL {
-                    reported_at = Instant::now();
-                    report_progress();
-                }
-                job.result.take().map_or(Progress::Scanning(job), |result| Progress::Finished(result.into()))
+                Progress::Finished(wait_with_reports(Box::pin(job.run_on_pool()), &report_progress).await.into())
             }
         };
+    }
+}
+
+/// Waits for `future`, and meanwhile shows the client that the peek runs, so that it asks no other replica.
+async fn wait_with_reports<T>(mut future: impl Future<Output = T> + Unpin, report_progress: impl Fn()) -> T {
+    let mut interval = tokio::time::interval_at(Instant::now() + PROGRESS_REPORT_INTERVAL, PROGRESS_REPORT_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            biased;
+            result = &mut future => return result,
+            _ = interval.tick() => report_progress(),
+        }
     }
 }
 
@@ -358,6 +362,28 @@ impl ScanJob {
         }
     }
 
+    /// Reads about `entry_limit` entries on a thread that answers reads. After `None` the job is unusable.
+    fn try_steps_inline(&mut self, entry_limit: usize) -> Option<()> {
+        try_within_quota(INLINE_QUOTA + estimate_row_work(entry_limit, 0), || {
+            while self.result.is_none() && self.entry_count < entry_limit && !self.scan.needs_long_undo() {
+                self.run_step();
+            }
+        })
+    }
+
+    async fn run_on_pool(mut self: Box<Self>) -> SqlResult<RowBatch> {
+        let mut slice_count = 0;
+        loop {
+            let is_short = slice_count < FOREGROUND_SLICE_COUNT && !self.is_full_aggregation;
+            let priority = if is_short { Priority::Foreground } else { Priority::Background };
+            self = pool::run_slice(priority, self, |job| job.run_step()).await;
+            slice_count += 1;
+            if let Some(result) = self.result {
+                return result;
+            }
+        }
+    }
+
     /// Processes one chunk, and returns whether there is more to do.
     fn run_step(&mut self) -> bool {
         if self.result.is_some() {
@@ -368,6 +394,8 @@ impl ScanJob {
         let entry_limit = remaining_count.max(self.entry_count).clamp(MIN_CHUNK_ENTRY_COUNT, CHUNK_ENTRY_COUNT);
         self.entry_count += entry_limit;
         let rows = self.scan.read_chunk(entry_limit).unwrap_or_default();
+        let visited_count = if self.scan.is_exhausted() { rows.len() } else { rows.len().max(entry_limit) };
+        charge_work(estimate_row_work(visited_count, rows.get_byte_size()));
         if let Err(error) = self.evaluator.push_rows(&rows) {
             self.result = Some(Err(error));
         } else if self.scan.is_exhausted() || self.evaluator.get_remaining_count() == Some(0) {

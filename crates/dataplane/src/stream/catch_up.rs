@@ -14,13 +14,14 @@ use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{Timestamp, UpdateBatch};
+use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
 use tokio::sync::oneshot;
 
 use super::server::StreamTask;
 use super::transformation::{CHUNK_BYTES, Transformation};
 use super::transformer::has_builtin;
-use crate::host::{HostState, Replica, Urgency};
+use crate::host::{HostState, Replica};
 
 /// The size of the changelog that one pass covers, unless a message is full earlier.
 const PASS_BYTES: usize = 2 << 20;
@@ -66,7 +67,7 @@ pub(super) async fn read_changes(task: &StreamTask, frontier: Timestamp) -> Catc
     let request = Request { frontier, mfp, reply };
     // Changes from disk are not read a second time, and do not delay the streams that read from memory.
     if has_builtin(&request.mfp) || frontier <= task.replica.store.get_since() {
-        run_pass(&task.host, changes, &mut vec![request]).await;
+        run_pass(changes, &mut vec![request]).await;
     } else if task.replica.catch_up_queue.push_request(request) {
         tidemark_runtime::spawn(run_rounds(task.host.clone(), task.replica.clone()));
     }
@@ -78,7 +79,7 @@ async fn run_rounds(host: Arc<HostState>, replica: Arc<Replica>) {
         requests.sort_unstable_by_key(|request| Reverse(request.frontier));
         while let Some(oldest) = requests.last() {
             match host.read_changes(&replica, oldest.frontier - 1, PASS_BYTES).await {
-                Ok(changes) => run_pass(&host, changes, &mut requests).await,
+                Ok(changes) => run_pass(changes, &mut requests).await,
                 Err(refusal) => drop(requests.pop().map(|oldest| oldest.reply.send(Err(refusal)))),
             }
         }
@@ -89,7 +90,7 @@ async fn run_rounds(host: Arc<HostState>, replica: Arc<Replica>) {
 
 /// Answers and removes those of `requests` that the pass over `changes` reaches. They are ordered by
 /// descending frontier. The last one is at the start of `changes`, and is always answered.
-async fn run_pass(host: &HostState, changes: Changes, requests: &mut Vec<Request>) {
+async fn run_pass(changes: Changes, requests: &mut Vec<Request>) {
     let first_index = requests.partition_point(|request| request.frontier >= changes.upper);
     let mut pass = Box::new(Pass {
         transformation: Transformation::new(requests[first_index..].iter().map(|request| Some(&*request.mfp))),
@@ -97,7 +98,7 @@ async fn run_pass(host: &HostState, changes: Changes, requests: &mut Vec<Request
         last_input_timestamp: None,
     });
     while !pass.is_complete() {
-        pass = host.scan_pool.run_slice(Urgency::Background, pass, |pass| pass.run_step()).await;
+        pass = pool::run_slice(Priority::Background, pass, |pass| pass.run_step()).await;
     }
     let upper = pass.inputs.as_slice().first().map_or(changes.upper, |input| input.timestamp);
     // A refusal ends the pass after the timestamp that caused it, so every request that is answered needs that time.

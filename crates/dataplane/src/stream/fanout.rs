@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_protocol::stream::{StreamGroup, StreamResponse, measure_credit_bytes};
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::work::{QUOTA, Work, run_without_waiting};
 use tidemark_repr::{Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::Sender;
 use tidemark_store::{Changes, Partition};
@@ -20,8 +21,8 @@ use tokio::time::Instant;
 
 use super::transformer::{BatchTransformer, LimitExceeded};
 
-/// A stream is evicted if its functions take longer than this for one batch.
-const EVALUATION_TIME_LIMIT: Duration = Duration::from_millis(2);
+/// A stream is evicted if its functions need more work than this for one batch.
+const EVALUATION_QUOTA: Work = 2 * QUOTA;
 /// Recompiling for new streams takes at most this fraction of the writer's time, so that creating many
 /// views does not cost time quadratic in their number.
 const COMPILATION_DUTY_DIVISOR: u32 = 200;
@@ -165,7 +166,8 @@ impl Fanout {
             let Some(changes) = store.get_changes(lower - 1, usize::MAX).ok().filter(is_small) else {
                 return *self = Self::default();
             };
-            changes.batches.iter().for_each(|input| self.transform_batch(input));
+            // The caller holds the replica's lock.
+            run_without_waiting(|| changes.batches.iter().for_each(|input| self.transform_batch(input)));
             // The task of a stream splits or refuses a message that exceeds the stream's limit.
             self.streams.retain(|(live, output_index)| {
                 let byte_count = measure_credit_bytes(&self.outputs[*output_index]) as usize;
@@ -184,7 +186,7 @@ impl Fanout {
 
     fn transform_batch(&mut self, input: &UpdateBatch) {
         self.outputs[UNCHANGED_OUTPUT].push(input.clone());
-        self.transformer.transform_batch(input, EVALUATION_TIME_LIMIT, |position, result| {
+        self.transformer.transform_batch(input, Some(EVALUATION_QUOTA), |position, result| {
             let output_index = UNCHANGED_OUTPUT + 1 + position;
             match result {
                 Ok(batch) => self.outputs[output_index].push(batch),

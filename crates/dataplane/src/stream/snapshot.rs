@@ -7,9 +7,11 @@
 //! The streams of a scan advance together. They have one connection, and a client grants credit for a
 //! snapshot whether or not its consumer reads. A stream whose functions may be slow gets its own scan. So does one
 //! whose filter lists the keys of an index, which reads only their rows.
+//!
+//! A worker admits a few scans of large partitions at a time. Streams that wait for admission are joined by later ones.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,19 +20,22 @@ use tidemark_expr::ScalarExpr;
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamResponse, measure_credit_bytes};
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
+use tidemark_runtime::pool::{self, Admission, Priority};
 use tidemark_store::{Scan, Selection};
 use tokio::sync::oneshot;
 
 use super::server::StreamTask;
 use super::transformation::Transformation;
 use super::transformer::has_builtin;
-use crate::host::Urgency;
 
 /// How long a snapshot waits for others to share its scan.
 const GATHER_DELAY: Duration = Duration::from_millis(10);
 /// The scan of a partition with fewer rows costs less than that delay.
 const MIN_SHARED_ROW_COUNT: usize = 30_000;
+/// The index entries that a scan reads under one acquisition of the lock.
+const CHUNK_ENTRY_COUNT: usize = 512;
 
 /// What a stream receives of its source's state at its start.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,9 +55,14 @@ struct Member {
 /// The address of a replica, and the time of a snapshot.
 type ScanKey = (usize, Timestamp);
 
-/// The streams of one connection that wait for [`GATHER_DELAY`].
+/// The snapshots of one connection.
 #[derive(Clone, Default)]
-pub(super) struct SnapshotQueue(Arc<Mutex<HashMap<ScanKey, Vec<Member>>>>);
+pub(super) struct SnapshotQueue {
+    /// The streams that wait for a shared scan.
+    groups: Arc<Mutex<HashMap<ScanKey, Vec<Member>>>>,
+    /// Each unfinished snapshot holds a reference.
+    heartbeat: Arc<Mutex<Weak<()>>>,
+}
 
 impl SnapshotQueue {
     /// Sends the `contents` at `as_of` on the stream of `task` and completes that time.
@@ -65,7 +75,7 @@ impl SnapshotQueue {
         task.replica.wait_until_complete(as_of).await?;
         let can_fail = task.stream.mfp.as_ref().is_some_and(|mfp| mfp.list_scalars().any(ScalarExpr::can_fail));
         let task = if contents == SnapshotContents::RowsAndErrors || can_fail {
-            self.send_scanned_chunks(task, as_of, contents).await?
+            Box::pin(self.send_scanned_chunks(task, as_of, contents)).await?
         } else {
             let errors = task.host.open_scan(&task.replica, as_of, Selection::All).await?.get_errors().to_vec();
             send_chunk(&task, contents, Ok(SmallVec::new()), as_of, errors).await?;
@@ -80,40 +90,63 @@ impl SnapshotQueue {
         as_of: Timestamp,
         contents: SnapshotContents,
     ) -> Result<StreamTask, Refusal> {
+        let _heartbeat = self.start_heartbeat(&task);
         let (reply, result) = oneshot::channel();
         let member = Member { task, contents, reply };
         if let Some(scan) = start_index_scan(&member.task, as_of) {
-            tidemark_runtime::spawn(send_scan(vec![member], scan, as_of));
-        } else if member.task.stream.mfp.as_deref().is_some_and(has_builtin)
-            || member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT
-        {
-            tidemark_runtime::spawn(serve_members(vec![member], as_of));
+            send_scan(vec![member], scan, as_of).await;
+        } else if member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT {
+            serve_members(vec![member], as_of, None).await;
+        } else if member.task.stream.mfp.as_deref().is_some_and(has_builtin) {
+            let admission = member.task.host.snapshot_admissions.wait_for_admission().await;
+            serve_members(vec![member], as_of, Some(admission)).await;
         } else {
             self.add_member(member, as_of);
         }
         result.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
+    /// Sends empty messages on the connection of `task` until the result is dropped. A client leaves a silent worker, and
+    /// would start a snapshot that is only queued again and again.
+    fn start_heartbeat(&self, task: &StreamTask) -> Arc<()> {
+        let mut heartbeat = self.heartbeat.lock();
+        if let Some(running) = heartbeat.upgrade() {
+            return running;
+        }
+        let guard = Arc::new(());
+        *heartbeat = Arc::downgrade(&guard);
+        let (heartbeat, sender) = (heartbeat.clone(), task.stream.sender.clone());
+        tidemark_runtime::spawn(async move {
+            tokio::time::sleep(GATHER_DELAY).await;
+            while heartbeat.strong_count() > 0 {
+                sender.send(&StreamResponse::Advance { lower: 0, upper: 0, groups: SmallVec::new() }).ok();
+                tokio::time::sleep(GATHER_DELAY).await;
+            }
+        });
+        guard
+    }
+
     fn add_member(&self, member: Member, as_of: Timestamp) {
-        let (key, thread_count) =
-            ((Arc::as_ptr(&member.task.replica).addr(), as_of), member.task.host.config.scan_threads);
-        let mut groups = self.0.lock();
+        let (key, host) = ((Arc::as_ptr(&member.task.replica).addr(), as_of), member.task.host.clone());
+        let mut groups = self.groups.lock();
         let group = groups.entry(key).or_default();
         group.push(member);
         if group.len() > 1 {
             return;
         }
-        let queue = self.clone();
+        let groups = self.groups.clone();
         tidemark_runtime::spawn(async move {
             tokio::time::sleep(GATHER_DELAY).await;
-            let mut members = queue.0.lock().remove(&key).unwrap_or_default();
-            // With one scan per thread, no thread transforms more rows than it would without sharing.
-            let scan_length = members.len().div_ceil(thread_count);
+            let mut admissions = vec![host.snapshot_admissions.wait_for_admission().await];
+            let mut members = groups.lock().remove(&key).unwrap_or_default();
+            members.retain(|member| !member.reply.is_closed());
+            // An idle worker runs several scans, so that none transforms more rows than it would without sharing.
+            let free_admissions = std::iter::from_fn(|| host.snapshot_admissions.try_admit());
+            admissions.extend(free_admissions.take(members.len().saturating_sub(1)));
+            let scan_length = members.len().div_ceil(admissions.len());
             while !members.is_empty() {
-                tidemark_runtime::spawn(serve_members(
-                    members.split_off(members.len().saturating_sub(scan_length)),
-                    as_of,
-                ));
+                let scan_members = members.split_off(members.len().saturating_sub(scan_length));
+                tidemark_runtime::spawn(serve_members(scan_members, as_of, admissions.pop()));
             }
         });
     }
@@ -128,7 +161,8 @@ struct SharedScan {
 impl SharedScan {
     /// Transforms one chunk, and returns whether there is more input and room for more output.
     fn run_step(&mut self) -> bool {
-        let Some(rows) = self.scan.next() else { return false };
+        let Some(rows) = self.scan.read_chunk(CHUNK_ENTRY_COUNT) else { return false };
+        charge_rows(CHUNK_ENTRY_COUNT);
         let input = UpdateBatch::new(self.as_of, rows);
         self.transformation.push_input(&input);
         self.transformation.has_room()
@@ -153,7 +187,7 @@ fn start_index_scan(task: &StreamTask, as_of: Timestamp) -> Option<Scan> {
 }
 
 /// Sends the snapshot chunks of `members`, of which there is at least one, from one scan of all rows.
-async fn serve_members(members: Vec<Member>, as_of: Timestamp) {
+async fn serve_members(members: Vec<Member>, as_of: Timestamp, _admission: Option<Admission>) {
     metrics::counter!("tidemark_snapshot_scans_total").increment(1);
     match members[0].task.host.open_scan(&members[0].task.replica, as_of, Selection::All).await {
         Ok(scan) => send_scan(members, scan, as_of).await,
@@ -163,17 +197,16 @@ async fn serve_members(members: Vec<Member>, as_of: Timestamp) {
 
 /// Sends the rows of `scan` to `members`, of which there is at least one.
 async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp) {
-    let host = members[0].task.host.clone();
     // The rows of a few keys fit one slice, which must not wait for large scans.
-    let mut urgency = if scan.is_sequential() { Urgency::Background } else { Urgency::Interactive };
+    let mut priority = if scan.is_sequential() { Priority::Background } else { Priority::Foreground };
     let mut errors = scan.get_errors().to_vec();
     let transformation = Transformation::new(members.iter().map(|member| member.task.stream.mfp.as_deref()));
     let mut job = SharedScan { scan, as_of, transformation };
     // A member that has left keeps its index, and its output is discarded.
     let mut members: Vec<_> = members.into_iter().map(Some).collect();
     while members.iter().any(Option::is_some) {
-        job = host.scan_pool.run_slice(urgency, job, SharedScan::run_step).await;
-        urgency = Urgency::Background;
+        job = pool::run_slice(priority, job, SharedScan::run_step).await;
+        priority = Priority::Background;
         for (index, member) in members.iter_mut().enumerate() {
             let outputs = job.transformation.take_outputs(index);
             let Some(Member { task, contents, mut reply }) = member.take() else { continue };

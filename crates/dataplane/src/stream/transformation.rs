@@ -1,10 +1,9 @@
 //! Collects the next message of each of several streams that read the same snapshot or changelog.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_protocol::replica::Refusal;
+use tidemark_repr::work::{charge_work, estimate_row_work};
 use tidemark_repr::{SqlError, SqlState, UpdateBatch};
 
 use super::transformer::{BatchTransformer, LimitExceeded, MAX_EXPANSION_BYTES};
@@ -28,6 +27,10 @@ pub(super) fn check_message_size(byte_count: usize, limit_bytes: usize) -> Resul
     Ok(())
 }
 
+fn charge_batch(batch: &UpdateBatch) {
+    charge_work(estimate_row_work(batch.rows.len(), batch.rows.get_byte_size()));
+}
+
 #[derive(Default)]
 struct PendingMessage {
     batches: SmallVec<[UpdateBatch; 1]>,
@@ -43,6 +46,7 @@ impl PendingMessage {
         }
         self.refusal = match output {
             Ok(batch) => {
+                charge_batch(&batch);
                 self.byte_count += batch.get_byte_size();
                 self.batches.push(batch);
                 check_message_size(self.byte_count, MAX_MESSAGE_BYTES).err()
@@ -83,8 +87,9 @@ impl Transformation {
     }
 
     pub fn push_input(&mut self, input: &UpdateBatch) {
+        charge_batch(input);
         self.unchanged_indexes.iter().for_each(|index| self.messages[*index].push_output(Ok(input.clone())));
-        self.transformer.transform_batch(input, Duration::MAX, |position, output| {
+        self.transformer.transform_batch(input, None, |position, output| {
             self.messages[self.transformed_indexes[position]].push_output(output);
         });
     }

@@ -5,21 +5,17 @@
 //! halves of an update that changes no projected column.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use tidemark_expr::{Function, Mfp, MfpEvaluator, ScalarExpr};
+use tidemark_repr::work::{Work, measure_work, try_within_quota};
 use tidemark_repr::{Datums, Diff, KeyPacker, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, UpdateBatch};
-use tokio::time::Instant;
 
 use super::predicate_index::PredicateIndex;
 
 /// The output of one [`Mfp`] for one batch may exceed twice the input by this much.
 pub(super) const MAX_EXPANSION_BYTES: usize = 64 << 20;
 
-/// One row counts for at most this much of a time limit, because the thread may have been descheduled.
-const MAX_ROW_DURATION: Duration = Duration::from_micros(500);
-
-/// An [`Mfp`] was abandoned in the middle of a batch, because of its output's size or its time limit.
+/// An [`Mfp`] was abandoned in the middle of a batch, because of its output's size or its work.
 #[derive(Debug)]
 pub(super) struct LimitExceeded;
 
@@ -60,7 +56,7 @@ pub(super) fn has_builtin(mfp: &Mfp) -> bool {
 enum Program {
     /// Runs of input columns.
     Project(Vec<Range<usize>>),
-    /// Only built-in functions can cost much more than reading the row, so only they are timed.
+    /// Only built-in functions can cost much more than reading the row, so only they have a quota.
     Evaluate { evaluator: Box<MfpEvaluator>, has_builtin: bool },
 }
 
@@ -87,13 +83,13 @@ struct Output {
     errors: Vec<(SqlError, Diff)>,
     /// What is left of the limits of the current batch. Rows are skipped once either is zero.
     remaining_bytes: usize,
-    remaining_time: Duration,
+    remaining_work: Option<Work>,
 }
 
 impl Output {
     #[inline]
     fn has_exceeded_limit(&self) -> bool {
-        self.remaining_bytes == 0 || self.remaining_time.is_zero()
+        self.remaining_bytes == 0 || self.remaining_work == Some(0)
     }
 
     #[inline]
@@ -105,12 +101,20 @@ impl Output {
         match &mut self.program {
             Program::Project(runs) => runs.iter().for_each(|run| scratch.push_row(columns.get_columns(run))),
             Program::Evaluate { evaluator, has_builtin } => {
-                let start = has_builtin.then(Instant::now);
-                let result = evaluator.evaluate(RowRef::from_bytes(columns.row));
-                let duration = start.map_or(Duration::ZERO, |start| start.elapsed().min(MAX_ROW_DURATION));
-                self.remaining_time = self.remaining_time.saturating_sub(duration);
+                let mut evaluate = || {
+                    evaluator.evaluate(RowRef::from_bytes(columns.row)).map(|row| row.map(|row| scratch.push_row(row)))
+                };
+                let result = match &mut self.remaining_work {
+                    Some(remaining_work) if *has_builtin => {
+                        let (result, work) = measure_work(|| try_within_quota(*remaining_work, evaluate));
+                        *remaining_work -= work;
+                        let Some(result) = result else { return };
+                        result
+                    }
+                    _ => evaluate(),
+                };
                 match result {
-                    Ok(Some(row)) => scratch.push_row(row),
+                    Ok(Some(())) => {}
                     Ok(None) => return,
                     Err(error) => {
                         self.remaining_bytes = self.remaining_bytes.saturating_sub(error.message.len());
@@ -154,25 +158,25 @@ impl BatchTransformer {
             last_diff: 0,
             errors: Vec::new(),
             remaining_bytes: 0,
-            remaining_time: Duration::ZERO,
+            remaining_work: None,
         };
         Self { index, outputs: filters.into_iter().map(create_output).collect(), ..Self::default() }
     }
 
     /// Calls `emit` with the position of each [`Mfp`] whose output for `input` is not empty, or which
-    /// has exceeded `time_limit` or [`MAX_EXPANSION_BYTES`].
+    /// has exceeded `quota` or [`MAX_EXPANSION_BYTES`].
     pub fn transform_batch(
         &mut self,
         input: &UpdateBatch,
-        time_limit: Duration,
+        quota: Option<Work>,
         mut emit: impl FnMut(usize, Result<UpdateBatch, LimitExceeded>),
     ) {
         if self.outputs.is_empty() {
             return;
         }
         for output in &mut self.outputs {
-            (output.remaining_bytes, output.remaining_time) =
-                (MAX_EXPANSION_BYTES + 2 * input.rows.get_byte_size(), time_limit);
+            (output.remaining_bytes, output.remaining_work) =
+                (MAX_EXPANSION_BYTES + 2 * input.rows.get_byte_size(), quota);
         }
         self.push_rows(&input.rows);
         for (position, output) in self.outputs.iter_mut().enumerate() {
@@ -263,8 +267,7 @@ mod tests {
                 let mut input = UpdateBatch::new(timestamp, (0..40).map(draw_update).collect());
                 input.errors.extend((timestamp == 1).then(|| (SqlError::internal("input"), 1)));
                 let mut outputs = vec![UpdateBatch::new(timestamp, RowBatch::default()); filters.len()];
-                transformer
-                    .transform_batch(&input, Duration::MAX, |position, batch| outputs[position] = batch.unwrap());
+                transformer.transform_batch(&input, None, |position, batch| outputs[position] = batch.unwrap());
                 for (mfp, actual) in filters.iter().zip(outputs) {
                     let expected = MfpEvaluator::new(mfp.clone()).evaluate_batch(&input);
                     let normalize = |batch: UpdateBatch| UpdateBatch { rows: batch.rows.consolidate(), ..batch };

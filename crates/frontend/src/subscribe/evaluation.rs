@@ -41,7 +41,7 @@ impl Evaluation {
             find_unique_key(relation, catalog).is_some_and(|key| key.iter().all(|column| *column < key_count))
         };
         let upsert_state = plan.upsert_key_count.filter(|key_count| !is_unique(*key_count)).map(UpsertState::new);
-        let limits = Limits { memory_limit_bytes: limit_bytes, ..Limits::default() };
+        let limits = Limits { memory_limit_bytes: limit_bytes };
         Ok(Self {
             dataflow: Dataflow::new(relation)?.with_limits(limits),
             failures: FailureTracker::new(as_of, first_live_time),

@@ -8,10 +8,11 @@ use tidemark_dataflow::evaluate_operator_with_limits;
 use tidemark_expr::{AggregateExpr, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::Reduction;
 use tidemark_repr::memory::MemoryReservation;
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
 use tidemark_sql::optimizer::scalar::is_unbound;
 
-use super::budget::{Budget, MemoryAccount};
+use super::budget::MemoryAccount;
 use super::finishing::{RowWindow, finish_rows};
 use super::pipeline::Pipeline;
 use super::program::{Operation, Program, Recursion, Slot, Step};
@@ -108,7 +109,7 @@ impl Execution {
     }
 
     /// Runs the remaining steps of the current round, and after the last round the finishing.
-    pub(super) fn run_round(&mut self, program: &Program, budget: &mut Budget) -> SqlResult<()> {
+    pub(super) fn run_round(&mut self, program: &Program) -> SqlResult<()> {
         let Program { rounds, finishing, output, .. } = program;
         let parameters = unpack_parameters(&self.parameters);
         let memory = MemoryAccount {
@@ -116,7 +117,7 @@ impl Execution {
             limit_bytes: self.limit_bytes,
             reservation: &self.reservation,
         };
-        let mut runner = StepRunner { parameters: &parameters, slots: &mut self.slots, budget, memory };
+        let mut runner = StepRunner { parameters: &parameters, slots: &mut self.slots, memory };
         for step in &rounds[self.round_index].steps[self.step_index..] {
             runner.run_step(step)?;
             self.step_index += 1;
@@ -128,7 +129,6 @@ impl Execution {
                 finishing,
                 window,
                 &self.slots[*output],
-                budget,
                 MemoryAccount { used_bytes: self.used_bytes, ..memory },
             )?;
         }
@@ -139,7 +139,6 @@ impl Execution {
 struct StepRunner<'a> {
     parameters: &'a [Datum<'a>],
     slots: &'a mut [RowBatch],
-    budget: &'a mut Budget,
     memory: MemoryAccount<'a>,
 }
 
@@ -159,13 +158,13 @@ impl StepRunner<'_> {
             }
             Operation::Operator { node, input } => self.evaluate_operator(node, *input)?,
             Operation::Negate(input) => {
-                self.budget.charge_rows(self.slots[*input].len())?;
+                charge_rows(self.slots[*input].len());
                 self.slots[*input].iter().map(|(row, diff)| (row, -diff)).collect()
             }
             Operation::Union { inputs, has_negation } => {
                 let mut rows = RowBatchBuilder::new();
                 for input in inputs {
-                    self.budget.charge_rows(self.slots[*input].len())?;
+                    charge_rows(self.slots[*input].len());
                     rows.push_batch(&self.slots[*input]);
                 }
                 if *has_negation { rows.finish_consolidated() } else { rows.finish() }
@@ -178,7 +177,7 @@ impl StepRunner<'_> {
     }
 
     fn run_pipeline(&mut self, pipeline: &Pipeline, reduction: Reduction) -> SqlResult<RowBatch> {
-        pipeline.run(self.slots, self.parameters, reduction, self.budget, self.memory)
+        pipeline.run(self.slots, self.parameters, reduction, self.memory)
     }
 
     fn evaluate_values(&mut self, values: &[Vec<ScalarExpr>]) -> SqlResult<RowBatch> {
@@ -202,7 +201,7 @@ impl StepRunner<'_> {
             }
             _ => input.len(),
         };
-        self.budget.charge_rows(row_count.saturating_mul(OPERATOR_COST_FACTOR))?;
+        charge_rows(row_count.saturating_mul(OPERATOR_COST_FACTOR));
         if let RelationExpr::TopK { limit, offset, .. } = node {
             RowWindow::evaluate(limit, offset, self.parameters)?;
         }
@@ -210,7 +209,7 @@ impl StepRunner<'_> {
         if node.list_scalars().into_iter().any(is_unbound) {
             node.to_mut().list_scalars_mut().into_iter().for_each(|scalar| bind_parameters(scalar, self.parameters));
         }
-        evaluate_operator_with_limits(&node, &[input], self.budget.build_limits(self.memory, input.get_byte_size())?)
+        evaluate_operator_with_limits(&node, &[input], self.memory.build_limits(input.get_byte_size())?)
     }
 
     /// Appends each copy of `rows` to `result`, followed by its index there.
@@ -218,7 +217,7 @@ impl StepRunner<'_> {
         let mut packer = RowPacker::new();
         for (row, diff) in rows {
             for _ in 0..diff {
-                self.budget.charge_rows(1)?;
+                charge_rows(1);
                 packer.clear();
                 packer.push_row(row);
                 packer.push(Datum::Int(result.len() as i64));
@@ -240,7 +239,7 @@ impl StepRunner<'_> {
         let mut seen_keys = HashSet::new();
         let mut working = self.slots[recursion.initial].clone();
         loop {
-            self.budget.charge_rows(working.len() + 1)?;
+            charge_rows(working.len() + 1);
             if recursion.is_distinct {
                 working = working
                     .iter()

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use tidemark_catalog::Item;
 use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{
     Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, RowBatchBuilder, SqlResult, compute_partition,
 };
@@ -181,6 +182,8 @@ impl Fetch {
         let partition_count = self.item.get_partition_count();
         let mut keys = SmallVec::new();
         self.visit_keys(lookup, parameters, slots, |datums| {
+            // One for the encoding of the key, and one for its share of the sort.
+            charge_rows(2);
             let partition = positions.as_ref().map(|positions| match partition_count {
                 1 => 0,
                 _ => compute_partition(positions.iter().map(|position| datums[*position]), partition_count),

@@ -2,9 +2,10 @@
 
 use tidemark_expr::{ColumnOrder, Finishing, ScalarExpr};
 use tidemark_protocol::peek::Reduction;
+use tidemark_repr::work::{COMPARISON_WORK, charge_rows, charge_work};
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, Row, RowBatch, RowPacker, RowRef, SqlError, SqlResult, SqlState};
 
-use super::budget::{Budget, MemoryAccount};
+use super::budget::MemoryAccount;
 
 const INVALID_ROW_COUNT_IN_LIMIT: SqlState = SqlState(*b"2201W");
 const INVALID_ROW_COUNT_IN_OFFSET: SqlState = SqlState(*b"2201X");
@@ -64,12 +65,10 @@ pub(super) fn finish_rows(
     finishing: &Finishing,
     window: RowWindow,
     batch: &RowBatch,
-    budget: &mut Budget,
     mut memory: MemoryAccount<'_>,
 ) -> SqlResult<Vec<Row>> {
-    budget.charge_rows(batch.len())?;
     if finishing.order.is_empty() {
-        return expand_rows(batch.iter(), window, RowRef::to_row, budget, memory);
+        return expand_rows(batch.iter(), window, RowRef::to_row, memory);
     }
     let mut packer = KeyPacker::new();
     let mut entries = Vec::with_capacity(batch.len());
@@ -77,6 +76,7 @@ pub(super) fn finish_rows(
         for item in &finishing.order {
             packer.push_ordered(row.get_datum(item.column), item.descending, item.nulls_first);
         }
+        charge_rows(1);
         let entry = (packer.finish(), row, diff);
         memory.charge_bytes(size_of_val(&entry) + entry.0.get_heap_size())?;
         entries.push(entry);
@@ -85,7 +85,10 @@ pub(super) fn finish_rows(
         entries.select_nth_unstable(window.get_end());
         entries.truncate(window.get_end());
     }
-    entries.sort_unstable();
+    entries.sort_unstable_by(|left, right| {
+        charge_work(COMPARISON_WORK);
+        left.cmp(right)
+    });
     let (mut packer, mut columns) = (RowPacker::new(), Vec::new());
     let project = |row| {
         let mut datums = RowRef::iter(row);
@@ -94,7 +97,7 @@ pub(super) fn finish_rows(
         finishing.project.iter().for_each(|column| packer.push_row(columns[*column]));
         packer.finish()
     };
-    expand_rows(entries.into_iter().map(|(_, row, diff)| (row, diff)), window, project, budget, memory)
+    expand_rows(entries.into_iter().map(|(_, row, diff)| (row, diff)), window, project, memory)
 }
 
 /// Repeats each row as often as its diff says, and keeps those in `window`.
@@ -102,7 +105,6 @@ fn expand_rows<'a>(
     entries: impl Iterator<Item = (&'a RowRef, Diff)>,
     RowWindow { mut offset, limit }: RowWindow,
     mut project: impl FnMut(&'a RowRef) -> Row,
-    budget: &mut Budget,
     mut memory: MemoryAccount<'_>,
 ) -> SqlResult<Vec<Row>> {
     let mut rows = Vec::new();
@@ -112,9 +114,9 @@ fn expand_rows<'a>(
         let skipped_count = count.min(offset);
         offset -= skipped_count;
         let count = (count - skipped_count).min(limit - rows.len());
+        charge_rows(count.max(1));
         if count > 0 {
             let row = project(row);
-            budget.charge_rows(count - 1)?;
             memory.charge_bytes(count.saturating_mul(size_of::<Row>() + row.get_heap_size()))?;
             rows.extend(std::iter::repeat_n(row, count));
         }

@@ -4,8 +4,8 @@
 //! local steps and then sends all peeks whose keys are known by then, so the number of network round
 //! trips is the depth of the chain of dependent lookups, not the number of collections.
 //!
-//! Local steps start on the calling task with a small work budget. A step that exhausts it restarts
-//! on a bounded pool of blocking threads, so a large query never delays a small one.
+//! Local steps start on the calling task with a small quota of work. A step that exceeds it restarts
+//! in the background of the CPU pool, so a large query never delays a small one.
 
 mod access;
 mod budget;

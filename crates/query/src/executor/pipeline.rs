@@ -6,9 +6,10 @@
 use tidemark_dataplane::Reducer;
 use tidemark_expr::{JoinKey, JoinKind, ScalarExpr, TableFunction};
 use tidemark_protocol::peek::Reduction;
-use tidemark_repr::{Arena, Datum, Diff, RowBatch, RowRef, SqlError, SqlResult, SqlState};
+use tidemark_repr::work::charge_rows;
+use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowRef, SqlError, SqlResult, SqlState};
 
-use super::budget::{Budget, MemoryAccount};
+use super::budget::MemoryAccount;
 use super::join_table::JoinTable;
 use super::program::Slot;
 use super::scratch::{Scratch, use_scratch};
@@ -81,8 +82,9 @@ struct Sink<'a> {
     scratch: &'a mut Scratch,
     /// Takes the rows instead of the batch in `scratch`, so that they are never all in memory.
     reducer: Option<Reducer>,
-    budget: &'a mut Budget,
     memory: MemoryAccount<'a>,
+    /// Holds the intermediate values of the predicates of one row.
+    predicate_arena: Arena,
 }
 
 impl Sink<'_> {
@@ -112,12 +114,11 @@ impl Pipeline {
         slots: &[RowBatch],
         parameters: &[Datum<'_>],
         reduction: Reduction,
-        budget: &mut Budget,
         memory: MemoryAccount<'_>,
     ) -> SqlResult<RowBatch> {
         let reducer = (!matches!(reduction, Reduction::None)).then(|| Reducer::new(reduction));
         use_scratch(|scratch| {
-            let mut sink = Sink { scratch, reducer, budget, memory };
+            let mut sink = Sink { scratch, reducer, memory, predicate_arena: Arena::new() };
             if !slots[self.source.slot].is_empty() && !sink.is_full() {
                 self.push_rows(slots, parameters, &mut sink)
                     .or_else(|error| if sink.is_full() { Ok(()) } else { Err(error) })?;
@@ -130,7 +131,7 @@ impl Pipeline {
         let tables = self.build_tables(slots, parameters, sink)?;
         let mut arena = Arena::new();
         for (row, diff) in &slots[self.source.slot] {
-            sink.budget.charge_rows(1)?;
+            charge_rows(1);
             let mut registers = sink.scratch.registers.take();
             registers.resize(self.register_count, Datum::Null);
             self.source.decode_row(row, &mut registers);
@@ -155,7 +156,7 @@ impl Pipeline {
             if join.keys.is_empty() || rows.len() <= MAX_NESTED_LOOP_ROW_COUNT {
                 continue;
             }
-            sink.budget.charge_rows(rows.len())?;
+            charge_rows(rows.len());
             sink.memory.charge_bytes(JoinTable::estimate_bytes(rows.len()))?;
             let mut table = JoinTable::with_capacity(rows.len());
             let arena = Arena::new();
@@ -181,10 +182,16 @@ impl<'a> Scope<'a> {
 
     /// Returns whether all `predicates` are TRUE. A row that one of them rejects raises no error.
     #[inline]
-    fn passes_predicates(&self, predicates: &'a [ScalarExpr], registers: &[Datum<'a>]) -> SqlResult<bool> {
+    fn passes_predicates(
+        &self,
+        predicates: &'a [ScalarExpr],
+        registers: &[Datum<'a>],
+        arena: &mut Arena,
+    ) -> SqlResult<bool> {
         let mut outcome = Ok(true);
         for predicate in predicates {
-            match self.evaluate(predicate, registers) {
+            arena.reset();
+            match predicate.evaluate_with_parameters(registers, self.parameters, arena) {
                 Ok(value) if value.is_true() => {}
                 Ok(_) => return Ok(false),
                 Err(error) => outcome = outcome.and(Err(error)),
@@ -204,8 +211,8 @@ impl<'a> Scope<'a> {
         for (index, stage) in self.pipeline.stages.iter().enumerate().skip(first_stage) {
             match stage {
                 Stage::Filter(predicates) => {
-                    if !self.passes_predicates(predicates, registers)? {
-                        return Ok(());
+                    if !self.passes_predicates(predicates, registers, &mut sink.predicate_arena)? {
+                        return sink.memory.check_room(self.arena.get_allocated_bytes());
                     }
                 }
                 Stage::Map { first_register, expressions } => {
@@ -216,20 +223,26 @@ impl<'a> Scope<'a> {
                 Stage::FlatMap { first_register, function, arguments, with_ordinality } => {
                     let arguments = arguments.iter().map(|argument| self.evaluate(argument, registers));
                     let arguments = arguments.collect::<SqlResult<Vec<_>>>()?;
-                    let mut ordinal = 0;
+                    // Each output row has its own arena, because a function can have any number of them.
+                    let (mut ordinal, mut arena, mut buffer) = (0, Arena::new(), DatumBuffer::default());
                     return function.evaluate(&arguments, self.arena, &mut |datums| {
-                        sink.budget.charge_rows(1)?;
-                        registers[*first_register..][..datums.len()].copy_from_slice(datums);
+                        charge_rows(1);
+                        arena.reset();
+                        let mut row_registers = buffer.take();
+                        row_registers.extend_from_slice(registers);
+                        row_registers[*first_register..][..datums.len()].copy_from_slice(datums);
                         ordinal += 1;
                         if *with_ordinality {
-                            registers[first_register + datums.len()] = Datum::Int(ordinal);
+                            row_registers[first_register + datums.len()] = Datum::Int(ordinal);
                         }
-                        self.run_stages(index + 1, registers, diff, sink)
+                        Scope { arena: &arena, ..*self }.run_stages(index + 1, &mut row_registers, diff, sink)?;
+                        buffer.restore(row_registers);
+                        Ok(())
                     });
                 }
                 Stage::SplitCopies => {
                     return (0..diff.abs()).try_for_each(|_| {
-                        sink.budget.charge_rows(1)?;
+                        charge_rows(1);
                         self.run_stages(index + 1, registers, diff.signum(), sink)
                     });
                 }
@@ -262,9 +275,11 @@ impl<'a> Scope<'a> {
     ) -> SqlResult<()> {
         let mut has_match = false;
         for (row, right_diff) in candidates {
-            sink.budget.charge_rows(1)?;
+            charge_rows(1);
             join.right.decode_row(row, registers);
-            if !self.matches_keys(&join.keys, registers)? || !self.passes_predicates(&join.residual, registers)? {
+            if !self.matches_keys(&join.keys, registers)?
+                || !self.passes_predicates(&join.residual, registers, &mut sink.predicate_arena)?
+            {
                 sink.memory.check_room(self.arena.get_allocated_bytes())?;
                 continue;
             }

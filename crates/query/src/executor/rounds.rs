@@ -6,14 +6,19 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_protocol::peek::Peek;
+use tidemark_repr::work::{INLINE_QUOTA, Work, try_within_quota};
 use tidemark_repr::{Datum, Row, SqlError, SqlResult};
 
-use super::budget::{Budget, INLINE_ROW_COUNT, run_inline, run_on_pool};
+use super::budget::run_on_pool;
 use super::execution::{ContextCache, Execution, unpack_parameters};
 use super::fetch::{Fetch, concatenate_batches};
 use super::program::Program;
 use crate::transaction::Transaction;
 use crate::{ReadSource, StatementContext};
+
+/// The work of one round, or of the keys of one fetch, on the calling task. It lets a dashboard sort a thousand rows
+/// without waiting behind large queries.
+const ROUND_QUOTA: Work = 2 * INLINE_QUOTA;
 
 /// A program with the state of its execution.
 struct Job<'a> {
@@ -26,11 +31,11 @@ impl<'a> Job<'a> {
         self.program.rounds.get(round_index).map_or(&[], |round| &round.fetches)
     }
 
-    /// Builds the peeks of a fetch with many keys, which must be encoded and sorted.
+    /// Builds the peeks of a fetch with many keys or with expensive constants.
     async fn build_peeks_on_pool(&self, round_index: usize, fetch_index: usize) -> SqlResult<Vec<Peek>> {
         let Execution { ref parameters, ref slots, limit_bytes, .. } = self.execution;
         let (program, parameters, slots) = (self.program.clone(), parameters.clone(), slots.clone());
-        run_on_pool(move |_| {
+        run_on_pool(move || {
             let (parameters, mut peeks) = (unpack_parameters(&parameters), Vec::new());
             let fetch = &program.rounds[round_index].fetches[fetch_index];
             fetch.build_peeks(&parameters, &slots, limit_bytes, &mut peeks).map(|()| peeks)
@@ -40,7 +45,7 @@ impl<'a> Job<'a> {
 
     async fn run_on_pool(&mut self) -> SqlResult<()> {
         let (program, mut execution) = (self.program.clone(), std::mem::take(&mut self.execution));
-        let work = move |budget: &mut Budget| execution.run_round(&program, budget).map(|()| execution);
+        let work = move || execution.run_round(&program).map(|()| execution);
         self.execution = run_on_pool(work).await?;
         Ok(())
     }
@@ -115,7 +120,7 @@ impl<'a> Batch<'a> {
     async fn run_local_steps(&mut self, round_index: usize) {
         for (index, job) in self.jobs.iter_mut().enumerate().filter(|(_, job)| round_index < job.program.rounds.len()) {
             job.execution.begin_round(round_index);
-            let result = match run_inline(|budget| job.execution.run_round(job.program, budget)) {
+            let result = match try_within_quota(ROUND_QUOTA, || job.execution.run_round(job.program)) {
                 Some(result) => result,
                 None => Box::pin(job.run_on_pool()).await,
             };
@@ -167,10 +172,13 @@ async fn run_fetches(
         let parameters = unpack_parameters(&job.execution.parameters);
         for (fetch_index, fetch) in job.list_fetches(round_index).iter().enumerate() {
             let start = peeks.len();
-            if fetch.key_slot.is_some_and(|slot| job.execution.slots[slot].len() > INLINE_ROW_COUNT) {
-                peeks.extend(Box::pin(job.build_peeks_on_pool(round_index, fetch_index)).await?);
-            } else {
-                fetch.build_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks)?;
+            let build_peeks = || fetch.build_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks);
+            match try_within_quota(ROUND_QUOTA, build_peeks) {
+                Some(result) => result?,
+                None => {
+                    peeks.truncate(start);
+                    peeks.extend(Box::pin(job.build_peeks_on_pool(round_index, fetch_index)).await?);
+                }
             }
             peek_counts.push((peeks.len() - start) as u32);
             if is_recording {

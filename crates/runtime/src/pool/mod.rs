@@ -10,6 +10,7 @@
 //!
 //! `journal/cpu-pool.md` has the alternatives and the measurements.
 
+mod admission;
 mod slots;
 mod task;
 #[cfg(test)]
@@ -19,6 +20,7 @@ mod worker;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+pub use admission::{Admission, AdmissionQueue};
 use futures::FutureExt;
 pub use task::{Priority, Task, TaskControl};
 use tidemark_repr::work::{self, QUOTA, Work};
