@@ -2,7 +2,7 @@
 //!
 //! This crate is a PostgreSQL client and shares no code with the server. [`workload`] records a
 //! [`history`] of concurrent sessions, and [`verify`] compares it with the [`model`].
-//! [`harness`] runs that workload on local processes and injects faults.
+//! [`harness`] runs that workload on real or simulated processes and injects faults.
 
 pub mod gaps;
 pub mod harness;

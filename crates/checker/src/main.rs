@@ -17,7 +17,7 @@ use tidemark_checker::harness::schedule::{
 };
 use tidemark_checker::harness::{RunOptions, run_schedule};
 use tidemark_checker::history::Promise;
-use tidemark_checker::workload::{Frontends, Workload};
+use tidemark_checker::workload::{Frontends, Workload, WorkloadOptions};
 
 /// Checks Tidemark's promises from outside. The exit status is 1 if one is broken.
 #[derive(Parser)]
@@ -229,7 +229,7 @@ async fn measure_gaps(options: GapOptions) -> anyhow::Result<bool> {
     let steps = types.iter().map(|&(kind, target)| vec![Fault { kind, target, duration: options.duration }]);
     let schedule: Vec<Step> = steps.cycle().take(types.len() * options.repetitions).collect();
     let run_options = RunOptions {
-        backlog_row_count: options.backlog_rows,
+        workload: WorkloadOptions::new(1, options.backlog_rows.into()),
         omits_bulk_writes: options.no_bulk_writes,
         settle_time: Duration::from_secs(3),
         ..options.server.build_run_options(1)

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 
-use super::cluster::{Cluster, SERVING_WORKERS, get_node_name};
+use super::cluster::Cluster;
 use super::http::fetch_page;
 use super::network::HTTP_PORT;
+use super::topology::Topology;
 
 const CACHE_HITS: &str = "cache hits";
 const PREFETCH_HITS: &str = "prefetch hits";
@@ -24,14 +25,19 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     (PREFETCH_HITS, "tidemark_prefetched_reads_total", "outcome=\"hit\"}"),
     (RECOMPUTED_READS, "tidemark_view_recomputations_total", ""),
     (SERVING_LOOKUPS, LOOKUP_METRIC, ""),
+    ("leader changes", "tidemark_raft_leader_changes_total", ""),
+    ("relayed reports", "tidemark_feed_relayed_reports_total", ""),
+    ("snapshot installs", "tidemark_raft_snapshot_installs_total", ""),
+    ("stream switches", "tidemark_stream_switches_total", ""),
+    ("view rebuilds", "tidemark_view_rebuilds_total", ""),
     (THROTTLED_COMMITS, "tidemark_sql_throttled_commits_total", ""),
 ];
 /// A shorter run can end before a frontend has cached a partition.
 const MIN_CHECKED_STEP_COUNT: usize = 10;
 
 async fn fetch_metrics(cluster: &Cluster, node: usize) -> anyhow::Result<String> {
-    let page = fetch_page(cluster.network.get_address(node, HTTP_PORT), "/metrics").await;
-    page.with_context(|| format!("cannot read the metrics of {}", get_node_name(node)))
+    let page = fetch_page(&*cluster.platform, cluster.network.get_address(node, HTTP_PORT), "/metrics").await;
+    page.with_context(|| format!("cannot read the metrics of {}", cluster.topology.get_node_name(node)))
 }
 
 fn sum_samples(page: &str, metric: &str, label_suffix: &str) -> usize {
@@ -50,7 +56,7 @@ pub async fn fetch_lookup_count(cluster: &Cluster, node: usize) -> anyhow::Resul
 /// The counters of every process of a run. They omit what a killed process counted in its last step.
 #[derive(Default)]
 pub struct Coverage {
-    values: BTreeMap<(&'static str, libc::pid_t), usize>,
+    values: BTreeMap<(&'static str, u32), usize>,
     step_count: usize,
     steps_with_hits: usize,
     /// `None` in a run without serving workers.
@@ -62,25 +68,25 @@ impl Coverage {
     pub async fn record_step(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let mut pages = Vec::new();
         for node in cluster.list_nodes() {
-            pages.push((node, cluster.get_pid(node)?, fetch_metrics(cluster, node).await?));
+            pages.push((node, cluster.get_process(node)?.get_id(), fetch_metrics(cluster, node).await?));
         }
-        self.record_pages(&pages);
+        self.record_pages(cluster.topology, &pages);
         Ok(())
     }
 
-    fn record_pages(&mut self, pages: &[(usize, libc::pid_t, String)]) {
+    fn record_pages(&mut self, topology: Topology, pages: &[(usize, u32, String)]) {
         let earlier_hit_count = self.get_count(CACHE_HITS);
         let earlier_lookup_count = self.get_count(SERVING_LOOKUPS);
         for (node, pid, page) in pages {
             for (name, metric, labels) in COUNTERS {
-                if *name != SERVING_LOOKUPS || SERVING_WORKERS.contains(node) {
+                if *name != SERVING_LOOKUPS || topology.list_serving_workers().contains(node) {
                     self.values.insert((name, *pid), sum_samples(page, metric, labels));
                 }
             }
         }
         self.step_count += 1;
         self.steps_with_hits += usize::from(self.get_count(CACHE_HITS) > earlier_hit_count);
-        if pages.iter().any(|(node, ..)| SERVING_WORKERS.contains(node)) {
+        if pages.iter().any(|(node, ..)| topology.list_serving_workers().contains(node)) {
             let has_lookups = self.get_count(SERVING_LOOKUPS) > earlier_lookup_count;
             *self.steps_with_serving_lookups.get_or_insert(0) += usize::from(has_lookups);
         }
@@ -117,16 +123,17 @@ impl Coverage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::harness::cluster::{FRONTENDS, REPLICATED_WORKERS};
+
+    const TOPOLOGY: Topology = Topology::WITH_SERVING;
 
     /// Each step is the process of a frontend and its hit count.
-    fn record_steps(steps: impl IntoIterator<Item = (libc::pid_t, usize)>) -> Coverage {
+    fn record_steps(steps: impl IntoIterator<Item = (u32, usize)>) -> Coverage {
         let mut coverage = Coverage::default();
         for (pid, hit_count) in steps {
             let metric = "tidemark_cache_lookups_total";
             let page = format!("{metric}{{outcome=\"hit\"}} {hit_count}\n{metric}{{outcome=\"miss\"}} 1000\n");
             let paths = "tidemark_view_recomputations_total 1\ntidemark_prefetched_reads_total{outcome=\"hit\"} 1\n";
-            coverage.record_pages(&[(FRONTENDS.start, pid, page + paths)]);
+            coverage.record_pages(TOPOLOGY, &[(TOPOLOGY.list_frontends().start, pid, page + paths)]);
         }
         coverage
     }
@@ -139,10 +146,13 @@ mod tests {
                 let format_page = |value: usize| -> String {
                     COUNTERS.iter().map(|(_, metric, labels)| format!("{metric}{labels} {value}\n")).collect()
                 };
-                coverage.record_pages(&[
-                    (REPLICATED_WORKERS.start, 1, format_page(step)),
-                    (SERVING_WORKERS.start, 2, format_page(step.min(last_step_with_lookups))),
-                ]);
+                coverage.record_pages(
+                    TOPOLOGY,
+                    &[
+                        (TOPOLOGY.list_replicated_workers().start, 1, format_page(step)),
+                        (TOPOLOGY.list_serving_workers().start, 2, format_page(step.min(last_step_with_lookups))),
+                    ],
+                );
             }
             assert_eq!(coverage.check_paths(false, &[]).is_ok(), should_pass, "{last_step_with_lookups}");
         }

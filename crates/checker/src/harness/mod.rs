@@ -1,47 +1,55 @@
-//! Runs the workload on real processes while it injects faults. It requires Linux and util-linux.
+//! Runs the workload on a cluster while it injects faults.
 //!
-//! A seed fixes the schedule and the sessions' choices, but not the timing of the processes.
+//! A seed fixes the schedule and the sessions' choices. Only in the simulator does it fix the timing of the processes.
 
 mod cluster;
 mod coverage;
 mod disk;
 mod http;
 mod injector;
+pub mod local;
 pub mod network;
 pub mod planted;
+pub mod platform;
 pub mod saturation;
 pub mod schedule;
+mod shared_host;
+pub mod topology;
 mod witness;
 
-use std::io::Write;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::ensure;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tokio::time::Instant;
 
 use crate::gaps::Gaps;
 use crate::history::Promise;
-use crate::workload::{RECOVERY_TIMEOUT, Report, Workload};
-use cluster::{Cluster, get_node_name};
+use crate::workload::{RECOVERY_TIMEOUT, Report, Workload, WorkloadOptions};
+use cluster::Cluster;
 use coverage::Coverage;
 use injector::{Injector, choose_node};
+use local::LocalPlatform;
+use platform::Platform;
 use schedule::{Step, Target};
+use topology::Topology;
 
 /// The parameters of one run.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct RunOptions {
-    /// The `tidemark` executable.
-    pub binary: PathBuf,
-    /// The seed of all random choices.
-    pub seed: u64,
-    /// The number of input rows of the largest view.
-    pub backlog_row_count: u32,
+    /// What the nodes run on.
+    pub platform: Arc<dyn Platform>,
+    /// The nodes. The default has serving workers if a fault targets one.
+    pub topology: Option<Topology>,
+    /// Further flags, each with the role that gets it.
+    pub node_flags: Vec<(&'static str, String)>,
+    /// The sessions, and the seed of all random choices.
+    pub workload: WorkloadOptions,
     /// How long the cluster runs without faults after each recovery.
     pub settle_time: Duration,
-    /// The bug to activate in a build with the `planted-bugs` feature.
-    pub planted_bug: Option<&'static str>,
     /// Leaves the writes of megabytes out of the workload.
     pub omits_bulk_writes: bool,
     /// Gives the ingest workers a history budget that retained history exceeds, so that they throttle writes.
@@ -51,15 +59,20 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
-    /// Returns the defaults.
+    /// Returns the defaults for local processes of the executable `binary`.
     pub fn new(binary: impl Into<PathBuf>, seed: u64) -> Self {
+        Self::for_platform(LocalPlatform { binary: binary.into(), planted_bug: None }, seed)
+    }
+
+    /// Returns the defaults for `platform`.
+    pub fn for_platform(platform: impl Platform + 'static, seed: u64) -> Self {
         let settle_time = Duration::from_millis(300);
         Self {
-            binary: binary.into(),
-            seed,
-            backlog_row_count: 10_000,
+            platform: Arc::new(platform),
+            topology: None,
+            node_flags: Vec::new(),
+            workload: WorkloadOptions::new(seed, 10_000),
             settle_time,
-            planted_bug: None,
             omits_bulk_writes: false,
             exceeds_history_budget: false,
             should_keep_files: false,
@@ -96,50 +109,50 @@ impl std::fmt::Display for RunResult {
 struct Run {
     workload: Workload,
     cluster: Cluster,
-    directory: tempfile::TempDir,
+    directory: PathBuf,
     random: StdRng,
     coverage: Coverage,
     steps: Vec<(Step, Gaps)>,
 }
 
 impl Run {
-    async fn start(options: &RunOptions, has_serving_workers: bool) -> anyhow::Result<Self> {
-        let mut directory = tempfile::Builder::new().prefix(&format!("tidemark-faults-{}-", options.seed)).tempdir()?;
-        let start = async |path: &Path| {
-            let cluster = Cluster::start(options, path, has_serving_workers).await?;
-            let workload = Workload::start(cluster.get_frontends()?, options.seed, options.backlog_row_count.into());
-            anyhow::Ok((workload.await?, cluster))
+    async fn start(options: &RunOptions, topology: Topology) -> anyhow::Result<Self> {
+        let directory = options.platform.create_run_directory(options.workload.seed)?;
+        let start = async {
+            let cluster = Cluster::start(options, &directory, topology).await?;
+            anyhow::Ok((Workload::start_with_options(cluster.get_frontends()?, options.workload).await?, cluster))
         };
-        let result = start(directory.path()).await;
-        directory.disable_cleanup(result.is_err());
-        let (workload, cluster) = result.map_err(|error| error.context(format!("see {:?}", directory.path())))?;
+        let (workload, cluster) = start.await.map_err(|error| error.context(format!("see {directory:?}")))?;
         if options.omits_bulk_writes {
             workload.stop_bulk_writes();
         }
         if options.exceeds_history_budget {
             workload.retain_bulk_history().await?;
         }
-        let (random, coverage) = (StdRng::seed_from_u64(options.seed), Coverage::default());
+        let (random, coverage) = (StdRng::seed_from_u64(options.workload.seed), Coverage::default());
         Ok(Self { workload, cluster, directory, random, coverage, steps: Vec::new() })
     }
 
-    /// Appends to `faults.log`, with both the nodes' clock and the history's.
+    /// Logs `event` with the time on the history's clock.
     fn log_event(&self, event: impl std::fmt::Display) -> anyhow::Result<()> {
-        let mut log =
-            std::fs::File::options().create(true).append(true).open(self.directory.path().join("faults.log"))?;
-        let now = humantime::format_rfc3339_millis(SystemTime::now());
-        Ok(writeln!(log, "{now} {:.3?} {event}", self.workload.get_elapsed())?)
+        Ok(self.cluster.platform.log_event(&self.directory, &format!("{:.3?} {event}", self.workload.get_elapsed()))?)
     }
 
     async fn run_step(&mut self, step: &Step, settle_time: Duration) -> anyhow::Result<()> {
-        let (mut injections, mut previous_node) = (Vec::new(), None);
+        let (mut injections, mut nodes) = (Vec::new(), Vec::new());
         for fault in step {
-            let node = choose_node(&self.cluster, fault.target, previous_node, &mut self.random).await?;
-            previous_node = Some(node);
-            self.log_event(format_args!("{fault:?} on {}", get_node_name(node)))?;
+            let node = choose_node(&self.cluster, fault.target, &nodes, &mut self.random).await?;
+            nodes.push(node);
+            self.log_event(format_args!("{fault:?} on {}", self.cluster.topology.get_node_name(node)))?;
             let random = StdRng::from_rng(&mut self.random);
-            let injector =
-                Injector { cluster: &self.cluster, workload: &self.workload, node, duration: fault.duration, random };
+            let injector = Injector {
+                cluster: &self.cluster,
+                workload: &self.workload,
+                topology: self.cluster.topology,
+                node,
+                duration: fault.duration,
+                random,
+            };
             injections.push(injector.inject_fault(fault.kind));
         }
         let started_at = self.workload.get_elapsed();
@@ -173,9 +186,12 @@ impl Run {
     /// destroys enough disks to excuse that loss.
     fn report_lost_cuts(&self) {
         for node in self.cluster.list_nodes() {
-            let log = std::fs::read_to_string(self.cluster.get_log_path(node)).unwrap_or_default();
+            let log = self.cluster.read_log(node);
             if let Some(line) = log.lines().find(|line| line.contains("the coordinators have lost cuts")) {
-                self.workload.report_violation(Promise::Durability, format!("{}: {line}", get_node_name(node)));
+                self.workload.report_violation(
+                    Promise::Durability,
+                    format!("{}: {line}", self.cluster.topology.get_node_name(node)),
+                );
             }
         }
     }
@@ -189,17 +205,22 @@ impl Run {
         let mut report = self.workload.finish_run().await;
         report.counts.extend(self.coverage.list_counts());
         drop(self.cluster);
-        let kept_directory =
-            (options.should_keep_files || !report.violations.is_empty()).then(|| self.directory.keep());
+        let should_keep = options.should_keep_files || !report.violations.is_empty();
+        if !should_keep {
+            // The result of the run does not depend on its cleanup.
+            options.platform.remove_path(&self.directory).ok();
+        }
+        let kept_directory = should_keep.then_some(self.directory);
         RunResult { report, steps: self.steps, kept_directory }
     }
 }
 
 /// Starts a cluster, runs `schedule` under load, and checks the history. The schedule ends at the first
-/// step from which the cluster does not recover. The cluster has serving workers if a fault targets one.
+/// step from which the cluster does not recover.
 pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Result<RunResult> {
     let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
-    let mut run = Run::start(options, has_serving_workers).await?;
+    let default_topology = if has_serving_workers { Topology::WITH_SERVING } else { Topology::DEFAULT };
+    let mut run = Run::start(options, options.topology.unwrap_or(default_topology)).await?;
     let result = async {
         for step in schedule {
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;

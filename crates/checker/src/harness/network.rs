@@ -17,6 +17,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::platform::Network;
+use super::shared_host::forward_to_proxy;
+
 /// The node port. All these ports are below the ephemeral range, so they stay free while a node is down.
 pub const NODE_PORT: u16 = 7400;
 /// The port of the proxy, which a node advertises.
@@ -27,6 +30,10 @@ pub const SQL_PORT: u16 = 7402;
 pub const HTTP_PORT: u16 = 7403;
 /// A second process of a node adds this to each port.
 pub const DUPLICATE_PORT_OFFSET: u16 = 10;
+/// The mean number of packets per lost one on a lossy link.
+pub const LOSS_INTERVAL: u32 = 20;
+/// The least that Linux uses.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const CHUNK_BYTES: usize = 32 << 10;
 const MAX_QUEUED_CHUNKS: usize = 256;
 
@@ -40,6 +47,8 @@ pub enum Condition {
     Blocked,
     /// They arrive this much later.
     Delayed(Duration),
+    /// One packet in [`LOSS_INTERVAL`] is lost, and delays the later ones until it is retransmitted.
+    Lossy,
     /// Their connections are closed, and what was in flight is lost.
     Reset,
     /// The connections that the sender dials are closed. Those that the receiver dials work in both directions.
@@ -51,7 +60,7 @@ pub enum Condition {
 type Conditions = watch::Receiver<BTreeMap<Link, Condition>>;
 
 /// The proxies of one cluster.
-pub struct Network {
+pub struct ProxyNetwork {
     subnet: [u8; 2],
     conditions: watch::Sender<BTreeMap<Link, Condition>>,
     /// For each node, the port to which its [`PROXY_PORT`] leads.
@@ -59,7 +68,7 @@ pub struct Network {
     proxies: JoinSet<()>,
 }
 
-impl Network {
+impl ProxyNetwork {
     /// Starts the proxies of `node_count` nodes in an unused subnet of 127.0.0.0/8.
     pub async fn start(node_count: usize) -> anyhow::Result<Self> {
         let mut result = Self::bind_subnet(node_count).await;
@@ -90,19 +99,25 @@ impl Network {
         self.proxies.spawn(serve_proxy(listener, self.subnet, node, target_port.clone(), self.conditions.subscribe()));
         Ok(target_port)
     }
+}
 
-    /// Leads new connections to the process of `node` that has `port_offset`, as a change of its DNS name would.
-    pub fn redirect_address(&self, node: usize, port_offset: u16) {
+impl Network for ProxyNetwork {
+    fn add_alias(&mut self, address: SocketAddr, node: usize) -> anyhow::Result<()> {
+        let listener = std::net::TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        self.proxies.spawn(forward_to_proxy(TcpListener::from_std(listener)?, self.get_address(node, PROXY_PORT)));
+        Ok(())
+    }
+
+    fn redirect_address(&self, node: usize, port_offset: u16) {
         self.target_ports[node].store(NODE_PORT + port_offset, Ordering::Relaxed);
     }
 
-    /// Returns `port` on the IP address of `node`.
-    pub fn get_address(&self, node: usize, port: u16) -> SocketAddr {
+    fn get_address(&self, node: usize, port: u16) -> SocketAddr {
         (Ipv4Addr::new(127, self.subnet[0], self.subnet[1], node as u8 + 1), port).into()
     }
 
-    /// Sets the condition of `links`, or removes it.
-    pub fn set_condition(&self, links: &[Link], condition: Option<Condition>) {
+    fn set_condition(&self, links: &[Link], condition: Option<Condition>) {
         self.conditions.send_modify(|conditions| {
             for link in links {
                 match condition {
@@ -185,6 +200,9 @@ async fn forward_bytes(
         while let Ok(length @ 1..) = reader.read(&mut buffer).await {
             let due_at = match delays.borrow().get(&link) {
                 Some(Condition::Delayed(delay)) => Some(Instant::now() + *delay),
+                Some(Condition::Lossy) if rand::random_ratio(1, LOSS_INTERVAL) => {
+                    Some(Instant::now() + RETRANSMISSION_TIMEOUT)
+                }
                 _ => None,
             };
             sender.send((due_at, buffer[..length].to_vec())).await?;

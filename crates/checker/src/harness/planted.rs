@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use super::local::LocalPlatform;
 use super::schedule::FaultKind::{self, *};
 use super::schedule::Target::{self, *};
 use super::schedule::{Fault, Step};
@@ -16,7 +17,8 @@ const FAULT_DURATION: Duration = Duration::from_secs(4);
 pub struct PlantedBug {
     /// The value of `TIDEMARK_PLANTED_BUG`.
     pub name: &'static str,
-    faults: &'static [(FaultKind, Target)],
+    /// Each is one step.
+    pub faults: &'static [(FaultKind, Target)],
 }
 
 /// All planted bugs.
@@ -45,13 +47,17 @@ pub const PLANTED_BUGS: [PlantedBug; 16] = [
 ];
 
 impl PlantedBug {
+    /// Returns the faults that expose the bug.
+    pub fn build_schedule(self) -> Vec<Step> {
+        self.faults.iter().map(|&(kind, target)| vec![Fault { kind, target, duration: FAULT_DURATION }]).collect()
+    }
+
     /// Runs the bug's faults with the bug selected, and returns the first wrong answer. A loss of
     /// availability does not count as one.
     pub async fn find_violation(self, binary: &Path) -> anyhow::Result<Option<Violation>> {
-        let build_step = |&(kind, target)| vec![Fault { kind, target, duration: FAULT_DURATION }];
-        let schedule: Vec<Step> = self.faults.iter().map(build_step).collect();
-        let options = RunOptions { planted_bug: Some(self.name), ..RunOptions::new(binary, 1) };
-        let result = run_schedule(&options, &schedule).await?;
+        let options =
+            RunOptions::for_platform(LocalPlatform { binary: binary.into(), planted_bug: Some(self.name) }, 1);
+        let result = run_schedule(&options, &self.build_schedule()).await?;
         let mut violations = result.report.violations.iter();
         let violation = violations.find(|violation| violation.promise != Promise::Availability).cloned();
         match (&violation, &result.kept_directory) {

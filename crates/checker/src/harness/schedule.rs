@@ -31,6 +31,14 @@ pub enum FaultKind {
     ConnectionReset,
     /// The node is killed five times, each time shortly after it starts.
     CrashLoop,
+    /// The node's links lose packets.
+    PacketLoss,
+    /// The node's tasks wait for a core, each for a random time. Only the simulator has this fault and the next.
+    #[value(skip)]
+    Overload,
+    /// A restart of the node's machine, without some of the writes that no fsync has covered.
+    #[value(skip)]
+    PowerLoss,
     /// A restart with an empty data directory.
     EmptyDisk,
     /// A restart with an earlier copy of the data directory.
@@ -102,16 +110,25 @@ pub enum FaultKind {
     KillOtherServingWorkers,
     /// All serving workers are killed, and restarted once every session has succeeded without them.
     KillAllServingWorkers,
+    /// Every machine loses power at once. Only the simulator has this fault and the next two.
+    #[value(skip)]
+    ClusterPowerLoss,
+    /// The node is drained, leaves the deployment, and joins it again.
+    #[value(skip)]
+    Replacement,
+    /// A backup is taken and restored into another deployment.
+    #[value(skip)]
+    Restore,
 }
 
 impl FaultKind {
     /// Returns whether the node loses data that it has acknowledged.
-    fn loses_data(self) -> bool {
+    pub fn loses_data(self) -> bool {
         (Self::EmptyDisk..=Self::CorruptCheckpoint).contains(&self)
     }
 
     /// Returns whether the fault acts on no other node than its own.
-    fn is_local(self) -> bool {
+    pub fn is_local(self) -> bool {
         self <= Self::ClockBackward
     }
 }

@@ -3,9 +3,10 @@
 //! Running nodes ignore a leader whose catalog is older than theirs, so the workload sees such a loss only by
 //! chance. A restarted frontend has only the leader's catalog, and needs no worker to read it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use tokio::time::Instant;
 
 use crate::history::Promise;
 use crate::workload::{RECOVERY_TIMEOUT, Workload};

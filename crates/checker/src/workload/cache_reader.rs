@@ -109,7 +109,7 @@ impl Session {
         let [[timestamp]] = timestamps[..] else { return Err(Failure::from_malformed(timestamps)) };
         self.record_snapshot(Snapshot::new(span, *mode, timestamp, results));
         self.record_success();
-        tokio::time::sleep(PIPELINE_INTERVAL).await;
+        self.pause_between_operations(PIPELINE_INTERVAL).await;
         Ok(())
     }
 

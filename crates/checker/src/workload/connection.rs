@@ -1,11 +1,15 @@
 //! Connections to frontends, with client-side timeouts.
 
+use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::BoxFuture;
 use futures::{SinkExt, TryStreamExt};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::AbortHandle;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, SimpleQueryMessage, Statement};
@@ -106,11 +110,24 @@ async fn await_response<T>(
     Err(Failure::new(code, message))
 }
 
+/// A connected byte stream.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// Opens TCP connections.
+pub trait Dialer: Send + Sync {
+    /// Connects to `address`.
+    fn dial_address(&self, address: SocketAddr) -> BoxFuture<'_, std::io::Result<Box<dyn Socket>>>;
+}
+
 /// The frontends of a deployment.
 #[derive(Clone)]
 pub struct Frontends {
     configs: Vec<tokio_postgres::Config>,
+    addresses: Vec<String>,
     tls: MakeRustlsConnect,
+    dialer: Option<Arc<dyn Dialer>>,
 }
 
 impl Frontends {
@@ -131,7 +148,17 @@ impl Frontends {
             config.ssl_mode(ssl_mode).password(password.unwrap_or_default());
             anyhow::Ok(config)
         });
-        Ok(Self { configs: configs.collect::<Result<_, _>>()?, tls: MakeRustlsConnect::new(tls) })
+        Ok(Self {
+            configs: configs.collect::<Result<_, _>>()?,
+            addresses: addresses.into(),
+            tls: MakeRustlsConnect::new(tls),
+            dialer: None,
+        })
+    }
+
+    /// Connects through `dialer` and without TLS. The addresses must not have host names.
+    pub fn with_dialer(self, dialer: Arc<dyn Dialer>) -> Self {
+        Self { dialer: Some(dialer), ..self }
     }
 
     /// Creates `role` through `connection`, and returns the frontends for it. It gets a random password if `postgres`
@@ -152,8 +179,20 @@ impl Frontends {
     pub async fn connect(&self, index: usize, search_path: &str, timeout: Duration) -> Result<Connection, Failure> {
         let mut config = self.configs[index % self.configs.len()].clone();
         config.options(format!("-c search_path={search_path} -c statement_timeout={}", timeout.as_millis()));
-        let (client, driver) = await_response(CONNECT_TIMEOUT, config.connect(self.tls.clone())).await?;
-        Ok(Connection { client, driver: tokio::spawn(driver).abort_handle(), timeout: timeout + RESPONSE_MARGIN })
+        let timeout = timeout + RESPONSE_MARGIN;
+        let Some(dialer) = &self.dialer else {
+            let (client, driver) = await_response(CONNECT_TIMEOUT, config.connect(self.tls.clone())).await?;
+            return Ok(Connection { client, driver: tokio::spawn(driver).abort_handle(), timeout });
+        };
+        let dial = async {
+            let address = self.addresses[index % self.addresses.len()].parse()?;
+            anyhow::Ok(tokio::time::timeout(CONNECT_TIMEOUT, dialer.dial_address(address)).await??)
+        };
+        let socket =
+            dial.await.map_err(|error| Failure::new(Failure::NO_RESPONSE, format!("cannot connect: {error}")))?;
+        let (client, driver) =
+            await_response(CONNECT_TIMEOUT, config.connect_raw(socket, tokio_postgres::NoTls)).await?;
+        Ok(Connection { client, driver: tokio::spawn(driver).abort_handle(), timeout })
     }
 }
 

@@ -4,6 +4,7 @@ mod cache_reader;
 mod connection;
 mod copy_format;
 mod copy_subscriber;
+mod options;
 mod plan_reuser;
 mod reader;
 mod report;
@@ -15,33 +16,33 @@ mod writer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
-pub use connection::{Connection, Failure, Frontends, ReadScope};
+pub use connection::{Connection, Dialer, Failure, Frontends, ReadScope, Socket};
+pub use options::WorkloadOptions;
 pub use report::Report;
-use session::{Session, list_activities, list_feed_buckets};
+use session::{Activity, Session, list_feed_buckets};
 
 use crate::gaps::{Gaps, Probe, find_longest_gap};
-use crate::history::{History, Promise, ReadMode, Violation};
-use crate::model::{ALARM_INTERVAL_MS, Constants, Timestamp};
+use crate::history::{History, Promise, ReadMode, Snapshot, Span, Violation};
+use crate::model::{ALARM_INTERVAL_MS, Constants, Query, Relation, Timestamp};
 use crate::verify::{count_features, verify_history, verify_incomplete_history};
 
 /// How long after the last fault a session may take to succeed. It bounds only a failing run.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A run fails if a session succeeded less often than once in this interval on average.
 const MAX_MEAN_SUCCESS_INTERVAL: Duration = Duration::from_secs(20);
-/// The alarms outlast a clock jump of an hour.
-const ALARM_COUNT: i64 = 8000;
-/// Workers share the scans of partitions with 30,000 rows or more.
-const FILLER_ROWS_PER_BUCKET: i64 = 2600;
 
 /// The state that all sessions share.
 struct Recorder {
     frontends: Frontends,
+    options: WorkloadOptions,
+    activities: Vec<(Activity, Option<Probe>)>,
     schema: String,
     clusters: [String; 2],
     started_at: Instant,
@@ -83,19 +84,27 @@ pub struct Workload {
 impl Workload {
     /// Creates the schema and starts the sessions. The cluster must be free of faults until it returns.
     pub async fn start(frontends: Frontends, seed: u64, backlog_row_count: i64) -> anyhow::Result<Self> {
-        let schema = format!("checker_{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
+        Self::start_with_options(frontends, WorkloadOptions::new(seed, backlog_row_count)).await
+    }
+
+    /// Like [`Workload::start`], for a part of the workload.
+    pub async fn start_with_options(frontends: Frontends, options: WorkloadOptions) -> anyhow::Result<Self> {
+        let WorkloadOptions { seed, backlog_row_count, alarm_count, filler_rows_per_bucket, .. } = options;
+        let schema = format!("checker_{}", rand::random::<u32>());
         let connection = frontends.connect(0, &schema, RECOVERY_TIMEOUT).await.context("cannot connect")?;
         let clusters = schema::choose_clusters(&connection).await?;
         let first_alarm_id = connection.query_integer("SELECT mz_now()").await? / ALARM_INTERVAL_MS;
         let constants = Constants {
             backlog_row_count,
-            alarm_ids: first_alarm_id..first_alarm_id + ALARM_COUNT,
-            filler_rows_per_bucket: FILLER_ROWS_PER_BUCKET,
+            alarm_ids: first_alarm_id..first_alarm_id + alarm_count,
+            filler_rows_per_bucket,
         };
         let start_timestamp = schema::create_schema(&connection, &schema, &clusters, &constants).await?;
-        let activities = list_activities();
+        let activities = options.choose_activities();
         let recorder = Arc::new(Recorder {
             frontends,
+            options,
+            activities: activities.clone(),
             schema,
             clusters,
             started_at: Instant::now(),
@@ -167,7 +176,7 @@ impl Workload {
 
     /// Waits until every session has succeeded again, for at most [`RECOVERY_TIMEOUT`].
     pub async fn wait_until_recovered(&self) -> anyhow::Result<()> {
-        let (start, activities) = (self.get_elapsed(), list_activities());
+        let (start, activities) = (self.get_elapsed(), &self.recorder.activities);
         loop {
             let is_stalled = |index: &usize| self.recorder.successes.lock()[*index].last().is_none_or(|at| *at < start);
             let stalled: Vec<_> = (0..activities.len()).filter(is_stalled).map(|index| activities[index].0).collect();
@@ -185,7 +194,7 @@ impl Workload {
     /// Returns the longest gap of each probe that overlaps the time from `start` until now.
     pub fn measure_gaps(&self, start: Duration) -> Gaps {
         let successes = self.recorder.successes.lock();
-        let (end, activities) = (self.get_elapsed(), list_activities());
+        let (end, activities) = (self.get_elapsed(), &self.recorder.activities);
         let list_gaps = |probe| {
             let sessions = activities.iter().zip(successes.iter()).filter(move |(item, _)| item.1 == Some(probe));
             sessions.map(|(_, times)| find_longest_gap(times, start, end))
@@ -206,7 +215,7 @@ impl Workload {
         let minimum_count = self.get_elapsed().div_duration_f64(MAX_MEAN_SUCCESS_INTERVAL) as usize + 1;
         self.recorder.is_stopping.store(true, Ordering::Relaxed);
         std::mem::take(&mut self.sessions).join_all().await;
-        for ((activity, _), times) in list_activities().iter().zip(self.recorder.successes.lock().iter()) {
+        for ((activity, _), times) in self.recorder.activities.iter().zip(self.recorder.successes.lock().iter()) {
             if times.len() < minimum_count {
                 let description = format!("{activity:?} succeeded {} times, expected {minimum_count}", times.len());
                 self.report_violation(Promise::Availability, description);
@@ -217,18 +226,38 @@ impl Workload {
             self.report_violation(Promise::Availability, format!("cannot read the final state: {error:#}"));
         }
         let history = std::mem::take(&mut *self.recorder.history.lock());
-        let verification = tokio::task::spawn_blocking(move || {
-            Report::new(
-                &history,
-                if result.is_ok() { verify_history(&history) } else { verify_incomplete_history(&history) },
-            )
-        });
-        verification.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        let verify = if result.is_ok() { verify_history } else { verify_incomplete_history };
+        let build_report = move || Report::new(&history, verify(&history));
+        match tokio::runtime::Handle::current().runtime_flavor() {
+            // A second thread would make a simulation unrepeatable.
+            tokio::runtime::RuntimeFlavor::CurrentThread => build_report(),
+            _ => tokio::task::spawn_blocking(build_report)
+                .await
+                .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())),
+        }
+    }
+
+    /// Returns the name of the schema of the run.
+    pub fn get_schema(&self) -> &str {
+        &self.recorder.schema
+    }
+
+    /// Records the relations of another deployment, which must equal those of this one at `timestamp`.
+    pub async fn record_restored_state(&self, connection: &Connection, timestamp: Timestamp) -> Result<(), Failure> {
+        let now = self.get_elapsed();
+        let span = Span { session: self.recorder.activities.len(), started_at: now, finished_at: now };
+        let mut snapshot = Snapshot::new(span, ReadMode::Historical, timestamp, Vec::new());
+        connection.execute_sql("BEGIN READ ONLY").await?;
+        for relation in Relation::list_relations().filter(|relation| !Relation::TEMPORAL.contains(relation)) {
+            reader::extend_snapshot(connection, &mut snapshot, Query::for_relation(relation)).await?;
+        }
+        self.recorder.history.lock().snapshots.push(snapshot);
+        Ok(())
     }
 
     async fn record_final_state(&self) -> anyhow::Result<()> {
         let connection = self.connect(0, RECOVERY_TIMEOUT).await?;
-        let session = Session::new(list_activities().len(), 0, self.recorder.clone());
+        let session = Session::new(self.recorder.activities.len(), 0, self.recorder.clone());
         let mut snapshot = session.begin_snapshot(&connection, "BEGIN READ ONLY", ReadMode::Strict).await?;
         let final_state = schema::read_final_state(&connection, &mut snapshot, self.start_timestamp).await?;
         let mut history = self.recorder.history.lock();

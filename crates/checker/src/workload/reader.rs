@@ -247,7 +247,7 @@ impl Session {
             let results = queries.zip(results.into_iter().map(Ok)).collect();
             self.record_snapshot(Snapshot::new(span, ReadMode::Strict, timestamp, results));
             self.record_success();
-            tokio::time::sleep(Duration::from_millis(2)).await;
+            self.pause_between_operations(Duration::from_millis(2)).await;
         }
         self.switch_frontend_randomly();
         Ok(())

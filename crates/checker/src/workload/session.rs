@@ -16,7 +16,6 @@ use crate::history::{Promise, Span};
 use crate::model::{BUCKET_COUNT, PARTITION_COUNT, Relation, Table};
 
 pub const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_PADDING_BYTES: usize = 3 << 20;
 /// A seldom written table changes about twice per second.
 const MAX_FEED_PAUSE_MS: u64 = 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -208,7 +207,8 @@ impl Session {
                 self.handle_failure(failure, activity).await;
                 self.should_reconnect |= !is_conflict || connection.execute_sql("ROLLBACK").await.is_err();
             }
-            tokio::time::sleep(Duration::from_millis(self.random.random_range(0..4))).await;
+            let pause = Duration::from_millis(self.random.random_range(0..4));
+            self.pause_between_operations(pause).await;
         }
     }
 
@@ -244,7 +244,8 @@ impl Session {
             Activity::BulkFeed => {
                 self.pause_randomly(MAX_FEED_PAUSE_MS).await;
                 let is_bulk = self.recorder.has_bulk_feed.load(Ordering::Relaxed);
-                let padding_bytes = if is_bulk { self.random.random_range(1..MAX_PADDING_BYTES) } else { 0 };
+                let padding_bytes =
+                    if is_bulk { self.random.random_range(1..self.recorder.options.max_bulk_bytes) } else { 0 };
                 self.write_blindly(connection, Table::Partitioned, BUCKET_COUNT - 1, padding_bytes).await
             }
             Activity::Transactor => self.run_transaction(connection).await,
@@ -269,6 +270,11 @@ impl Session {
     /// Moves to the next frontend at times, because only one of them may have a cache.
     pub fn switch_frontend_randomly(&mut self) {
         self.should_reconnect = self.random.random_bool(0.1);
+    }
+
+    /// Waits for `duration`, or longer in a lighter workload.
+    pub async fn pause_between_operations(&self, duration: Duration) {
+        tokio::time::sleep(duration * self.recorder.options.pause_factor).await;
     }
 
     pub async fn pause_randomly(&mut self, max_pause_ms: u64) {
@@ -297,7 +303,7 @@ impl Session {
             code = format!("{} of {activity:?}", scope.map_or("72000 in other statements", ReadScope::get_count_name));
         }
         self.recorder.history.lock().errors.entry(code).or_insert((0, message)).0 += 1;
-        tokio::time::sleep(RETRY_DELAY).await;
+        self.pause_between_operations(RETRY_DELAY).await;
     }
 
     pub fn report_violation(&self, promise: Promise, description: String) {

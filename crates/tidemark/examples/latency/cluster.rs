@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use tidemark_bench::Target;
-use tidemark_checker::harness::network::{Condition, NODE_PORT, Network, PROXY_PORT, SQL_PORT};
+use tidemark_checker::harness::network::{Condition, NODE_PORT, PROXY_PORT, ProxyNetwork, SQL_PORT};
+use tidemark_checker::harness::platform::Network;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::process::{Child, Command};
@@ -24,7 +25,7 @@ pub struct Cluster {
     pub target: Target,
     /// A connection through a proxy to an echo server.
     probe: TcpStream,
-    network: Network,
+    network: ProxyNetwork,
     processes: Vec<Child>,
     _directory: tempfile::TempDir,
 }
@@ -33,7 +34,7 @@ impl Cluster {
     /// Starts the nodes, waits until they are up, and delays all links between them.
     pub async fn start(options: &Options, round_trip: Duration) -> anyhow::Result<Self> {
         let roles: Vec<_> = NODE_COUNTS.iter().flat_map(|(role, count)| std::iter::repeat_n(*role, *count)).collect();
-        let (network, directory) = (Network::start(roles.len() + 1).await?, tempfile::tempdir()?);
+        let (network, directory) = (ProxyNetwork::start(roles.len() + 1).await?, tempfile::tempdir()?);
         let coordinators: Vec<_> =
             (0..COORDINATOR_COUNT).map(|node| network.get_address(node, PROXY_PORT).to_string()).collect();
         let mut target = Target { addresses: Vec::new(), password: None, tls: None };
@@ -113,7 +114,7 @@ impl Cluster {
 }
 
 /// Starts an echo server at the address of `node`, and connects to it from that of the first node.
-async fn connect_probe(network: &Network, node: usize) -> anyhow::Result<TcpStream> {
+async fn connect_probe(network: &ProxyNetwork, node: usize) -> anyhow::Result<TcpStream> {
     let listener = TcpListener::bind(network.get_address(node, NODE_PORT)).await?;
     tokio::spawn(async move {
         let (mut stream, _) = listener.accept().await?;

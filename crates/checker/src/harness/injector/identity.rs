@@ -1,22 +1,17 @@
 //! An operator's mistakes: two processes under one name, and the data directory of another deployment.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
+use futures::FutureExt;
 use rand::RngExt;
 use tokio::time::sleep;
 
 use super::{FAILOVER_WAIT, Injector};
 use crate::harness::cluster::*;
-use crate::harness::disk::list_files_with_extension;
 use crate::harness::network::{Condition, DUPLICATE_PORT_OFFSET, PROXY_PORT};
 use crate::history::Promise;
 use crate::model::PARTITION_COUNT;
 use crate::workload::RECOVERY_TIMEOUT;
-
-fn read_segments(directory: &Path) -> std::io::Result<Vec<Vec<u8>>> {
-    list_files_with_extension(directory, "wal")?.iter().map(fs::read).collect()
-}
 
 impl Injector<'_> {
     /// Afterwards the node runs at its usual address, with the data directory of either process.
@@ -24,7 +19,7 @@ impl Injector<'_> {
         let (cluster, node) = (self.cluster, self.node);
         let own_directory = cluster.get_data_directory(node);
         // The address of a coordinator is in every node's flags.
-        let keeps_address = COORDINATORS.contains(&node) || self.random.random();
+        let keeps_address = self.topology.list_coordinators().contains(&node) || self.random.random();
         let options = ProcessOptions {
             data_directory: own_directory.with_extension("duplicate"),
             port_offset: DUPLICATE_PORT_OFFSET,
@@ -37,7 +32,7 @@ impl Injector<'_> {
         if keeps_address {
             cluster.network.redirect_address(node, DUPLICATE_PORT_OFFSET);
         }
-        let mut duplicate = cluster.spawn_process(node, &options)?;
+        let duplicate = cluster.spawn_process(node, &options)?;
         self.wait_until_ready(DUPLICATE_PORT_OFFSET).await?;
         if should_pause {
             self.resume_in_split_group().await?;
@@ -49,27 +44,30 @@ impl Injector<'_> {
             cluster.start_node(node)?;
             sleep(FAILOVER_WAIT).await;
         }
-        self.workload.write_every_log(usize::from(node == FRONTENDS.start)).await?;
-        match duplicate.try_wait()? {
+        self.workload.write_every_log(usize::from(node == self.topology.list_frontends().start)).await?;
+        match duplicate.wait_for_exit().now_or_never() {
             Some(status) => {
-                let description = format!("the second process of {} exited ({status})", get_node_name(node));
+                let description =
+                    format!("the second process of {} exited with {status:?}", self.topology.get_node_name(node));
                 self.workload.report_violation(Promise::Fencing, description);
             }
             None => duplicate.kill().await?,
         }
         cluster.network.redirect_address(node, 0);
         if should_restart_first {
-            fs::remove_dir_all(options.data_directory)?;
+            cluster.platform.remove_path(&options.data_directory)?;
             return self.wait_until_ready(0).await;
         }
-        fs::remove_dir_all(&own_directory)?;
-        fs::rename(options.data_directory, own_directory)?;
+        cluster.platform.remove_path(&own_directory)?;
+        cluster.platform.rename_path(&options.data_directory, &own_directory)?;
         cluster.start_node(node)
     }
 
     /// Lets entries commit on the second process and only one other member, and then resumes the first process.
     async fn resume_in_split_group(&mut self) -> anyhow::Result<()> {
-        let group = [COORDINATORS, INGEST_WORKERS].into_iter().find(|group| group.contains(&self.node));
+        let group = [self.topology.list_coordinators(), self.topology.list_ingest_workers()]
+            .into_iter()
+            .find(|group| group.contains(&self.node));
         let links = list_links_among(group.unwrap_or_default().filter(|member| *member != self.node));
         self.cluster.network.set_condition(&links, Some(Condition::Blocked));
         sleep(FAILOVER_WAIT).await;
@@ -83,26 +81,31 @@ impl Injector<'_> {
         let (cluster, node) = (self.cluster, self.node);
         let (own_directory, foreign_directory) =
             (cluster.get_data_directory(node), self.create_foreign_directory().await?);
-        let (saved_directory, segments) = (own_directory.with_extension("saved"), read_segments(&foreign_directory)?);
+        let (saved_directory, segments) =
+            (own_directory.with_extension("saved"), self.read_segments(&foreign_directory)?);
         cluster.kill_node(node).await?;
-        fs::rename(&own_directory, &saved_directory)?;
-        fs::rename(&foreign_directory, &own_directory)?;
+        cluster.platform.rename_path(&own_directory, &saved_directory)?;
+        cluster.platform.rename_path(&foreign_directory, &own_directory)?;
         cluster.start_node(node)?;
         self.expect_failed_exit("has the data directory of another deployment").await?;
-        fs::rename(&own_directory, &foreign_directory)?;
-        fs::rename(&saved_directory, &own_directory)?;
-        if read_segments(&foreign_directory)? != segments {
-            let description = format!("{} changed the logs of another deployment", get_node_name(node));
+        cluster.platform.rename_path(&own_directory, &foreign_directory)?;
+        cluster.platform.rename_path(&saved_directory, &own_directory)?;
+        if self.read_segments(&foreign_directory)? != segments {
+            let description = format!("{} changed the logs of another deployment", self.topology.get_node_name(node));
             self.workload.report_violation(Promise::Fencing, description);
         }
         cluster.start_node(node)
     }
 
+    fn read_segments(&self, directory: &Path) -> std::io::Result<Vec<Vec<u8>>> {
+        let platform = &self.cluster.platform;
+        platform.list_files_with_extension(directory, "wal")?.iter().map(|path| platform.read_file(path)).collect()
+    }
+
     /// Runs another deployment, unless an earlier fault has, and returns its data directory for the node.
     async fn create_foreign_directory(&self) -> anyhow::Result<PathBuf> {
         let directory = self.cluster.get_data_directory(self.node).with_file_name("foreign");
-        if !directory.exists() {
-            fs::create_dir(&directory)?;
+        if self.cluster.platform.list_files(&directory)?.is_empty() {
             let foreign = self.cluster.start_other_deployment(&directory).await?;
             let connection = foreign.get_frontends()?.connect(0, "public", RECOVERY_TIMEOUT).await?;
             let sql = format!(
@@ -116,14 +119,15 @@ impl Injector<'_> {
             }
             futures::future::try_join_all(foreign.list_nodes().map(|node| foreign.kill_node(node))).await?;
         }
-        Ok(directory.join(get_node_name(self.node)))
+        Ok(directory.join(self.topology.get_node_name(self.node)))
     }
 
     /// Ends with the node's process gone. It is a violation unless it exited by itself with status 1.
     async fn expect_failed_exit(&self, cause: &str) -> anyhow::Result<()> {
         let status = self.cluster.wait_for_exit(self.node).await?;
-        if status.and_then(|status| status.code()) != Some(1) {
-            let description = format!("{} {cause}, but its exit status is {status:?}", get_node_name(self.node));
+        if status != Some(1) {
+            let description =
+                format!("{} {cause}, but its exit status is {status:?}", self.topology.get_node_name(self.node));
             self.workload.report_violation(Promise::Fencing, description);
         }
         Ok(())

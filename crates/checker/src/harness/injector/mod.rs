@@ -1,25 +1,26 @@
 //! Applies a fault to a cluster and undoes it.
 
 mod identity;
+mod operations;
 mod quorum;
 mod serving;
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::cluster::*;
-use super::disk::{copy_directory, corrupt_files, damage_log_tails, list_files_with_extension};
 use super::http::fetch_page;
 use super::network::{Condition, HTTP_PORT, Link};
 use super::schedule::{FaultKind, Target};
+use super::topology::{LANE_COUNT, Topology};
 use super::witness::Witness;
 use crate::history::Promise;
 use crate::workload::{RECOVERY_TIMEOUT, Workload};
@@ -37,30 +38,35 @@ const SLOW_PROCESSOR_CYCLE: (Duration, Duration) = (Duration::from_millis(225), 
 const MAX_LEADER_CHANGES: usize = 8;
 const LEADERS_SQL: &str = "SELECT name FROM tidemark.nodes WHERE is_leader";
 
-/// Returns a node for `target`. If that is `excluded`, it returns another one of the same role.
+/// Returns a node for `target`. If that is among `excluded`, it returns another one of the same role.
 pub async fn choose_node(
     cluster: &Cluster,
     target: Target,
-    excluded: Option<usize>,
+    excluded: &[usize],
     random: &mut StdRng,
 ) -> anyhow::Result<usize> {
     let (nodes, sql) = match target {
-        Target::CoordinatorLeader => (COORDINATORS, LEADERS_SQL),
-        Target::CoordinatorFollower => (COORDINATORS, "SELECT name FROM tidemark.nodes WHERE NOT is_leader"),
-        Target::Ingest => (INGEST_WORKERS, LEADERS_SQL),
-        Target::ReplicatedCompute => (REPLICATED_WORKERS, "SELECT node FROM tidemark.placements WHERE name = 'totals'"),
-        Target::UnreplicatedCompute => {
-            (UNREPLICATED_WORKERS, "SELECT node FROM tidemark.placements WHERE name = 'backlog'")
+        Target::CoordinatorLeader => (cluster.topology.list_coordinators(), LEADERS_SQL),
+        Target::CoordinatorFollower => {
+            (cluster.topology.list_coordinators(), "SELECT name FROM tidemark.nodes WHERE NOT is_leader")
         }
-        Target::Frontend => (FRONTENDS, "SELECT name FROM tidemark.nodes"),
-        Target::Serving => (SERVING_WORKERS, "SELECT name FROM tidemark.nodes"),
+        Target::Ingest => (cluster.topology.list_ingest_workers(), LEADERS_SQL),
+        Target::ReplicatedCompute => {
+            (cluster.topology.list_replicated_workers(), "SELECT node FROM tidemark.placements WHERE name = 'totals'")
+        }
+        Target::UnreplicatedCompute => (
+            cluster.topology.list_unreplicated_workers(),
+            "SELECT node FROM tidemark.placements WHERE name = 'backlog'",
+        ),
+        Target::Frontend => (cluster.topology.list_frontends(), "SELECT name FROM tidemark.nodes"),
+        Target::Serving => (cluster.topology.list_serving_workers(), "SELECT name FROM tidemark.nodes"),
     };
     let started_at = Instant::now();
     loop {
         let result = cluster.query_nodes(0, sql).await;
         match result.iter().flatten().filter(|node| nodes.contains(node)).choose(random) {
-            Some(&node) if Some(node) != excluded => return Ok(node),
-            Some(_) => return nodes.filter(|node| Some(*node) != excluded).choose(random).context("no other node"),
+            Some(&node) if !excluded.contains(&node) => return Ok(node),
+            Some(_) => return nodes.filter(|node| !excluded.contains(node)).choose(random).context("no other node"),
             None => ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "no node is {target:?}: {result:?}"),
         }
         sleep(Duration::from_millis(50)).await;
@@ -71,6 +77,7 @@ pub async fn choose_node(
 pub struct Injector<'a> {
     pub cluster: &'a Cluster,
     pub workload: &'a Workload,
+    pub topology: Topology,
     pub node: usize,
     pub duration: Duration,
     pub random: StdRng,
@@ -121,14 +128,15 @@ impl Injector<'_> {
                 }
             }
             FaultKind::FullDisk => {
-                cluster.set_disk_full(node, true)?;
+                cluster.get_process(node)?.set_disk_full(true)?;
                 sleep(self.duration).await;
-                cluster.set_disk_full(node, false)?;
+                cluster.get_process(node)?.set_disk_full(false)?;
             }
             FaultKind::ClockForward => {
                 cluster.shift_clock(node, HOUR_MS)?;
                 sleep(self.duration).await;
-                COORDINATORS
+                self.topology
+                    .list_coordinators()
                     .filter(|other| *other != node)
                     .try_for_each(|other| cluster.shift_clock(other, HOUR_MS))?;
             }
@@ -140,12 +148,16 @@ impl Injector<'_> {
             FaultKind::RegainedLeadership => self.rotate_leadership().await?,
             FaultKind::OracleSkew => self.skew_oracle().await,
             FaultKind::StaleRegister => {
-                let (follower, near, far) = ((node + 1) % COORDINATORS.end, FRONTENDS.start, FRONTENDS.start + 1);
+                let (follower, near, far) = (
+                    (node + 1) % self.topology.list_coordinators().end,
+                    self.topology.list_frontends().start,
+                    self.topology.list_frontends().start + 1,
+                );
                 self.delay_links(vec![(vec![(node, follower), (near, follower), (node, far)], 150)]).await;
             }
             FaultKind::DelayedOracleRequests => {
                 // The writers of the other frontend keep their rate.
-                let [links, _] = list_links(FRONTENDS.end - 1, COORDINATORS);
+                let [links, _] = list_links(self.topology.list_frontends().end - 1, self.topology.list_coordinators());
                 self.workload.set_ddl_suspended(true);
                 self.delay_links(vec![(links, 100)]).await;
                 self.workload.set_ddl_suspended(false);
@@ -156,21 +168,24 @@ impl Injector<'_> {
             }
             FaultKind::StaleCatalog => {
                 let (leader_links, witness) = self.create_stale_majority(Witness::create(self.workload)).await?;
-                cluster.kill_node(FRONTENDS.start).await?;
-                cluster.start_node(FRONTENDS.start)?;
+                cluster.kill_node(self.topology.list_frontends().start).await?;
+                cluster.start_node(self.topology.list_frontends().start)?;
                 tokio::join!(self.block_links(&leader_links), witness.check_visibility(0)).1?;
             }
             FaultKind::CoordinatorPartition => {
-                let peer = choose_node(cluster, Target::CoordinatorLeader, None, &mut self.random).await?;
+                let peer = choose_node(cluster, Target::CoordinatorLeader, &[], &mut self.random).await?;
                 self.impair_links(&list_links(node, [peer]).concat(), Condition::Blocked).await?;
             }
             FaultKind::FrontendPartition => {
-                let peer = self.random.random_range(FRONTENDS);
+                let peer = self.random.random_range(self.topology.list_frontends());
                 self.impair_links(&list_links(node, [peer]).concat(), Condition::Blocked).await?;
             }
             FaultKind::SlowNetwork => {
-                let links =
-                    list_links(node, cluster.list_nodes().filter(|peer| !INGEST_WORKERS.contains(peer))).concat();
+                let links = list_links(
+                    node,
+                    cluster.list_nodes().filter(|peer| !self.topology.list_ingest_workers().contains(peer)),
+                )
+                .concat();
                 self.impair_links(&links, Condition::Delayed(SLOW_NETWORK_DELAY)).await?;
             }
             FaultKind::SlowProcessor => self.slow_processor().await?,
@@ -179,12 +194,13 @@ impl Injector<'_> {
             FaultKind::KillDuringHydration => {
                 cluster.kill_node(node).await?;
                 sleep(Duration::from_millis(self.random.random_range(REPLACEMENT_WAIT_MS))).await;
-                let others = UNREPLICATED_WORKERS.filter(|other| *other != node);
+                let others = self.topology.list_unreplicated_workers().filter(|other| *other != node);
                 self.restart_nodes(others.collect()).await?;
                 cluster.start_node(node)?;
             }
             FaultKind::KillInEachLane => {
-                let other_lane = REPLICATED_WORKERS.filter(|other| other % LANE_COUNT != node % LANE_COUNT);
+                let other_lane =
+                    self.topology.list_replicated_workers().filter(|other| other % LANE_COUNT != node % LANE_COUNT);
                 let other = other_lane.choose(&mut self.random).context("the other lane has no worker")?;
                 self.restart_nodes(vec![node, other]).await?;
             }
@@ -197,6 +213,20 @@ impl Injector<'_> {
                 result?;
             }
             FaultKind::ClusterRestart => self.restart_nodes(cluster.list_nodes().collect()).await?,
+            FaultKind::PowerLoss => self.cut_power(node..node + 1).await?,
+            FaultKind::ClusterPowerLoss => self.cut_power(cluster.list_nodes()).await?,
+            FaultKind::PacketLoss => {
+                cluster.network.set_condition(&links, Some(Condition::Lossy));
+                sleep(self.duration).await;
+                cluster.network.set_condition(&links, None);
+            }
+            FaultKind::Overload => {
+                cluster.get_process(node)?.set_overloaded(true)?;
+                sleep(self.duration).await;
+                cluster.get_process(node)?.set_overloaded(false)?;
+            }
+            FaultKind::Replacement => self.replace_node().await?,
+            FaultKind::Restore => self.restore_backup().await?,
             FaultKind::DuplicateProcess => self.duplicate_process(false).await?,
             FaultKind::DuplicateOfPausedProcess => self.duplicate_process(true).await?,
             FaultKind::ForeignDirectory => self.start_with_foreign_directory().await?,
@@ -265,12 +295,16 @@ impl Injector<'_> {
     async fn wait_until_replaced(&self) -> anyhow::Result<()> {
         let started_at = Instant::now();
         // After earlier faults all writers can be on one frontend, and an idle one is no reason to move a leader.
-        for index in 0..FRONTENDS.len() {
+        for index in 0..self.topology.list_frontends().len() {
             self.workload.write_every_log(index).await.with_context(|| format!("frontend-{index} cannot write"))?;
         }
         ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "writing every log took {:?}", started_at.elapsed());
         while !self.cluster.query_nodes(0, LEADERS_SQL).await.is_ok_and(|leaders| !leaders.contains(&self.node)) {
-            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "{} still leads a log", get_node_name(self.node));
+            ensure!(
+                started_at.elapsed() < RECOVERY_TIMEOUT,
+                "{} still leads a log",
+                self.topology.get_node_name(self.node)
+            );
             sleep(Duration::from_millis(50)).await;
         }
         self.workload.wait_until_recovered().await.context("the fault has not ended")?;
@@ -284,6 +318,18 @@ impl Injector<'_> {
         nodes.into_iter().try_for_each(|node| self.cluster.start_node(node))
     }
 
+    /// A machine without power closes no connection, so its peers notice only its silence.
+    async fn cut_power(&self, nodes: Range<usize>) -> anyhow::Result<()> {
+        let cluster = self.cluster;
+        let links: Vec<Link> = nodes.clone().flat_map(|node| list_links(node, cluster.list_nodes()).concat()).collect();
+        cluster.network.set_condition(&links, Some(Condition::Blocked));
+        futures::future::try_join_all(nodes.clone().map(|node| cluster.kill_node(node))).await?;
+        nodes.clone().for_each(|node| cluster.platform.lose_unsynced_writes(&cluster.get_data_directory(node)));
+        sleep(self.duration).await;
+        self.reset_links(&links).await;
+        nodes.into_iter().try_for_each(|node| cluster.start_node(node))
+    }
+
     async fn restart_node(&mut self, kind: FaultKind) -> anyhow::Result<()> {
         let directory = self.cluster.get_data_directory(self.node);
         if kind == FaultKind::RolledBackDisk {
@@ -292,10 +338,10 @@ impl Injector<'_> {
         }
         self.cluster.kill_node(self.node).await?;
         match kind {
-            FaultKind::EmptyDisk => std::fs::remove_dir_all(directory)?,
+            FaultKind::EmptyDisk => self.cluster.platform.remove_path(&directory)?,
             FaultKind::RolledBackDisk => self.restore_disk(self.node)?,
-            FaultKind::TornTail => damage_log_tails(&directory, true, &mut self.random)?,
-            FaultKind::CorruptTail => damage_log_tails(&directory, false, &mut self.random)?,
+            FaultKind::TornTail => self.cluster.platform.damage_log_tails(&directory, true, &mut self.random)?,
+            FaultKind::CorruptTail => self.cluster.platform.damage_log_tails(&directory, false, &mut self.random)?,
             _ => {}
         }
         sleep(self.duration).await;
@@ -305,12 +351,16 @@ impl Injector<'_> {
     async fn restart_with_corrupt_files(&mut self, extension: &str) -> anyhow::Result<()> {
         let directory = self.cluster.get_data_directory(self.node);
         self.cluster.kill_node(self.node).await?;
-        list_files_with_extension(&directory, "corrupt")?.iter().try_for_each(std::fs::remove_file)?;
-        let changed_count = corrupt_files(&directory, extension, &mut self.random)?;
+        self.cluster
+            .platform
+            .list_files_with_extension(&directory, "corrupt")?
+            .iter()
+            .try_for_each(|path| self.cluster.platform.remove_path(path))?;
+        let changed_count = self.cluster.platform.corrupt_files(&directory, extension, &mut self.random)?;
         // A worker that is down for longer loses its replicas, and deletes them unread.
         self.cluster.start_node(self.node)?;
         self.wait_until_ready(0).await?;
-        if changed_count > 0 && list_files_with_extension(&directory, "corrupt")?.is_empty() {
+        if changed_count > 0 && self.cluster.platform.list_files_with_extension(&directory, "corrupt")?.is_empty() {
             let description = format!("{directory:?} has no copy of its {changed_count} corrupt .{extension} files");
             self.workload.report_violation(Promise::Retention, description);
         }
@@ -321,8 +371,12 @@ impl Injector<'_> {
     async fn wait_until_ready(&self, port_offset: u16) -> anyhow::Result<()> {
         let (address, started_at) =
             (self.cluster.network.get_address(self.node, HTTP_PORT + port_offset), Instant::now());
-        while let Err(error) = fetch_page(address, "/readyz").await {
-            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "{} is not ready: {error:#}", get_node_name(self.node));
+        while let Err(error) = fetch_page(&*self.cluster.platform, address, "/readyz").await {
+            ensure!(
+                started_at.elapsed() < RECOVERY_TIMEOUT,
+                "{} is not ready: {error:#}",
+                self.topology.get_node_name(self.node)
+            );
             sleep(Duration::from_millis(50)).await;
         }
         Ok(())
@@ -331,14 +385,14 @@ impl Injector<'_> {
     async fn save_disk(&self, node: usize) -> anyhow::Result<()> {
         let directory = self.cluster.get_data_directory(node);
         self.cluster.pause_node(node).await?;
-        copy_directory(&directory, &directory.with_extension("saved"))?;
+        self.cluster.platform.copy_directory(&directory, &directory.with_extension("saved"))?;
         self.cluster.resume_node(node)
     }
 
     fn restore_disk(&self, node: usize) -> anyhow::Result<()> {
         let directory = self.cluster.get_data_directory(node);
-        std::fs::remove_dir_all(&directory)?;
-        Ok(std::fs::rename(directory.with_extension("saved"), directory)?)
+        self.cluster.platform.remove_path(&directory)?;
+        Ok(self.cluster.platform.rename_path(&directory.with_extension("saved"), &directory)?)
     }
 
     async fn rotate_leadership(&mut self) -> anyhow::Result<()> {
@@ -348,7 +402,7 @@ impl Injector<'_> {
             sleep(FAILOVER_WAIT).await;
             self.cluster.resume_node(leader)?;
             sleep(FAILOVER_WAIT / 4).await;
-            leader = choose_node(self.cluster, Target::CoordinatorLeader, None, &mut self.random).await?;
+            leader = choose_node(self.cluster, Target::CoordinatorLeader, &[], &mut self.random).await?;
             if leader == self.node {
                 break;
             }
@@ -358,8 +412,8 @@ impl Injector<'_> {
 
     /// The near frontend's quorums include the leader, and the far frontend's do not.
     async fn skew_oracle(&self) {
-        let (near, far) = (FRONTENDS.start, FRONTENDS.start + 1);
-        let followers = COORDINATORS.filter(|other| *other != self.node);
+        let (near, far) = (self.topology.list_frontends().start, self.topology.list_frontends().start + 1);
+        let followers = self.topology.list_coordinators().filter(|other| *other != self.node);
         let [to_followers, _] = list_links(self.node, followers.clone());
         let [near_to_followers, _] = list_links(near, followers);
         self.delay_links(vec![(to_followers, 80), (near_to_followers, 20), (vec![(self.node, far)], 150)]).await;
@@ -375,7 +429,11 @@ impl Injector<'_> {
         last_write: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<(Vec<Link>, T)> {
         let (cluster, leader) = (self.cluster, self.node);
-        let group = if COORDINATORS.contains(&leader) { COORDINATORS } else { INGEST_WORKERS };
+        let group = if self.topology.list_coordinators().contains(&leader) {
+            self.topology.list_coordinators()
+        } else {
+            self.topology.list_ingest_workers()
+        };
         let mut choose_other = |excluded| {
             group
                 .clone()

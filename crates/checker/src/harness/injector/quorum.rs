@@ -1,10 +1,10 @@
 //! Faults that stop the timeline, because no two coordinators can commit a cut.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use rand::RngExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Injector;
 use crate::harness::cluster::*;
@@ -26,7 +26,10 @@ const HISTORY_READ_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Injector<'_> {
     pub(super) fn set_view_lag(&self, is_lagging: bool) {
-        let links = UNREPLICATED_WORKERS.flat_map(|worker| INGEST_WORKERS.map(move |source| (source, worker)));
+        let links = self
+            .topology
+            .list_unreplicated_workers()
+            .flat_map(|worker| self.topology.list_ingest_workers().map(move |source| (source, worker)));
         self.cluster.network.set_condition(&Vec::from_iter(links), is_lagging.then_some(Condition::Delayed(VIEW_LAG)));
     }
 
@@ -35,7 +38,7 @@ impl Injector<'_> {
         self.set_view_lag(true);
         sleep(LAG_WAIT).await;
         self.duration += MIN_PARTITION_DURATION;
-        self.block_links(&list_links_among(COORDINATORS)).await;
+        self.block_links(&list_links_among(self.topology.list_coordinators())).await;
         self.set_view_lag(false);
     }
 
@@ -48,7 +51,7 @@ impl Injector<'_> {
         connection.execute_sql(&insert).await?;
         let timestamp = connection.query_integer("SHOW last_commit_timestamp").await?;
 
-        let others: Vec<usize> = COORDINATORS.filter(|other| *other != self.node).collect();
+        let others: Vec<usize> = self.topology.list_coordinators().filter(|other| *other != self.node).collect();
         let (should_kill, outage) = (self.random.random(), RETAINED_HISTORY + self.duration);
         for &other in &others {
             if should_kill { self.cluster.kill_node(other).await? } else { self.cluster.pause_node(other).await? }

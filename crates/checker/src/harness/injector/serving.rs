@@ -1,13 +1,12 @@
 //! Faults that last until the key ranges of the serving workers have moved.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Injector;
-use crate::harness::cluster::{SERVING_WORKERS, get_node_name};
 use crate::harness::coverage::fetch_lookup_count;
 use crate::workload::RECOVERY_TIMEOUT;
 
@@ -17,31 +16,17 @@ impl Injector<'_> {
     /// Kills all serving workers except `survivor`, which must take over their ranges. After the restart, each must
     /// get a range again.
     pub(super) async fn restart_serving_workers(&self, survivor: Option<usize>) -> anyhow::Result<()> {
-        let nodes: Vec<usize> = SERVING_WORKERS.filter(|node| Some(*node) != survivor).collect();
-        self.wait_for_lookups(SERVING_WORKERS).await.context("before the kill")?;
+        let nodes: Vec<usize> = self.topology.list_serving_workers().filter(|node| Some(*node) != survivor).collect();
+        self.wait_for_lookups(self.topology.list_serving_workers()).await.context("before the kill")?;
         try_join_all(nodes.iter().map(|node| self.cluster.kill_node(*node))).await?;
-        self.wait_until_down(&nodes).await?;
+        let are_all_down = |down_nodes: &[usize]| nodes.iter().all(|node| down_nodes.contains(node));
+        self.cluster.wait_for_nodes("SELECT name FROM tidemark.nodes WHERE status <> 'up'", are_all_down).await?;
         self.workload.wait_until_recovered().await.context("while serving workers are down")?;
         self.wait_for_lookups(survivor).await.context("as the only serving worker")?;
         sleep(self.duration).await;
         nodes.into_iter().try_for_each(|node| self.cluster.start_node(node))?;
         self.cluster.wait_until_all_up().await?;
-        self.wait_for_lookups(SERVING_WORKERS).await.context("after the restart")
-    }
-
-    async fn wait_until_down(&self, nodes: &[usize]) -> anyhow::Result<()> {
-        let started_at = Instant::now();
-        loop {
-            let result = self.cluster.query_nodes(0, "SELECT name FROM tidemark.nodes WHERE status <> 'up'").await;
-            if result.as_ref().is_ok_and(|down_nodes| nodes.iter().all(|node| down_nodes.contains(node))) {
-                return Ok(());
-            }
-            ensure!(
-                started_at.elapsed() < RECOVERY_TIMEOUT,
-                "the nodes that are down are {result:?}, expected {nodes:?}"
-            );
-            sleep(POLL_INTERVAL).await;
-        }
+        self.wait_for_lookups(self.topology.list_serving_workers()).await.context("after the restart")
     }
 
     /// Waits until each of `nodes` has received another lookup.
@@ -50,7 +35,11 @@ impl Injector<'_> {
         for node in nodes {
             let earlier_count = fetch_lookup_count(self.cluster, node).await?;
             while fetch_lookup_count(self.cluster, node).await? == earlier_count {
-                ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "{} receives no lookup", get_node_name(node));
+                ensure!(
+                    started_at.elapsed() < RECOVERY_TIMEOUT,
+                    "{} receives no lookup",
+                    self.topology.get_node_name(node)
+                );
                 sleep(POLL_INTERVAL).await;
             }
         }

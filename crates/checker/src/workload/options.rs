@@ -1,0 +1,48 @@
+//! The size and the intensity of a workload.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::session::{Activity, list_activities};
+use crate::gaps::Probe;
+
+/// The parameters of a [`Workload`](super::Workload).
+#[derive(Clone, Copy, Debug)]
+pub struct WorkloadOptions {
+    /// The seed of all random choices.
+    pub seed: u64,
+    /// The number of input rows of the largest view.
+    pub backlog_row_count: i64,
+    /// The number of rows that the temporal filters read.
+    pub alarm_count: i64,
+    /// The constant rows in each bucket of the large table.
+    pub filler_rows_per_bucket: i64,
+    /// The size of the largest write.
+    pub max_bulk_bytes: usize,
+    /// Multiplies the pauses between the operations of a session.
+    pub pause_factor: u32,
+    /// The probability with which each session runs.
+    pub session_probability: f64,
+}
+
+impl WorkloadOptions {
+    /// Returns the full workload.
+    pub fn new(seed: u64, backlog_row_count: i64) -> Self {
+        Self {
+            seed,
+            backlog_row_count,
+            // The alarms outlast a clock jump of an hour.
+            alarm_count: 8000,
+            // Workers share the scans of partitions with 30,000 rows or more.
+            filler_rows_per_bucket: 2600,
+            max_bulk_bytes: 3 << 20,
+            pause_factor: 1,
+            session_probability: 1.0,
+        }
+    }
+
+    pub(super) fn choose_activities(self) -> Vec<(Activity, Option<Probe>)> {
+        let mut random = StdRng::seed_from_u64(self.seed);
+        list_activities().into_iter().filter(|_| random.random_bool(self.session_probability)).collect()
+    }
+}
