@@ -84,7 +84,7 @@ impl IncarnationTable {
 
     /// Fails unless `incarnation` is the current one of `peer`. The first one that is seen becomes current.
     pub fn admit_peer(&self, peer: NodeId, incarnation: Incarnation) -> Result<(), IncarnationError> {
-        if self.current.borrow().get(&peer) == Some(&incarnation) {
+        if self.current.borrow().get(&peer) == Some(&incarnation) || planted::is_active("unchecked-incarnation") {
             return Ok(());
         }
         let assigned = match &self.source {

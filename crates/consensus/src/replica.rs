@@ -9,7 +9,7 @@ use openraft::ReadPolicy;
 use openraft::raft::{SnapshotResponse, VoteRequest};
 use openraft::type_config::alias::VoteOf;
 use parking_lot::Mutex;
-use tidemark_repr::{LogPosition, NodeId};
+use tidemark_repr::{LogPosition, NodeId, planted};
 use tidemark_runtime::fs::{File, create_private_directory, restrict_permissions};
 use tokio::sync::{SetOnce, watch};
 
@@ -189,6 +189,9 @@ impl Replica {
     }
 
     fn take_advice(&self, leader: NodeId) -> Option<Advice> {
+        if planted::is_active("unreachable-leader-stays") {
+            return None;
+        }
         let requested_from = self.leadership_request.lock().take();
         if requested_from == Some(leader) {
             return Some(Advice::LeadershipRequested);

@@ -24,7 +24,7 @@ pub fn build_runtime(
 }
 
 /// Runs `task` on a new thread and waits for it.
-pub fn run_with_large_stack(task: impl FnOnce() -> anyhow::Result<()> + Send) -> anyhow::Result<()> {
+pub fn run_with_large_stack<T: Send>(task: impl FnOnce() -> anyhow::Result<T> + Send) -> anyhow::Result<T> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("main".into()).stack_size(THREAD_STACK_BYTES);
         thread.spawn_scoped(scope, task)?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

@@ -55,5 +55,5 @@ fn no_crate_has_a_forbidden_dependency() {
     workspace.assert_independent(&["catalog", "protocol", "client", "dataplane", "coordinator", "ingest"], &["sql"]);
     workspace.assert_independent(&["compute"], &["query"]);
     workspace.assert_independent(&["compute", "frontend"], &["consensus"]);
-    workspace.assert_independent(&list_except(&["tidemark"]), &ROLES);
+    workspace.assert_independent(&list_except(&["tidemark", "simulation"]), &ROLES);
 }

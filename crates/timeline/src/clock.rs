@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::Timestamp;
+use tidemark_repr::{Timestamp, planted};
 
 use crate::get_cut_upper;
 
@@ -33,7 +33,10 @@ impl CutTime {
     pub fn new(previous: Timestamp, timestamp: Timestamp, interval_ms: u64, is_serving: bool) -> Self {
         let gap_ms = timestamp - previous;
         let is_running = is_serving && gap_ms < interval_ms.saturating_add(MIN_SKIPPED_DELAY_MS);
-        Self { timestamp, skipped_ms: if is_running { 0 } else { gap_ms } }
+        Self {
+            timestamp,
+            skipped_ms: if is_running || planted::is_active("outage-as-running-time") { 0 } else { gap_ms },
+        }
     }
 
     fn get_skip_start(self) -> Timestamp {

@@ -63,6 +63,9 @@ impl Evaluation {
         if self.needs_input_rows {
             return StreamStart::Snapshot { as_of: self.as_of };
         }
+        if planted::is_active("missed-existing-error") {
+            return StreamStart::After { time: self.as_of };
+        }
         StreamStart::Errors { as_of: self.as_of + Timestamp::from(planted::is_active("resume-off-by-one")) }
     }
 

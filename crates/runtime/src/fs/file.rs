@@ -40,7 +40,7 @@ impl OpenOptions {
 
     /// Opens the file at `path`. Only its owner can read a new one.
     pub fn open(self, path: impl AsRef<Path>) -> io::Result<File> {
-        return_if_simulated!(Ok(File(Backend::Simulated(disk::File::open(path.as_ref(), self)?))));
+        return_if_simulated!(Ok(File(Backend::Simulated(disk::File::open(path.as_ref(), self)?.into()))));
         let mut options = std::fs::File::options();
         options.read(true).write(self.is_writable).truncate(self.should_truncate).mode(0o600);
         Ok(File(Backend::System(options.create(self.may_create).create_new(self.must_create).open(path)?)))
@@ -51,7 +51,7 @@ impl OpenOptions {
 enum Backend {
     System(std::fs::File),
     #[cfg(feature = "simulation")]
-    Simulated(disk::File),
+    Simulated(Box<disk::File>),
 }
 
 /// An open file or directory.

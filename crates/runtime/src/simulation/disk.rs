@@ -15,9 +15,6 @@ use super::inode::Content;
 use super::{Process, block_on, get_config, record_event};
 use crate::fs::OpenOptions;
 
-/// The free space of a disk that is not full.
-const FREE_BYTES: u64 = 1 << 30;
-
 #[derive(Debug, Default)]
 struct Inode {
     is_directory: bool,
@@ -167,7 +164,7 @@ pub(crate) fn remove_dir_all(directory: &Path) -> io::Result<()> {
 }
 
 pub(crate) fn measure_free_bytes() -> u64 {
-    if Process::get_current().is_disk_full() { 0 } else { FREE_BYTES }
+    if Process::get_current().is_disk_full() { 0 } else { get_config().free_disk_bytes }
 }
 
 /// An open file or directory.

@@ -41,6 +41,8 @@ pub struct Config {
     pub sync_delay: Stalls,
     /// The wait of a task that is ready to run.
     pub task_delay: Stalls,
+    /// The free space of a disk that is not full.
+    pub free_disk_bytes: u64,
 }
 
 static CONFIG: OnceLock<(Config, Instant)> = OnceLock::new();

@@ -86,7 +86,7 @@ pub fn set_fault(links: &[Link], fault: Option<LinkFault>) {
     HAVE_FAULTS_CHANGED.notify_waiters();
 }
 
-/// Leads new connections to `address` to the listener at `target`.
+/// Leads new connections to `address` to `target`, which may be an alias too.
 pub fn set_alias(address: SocketAddr, target: SocketAddr) {
     NETWORK.lock().aliases.insert(address, target);
 }
@@ -130,9 +130,11 @@ async fn shake_hands(link: Link) -> io::Result<()> {
 
 impl Stream {
     /// Dials `address` from the calling process.
-    pub async fn connect(address: SocketAddr) -> io::Result<Self> {
+    pub async fn connect(mut address: SocketAddr) -> io::Result<Self> {
         let dialer = Process::get_current();
-        let address = NETWORK.lock().aliases.get(&address).copied().unwrap_or(address);
+        while let Some(target) = NETWORK.lock().aliases.get(&address) {
+            address = *target;
+        }
         // A real socket is never connected or refused in the first poll.
         tokio::task::yield_now().await;
         shake_hands((dialer.ip, address.ip())).await?;

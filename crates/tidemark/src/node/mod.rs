@@ -190,10 +190,11 @@ impl BoundNode {
         let network = self.network.clone();
         let run_until_superseded = async {
             let context = self.register_process(control.clone(), identity, coordinator_index).await?;
+            let is_fenced = !tidemark_repr::planted::is_active("unchecked-incarnation");
             let registered = context.control.clone();
             tokio::select! {
                 biased;
-                superseded = registered.wait_until_superseded(&name) => Err(superseded.into()),
+                superseded = registered.wait_until_superseded(&name), if is_fenced => Err(superseded.into()),
                 result = run_role(context) => result,
             }
         };

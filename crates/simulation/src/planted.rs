@@ -1,0 +1,47 @@
+//! Shows that the simulator detects every planted bug.
+
+use tidemark_checker::harness::planted::{PLANTED_BUGS, PlantedBug};
+use tidemark_checker::harness::schedule::FaultKind::*;
+use tidemark_checker::harness::schedule::Target::*;
+
+use crate::suite::run_child;
+
+/// Any change of the server changes what a seed does, so a bug that most seeds expose gets several.
+const MAX_SEED: u64 = 8;
+/// The only bug that gives no wrong answer.
+const AVAILABILITY_BUG: &str = "unreachable-leader-stays";
+
+/// Each of these disables the fix of a fault that a release had.
+const DISABLED_FIXES: [PlantedBug; 4] = [
+    PlantedBug { name: "unchecked-incarnation", faults: &[(DuplicateOfPausedProcess, Ingest)] },
+    PlantedBug { name: "missed-existing-error", faults: &[(NoFault, Frontend); 3] },
+    PlantedBug { name: "outage-as-running-time", faults: &[(QuorumLoss, CoordinatorLeader)] },
+    PlantedBug { name: AVAILABILITY_BUG, faults: &[(UnacceptedConnections, Ingest)] },
+];
+
+pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
+    PLANTED_BUGS.into_iter().chain(DISABLED_FIXES)
+}
+
+pub fn parse_bug(name: &str) -> Result<PlantedBug, String> {
+    let bug = list_bugs().find(|bug| bug.name == name);
+    bug.ok_or_else(|| format!("expected one of {:?}", Vec::from_iter(list_bugs().map(|bug| bug.name))))
+}
+
+/// Prints the first seed whose run fails with `bug`. Returns whether there is one, and it passes without the bug.
+pub async fn detect_bug(bug: PlantedBug) -> anyhow::Result<bool> {
+    for seed in 1..=MAX_SEED {
+        let arguments = format!("seed {seed} --planted-bug {}", bug.name);
+        let violations = run_child(&arguments).await?.violations;
+        let mut evidence =
+            violations.iter().filter(|violation| violation.is_wrong_answer || bug.name == AVAILABILITY_BUG);
+        let Some(violation) = evidence.next() else { continue };
+        println!("{}: seed {seed}: {:.200}", bug.name, violation.description);
+        let control_arguments = format!("{arguments} --inactive");
+        let control = run_child(&control_arguments).await?;
+        control.print_failure(&control_arguments);
+        return Ok(control.violations.is_empty());
+    }
+    println!("{}: NOT DETECTED by the seeds 1 to {MAX_SEED}", bug.name);
+    Ok(false)
+}

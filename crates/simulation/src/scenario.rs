@@ -1,0 +1,127 @@
+//! What a seed runs: its cluster, limits, sessions and environment.
+//!
+//! Each seed has only some of the faults and sessions, and extreme values of some limits. One behaviour often prevents
+//! another, as DDL discards prefetched replies, so runs that have everything would miss the rare paths.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use tidemark_checker::harness::RunOptions;
+use tidemark_checker::harness::schedule::{Step, Target};
+use tidemark_checker::harness::topology::Topology;
+use tidemark_checker::workload::WorkloadOptions;
+use tidemark_runtime::simulation::{Config, Stalls};
+
+use crate::faults::generate_schedule;
+use crate::platform::SimulatedPlatform;
+
+/// A deployment of more than 64 nodes uses relays.
+const SPARE_WORKER_COUNT: usize = 60;
+/// Such a deployment costs several times the CPU time of a small one.
+const RELAY_PROBABILITY: f64 = 0.03;
+/// The disk space that logs leave free.
+const DISK_RESERVE_BYTES: u64 = 8 << 20;
+
+/// Each role with a flag and its unusual values.
+const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
+    ("coordinator", "tick", &["3ms", "25ms", "60ms"]),
+    ("coordinator", "pace-limit", &["0ms", "5ms", "100ms"]),
+    ("coordinator", "node-timeout", &["700ms"]),
+    ("coordinator", "log-replacement-timeout", &["2s", "1min"]),
+    ("coordinator", "hold-lease", &["2s"]),
+    ("ingest", "checkpoint-bytes", &["512", "1000000000"]),
+    ("ingest", "max-uncut-bytes", &["256", "4096"]),
+    ("ingest", "max-parked-peeks", &["16"]),
+    ("compute", "rebuild-lookback", &["0s", "200ms"]),
+    ("compute", "max-parked-peeks", &["16"]),
+    ("frontend", "cache-bytes", &["0", "200000"]),
+    ("frontend", "session-threads", &["3"]),
+];
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub environment: Config,
+    topology: Topology,
+    node_flags: Vec<(&'static str, String)>,
+    exceeds_history_budget: bool,
+    workload: WorkloadOptions,
+    pub schedule: Vec<Step>,
+}
+
+fn choose_value<T: Copy>(values: &[T]) -> T {
+    *values.choose(&mut rand::rng()).expect("there is a value")
+}
+
+fn build_stalls((probability, max_ms): (f64, u64)) -> Stalls {
+    Stalls { probability, max_duration: Duration::from_millis(max_ms) }
+}
+
+impl Scenario {
+    /// Returns the default cluster with all sessions, under `schedule`.
+    pub fn for_schedule(seed: u64, schedule: Vec<Step>) -> Self {
+        let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
+        Self {
+            environment: Config {
+                network_delay: build_stalls((0.3, 1)),
+                window_bytes: 1 << 20,
+                sync_delay: build_stalls((1.0, 1)),
+                task_delay: build_stalls((0.002, 5)),
+                free_disk_bytes: 1 << 30,
+            },
+            topology: if has_serving_workers { Topology::WITH_SERVING } else { Topology::DEFAULT },
+            node_flags: Vec::new(),
+            exceeds_history_budget: false,
+            workload: WorkloadOptions {
+                seed,
+                backlog_row_count: 100,
+                alarm_count: 400,
+                filler_rows_per_bucket: 2,
+                max_bulk_bytes: 32 << 10,
+                pause_factor: 10,
+                session_probability: 1.0,
+            },
+            schedule,
+        }
+    }
+
+    /// Draws a scenario from the thread's generator.
+    pub fn generate(seed: u64) -> Self {
+        let topology = Topology {
+            coordinator_count: choose_value(&[1, 3, 3, 3, 5]),
+            ingest_count: choose_value(&[1, 3, 3, 4, 4, 5]),
+            replicated_count: choose_value(&[2, 3, 4]),
+            unreplicated_count: choose_value(&[1, 2, 3]),
+            spare_count: if rand::random_bool(RELAY_PROBABILITY) { SPARE_WORKER_COUNT } else { 0 },
+            frontend_count: choose_value(&[2, 2, 3]),
+            serving_count: choose_value(&[0, 0, 0, 1, 2, 4]),
+        };
+        let environment = Config {
+            network_delay: build_stalls(choose_value(&[(0.0, 0), (0.3, 1), (1.0, 3), (0.02, 20)])),
+            window_bytes: choose_value(&[16 << 10, 1 << 20]),
+            sync_delay: build_stalls(choose_value(&[(0.0, 0), (1.0, 1), (1.0, 10), (0.02, 100)])),
+            task_delay: build_stalls(choose_value(&[(0.0, 0), (0.02, 1), (0.001, 30)])),
+            // On a small disk, logs keep few entries, so a replica that was away needs a checkpoint.
+            free_disk_bytes: choose_value(&[DISK_RESERVE_BYTES + (1 << 20), 1 << 30]),
+        };
+        let flags = FLAG_CHOICES.iter().filter(|_| rand::random_bool(0.25));
+        let node_flags =
+            flags.map(|(role, flag, values)| (*role, format!("--{flag}={}", choose_value(values)))).collect();
+        let defaults = Self::for_schedule(seed, generate_schedule(topology));
+        let (session_probability, pause_factor) =
+            choose_value(&[(0.1, 5), (0.25, 20), (0.25, 50), (0.5, 50), (1.0, 200)]);
+        let backlog_row_count = choose_value(&[100, 100, 5000]);
+        let workload = WorkloadOptions { session_probability, pause_factor, backlog_row_count, ..defaults.workload };
+        let exceeds_history_budget = rand::random_bool(0.2);
+        Self { environment, topology, node_flags, exceeds_history_budget, workload, ..defaults }
+    }
+
+    pub fn build_run_options(&self, platform: SimulatedPlatform) -> RunOptions {
+        RunOptions {
+            topology: Some(self.topology),
+            node_flags: self.node_flags.clone(),
+            exceeds_history_budget: self.exceeds_history_budget,
+            workload: self.workload,
+            ..RunOptions::for_platform(platform, self.workload.seed)
+        }
+    }
+}
