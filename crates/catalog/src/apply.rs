@@ -203,6 +203,13 @@ pub enum CatalogOp {
         /// The expected views.
         views: BTreeSet<CollectionId>,
     },
+    /// Sets or resets the `PARTITIONS` option of a materialized view.
+    SetPartitionCount {
+        /// The view.
+        id: CollectionId,
+        /// The number, or `None` to let the coordinator choose.
+        partition_count: Option<u32>,
+    },
 }
 
 /// The object of a privilege.
@@ -308,6 +315,10 @@ impl Catalog {
                 ItemKind::Table(table) => table.retain_history_ms = *retain_history_ms,
                 ItemKind::MaterializedView(view) => view.retain_history_ms = *retain_history_ms,
                 _ => return Err(SqlError::internal(format!("item {id} is not a collection"))),
+            },
+            CatalogOp::SetPartitionCount { id, partition_count } => match &mut self.modify_item(*id)?.kind {
+                ItemKind::MaterializedView(view) => view.partition_count = *partition_count,
+                _ => return Err(SqlError::internal(format!("item {id} is not a materialized view"))),
             },
             CatalogOp::CreateSchema { name, owner, .. } => self.create_schema(name, owner)?,
             CatalogOp::DropSchema { name, cascade } => self.drop_schema(name, *cascade)?,

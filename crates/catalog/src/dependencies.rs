@@ -75,7 +75,9 @@ impl Catalog {
             CatalogOp::CreateItem { name, .. } => {
                 self.schemas.keys().any(|schema| self.find_item(schema, &name.item).is_some())
             }
-            CatalogOp::CreateCluster { .. } | CatalogOp::AlterCluster { .. } => false,
+            CatalogOp::CreateCluster { .. } | CatalogOp::AlterCluster { .. } | CatalogOp::SetPartitionCount { .. } => {
+                false
+            }
             _ => true,
         }
     }

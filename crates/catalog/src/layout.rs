@@ -7,10 +7,19 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, HashRange, NodeId, PartitionId, Stage, Timestamp};
+use tidemark_repr::{CollectionId, HashRange, NodeId, PartitionId, SqlError, SqlResult, SqlState, Stage, Timestamp};
 
-use crate::PhysicalPlan;
 use crate::metadata::Metadata;
+use crate::{MAX_PARTITION_COUNT, PhysicalPlan};
+
+/// Returns `count` if a table or a view can have that many partitions.
+pub fn check_partition_count(count: u32) -> SqlResult<u32> {
+    if !(1..=MAX_PARTITION_COUNT).contains(&count) {
+        let message = format!("PARTITIONS {count} is outside the range 1 to {MAX_PARTITION_COUNT}");
+        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+    }
+    Ok(count)
+}
 
 /// One way to compute a view and to split it into hash ranges.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -172,6 +181,26 @@ impl Metadata {
     /// Returns the generation of `partition`, if it is a partition of a view that has not been removed.
     pub fn get_generation(&self, partition: PartitionId) -> Option<&Generation> {
         self.layouts.get(&partition.collection).filter(|_| !partition.is_copy())?.get_generation(partition.generation)
+    }
+
+    /// Returns whether the view of `partition` exists, but no longer has its generation.
+    pub fn is_retired(&self, partition: PartitionId) -> bool {
+        self.layouts.contains_key(&partition.collection) && self.get_generation(partition).is_none()
+    }
+
+    /// Lists the partitions that hold the rows of `partition` at `timestamp`. That is `partition` itself, unless it stands
+    /// for a whole view.
+    pub fn resolve_partition(
+        &self,
+        partition: PartitionId,
+        timestamp: Timestamp,
+    ) -> impl ExactSizeIterator<Item = PartitionId> + Clone + use<> {
+        let layout = self.layouts.get(&partition.collection).filter(|_| partition == partition.get_logical_id());
+        let (generation, indexes) = match layout.map(|layout| layout.find_generation(timestamp)) {
+            Some(generation) => (generation.id, 0..generation.count_partitions(Stage::Output)),
+            None => (partition.generation, partition.index..partition.index + 1),
+        };
+        indexes.map(move |index| PartitionId { generation, index, ..partition })
     }
 
     /// Lists the partitions of all generations and stages of all views, each with its workers.

@@ -38,6 +38,7 @@ pub use environment::{ViewEnvironment, ViewInput};
 pub use format::{format_name, format_options, format_retention};
 pub use guards::build_concurrent_ddl_error;
 pub use item::*;
+pub use layout::check_partition_count;
 pub use physical_plan::{HotKeys, PhysicalPlan, StagePlan};
 pub use privileges::{RequiredPrivileges, RoleIdentity};
 pub use reservations::IdKind;

@@ -59,8 +59,10 @@ pub(crate) struct Routing {
 
 impl Routing {
     pub fn are_all_replicas_lagging(&self, partition: PartitionId) -> bool {
-        let is_lagging = |node: &NodeId| self.summary.get_lagging_upper(partition, *node).is_some();
-        !self.summary.is_empty() && self.metadata.get_replicas(partition).iter().all(is_lagging)
+        let is_lagging = |part| {
+            self.metadata.get_replicas(part).iter().all(|node| self.summary.get_lagging_upper(part, *node).is_some())
+        };
+        !self.summary.is_empty() && self.metadata.resolve_partition(partition, Timestamp::MAX).all(is_lagging)
     }
 }
 

@@ -23,7 +23,9 @@ pub use cluster::{ClusterView, Fallbacks};
 pub use control::{ControlClient, ControlConfig, FeedHub, OracleClient, ReadCoordinator, ReadSnapshot};
 pub use introspection::IntrospectionClient;
 pub use lookups::LookupMonitor;
-pub use peek::{MAX_PREFETCH_PEEK_COUNT, PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch};
+pub use peek::{
+    MAX_PREFETCH_PEEK_COUNT, PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch, concatenate_batches,
+};
 pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream};
 pub use write::WriteClient;
 

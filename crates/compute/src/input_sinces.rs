@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_client::IntrospectionClient;
-use tidemark_repr::{CollectionId, Timestamp};
+use tidemark_repr::{CollectionId, PartitionId, Timestamp};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 #[derive(Default)]
 struct FetchedSinces {
-    /// The least since among the replicas of each collection.
-    sinces: BTreeMap<CollectionId, Timestamp>,
+    /// The least since among the replicas of each partition.
+    sinces: BTreeMap<PartitionId, Timestamp>,
     completed_at: Option<Instant>,
 }
 
@@ -27,11 +27,11 @@ impl InputSinces {
         Self { introspection, latest: Mutex::default() }
     }
 
-    /// Returns one of `collections` whose replicas all start after `as_of`, with their least since. The
+    /// Returns the collection of one of `partitions` whose replicas all start after `as_of`, with their least since. The
     /// sinces are fetched again if they are older than `max_age`.
     pub async fn find_newer_input(
         &self,
-        collections: &[CollectionId],
+        partitions: &[PartitionId],
         as_of: Timestamp,
         max_age: Duration,
     ) -> Option<(CollectionId, Timestamp)> {
@@ -39,12 +39,12 @@ impl InputSinces {
         if latest.completed_at.is_none_or(|time| time.elapsed() >= max_age) {
             let mut sinces = BTreeMap::new();
             for status in self.introspection.fetch_statuses().await {
-                let since = sinces.entry(status.partition.collection).or_insert(Timestamp::MAX);
+                let since = sinces.entry(status.partition).or_insert(Timestamp::MAX);
                 *since = status.since.min(*since);
             }
             *latest = FetchedSinces { sinces, completed_at: Some(Instant::now()) };
         }
-        let mut sinces = collections.iter().filter_map(|id| Some((*id, *latest.sinces.get(id)?)));
+        let mut sinces = partitions.iter().filter_map(|id| Some((id.collection, *latest.sinces.get(id)?)));
         sinces.find(|(_, since)| *since > as_of)
     }
 }

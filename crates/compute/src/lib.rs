@@ -11,11 +11,13 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod copies;
+mod error_set;
 mod frontiers;
 mod history;
 mod hydration;
 mod input_sinces;
 mod pipeline;
+mod stage;
 mod view;
 mod worker;
 

@@ -6,10 +6,11 @@ use std::vec::Drain;
 use tidemark_client::{SourceUpdate, StreamAdvance, StreamError, UpdateStream};
 use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_expr::RelationExpr;
-use tidemark_protocol::stream::{StreamSource, StreamStart};
+use tidemark_protocol::stream::StreamStart;
 use tidemark_repr::{PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};
 use tidemark_store::Partition;
 
+use crate::error_set::ErrorSet;
 use crate::hydration::{PoolExecutor, SnapshotWriter, append_batch};
 use crate::view::View;
 use crate::worker::Worker;
@@ -33,6 +34,9 @@ pub(crate) enum PipelineError {
 pub(crate) struct Pipeline {
     dataflow: Dataflow,
     stream: UpdateStream,
+    /// The sources of the stream.
+    pub inputs: Vec<PartitionId>,
+    pub errors: ErrorSet,
     /// For each source of the stream, which is one partition, the source of the dataflow.
     source_indexes: Vec<usize>,
     /// The time of the snapshot.
@@ -47,27 +51,28 @@ pub(crate) struct Pipeline {
 impl Pipeline {
     /// Plans `view` and opens its inputs. An error depends only on the view's definition.
     pub fn open(view: &View, as_of: Timestamp) -> SqlResult<Self> {
-        let definition = (view.item.as_materialized_view())
-            .ok_or_else(|| SqlError::internal(format!("{} is not a materialized view", view.item.name)))?;
-        let plan = tidemark_sql::optimizer::optimize(definition.plan.clone(), &view.catalog);
+        let plan = view.build_plan()?;
         let limits = Limits { memory_limit_bytes: view.worker.config.view_memory_limit_bytes };
         let dataflow = Dataflow::new(&plan)?.with_limits(limits.clone());
         let (mut sources, mut source_indexes) = (Vec::new(), Vec::new());
         for (source_index, source) in dataflow.get_sources().iter().enumerate() {
-            // The catalog of the placement has every input, even one that is dropped by now.
-            let input = (view.catalog.get_item(source.collection))
-                .ok_or_else(|| SqlError::internal(format!("collection {} is unknown", source.collection)))?;
-            // Only the rows of a table can have more columns than the plan expects.
-            let is_unchanged = source.mfp.is_identity() && input.as_table().is_none();
-            let mfp = (!is_unchanged).then(|| Arc::new(source.mfp.clone()));
-            for index in 0..input.get_partition_count() {
-                let partition = PartitionId::new(source.collection, index);
-                sources.push(StreamSource { partition, mfp: mfp.clone() });
-                source_indexes.push(source_index);
-            }
+            sources.extend(view.list_streams(source)?);
+            source_indexes.resize(sources.len(), source_index);
         }
+        let inputs = sources.iter().map(|source| source.partition).collect();
         let stream = view.worker.streams.open(sources, StreamStart::Snapshot { as_of });
-        Ok(Self { dataflow, stream, source_indexes, as_of, remainder: None, plan, limits, worker: view.worker.clone() })
+        Ok(Self {
+            dataflow,
+            stream,
+            inputs,
+            errors: ErrorSet::new(view.get_range()),
+            source_indexes,
+            as_of,
+            remainder: None,
+            plan,
+            limits,
+            worker: view.worker.clone(),
+        })
     }
 
     /// From now on, [`Pipeline::receive_advance`] passes the uppers that need no step to `handle_progress`.
@@ -137,7 +142,9 @@ impl Pipeline {
         for update in inputs.rev() {
             self.dataflow.push(self.source_indexes[update.source], &update.batch)?;
         }
-        self.dataflow.step(self.as_of)
+        let mut output = self.dataflow.step(self.as_of)?;
+        self.errors.normalize_errors(&mut output);
+        Ok(output)
     }
 
     /// Lets another job add the output to `store` while it is computed, and returns the rest.
@@ -155,8 +162,11 @@ impl Pipeline {
 
     /// Steps through `advance`, which has no snapshot, and calls `emit` with each output, which
     /// completes its timestamp.
-    pub fn apply_advance(&mut self, advance: StreamAdvance, emit: impl FnMut(UpdateBatch)) -> SqlResult<()> {
+    pub fn apply_advance(&mut self, advance: StreamAdvance, mut emit: impl FnMut(UpdateBatch)) -> SqlResult<()> {
         let updates = advance.updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
-        self.dataflow.advance_to(advance.upper, updates, emit)
+        self.dataflow.advance_to(advance.upper, updates, |mut output| {
+            self.errors.normalize_errors(&mut output);
+            emit(output);
+        })
     }
 }

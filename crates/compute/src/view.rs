@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use tidemark_catalog::metadata::{Generation, Metadata};
 use tidemark_catalog::{Catalog, Item};
 use tidemark_client::{StreamAdvance, StreamError};
 use tidemark_dataplane::HostedPartition;
@@ -38,25 +39,29 @@ const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A view that works through a backlog reports its upper after this much work.
 const PROGRESS_REPORT_WORK: Work = 5 * QUOTA;
 
-/// One materialized view or serving copy that is placed on this worker.
+/// One partition of a materialized view or of a serving copy that is placed on this worker.
 pub(crate) struct View {
     pub worker: Arc<Worker>,
     partition: PartitionId,
     pub item: Arc<Item>,
     /// The catalog at the time of the placement.
     pub catalog: Arc<Catalog>,
+    /// The generation of the partition, unless it belongs to a copy.
+    pub generation: Option<Generation>,
     /// Set, under the lock of the frontiers, when the placement is removed.
     pub is_cancelled: Arc<AtomicBool>,
     pub task_control: TaskControl,
 }
 
 impl View {
-    pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, catalog: Arc<Catalog>) -> Self {
+    pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, metadata: &Metadata) -> Self {
+        let (catalog, generation) = (metadata.catalog.clone(), metadata.get_generation(partition).cloned());
         Self {
             worker,
             partition,
             item,
             catalog,
+            generation,
             is_cancelled: Arc::default(),
             task_control: TaskControl::new_batched(Priority::Background),
         }
@@ -75,7 +80,9 @@ impl View {
     pub fn select_as_of(&self, min_as_of: Timestamp) -> Timestamp {
         let lookback_ms = self.worker.config.rebuild_lookback.as_millis() as u64;
         let published = self.worker.control.get_published().timestamp;
-        published.saturating_sub(lookback_ms).max(self.get_required_since()).max(min_as_of)
+        // The previous generation serves the earlier times, and all stages of a new one start at the same time.
+        let created_at = self.generation.as_ref().map_or(0, |generation| generation.created_at);
+        published.saturating_sub(lookback_ms).max(created_at).max(self.get_required_since()).max(min_as_of)
     }
 
     fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers, PartitionId)) {
@@ -170,16 +177,17 @@ impl View {
             Err(error) => return Ok(self.serve_error(&partition, as_of, error).await),
         };
         let hydration_guard = self.worker.hydrating_views.subscribe();
+        let inputs = pipeline.inputs.clone();
         let mut advance = tokio::select! {
             advance = pipeline.receive_advance() => advance?,
-            error = self.wait_for_newer_input(as_of) => return Err(error.into()),
+            error = self.wait_for_newer_input(inputs, as_of) => return Err(error.into()),
         };
         let transfer_ms = started_at.elapsed().as_millis();
         pipeline.load_snapshot(&mut advance, Some(partition.get_store())).await?;
         self.apply_advance(&mut pipeline, advance, &partition)?;
         drop(hydration_guard);
         let total_ms = started_at.elapsed().as_millis();
-        tracing::info!(view = %self.item.name, as_of, transfer_ms, total_ms, "hydrated the view");
+        tracing::info!(view = %self.item.name, partition = self.partition.index, as_of, transfer_ms, total_ms, "hydrated the view");
 
         let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of);
         let _restoration_task = pool::spawn_task(TaskControl::new_batched(Priority::Background), restoration);
@@ -213,7 +221,7 @@ impl View {
     }
 
     fn register_partition(&self, as_of: Timestamp) -> HostedPartition {
-        let key_columns = self.item.get_key_columns().to_vec();
+        let key_columns = self.list_key_columns();
         let partition = self.worker.host.create_restoring_partition(self.get_partition_id(), key_columns, as_of);
         partition.set_restoring_history(self.get_required_since() < as_of);
         partition
@@ -258,16 +266,18 @@ impl View {
 
     /// Returns when all replicas of an input view start after `as_of`. Such a replica was rebuilt
     /// at about the same time, and would serve `as_of` only after restoring its whole history.
-    async fn wait_for_newer_input(&self, as_of: Timestamp) -> StreamError {
-        let plan_inputs = self.item.as_materialized_view().map(|view| view.plan.list_collections());
-        let is_view = |id: &_| self.catalog.get_item(*id).is_some_and(|item| item.as_materialized_view().is_some());
-        let input_views: Vec<_> = plan_inputs.into_iter().flatten().filter(is_view).collect();
+    async fn wait_for_newer_input(&self, inputs: Vec<PartitionId>, as_of: Timestamp) -> StreamError {
+        let is_view =
+            |id: &PartitionId| self.catalog.get_item(id.collection).is_some_and(|item| item.as_table().is_none());
+        let input_views: Vec<_> = inputs.into_iter().filter(is_view).collect();
         if input_views.is_empty() {
             return std::future::pending().await;
         }
         loop {
             tokio::time::sleep(INPUT_CHECK_INTERVAL).await;
-            let newer_input = self.worker.input_sinces.find_newer_input(&input_views, as_of, INPUT_CHECK_INTERVAL);
+            let metadata = self.worker.control.get_metadata();
+            let partitions: Vec<_> = input_views.iter().flat_map(|id| metadata.resolve_partition(*id, as_of)).collect();
+            let newer_input = self.worker.input_sinces.find_newer_input(&partitions, as_of, INPUT_CHECK_INTERVAL);
             if let Some((collection, since)) = newer_input.await {
                 return StreamError::Compacted { collection, timestamp: as_of, since };
             }

@@ -80,7 +80,7 @@ impl Placements {
         let Some(item) = item else {
             return;
         };
-        let view = Arc::new(View::new(self.worker.clone(), id, item, metadata.catalog.clone()));
+        let view = Arc::new(View::new(self.worker.clone(), id, item, metadata));
         // Views that are placed together start at one timestamp, so their snapshots can share scans.
         let as_of = view.select_as_of(0);
         frontiers.insert_partition(view.get_partition_id(), as_of + 1);

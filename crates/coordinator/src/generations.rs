@@ -1,15 +1,188 @@
-//! The life of the generations of views.
+//! The life of the generations of views: when one is added, when it takes over, and when its predecessor is removed.
+//!
+//! The current generation serves until the next one has caught up, and for as long afterwards as reads can need a time
+//! before the next one's snapshot. So repartitioning interrupts no read and no subscription.
 
-use tidemark_catalog::metadata::{LayoutChange, Metadata, MetadataChange};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-/// Returns the changes that give each new view its first generation, and remove the layouts of dropped views.
-pub(crate) fn update_layouts(metadata: &Metadata) -> Vec<MetadataChange> {
-    let dropped = metadata.layouts.keys().filter(|view| metadata.catalog.get_item(**view).is_none());
-    let mut changes: Vec<_> = dropped.map(|view| MetadataChange::ChangeLayout(*view, LayoutChange::Drop)).collect();
-    let views = metadata.catalog.list_items().filter(|item| item.as_materialized_view().is_some());
-    for item in views.filter(|item| !metadata.layouts.contains_key(&item.id)) {
-        let change = LayoutChange::Add { generation: 0, range_count: 1, plan: None };
-        changes.push(MetadataChange::ChangeLayout(item.id, change));
+use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange, Role};
+use tidemark_catalog::{Catalog, HotKeys, Item, MAX_PARTITION_COUNT, PhysicalPlan};
+use tidemark_repr::{CollectionId, Stage, Timestamp};
+
+use crate::loads::ViewLoads;
+use crate::partition_count::{CountPolicy, is_skewed};
+use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
+use crate::view_placement::ClusterWorkers;
+
+/// Splits a view into stages, if it can be split. The coordinator has no optimizer.
+pub type PlanStages = fn(&Catalog, &Item, &HotKeys) -> Option<PhysicalPlan>;
+
+/// Each generation costs as much as the view, so a further one waits until the oldest is removed.
+const MAX_GENERATION_COUNT: usize = 3;
+/// The policy repartitions one view at a time for this many compute workers, because each reads snapshots of its inputs.
+const WORKERS_PER_REPARTITIONING: usize = 4;
+/// Every row of a route is compared with its hot keys. Few keys can each have a large share of a partition.
+const MAX_HOT_KEY_COUNT: usize = MAX_PARTITION_COUNT as usize;
+/// A replaced generation that is this far behind is overloaded, and answers no read in time.
+const MAX_RETIRING_LAG_MS: u64 = 2_000;
+
+/// What one review decides from.
+pub(crate) struct Review<'a, Health> {
+    pub metadata: &'a Metadata,
+    pub health: &'a Health,
+    pub loads: &'a ViewLoads,
+    /// No transaction and no read of the default history has an earlier timestamp.
+    pub oldest_read: Timestamp,
+    pub published: Timestamp,
+    pub now_ms: u64,
+}
+
+/// How a generation splits its view.
+#[derive(Clone, Debug, PartialEq)]
+struct Shape {
+    range_count: u32,
+    hot_keys: HotKeys,
+}
+
+impl Shape {
+    fn from_generation(generation: &Generation) -> Self {
+        let hot_keys = generation.plan.as_ref().map(|plan| plan.hot_keys.clone()).unwrap_or_default();
+        Self { range_count: generation.get_range_count(), hot_keys }
     }
-    changes
+}
+
+#[derive(Default)]
+struct ViewState {
+    count_policy: CountPolicy,
+    is_unsplittable: bool,
+}
+
+/// The leader's decisions about generations. Its state is volatile.
+pub(crate) struct GenerationPolicy {
+    plan_stages: PlanStages,
+    views: BTreeMap<CollectionId, ViewState>,
+}
+
+impl GenerationPolicy {
+    pub(crate) fn new(plan_stages: PlanStages) -> Self {
+        Self { plan_stages, views: BTreeMap::new() }
+    }
+
+    /// Moves the state out.
+    pub(crate) fn take(&mut self) -> Self {
+        std::mem::replace(self, Self::new(self.plan_stages))
+    }
+
+    /// Returns the next change of each view's layout that needs one.
+    pub(crate) fn review_layouts(&mut self, review: &Review<impl WorkerHealth>) -> Vec<MetadataChange> {
+        let metadata = review.metadata;
+        self.views.retain(|view, _| metadata.catalog.get_item(*view).is_some());
+        let dropped = metadata.layouts.keys().filter(|view| metadata.catalog.get_item(**view).is_none());
+        let mut changes: Vec<_> = dropped.map(|view| MetadataChange::ChangeLayout(*view, LayoutChange::Drop)).collect();
+        let max_pending_count = metadata.list_nodes(Role::Compute).count().div_ceil(WORKERS_PER_REPARTITIONING);
+        let mut pending_count = metadata.layouts.values().filter_map(Layout::get_pending).count();
+        let mut last_generation = metadata.last_generation;
+        for item in metadata.catalog.list_items() {
+            let Some(view) = item.as_materialized_view() else { continue };
+            let layout = metadata.layouts.get(&item.id);
+            let may_repartition = view.partition_count.is_some() || pending_count < max_pending_count;
+            let shape = match layout {
+                None => Some(Shape { range_count: view.partition_count.unwrap_or(1), hot_keys: HotKeys::new() }),
+                Some(layout) => self.find_next_shape(item, layout, review).filter(|_| may_repartition),
+            };
+            let planned = shape.map(|shape| (self.plan_shape(&metadata.catalog, item, &shape), shape.range_count));
+            let change = match (planned, layout) {
+                (Some((None, _)), None) => Some(LayoutChange::Add { generation: 0, range_count: 1, plan: None }),
+                (Some((plan, range_count)), _) if plan.is_some() || range_count == 1 => {
+                    tracing::info!(view = %item.name, range_count, "adding a generation of the view");
+                    last_generation += 1;
+                    pending_count += usize::from(layout.is_some());
+                    Some(LayoutChange::Add { generation: last_generation, range_count, plan })
+                }
+                _ => layout.and_then(|layout| review.find_transition(item.id, layout)),
+            };
+            changes.extend(change.map(|change| MetadataChange::ChangeLayout(item.id, change)));
+        }
+        changes
+    }
+
+    /// Returns the stages for `shape`, or `None` if the view is to run as one partition.
+    fn plan_shape(&mut self, catalog: &Catalog, item: &Item, shape: &Shape) -> Option<Arc<PhysicalPlan>> {
+        if shape.range_count == 1 {
+            return None;
+        }
+        let plan = (self.plan_stages)(catalog, item, &shape.hot_keys);
+        self.views.entry(item.id).or_default().is_unsplittable = plan.is_none();
+        plan.map(Arc::new)
+    }
+
+    /// Returns the shape that the view `item` should have, if its newest generation has another one.
+    fn find_next_shape(&mut self, item: &Item, layout: &Layout, review: &Review<impl WorkerHealth>) -> Option<Shape> {
+        let (view, state) = (item.as_materialized_view()?, self.views.entry(item.id).or_default());
+        let valid_count = layout.list_generations().len() - usize::from(layout.get_pending().is_some());
+        if state.is_unsplittable || valid_count >= MAX_GENERATION_COUNT {
+            return None;
+        }
+        let newest = layout.get_pending().unwrap_or(layout.get_current());
+        let mut shape = Shape::from_generation(newest);
+        // More ranges do not relieve a stage that has one partition.
+        let costs = review.loads.find_range_costs(item.id, newest, |partition| {
+            newest.count_partitions(partition.stage) == newest.get_range_count()
+        });
+        if let Some(costs) = costs.filter(|_| newest.valid_from.is_some()) {
+            let workers = ClusterWorkers::new(review.metadata, review.metadata.catalog.get_cluster(view.cluster)?);
+            let max_count = workers.count_workers_per_replica().min(MAX_PARTITION_COUNT);
+            shape.range_count = state.count_policy.choose_count(&costs, max_count, review.now_ms);
+            if is_skewed(&costs) {
+                review.add_hot_keys(item.id, newest, &mut shape.hot_keys);
+            }
+        }
+        shape.range_count = view.partition_count.unwrap_or(shape.range_count);
+        let needs_one_output = item.get_retain_history_ms() > 0 && newest.count_partitions(Stage::Output) > 1;
+        (needs_one_output || shape != Shape::from_generation(newest)).then_some(shape)
+    }
+}
+
+impl<Health: WorkerHealth> Review<'_, Health> {
+    fn add_hot_keys(&self, view: CollectionId, generation: &Generation, hot_keys: &mut HotKeys) {
+        let loads = self.loads.list_loads(view, generation).filter_map(|(_, load)| load);
+        for (route, hash) in loads.flat_map(|load| &load.hot_keys) {
+            let hashes = hot_keys.entry(*route).or_default();
+            if hashes.len() < MAX_HOT_KEY_COUNT {
+                hashes.insert(*hash);
+            }
+        }
+    }
+
+    /// Returns the switch to the pending generation or the removal of the oldest one, if either is due.
+    fn find_transition(&self, view: CollectionId, layout: &Layout) -> Option<LayoutChange> {
+        if layout.get_pending().is_some_and(|pending| self.has_caught_up(view, pending, layout.get_current())) {
+            metrics::counter!("tidemark_view_repartitionings_total").increment(1);
+            return Some(LayoutChange::Switch);
+        }
+        let [oldest, successor, ..] = layout.list_generations() else { return None };
+        let is_unread = self.oldest_read >= successor.created_at;
+        let is_overloaded = self.find_upper(view, oldest) + MAX_RETIRING_LAG_MS < self.published;
+        let has_ended = successor.valid_from.is_some_and(|switch_time| switch_time < self.published);
+        (has_ended && (is_unread || is_overloaded)).then_some(LayoutChange::Retire)
+    }
+
+    /// Returns whether every replica of `pending` is about as far as `current`, so that the switch loses no redundancy.
+    fn has_caught_up(&self, view: CollectionId, pending: &Generation, current: &Generation) -> bool {
+        let required_upper = self.find_upper(view, current).saturating_sub(CATCH_UP_MARGIN_MS);
+        pending.list_partitions(view).all(|(partition, nodes)| {
+            !nodes.is_empty()
+                && nodes.iter().all(|node| self.health.find_upper(partition, *node) >= Some(required_upper))
+        })
+    }
+
+    /// Returns the upper of the slowest partition of `generation` on its best replica, as far as it is known to lag.
+    fn find_upper(&self, view: CollectionId, generation: &Generation) -> Timestamp {
+        let uppers = generation.list_partitions(view).map(|(partition, nodes)| {
+            let uppers = nodes.iter().map(|node| self.health.find_lagging_upper(partition, *node));
+            uppers.map(|upper| upper.unwrap_or(self.published)).max().unwrap_or(0)
+        });
+        uppers.fold(self.published, Ord::min)
+    }
 }

@@ -11,19 +11,20 @@ use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, Role};
 use tidemark_protocol::control::{ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report};
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{
-    Cut, CutBuilder, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance, OracleValue, Pacer,
-    PublishedTimestamp, compute_cut_interval_ms,
+    Compaction, Cut, CutBuilder, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance,
+    OracleValue, Pacer, PublishedTimestamp, compute_cut_interval_ms,
 };
 
 use crate::config::{Config, to_millis};
 use crate::copies::{CopyPolicy, list_paced_copies};
-use crate::generations::update_layouts;
+use crate::generations::{GenerationPolicy, PlanStages, Review};
 use crate::history::HistoryPolicy;
 use crate::lanes::assign_lanes;
+use crate::loads::ViewLoads;
 use crate::log_leaders::{LogLeaders, Observations};
 use crate::metadata_draft::{ChangeRequest, MetadataDraft};
 use crate::node_monitor::NodeMonitor;
-use crate::placement::{self, WorkerHealth};
+use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::state::{Command, State};
 use crate::view_placement::place_views;
 
@@ -47,6 +48,10 @@ pub(crate) struct Leader {
     log_leaders: LogLeaders,
     history: HistoryPolicy,
     copies: CopyPolicy,
+    generations: GenerationPolicy,
+    loads: ViewLoads,
+    /// The earliest timestamp that the last compaction command keeps readable in every collection.
+    oldest_read: Timestamp,
     requests: BTreeMap<u128, ChangeRequest>,
     last_cut: Timestamp,
     published: PublishedTimestamp,
@@ -63,7 +68,7 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(config: &Config, state: &State, now_ms: u64) -> Self {
+    pub(crate) fn new(config: &Config, plan_stages: PlanStages, state: &State, now_ms: u64) -> Self {
         let mut leader = Self {
             config: config.clone(),
             clock: CutClock::new(state.last_cut, now_ms),
@@ -75,6 +80,9 @@ impl Leader {
             log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
             copies: CopyPolicy::new(&state.metadata),
+            generations: GenerationPolicy::new(plan_stages),
+            loads: ViewLoads::default(),
+            oldest_read: 0,
             requests: BTreeMap::new(),
             last_cut: state.last_cut,
             published: PublishedTimestamp::default(),
@@ -102,6 +110,7 @@ impl Leader {
         }
         for (node, _) in self.monitor.nodes.extract_if(.., |node, _| metadata.get_node(*node).is_none()) {
             self.frontiers.remove_worker(node);
+            self.loads.remove_node(node);
         }
         let views = metadata.layouts.iter().flat_map(|(view, layout)| layout.get_current().list_partitions(*view));
         let views = views.map(|(partition, nodes)| {
@@ -130,6 +139,7 @@ impl Leader {
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Lookups(demands), Some(_)) => self.copies.record_demands(node, demands),
             (Report::CopyCapacity(capacity_bytes), Some(_)) => self.copies.record_capacity(node, capacity_bytes),
+            (Report::Loads(loads), Some(_)) => self.loads.record_loads(node, loads),
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => {
                 self.history.record_holds(node, summary, self.last_cut, self.active_ms)
@@ -213,15 +223,36 @@ impl Leader {
         draft.push_changes(assign_lanes(draft.get_metadata()));
         draft.push_changes(self.copies.review_ranges(draft.get_metadata(), &self.frontiers));
         draft.push_changes(self.copies.review_copies(draft.get_metadata(), self.active_ms));
-        draft.push_changes(update_layouts(draft.get_metadata()));
+        draft.push_changes(self.review_layouts(draft.get_metadata()));
         let health = ReportedHealth { leader: self, metadata: draft.get_metadata() };
-        let views = place_views(draft.get_metadata(), &health);
+        let views = place_views(draft.get_metadata(), &self.loads, &health);
         let logs = placement::place_logs(draft.get_metadata(), self.config.log_replicas.into(), &health);
         if !views.is_empty() {
             self.placement_version = draft.get_metadata().version;
         }
         draft.push_changes(views.into_iter().chain(logs));
         draft.push_changes(placement::remove_drained_nodes(draft.get_metadata()));
+    }
+
+    fn review_layouts(&mut self, metadata: &Metadata) -> Vec<MetadataChange> {
+        let published = self.published.get_timestamp();
+        // The health borrows the whole leader.
+        let mut generations = self.generations.take();
+        let changes = generations.review_layouts(&Review {
+            metadata,
+            health: &ReportedHealth { leader: self, metadata },
+            loads: &self.loads,
+            // An idle transaction must not keep two generations running for good.
+            oldest_read: self.oldest_read.max(published.saturating_sub(to_millis(self.config.resume_history))),
+            published,
+            now_ms: self.active_ms,
+        });
+        self.generations = generations;
+        changes
+    }
+
+    pub(crate) fn get_loads(&self) -> &ViewLoads {
+        &self.loads
     }
 
     /// Notes that `command` is applied to `state`, and returns what to broadcast.
@@ -276,6 +307,7 @@ impl Leader {
         if now_ms >= self.next_compaction_ms {
             self.next_compaction_ms = now_ms + MAINTENANCE_INTERVAL_MS;
             let compaction = self.history.build_compaction(state, self.published, &self.summary, self.active_ms);
+            self.oldest_read = compaction.as_ref().map_or(self.oldest_read, Compaction::find_oldest_global_hold);
             events.extend(compaction.map(|compaction| FeedEvent::Compaction(Arc::new(compaction))));
         }
         events
@@ -323,8 +355,7 @@ struct ReportedHealth<'a> {
     metadata: &'a Metadata,
 }
 
-impl ReportedHealth<'_> {
-    /// Returns the upper of a hydrated replica, capped at the published timestamp.
+impl WorkerHealth for ReportedHealth<'_> {
     fn find_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp> {
         let report = self.leader.frontiers.get_report(node)?;
         let upper = match report.exceptions.iter().find(|exception| exception.partition == partition) {
@@ -334,13 +365,15 @@ impl ReportedHealth<'_> {
         (report.metadata_version >= self.leader.placement_version)
             .then_some(upper.min(self.leader.published.get_timestamp()))
     }
-}
 
-impl WorkerHealth for ReportedHealth<'_> {
+    fn find_lagging_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp> {
+        self.leader.summary.get_lagging_upper(partition, node)
+    }
+
     fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool {
         let replicas = self.metadata.get_replicas(partition).iter();
         let highest = replicas.filter_map(|replica| self.find_upper(partition, *replica)).max().unwrap_or(0);
-        self.find_upper(partition, node).is_some_and(|upper| upper + MAINTENANCE_INTERVAL_MS >= highest)
+        self.find_upper(partition, node).is_some_and(|upper| upper + CATCH_UP_MARGIN_MS >= highest)
     }
 
     fn is_lost(&self, node: NodeId) -> bool {

@@ -12,10 +12,12 @@ mod generations;
 mod history;
 mod lanes;
 mod leader;
+mod loads;
 mod log_leaders;
 mod machine;
 mod metadata_draft;
 mod node_monitor;
+mod partition_count;
 mod placement;
 mod register;
 mod serving_ranges;
@@ -44,6 +46,7 @@ use tidemark_runtime::{Network, Service, serve_requests};
 use tokio::time::Instant;
 
 pub use config::Config;
+pub use generations::PlanStages;
 use state::State;
 use term::LeaderTerm;
 
@@ -64,6 +67,8 @@ pub struct CoordinatorContext {
     pub network: Network,
     /// Returns the operations that upgrade the definitions of an earlier format. The coordinator has no binder.
     pub list_upgrade_operations: fn(&Catalog) -> Vec<CatalogOp>,
+    /// The planner of partitioned views.
+    pub plan_stages: PlanStages,
 }
 
 /// What outlives a term.
@@ -77,6 +82,7 @@ struct Coordinator {
     /// A random number, from which the epochs of this process are derived.
     epoch_seed: u64,
     list_upgrade_operations: fn(&Catalog) -> Vec<CatalogOp>,
+    plan_stages: PlanStages,
 }
 
 impl Coordinator {
@@ -105,6 +111,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         started_at: Instant::now(),
         epoch_seed: rand::random(),
         list_upgrade_operations: context.list_upgrade_operations,
+        plan_stages: context.plan_stages,
     });
     let current = CurrentTerm::default();
     let (for_reports, for_requests) = (current.clone(), current.clone());

@@ -6,10 +6,17 @@
 use std::collections::BTreeMap;
 
 use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
-use tidemark_repr::{LogId, NodeId, PartitionId};
+use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
+
+/// A replica that is at most this far behind another one has caught up. Their reports arrive at different times.
+pub(crate) const CATCH_UP_MARGIN_MS: u64 = 100;
 
 /// What the leader has heard from the workers.
 pub(crate) trait WorkerHealth {
+    /// Returns the upper of a replica that is known to be hydrated, capped at the published timestamp.
+    fn find_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp>;
+    /// Returns the upper of a replica that is known to hydrate or to lag.
+    fn find_lagging_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp>;
     /// Returns whether `node` has hydrated `partition` and is not behind its other replicas.
     fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool;
     /// Returns whether `node` has been silent long enough to lose its log replicas.

@@ -38,7 +38,7 @@ pub(crate) struct LeaderTerm {
 impl LeaderTerm {
     pub(crate) fn new(coordinator: Arc<Coordinator>, term: Term) -> Self {
         let state = coordinator.state.read();
-        let leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
+        let leader = Leader::new(&coordinator.config, coordinator.plan_stages, &state, coordinator.get_now_ms());
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
         Self {
@@ -220,6 +220,10 @@ impl LeaderTerm {
             ControlRequest::Commit(decision) => self.commit_transaction(decision).await,
             ControlRequest::FetchCuts { log, after } => {
                 Some(ControlResponse::Cuts(state.read().get_cut_history(log, after)))
+            }
+            ControlRequest::FetchViewStatistics => {
+                let leader = self.leader.lock();
+                Some(ControlResponse::ViewStatistics(leader.get_loads().sum_statistics(&state.read().metadata)))
             }
             ControlRequest::Describe => {
                 let description =

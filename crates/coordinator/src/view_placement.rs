@@ -11,8 +11,11 @@ use tidemark_catalog::{Cluster, Item};
 use tidemark_repr::{ClusterId, NodeId};
 use tidemark_timeline::Lane;
 
+use crate::loads::{Cost, ViewLoads};
 use crate::placement::{WorkerHealth, choose_worker, is_eligible, is_up, shares_lane};
 
+/// The unit of load. Every range counts as at least one, so the noise in the measurements of small views moves nothing.
+const SMALL_VIEW_COST: Cost = Cost { millicores: 50, state_bytes: 256 << 20 };
 /// A view joins one of its inputs on a worker that has up to this much more load, which saves a hop per cut.
 const MAX_CHAIN_IMBALANCE: usize = 1;
 /// The number of ranges that move at once to even out one cluster.
@@ -71,6 +74,11 @@ impl ClusterWorkers {
         Self { has_lanes: replica_count > 1 && spans_lanes(metadata, &nodes), nodes, replica_count }
     }
 
+    /// Returns the most ranges of one view that have all their replicas on different workers.
+    pub(crate) fn count_workers_per_replica(&self) -> u32 {
+        (self.nodes.len() / self.replica_count.max(1)) as u32
+    }
+
     /// Lists the sets of workers among which a replica can move.
     fn list_groups(&self, metadata: &Metadata) -> Vec<Vec<NodeId>> {
         let list_members =
@@ -97,18 +105,31 @@ struct Placer<'a> {
     sibling_counts: BTreeMap<(u32, NodeId), usize>,
 }
 
+/// Returns the weight of each range of `generation`. Until it is measured, its ranges share the cost of a predecessor.
+fn list_weights(item: &Item, layout: &Layout, generation: &Generation, loads: &ViewLoads) -> Vec<usize> {
+    let range_count = generation.replicas.len();
+    if generation.id != layout.get_pending().unwrap_or(layout.get_current()).id {
+        return vec![0; range_count];
+    }
+    let find_costs = |generation| loads.find_range_costs(item.id, generation, |_| true);
+    let count_units = |cost: Cost| cost.divide_by(SMALL_VIEW_COST) as usize;
+    if let Some(costs) = find_costs(generation) {
+        return costs.into_iter().map(|cost| count_units(cost).max(1)).collect();
+    }
+    let total = layout.list_generations().iter().rev().find_map(find_costs).into_iter().flatten().sum();
+    vec![(count_units(total) / range_count).max(1); range_count]
+}
+
 /// Returns the changes that bring every view closer to its cluster's replication factor, and even out the load.
-pub(crate) fn place_views(metadata: &Metadata, health: &impl WorkerHealth) -> Vec<MetadataChange> {
+pub(crate) fn place_views(metadata: &Metadata, loads: &ViewLoads, health: &impl WorkerHealth) -> Vec<MetadataChange> {
     let mut placer = Placer { metadata, loads: BTreeMap::new(), sibling_counts: BTreeMap::new() };
     let mut ranges_by_cluster = BTreeMap::<ClusterId, Vec<Range>>::new();
     for item in metadata.catalog.list_items() {
         let (Some(view), Some(layout)) = (item.as_materialized_view(), metadata.layouts.get(&item.id)) else {
             continue;
         };
-        let newest_id = layout.get_pending().unwrap_or(layout.get_current()).id;
         for generation in layout.list_generations() {
-            for index in 0..generation.replicas.len() {
-                let weight = usize::from(generation.id == newest_id);
+            for (index, weight) in list_weights(item, layout, generation, loads).into_iter().enumerate() {
                 let range = Range { item, generation, index, weight };
                 range.get_replicas().iter().for_each(|node| placer.count_replica(&range, *node));
                 ranges_by_cluster.entry(view.cluster).or_default().push(range);

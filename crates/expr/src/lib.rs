@@ -9,6 +9,7 @@ pub mod clock;
 mod evaluate;
 mod failure;
 mod function;
+mod hash_test;
 mod mfp;
 mod mfp_evaluator;
 mod mfp_keys;
@@ -26,6 +27,7 @@ pub use aggregate::{
 pub use builtin::{Builtin, list_signatures, quote_identifier};
 pub use cast::{Cast, CastContext, can_cast_implicitly, resolve_cast};
 pub use function::{Comparison, Function, RouteId};
+pub use hash_test::HashTest;
 pub use mfp::Mfp;
 pub use mfp_evaluator::MfpEvaluator;
 pub use overload::is_preferred;

@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, Row};
+use tidemark_repr::{CollectionId, Row, ScalarType};
 
 use crate::{AggregateFunction, ScalarExpr, SortDirection, TableFunction};
 
@@ -391,6 +391,24 @@ impl AggregateExpr {
                 self.function.order.push(SortDirection { descending, nulls_first });
             }
         }
+    }
+
+    /// Returns the aggregate that combines the results of this one for parts of a group, which are in `column`.
+    pub fn build_combiner(&self, column: usize) -> Option<Self> {
+        use crate::AggregateKind::*;
+        let kind = match self.function.kind {
+            kind @ (Min | Max | BoolAnd | BoolOr | BitAnd | BitOr) => kind,
+            _ if self.is_distinct => return None,
+            Count => Sum(ScalarType::Int8),
+            kind @ Sum(ScalarType::Int8 | ScalarType::Numeric(_) | ScalarType::Interval) => kind,
+            _ => return None,
+        };
+        Some(Self {
+            function: kind.into(),
+            arguments: vec![ScalarExpr::Column(column)],
+            is_distinct: false,
+            filter: None,
+        })
     }
 
     /// Returns the trailing arguments that are sort keys.

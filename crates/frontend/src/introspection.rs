@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use tidemark_catalog::metadata::Metadata;
-use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, RoleIdentity};
+use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, Privilege, RoleIdentity};
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::replica::PartitionStatus;
@@ -60,6 +60,7 @@ pub async fn build_runtime_rows(
         "tidemark.nodes" => builder.push_nodes().await?,
         "tidemark.frontiers" => builder.push_frontiers().await,
         "tidemark.placements" => builder.push_placements().await,
+        "tidemark.view_statistics" => builder.push_view_statistics(user).await?,
         "tidemark.holds" => builder.push_holds().await?,
         "tidemark.memory" => builder.push_memory_usage().await,
         "pg_catalog.pg_stat_activity" => {
@@ -99,12 +100,7 @@ impl RelationBuilder<'_> {
     }
 
     async fn describe_cluster(&self) -> SqlResult<ClusterDescription> {
-        self.frontend.node.control.describe_cluster().await.map_err(|error| {
-            SqlError::new(
-                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                format!("the coordinator leader does not answer: {error}"),
-            )
-        })
+        self.frontend.node.control.describe_cluster().await.map_err(report_silent_leader)
     }
 
     /// Returns the replicas of every worker that answers.
@@ -195,6 +191,35 @@ impl RelationBuilder<'_> {
         }
     }
 
+    /// An error can quote a row, so only a role that may read the view sees it.
+    async fn push_view_statistics(&mut self, user: &RoleIdentity) -> SqlResult<()> {
+        let (views, replicas) = tokio::join!(self.frontend.node.control.fetch_view_statistics(), self.fetch_replicas());
+        let (catalog, metadata) = (self.catalog, self.metadata);
+        let count_rows = |partition: PartitionId| {
+            let statuses = metadata.get_replicas(partition).iter().filter_map(|node| replicas.get(&(partition, *node)));
+            Some(statuses.max_by_key(|status| status.upper)?.row_count as u64)
+        };
+        for (id, statistics) in views.map_err(report_silent_leader)? {
+            let (Some(item), Some(layout)) = (catalog.get_item(id), metadata.layouts.get(&id)) else { continue };
+            let error = statistics
+                .error
+                .as_deref()
+                .filter(|_| catalog.check_item_privilege(&user.name, item, Privilege::Select).is_ok());
+            self.push_row(&[
+                ("name", Datum::Text(&item.name.item)),
+                ("schema", Datum::Text(&item.name.schema)),
+                ("partitions", Datum::Int(layout.get_current().get_range_count().into())),
+                ("row_count", convert_integer(metadata.list_partitions(id).map(count_rows).sum())),
+                ("state_bytes", convert_integer(Some(statistics.state_bytes))),
+                ("cpu_seconds", Datum::Float(statistics.cpu_us as f64 / 1e6)),
+                ("input_changes", convert_integer(Some(statistics.input_change_count))),
+                ("paced_ms", convert_integer(Some(statistics.paced_us / 1000))),
+                ("error", convert_text(error)),
+            ]);
+        }
+        Ok(())
+    }
+
     /// Lists the coordinator's holds, with the frontends' snapshots broken down by session.
     async fn push_holds(&mut self) -> SqlResult<()> {
         let (description, sessions) = tokio::join!(self.describe_cluster(), self.frontend.sessions.list_sessions());
@@ -273,6 +298,13 @@ impl RelationBuilder<'_> {
         ];
         self.push_row(&[&public_values[..], &private_values].concat());
     }
+}
+
+fn report_silent_leader(error: impl std::fmt::Display) -> SqlError {
+    SqlError::new(
+        SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+        format!("the coordinator leader does not answer: {error}"),
+    )
 }
 
 fn convert_text(text: Option<&str>) -> Datum<'_> {

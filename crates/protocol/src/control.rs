@@ -13,6 +13,8 @@ use tidemark_timeline::{
     OracleValue, Pace,
 };
 
+use crate::load::{PartitionLoad, ViewStatistics};
+
 /// One item of the leader's broadcast.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedEvent {
@@ -121,6 +123,8 @@ pub enum Report {
     Lookups(CopyDemands),
     /// The bytes of rows that a serving worker has memory for.
     CopyCapacity(usize),
+    /// A compute worker's measurements of its partitions.
+    Loads(Vec<PartitionLoad>),
 }
 
 /// A starting node's description of itself.
@@ -187,6 +191,8 @@ pub enum ControlRequest {
     Describe,
     /// Publishes a cut with a greater timestamp than this one, whatever the wall clock says.
     AdvanceTimeline(Timestamp),
+    /// Returns what the workers have reported of each view.
+    FetchViewStatistics,
 }
 
 /// The answer to a [`ControlRequest`].
@@ -202,6 +208,8 @@ pub enum ControlResponse {
     Cuts(CutHistory),
     /// The description.
     Description(Box<ClusterDescription>),
+    /// The statistics of each view.
+    ViewStatistics(BTreeMap<CollectionId, ViewStatistics>),
 }
 
 /// The leader's view of a deployment.

@@ -44,6 +44,11 @@ impl PartitionId {
         Self { collection, generation, stage: Stage::Copy(range), index: 0 }
     }
 
+    /// Returns the partition of generation 0 under which readers know the rows of this one.
+    pub fn get_logical_id(self) -> Self {
+        Self::new(self.collection, if self.generation == 0 { self.index } else { 0 })
+    }
+
     /// Returns whether the partition belongs to a serving copy.
     pub fn is_copy(self) -> bool {
         matches!(self.stage, Stage::Copy(_))

@@ -158,6 +158,11 @@ impl Compaction {
         self.holds[0].timestamp
     }
 
+    /// Returns the earliest time that is held in every collection.
+    pub fn find_oldest_global_hold(&self) -> Timestamp {
+        self.list_named_holds(None).map(|hold| hold.timestamp).fold(Timestamp::MAX, Ord::min)
+    }
+
     /// Lists the holds that name `collection`, with the snapshots last.
     fn list_named_holds(&self, collection: Option<CollectionId>) -> impl Iterator<Item = Hold> {
         let first_index = self.holds.partition_point(|hold| hold.collection < collection);

@@ -1,5 +1,6 @@
 //! A node's handle to the coordinator.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration, Report,
 };
-use tidemark_repr::{LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_protocol::load::ViewStatistics;
+use tidemark_repr::{CollectionId, LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::timing::{CALL_TIMEOUT, RETRY_INTERVAL};
 use tidemark_runtime::{Network, RpcClient, RpcError, Service, Superseded};
 use tidemark_timeline::{
@@ -297,6 +299,14 @@ impl ControlClient {
     pub async fn describe_cluster(&self) -> Result<ClusterDescription, RpcError> {
         match self.call_leader(&ControlRequest::Describe).await? {
             ControlResponse::Description(description) => Ok(*description),
+            response => Err(build_protocol_error(&response)),
+        }
+    }
+
+    /// Returns what the workers have reported to the leader of each view.
+    pub async fn fetch_view_statistics(&self) -> Result<BTreeMap<CollectionId, ViewStatistics>, RpcError> {
+        match self.call_leader(&ControlRequest::FetchViewStatistics).await? {
+            ControlResponse::ViewStatistics(statistics) => Ok(statistics),
             response => Err(build_protocol_error(&response)),
         }
     }

@@ -46,6 +46,7 @@ enum ReportKey {
     RoundTrips,
     Lookups,
     CopyCapacity,
+    Loads,
 }
 
 impl ReportKey {
@@ -57,6 +58,7 @@ impl ReportKey {
             Report::LogStatus(status) => Self::LogStatus(status.log),
             Report::Lookups(_) => Self::Lookups,
             Report::CopyCapacity(_) => Self::CopyCapacity,
+            Report::Loads(_) => Self::Loads,
             Report::Holds(_) => Self::Holds,
             Report::Throttles(_) => Self::Throttles,
             Report::RoundTrips(_) => Self::RoundTrips,

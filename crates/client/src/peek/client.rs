@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::Prefetch;
 use super::mailbox::{Delivery, Event, Mailbox};
 use super::requests::{Assignment, ClientState, Request, Target, assign_peek};
+use super::splitting::SplitPeeks;
 use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_final_refusal};
 use crate::{ClusterView, OracleClient};
 
@@ -46,6 +47,7 @@ impl PeekClient {
             timestamp,
             mailbox: Arc::new(Mailbox::new(peeks.len())),
             peeks: Arc::new(peeks),
+            split: None,
             requests: Vec::new(),
             retries: Vec::new(),
             pace: self.0.cluster.get_pace(),
@@ -84,6 +86,8 @@ pub struct PeekCall {
     client: Arc<ClientState>,
     timestamp: Timestamp,
     peeks: Arc<Vec<Peek>>,
+    /// Set if `peeks` are the parts of the caller's peeks.
+    split: Option<SplitPeeks>,
     mailbox: Arc<Mailbox>,
     requests: Vec<Request>,
     /// One per peek, or empty until the first refusal or delay.
@@ -119,7 +123,10 @@ impl PeekCall {
             let events = match tokio::time::timeout_at(self.deadline, delivery).await {
                 Ok(Delivery::Finished(result)) => {
                     self.cancel_requests(result.is_ok());
-                    return Some(result);
+                    return Some(match &self.split {
+                        Some(split) => result.and_then(|answers| split.merge_answers(answers)),
+                        None => result,
+                    });
                 }
                 Ok(Delivery::Events(events)) => events,
                 Err(_) => Vec::new(),
@@ -148,6 +155,10 @@ impl PeekCall {
     /// Returns the start time of the call.
     fn send_first_requests(&mut self) -> Instant {
         let (routing, started_at) = (self.client.cluster.load_routing(), Instant::now());
+        if let Some((split, parts)) = SplitPeeks::split_call(&routing.metadata, self.timestamp, &self.peeks) {
+            self.split = Some(split);
+            self.replace_peeks(Arc::new(parts));
+        }
         let assignments = self.client.assign_peeks(&routing, &self.peeks, self.timestamp);
         let primaries = assignments.iter().filter(|assignment| assignment.target.is_primary);
         let is_assigned = primaries.map(|assignment| assignment.indexes.len()).sum::<usize>() == self.peeks.len();
@@ -156,6 +167,20 @@ impl PeekCall {
             started_at + Duration::from_millis(if is_assigned { self.pace.get_hedge_delay_ms() } else { 0 });
         self.send_requests(&routing, assignments);
         started_at
+    }
+
+    fn replace_peeks(&mut self, peeks: Arc<Vec<Peek>>) {
+        self.mailbox = Arc::new(Mailbox::new(peeks.len()));
+        self.peeks = peeks;
+    }
+
+    /// Sends all peeks again, to the generations that now answer at the timestamp.
+    fn restart_call(&mut self) {
+        self.cancel_requests(false);
+        self.retries.clear();
+        let peeks = self.split.take().map_or(self.peeks.clone(), |split| split.originals);
+        self.replace_peeks(peeks);
+        self.send_first_requests();
     }
 
     fn send_requests(&mut self, routing: &Routing, assignments: Vec<Assignment>) {
@@ -170,6 +195,11 @@ impl PeekCall {
         }
         events.into_iter().for_each(|event| self.apply_event(event, now));
         let routing = self.client.cluster.load_routing();
+        let is_retired = |index: u32| routing.metadata.is_retired(self.peeks[index as usize].partition);
+        if self.mailbox.list_missing_indexes().into_iter().any(is_retired) {
+            self.restart_call();
+            return Ok(());
+        }
         let mut assignments = Vec::new();
         self.deadline = now + RETRY_BACKOFF.get_max_delay();
         for index in self.mailbox.list_missing_indexes() {

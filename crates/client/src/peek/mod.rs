@@ -7,8 +7,10 @@ mod mailbox;
 mod prefetch;
 mod replies;
 mod requests;
+mod splitting;
 
 pub use client::{PeekCall, PeekClient};
 pub use gateway::{PeekGateway, ResponseBatch};
 pub use prefetch::Prefetch;
 pub use replies::MAX_PREFETCH_PEEK_COUNT;
+pub use splitting::concatenate_batches;

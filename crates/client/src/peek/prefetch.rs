@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use super::copies::count_spanning_peeks;
 use super::replies::{Interest, MAX_PREFETCH_PEEK_COUNT, Replies};
 use super::requests::{Assignment, ClientState, Request, assign_copies, assign_peek};
+use super::splitting::find_only_partition;
 use crate::cluster::Routing;
 
 /// A lookup that is in flight this often is not sent again. An earlier request is more likely to end before the
@@ -153,9 +154,12 @@ impl CallPlan {
         let span = copies.first().and_then(|_| count_spanning_peeks(&routing.metadata.catalog, &peeks[position..]));
         if span.is_some() {
             assign_copies(&mut self.assignments, &copies, index);
-        } else {
-            for target in client.choose_replicas(routing, peek, lower) {
-                assign_peek(&mut self.assignments, target, index);
+        } else if let Some(partition) = find_only_partition(&routing.metadata, lower, peek) {
+            for target in client.choose_replicas(routing, (peek, partition), lower) {
+                let assignment = assign_peek(&mut self.assignments, target, index);
+                if partition != peek.partition {
+                    assignment.redirect_last(partition, |index| peeks[self.positions[index as usize]].partition);
+                }
             }
         }
         self.positions.push(position);

@@ -14,6 +14,7 @@ use super::copies::{CopyTargets, find_copies};
 use super::gateway::choose_gateways;
 use super::mailbox::{PeekRoute, Recipient};
 use super::prefetch::RecentCalls;
+use super::splitting::is_complete_part;
 use crate::OracleClient;
 use crate::cluster::{ClusterView, Routing};
 use crate::link::{Link, LinkPool, Route};
@@ -47,8 +48,16 @@ pub(super) struct Target {
 pub(super) struct Assignment {
     pub target: Target,
     pub indexes: SmallVec<[u32; 8]>,
-    /// For a serving worker, the partition of each peek's copy.
+    /// The partitions that the first peeks read instead of their own: copies, or those of a later generation.
     copies: Vec<PartitionId>,
+}
+
+impl Assignment {
+    /// Makes the last peek read `partition`. `get_partition` returns the own partition of an earlier peek.
+    pub fn redirect_last(&mut self, partition: PartitionId, get_partition: impl Fn(u32) -> PartitionId) {
+        let earlier_indexes = &self.indexes[self.copies.len()..self.indexes.len() - 1];
+        self.copies.extend(earlier_indexes.iter().copied().map(get_partition).chain([partition]));
+    }
 }
 
 pub(super) fn assign_peek(assignments: &mut Vec<Assignment>, target: Target, index: u32) -> &mut Assignment {
@@ -132,11 +141,11 @@ impl ClientState {
         for (index, peek) in (0..).zip(peeks) {
             let mut copies = self.find_reachable_copies(routing, peek);
             // Each peek takes its first answer, so a copy must not answer with the rows of further partitions.
-            let find_item = || routing.metadata.catalog.get_item(peek.partition.collection);
-            copies.retain(|_| find_item().is_some_and(|item| item.get_partition_count() == 1));
+            copies.retain(|_| is_complete_part(&routing.metadata, peek));
             assign_copies(&mut assignments, &copies, index);
-            for target in
-                self.choose_replicas(routing, peek, timestamp).filter(|target| target.is_primary || copies.is_empty())
+            for target in self
+                .choose_replicas(routing, (peek, peek.partition), timestamp)
+                .filter(|target| target.is_primary || copies.is_empty())
             {
                 assign_peek(&mut assignments, target, index);
             }
@@ -144,15 +153,15 @@ impl ClientState {
         assignments
     }
 
-    /// Returns the best replica for `peek` at `timestamp`, and for a lookup also one in the other lane.
+    /// Returns the best replica of `partition` for `peek` at `timestamp`, and for a lookup also one in the other lane.
     pub fn choose_replicas(
         &self,
         routing: &Routing,
-        peek: &Peek,
+        (peek, partition): (&Peek, PartitionId),
         timestamp: Timestamp,
     ) -> impl Iterator<Item = Target> + use<> {
         let is_scan = peek.is_scan();
-        let replicas = self.get_pool(is_scan).rank_replicas(routing, peek.partition, peek.get_earliest_time(timestamp));
+        let replicas = self.get_pool(is_scan).rank_replicas(routing, partition, peek.get_earliest_time(timestamp));
         let mut replicas: SmallVec<[_; 3]> = replicas.collect();
         replicas.sort_unstable();
         let alternative = replicas.iter().skip(1).find(|(rank, _)| !is_scan && rank.is_alternative_to(&replicas[0].0));

@@ -9,8 +9,9 @@ use smallvec::SmallVec;
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamRequest, StreamSource, StreamStart, measure_credit_bytes};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{NodeId, Timestamp, UpdateBatch, prefetch_value};
+use tidemark_repr::{NodeId, Timestamp, UpdateBatch, planted, prefetch_value};
 
+use super::generations::InputResolver;
 use super::merger::Merger;
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError, StreamOptions};
@@ -66,6 +67,7 @@ impl Drop for Attempt {
 
 struct Source {
     description: StreamSource,
+    input_index: usize,
     attempt: Option<Attempt>,
     /// The replicas that have refused or stalled since the last progress.
     refusals: SmallVec<[(NodeId, Refusal); 2]>,
@@ -83,8 +85,10 @@ pub(super) struct WaitingReader {
 }
 
 pub(super) struct ConsumerState {
+    resolver: InputResolver,
     merger: Merger,
     sources: Vec<Source>,
+    is_closed: bool,
     /// False only if every source has an attempt.
     may_lack_attempt: bool,
     snapshot_limit_bytes: usize,
@@ -93,23 +97,20 @@ pub(super) struct ConsumerState {
     failure: Option<StreamError>,
     pub waiting_reader: Option<WaitingReader>,
     pub inline_handler: Option<InlineHandler>,
-    /// Left by the handler to the reader. It precedes the advances of `merger`.
+    /// Left by the handler to the reader, or received from replaced sources. It precedes the advances of `merger`.
     declined_advance: Option<StreamAdvance>,
 }
 
 pub(super) type Consumer = Mutex<ConsumerState>;
 
 impl ConsumerState {
-    pub fn new(sources: Vec<StreamSource>, start: StreamStart, snapshot_limit_bytes: usize) -> Self {
-        let create_source = |description| Source {
-            description,
-            attempt: None,
-            refusals: SmallVec::new(),
-            stall_check_limit: MIN_STALL_CHECKS,
-        };
+    /// The first check resolves `inputs` to sources.
+    pub fn new(inputs: Vec<StreamSource>, start: StreamStart, snapshot_limit_bytes: usize) -> Self {
         Self {
-            merger: Merger::new(sources.len(), start),
-            sources: sources.into_iter().map(create_source).collect(),
+            resolver: InputResolver::new(inputs),
+            merger: Merger::new(0, start),
+            sources: Vec::new(),
+            is_closed: false,
             may_lack_attempt: true,
             snapshot_limit_bytes,
             snapshot_memory: MemoryReservation::default(),
@@ -130,14 +131,56 @@ impl ConsumerState {
     }
 
     fn take_merged_advance(&mut self) -> Option<StreamAdvance> {
-        let advance = self.merger.take_advance()?;
+        let mut advance = self.merger.take_advance()?;
         self.snapshot_memory = MemoryReservation::default();
-        advance.updates.iter().for_each(|update| self.grant_credit(update.source));
+        for update in &mut advance.updates {
+            self.grant_credit(update.source);
+            update.source = self.sources[update.source].input_index;
+        }
         Some(advance)
     }
 
     pub fn close_sources(&mut self) {
-        self.sources.clear();
+        self.sources.iter_mut().for_each(|source| source.attempt = None);
+        self.is_closed = true;
+    }
+
+    /// Replaces the sources if the next update is in another generation of an input.
+    fn resolve_sources(&mut self, routing: &Routing) {
+        if self.resolver.is_settled(&routing.metadata) {
+            return;
+        }
+        // A stream that is not read must not gain a further window with each generation.
+        let kept_updates = self.declined_advance.iter().flat_map(|advance| &advance.updates);
+        let has_room = kept_updates.map(|update| update.batch.get_byte_size()).sum::<usize>() < WINDOW_BYTES as usize;
+        let received_upper = self.merger.find_received_upper().filter(|_| has_room);
+        let frontier = received_upper.unwrap_or(self.merger.get_delivered_upper());
+        let sources = self.resolver.resolve_inputs(&routing.metadata, frontier);
+        let partitions = self.sources.iter().map(|source| source.description.partition);
+        if partitions.eq(sources.iter().map(|(source, _)| source.partition)) {
+            return;
+        }
+        let received = received_upper.and_then(|_| self.take_merged_advance());
+        if let Some(StreamAdvance { updates, upper }) = received {
+            let earlier_updates = self.declined_advance.take().into_iter().flat_map(|advance| advance.updates);
+            self.declined_advance = Some(StreamAdvance { updates: earlier_updates.chain(updates).collect(), upper });
+        }
+        let start = match self.merger.get_restart_point() {
+            StreamStart::After { .. } if planted::is_active("snapshot-after-switch") => {
+                StreamStart::Snapshot { as_of: frontier }
+            }
+            start => start,
+        };
+        let create_source = |(description, input_index)| Source {
+            description,
+            input_index,
+            attempt: None,
+            refusals: SmallVec::new(),
+            stall_check_limit: MIN_STALL_CHECKS,
+        };
+        self.merger = Merger::new(sources.len(), start);
+        self.sources = sources.into_iter().map(create_source).collect();
+        self.may_lack_attempt = true;
     }
 
     /// Offers the next advance to the handler, if the reader waits. Returns the waker if the reader has work.
@@ -240,6 +283,10 @@ impl ConsumerState {
     /// Opens the sources that have no stream, and moves those that have stalled. Returns the waker to
     /// wake once `consumer`, which must contain `self`, is unlocked.
     pub fn check_sources(&mut self, consumer: &Arc<Consumer>, context: &CheckContext<'_>) -> Option<Waker> {
+        if self.is_closed {
+            return None;
+        }
+        self.resolve_sources(&context.routing);
         // No source is behind the delivered upper, so none is stalled.
         if !self.may_lack_attempt
             && !context.is_review

@@ -69,7 +69,15 @@ impl Merger {
 
     /// Returns where `source` continues if it is reopened.
     pub fn get_resume_point(&self, source: usize) -> StreamStart {
-        let frontier = self.sources[source].frontier;
+        self.get_start_at(self.sources[source].frontier)
+    }
+
+    /// Returns where other sources must start to continue after the advances that were taken.
+    pub fn get_restart_point(&self) -> StreamStart {
+        self.get_start_at(self.delivered_upper)
+    }
+
+    fn get_start_at(&self, frontier: Timestamp) -> StreamStart {
         if frontier == self.start.get_since() { self.start } else { StreamStart::After { time: frontier - 1 } }
     }
 
@@ -134,6 +142,11 @@ impl Merger {
         Ok(())
     }
 
+    /// Returns the least frontier, or `None` without sources.
+    pub fn find_received_upper(&self) -> Option<Timestamp> {
+        self.sources.iter().map(|source| source.frontier).min()
+    }
+
     pub fn has_advance(&self) -> bool {
         self.blocking_count == 0 && self.delivered_upper < Timestamp::MAX
     }
@@ -142,7 +155,7 @@ impl Merger {
         if !self.has_advance() {
             return None;
         }
-        let upper = self.sources.iter().map(|source| source.frontier).min().unwrap_or(Timestamp::MAX);
+        let upper = self.find_received_upper().unwrap_or(Timestamp::MAX);
         let mut updates = Vec::new();
         for (index, source) in self.sources.iter_mut().enumerate() {
             while let Some(batch) = source.batches.pop_front_if(|batch| batch.timestamp < upper) {

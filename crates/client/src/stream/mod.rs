@@ -2,6 +2,7 @@
 
 mod client;
 mod consumer;
+mod generations;
 mod merger;
 mod route;
 

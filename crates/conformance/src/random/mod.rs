@@ -44,6 +44,9 @@ pub struct Config {
     /// The number of rounds that run at once.
     #[arg(long, default_value_t = 4)]
     pub concurrency: usize,
+    /// Partitions every view, changes the counts during the round, and also compares each view with an unpartitioned twin.
+    #[arg(long)]
+    pub partition_views: bool,
 }
 
 /// The source of all random choices of one round.
@@ -78,7 +81,9 @@ impl Generator {
 /// Runs the suite. Each round uses the schema `random_<seed>`.
 pub async fn run_suite(endpoints: &Endpoints, config: &Config) -> anyhow::Result<Report> {
     let seeds = futures::stream::iter(config.first_seed..config.first_seed + config.seed_count);
-    let rounds = seeds.map(|seed| run_round(endpoints, seed)).buffer_unordered(config.concurrency.max(1));
+    let rounds = seeds
+        .map(|seed| run_round(endpoints, seed, config.partition_views))
+        .buffer_unordered(config.concurrency.max(1));
     rounds
         .try_fold(Report::default(), async |mut total, report| {
             total.merge(report);
@@ -95,6 +100,8 @@ struct Round {
     /// Whether a change had different outcomes, so that the tables may differ.
     has_diverged: bool,
     drawn_query_count: u64,
+    /// The source of partition counts. It is separate, so that a seed gives the same queries with and without it.
+    partitioning: Option<Xoshiro256PlusPlus>,
 }
 
 /// A query that PostgreSQL has answered.
@@ -106,7 +113,7 @@ struct Candidate {
     has_rows: bool,
 }
 
-async fn run_round(endpoints: &Endpoints, seed: u64) -> anyhow::Result<Report> {
+async fn run_round(endpoints: &Endpoints, seed: u64, partitions_views: bool) -> anyhow::Result<Report> {
     let generator = Generator {
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
         relations: TABLES.iter().map(|table| table.to_relation()).collect(),
@@ -121,6 +128,7 @@ async fn run_round(endpoints: &Endpoints, seed: u64) -> anyhow::Result<Report> {
         views: Vec::new(),
         has_diverged: false,
         drawn_query_count: 0,
+        partitioning: partitions_views.then(|| Xoshiro256PlusPlus::seed_from_u64(seed)),
     };
     round.create_tables().await?;
     for index in 0..VIEWS_PER_SEED {
@@ -207,9 +215,15 @@ impl Round {
         };
         let name = format!("v{index}");
         let expected = fetch_answer(&self.pair.postgres, &format!("CREATE VIEW {name} AS {sql}")).await?;
-        let definition = format!("CREATE MATERIALIZED VIEW {name} AS {sql}");
+        let options =
+            self.partitioning.as_mut().map(|random| format!(" WITH (PARTITIONS = {})", random.random_range(2..=4)));
+        let definition = format!("CREATE MATERIALIZED VIEW {name}{} AS {sql}", options.unwrap_or_default());
         let actual = fetch_answer(&self.pair.tidemark, &definition).await?;
         if self.report.compare_answers(&definition, &expected, &actual) {
+            if self.partitioning.is_some() {
+                let twin = format!("CREATE MATERIALIZED VIEW {name}_twin WITH (PARTITIONS = 1) AS {sql}");
+                execute_statement(&self.pair.tidemark, &twin).await?;
+            }
             let relation = Relation::new_derived(name, &types, row_count);
             self.create_indexes(&relation).await?;
             self.report.view_count += 1;
@@ -288,6 +302,19 @@ impl Round {
                 let actual = fetch_canonical(&self.pair.tidemark, &sql, false).await?;
                 self.report.compare_answers(&format!("view {} AS {definition}", relation.name), &expected, &actual);
                 self.report.view_read_count += 1;
+            }
+            let Some(random) = &mut self.partitioning else { continue };
+            // Errors and the spelling of equal numbers must agree too.
+            let expected = sort_answer(fetch_answer(&self.pair.tidemark, &format!("{sql}_twin")).await?);
+            let actual = sort_answer(fetch_answer(&self.pair.tidemark, &sql).await?);
+            self.report.compare_answers(&format!("the twin of {} AS {definition}", relation.name), &expected, &actual);
+            if random.random_bool(0.1) {
+                let (name, count) = (&relation.name, random.random_range(1..=4));
+                execute_statement(
+                    &self.pair.tidemark,
+                    &format!("ALTER MATERIALIZED VIEW {name} SET (PARTITIONS = {count})"),
+                )
+                .await?;
             }
         }
         Ok(())

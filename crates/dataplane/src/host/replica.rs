@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
 use tidemark_protocol::replica::{PartitionStatus, Refusal};
-use tidemark_repr::{NodeId, PartitionId, Timestamp, WorkingSet};
+use tidemark_repr::{NodeId, PartitionId, Stage, Timestamp, WorkingSet};
 use tidemark_store::{Partition, ReadError, Scan, Selection};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -187,6 +187,9 @@ impl Replica {
     }
 
     pub fn update_indexes(&self, catalog: &Catalog) {
+        if matches!(self.id.stage, Stage::Exchange(_)) {
+            return;
+        }
         let indexes = catalog.list_indexes(self.id.collection).map(|(_, index)| index.columns.clone());
         let key_columns = self.store.get_key_columns();
         // The primary hash index covers the lookups of an index on the key, until a range needs more.

@@ -3,6 +3,7 @@
 mod catch_up;
 mod fanout;
 mod predicate_index;
+mod range_index;
 mod server;
 mod snapshot;
 mod transformation;

@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use tidemark_expr::{Comparison, Mfp, ScalarExpr};
 use tidemark_repr::{Datum, Key, KeyPacker};
 
+use super::range_index::RangeIndex;
+
 /// The most list entries of one column. Filters beyond that are evaluated for every row.
 const MAX_ENTRY_COUNT: usize = 1 << 20;
 
@@ -97,6 +99,7 @@ impl ColumnIndex {
 /// Selects filters by their position in the list given to [`PredicateIndex::build`].
 #[derive(Default)]
 pub(super) struct PredicateIndex {
+    pub ranges: Vec<RangeIndex>,
     pub columns: Vec<ColumnIndex>,
     /// The filters that must see every row.
     pub unindexed: Vec<u32>,
@@ -106,10 +109,11 @@ impl PredicateIndex {
     /// Indexes `filters`, and removes from them the predicates that the index decides. That changes no
     /// error, because a row that any predicate rejects raises none.
     pub fn build(filters: &mut [Mfp]) -> Self {
-        let mut index = Self::default();
+        let (ranges, other_filters) = RangeIndex::build_all(filters);
+        let mut index = Self { ranges, ..Self::default() };
         let mut by_column: BTreeMap<usize, Vec<(u32, Vec<Constraint>)>> = BTreeMap::new();
-        for (filter, mfp) in (0..).zip(filters.iter()) {
-            let constraints = choose_constraints(mfp);
+        for filter in other_filters {
+            let constraints = choose_constraints(&filters[filter as usize]);
             match constraints.first() {
                 Some(first) => by_column.entry(first.column).or_default().push((filter, constraints)),
                 None => index.unindexed.push(filter),

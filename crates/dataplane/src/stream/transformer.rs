@@ -8,7 +8,9 @@ use std::ops::Range;
 
 use tidemark_expr::{Function, Mfp, MfpEvaluator, ScalarExpr};
 use tidemark_repr::work::{Work, measure_work, try_within_quota};
-use tidemark_repr::{Datums, Diff, KeyPacker, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, UpdateBatch};
+use tidemark_repr::{
+    Datums, Diff, KeyPacker, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, UpdateBatch, hash_key,
+};
 
 use super::predicate_index::PredicateIndex;
 
@@ -197,6 +199,13 @@ impl BatchTransformer {
         let Self { index, outputs, offsets, key, scratch } = self;
         for (row, diff) in rows {
             let mut columns = ColumnOffsets::new(row, offsets);
+            for range_index in &index.ranges {
+                let values =
+                    range_index.columns.iter().map(|column| columns.get_columns(&(*column..column + 1)).get_datum(0));
+                for &filter in range_index.find_filters(hash_key(key.pack(values))) {
+                    outputs[filter as usize].push_row(&mut columns, diff, scratch);
+                }
+            }
             for column_index in &index.columns {
                 let value = columns.get_columns(&(column_index.column..column_index.column + 1)).get_datum(0);
                 for &filter in column_index.find_filters(value, key) {
@@ -215,7 +224,7 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
     use tidemark_expr::Comparison;
-    use tidemark_repr::{Datum, Row};
+    use tidemark_repr::{Datum, HashRange, Key, Row};
 
     use super::*;
 
@@ -235,7 +244,16 @@ mod tests {
         let column = random.random_range(0..ARITY);
         let comparison = [Eq, NotEq, Lt, LtEq, Gt, GtEq][random.random_range(0..6)];
         let (value, constant) = (ScalarExpr::Column(column), ScalarExpr::new_literal(draw_datum(column, random)));
-        match random.random_range(0..9) {
+        let key = vec![value.clone(); random.random_range(0..3)];
+        let hashes = Box::new([hash_key(&Key::pack([draw_datum(column, random)]))]);
+        let is_hot = ScalarExpr::new_call(Function::HasHash(hashes), vec![value.clone()]);
+        match random.random_range(0..13) {
+            9 => is_hot,
+            10 => ScalarExpr::new_not(is_hot),
+            11.. => ScalarExpr::new_call(
+                Function::IsInRange(HashRange::split_evenly(random.random_range(0..3), 3), None),
+                key,
+            ),
             0 => ScalarExpr::new_if(
                 ScalarExpr::new_is_null(value),
                 ScalarExpr::Error(SqlError::internal("null")),

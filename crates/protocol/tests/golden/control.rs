@@ -7,6 +7,7 @@ use tidemark_catalog::metadata::*;
 use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, DEFAULT_ROLE, PhysicalPlan, StagePlan};
 use tidemark_expr::{RelationExpr, RouteId};
 use tidemark_protocol::control::{CommitDecision, *};
+use tidemark_protocol::load::*;
 use tidemark_protocol::node::*;
 use tidemark_protocol::oracle::*;
 use tidemark_protocol::sessions::*;
@@ -18,6 +19,10 @@ use crate::{COLLECTION, Encodings, NODE, PARTITION, POSITION, TRANSACTION, build
 
 const VALUE: OracleValue = OracleValue { timestamp: 21, metadata_version: 22 };
 const EXCEPTION: FrontierException = FrontierException { partition: PARTITION, upper: 23, is_hydrated: true };
+
+fn build_statistics() -> ViewStatistics {
+    ViewStatistics { state_bytes: 1, cpu_us: 2, input_change_count: 3, paced_us: 4, error: Some("e".into()) }
+}
 
 fn build_advance() -> LogAdvance {
     LogAdvance {
@@ -138,6 +143,12 @@ fn feed_messages_keep_their_bytes() {
             .into(),
         ),
         Report::CopyCapacity(6),
+        Report::Loads(vec![PartitionLoad {
+            partition: PARTITION,
+            millicores: Some(1),
+            hot_keys: vec![(RouteId(2), 3)],
+            statistics: build_statistics(),
+        }]),
     ];
     let reports = reports.map(|report| FeedRequest::Reports(vec![NodeReport { node: NODE, sequence: (1, 2), report }]));
     let mut encodings = Encodings::default();
@@ -173,6 +184,7 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::Commit(decision),
         ControlRequest::FetchCuts { log: LogId(1), after: 2 },
         ControlRequest::Describe,
+        ControlRequest::FetchViewStatistics,
         ControlRequest::AdvanceTimeline(1),
         ControlRequest::ReportLostCut { request_id: 9, name: "n".into(), seen: 2 },
     ];
@@ -199,6 +211,7 @@ fn control_messages_keep_their_bytes() {
         ControlResponse::Commit(CommitOutcome::Unknown),
         ControlResponse::Cuts(cuts),
         ControlResponse::Cuts(CutHistory::Compacted { through: 2 }),
+        ControlResponse::ViewStatistics([(COLLECTION, build_statistics())].into()),
         ControlResponse::Description(Box::new(ClusterDescription {
             leader: NODE,
             term: 2,

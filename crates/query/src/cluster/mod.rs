@@ -74,6 +74,10 @@ struct LaggingReplicas {
 impl LaggingReplicas {
     /// Returns whether a replica of `partition` is expected to answer at `time` without waiting.
     fn can_answer(&self, partition: PartitionId, time: Timestamp) -> bool {
+        self.metadata.resolve_partition(partition, Timestamp::MAX).all(|part| self.has_ready_replica(part, time))
+    }
+
+    fn has_ready_replica(&self, partition: PartitionId, time: Timestamp) -> bool {
         self.metadata.get_replicas(partition).iter().any(|node| {
             // A worker that is far behind as a whole may be paused. It then answers nothing, not even at an old time.
             let is_silent = self.summary.lagging_nodes.get(node).is_some_and(|upper| *upper < self.recent_time);
@@ -210,7 +214,7 @@ impl ClusterSource {
     ) -> SqlResult<Vec<RowBatch>> {
         for attempt in 0..MAX_CHECK_COUNT {
             let pending: Vec<PartitionId> =
-                call.call.get_pending().into_iter().map(|(partition, _)| partition).collect();
+                call.call.get_pending().into_iter().map(|(partition, _)| partition.get_logical_id()).collect();
             let lagging = self.state.load_lagging_replicas();
             let is_unchanged = |partition: &PartitionId| {
                 let read = lagging.as_ref().and_then(|lagging| self.state.plan_read(lagging, context, *partition));

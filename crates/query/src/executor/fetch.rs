@@ -9,9 +9,7 @@ use tidemark_catalog::Item;
 use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{
-    Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, RowBatchBuilder, SqlResult, compute_partition,
-};
+use tidemark_repr::{Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, SqlResult, compute_partition};
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use super::access::{Access, KeyLookup, KeyPart, RangeLookup};
@@ -267,16 +265,6 @@ pub(super) fn list_plan_scalars(plan: &mut PeekPlan) -> Vec<&mut ScalarExpr> {
         );
     }
     scalars
-}
-
-/// Concatenates the answers to the peeks of one fetch.
-pub(crate) fn concatenate_batches(mut batches: impl ExactSizeIterator<Item = RowBatch>) -> RowBatch {
-    if batches.len() <= 1 {
-        return batches.next().unwrap_or_default();
-    }
-    let mut rows = RowBatchBuilder::new();
-    batches.for_each(|batch| rows.push_batch(&batch));
-    rows.finish()
 }
 
 /// Returns the range of one execution, or `None` if it compares with NULL.

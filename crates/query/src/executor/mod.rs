@@ -24,7 +24,7 @@ mod stream;
 
 pub(crate) use access::Access;
 pub(crate) use budget::run_dataflow_on_pool;
-pub(crate) use fetch::{Fetch, MAX_KEYS_PER_PEEK, concatenate_batches};
+pub(crate) use fetch::{Fetch, MAX_KEYS_PER_PEEK};
 pub(crate) use lower::{LoweringMode, lower_query};
 pub(crate) use order::is_produced_in_order;
 pub(crate) use program::Program;

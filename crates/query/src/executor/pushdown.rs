@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidemark_expr::{AggregateExpr, AggregateKind, Mfp, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::{PeekPlan, Reduction};
-use tidemark_repr::{CollectionId, ScalarType, SqlError, SqlResult};
+use tidemark_repr::{CollectionId, SqlError, SqlResult};
 use tidemark_sql::optimizer::scalar::{Constraint, is_unbound, reads_only, remap_columns};
 
 use super::access::{Access, AccessRequest, KeyPart};
@@ -67,24 +67,6 @@ fn apply_locally(slot: Slot, mfp: Mfp, is_arity_exact: bool) -> Stream {
         .map(&remap(mfp.expressions))
         .filter(&remap(mapped))
         .project(mfp.projection.iter().map(|column| positions[*column]))
-}
-
-/// Returns the aggregate that combines the per-partition results of `aggregate`, which are in `column`.
-fn build_combiner(aggregate: &AggregateExpr, column: usize) -> Option<AggregateExpr> {
-    use AggregateKind::*;
-    let kind = match aggregate.function.kind {
-        kind @ (Min | Max | BoolAnd | BoolOr | BitAnd | BitOr) => kind,
-        _ if aggregate.is_distinct => return None,
-        Count => Sum(ScalarType::Int8),
-        kind @ Sum(ScalarType::Int8 | ScalarType::Numeric(_) | ScalarType::Interval) => kind,
-        _ => return None,
-    };
-    Some(AggregateExpr {
-        function: kind.into(),
-        arguments: vec![ScalarExpr::Column(column)],
-        is_distinct: false,
-        filter: None,
-    })
 }
 
 impl Fetch {
@@ -150,7 +132,7 @@ impl Lowering<'_> {
     ) -> SqlResult<Option<Slot>> {
         let Some((collection, mut mfp)) = extract_mfp(input) else { return Ok(None) };
         let combiners =
-            aggregates.iter().zip(group_key.len()..).map(|(aggregate, column)| build_combiner(aggregate, column));
+            aggregates.iter().zip(group_key.len()..).map(|(aggregate, column)| aggregate.build_combiner(column));
         let combiners: Option<Vec<AggregateExpr>> = combiners.collect();
         let is_partitioned = self.catalog.get_item(collection).is_some_and(|item| item.get_partition_count() > 1);
         if self.has_own_writes(collection) || (is_partitioned && combiners.is_none()) {

@@ -5,13 +5,14 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tidemark_client::concatenate_batches;
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::work::{INLINE_QUOTA, Work, try_within_quota};
 use tidemark_repr::{Datum, Row, SqlError, SqlResult};
 
 use super::budget::run_on_pool;
 use super::execution::{ContextCache, Execution, unpack_parameters};
-use super::fetch::{Fetch, concatenate_batches};
+use super::fetch::Fetch;
 use super::program::Program;
 use crate::transaction::Transaction;
 use crate::{ReadSource, StatementContext};

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_catalog::Item;
+use tidemark_client::concatenate_batches;
 use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::{DELETE, PartitionWrites};
 use tidemark_repr::memory::MemoryReservation;
@@ -14,8 +15,6 @@ use tidemark_repr::{
     CollectionId, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState,
 };
 use tidemark_store::Selection;
-
-use crate::executor::concatenate_batches;
 
 /// The largest size of the encoded writes of one transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 200 << 20;

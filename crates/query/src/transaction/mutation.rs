@@ -8,6 +8,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, Item};
+use tidemark_client::concatenate_batches;
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::hash::{HashMap, HashSet};
@@ -21,7 +22,7 @@ use tidemark_store::Selection;
 use super::Transaction;
 use super::table_writer::{TableWriter, generate_hidden_key, get_table};
 use crate::clock_plan::list_clock_comparisons;
-use crate::executor::{MAX_KEYS_PER_PEEK, concatenate_batches};
+use crate::executor::MAX_KEYS_PER_PEEK;
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
 /// The number of rows that a statement processes before it lets other tasks run.

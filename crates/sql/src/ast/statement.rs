@@ -175,6 +175,7 @@ pub(crate) enum Ddl {
 pub(crate) enum AlterAction {
     AddColumn { column: ColumnDefinition, if_not_exists: bool },
     SetRetainHistory(u64),
+    SetPartitionCount(Option<u32>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -240,6 +241,7 @@ pub(crate) struct CreateView {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ViewOptions {
     pub retain_history_ms: u64,
+    pub partition_count: Option<u32>,
     pub is_security_barrier: bool,
     pub time_zone: Option<tidemark_repr::TimeZone>,
     pub inputs: Vec<tidemark_catalog::ViewInput>,

@@ -187,6 +187,9 @@ impl Binder<'_> {
                 AlterAction::SetRetainHistory(retain_history_ms) => {
                     CatalogOp::SetRetainHistory { id: item.id, retain_history_ms: *retain_history_ms }.into()
                 }
+                AlterAction::SetPartitionCount(partition_count) => {
+                    CatalogOp::SetPartitionCount { id: item.id, partition_count: *partition_count }.into()
+                }
                 AlterAction::AddColumn { column, if_not_exists: true }
                     if item.list_visible_columns().any(|(_, existing)| existing.name == column.name) =>
                 {

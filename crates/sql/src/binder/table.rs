@@ -1,6 +1,8 @@
 //! `CREATE TABLE` and `ADD COLUMN`.
 
-use tidemark_catalog::{CatalogOp, Check, Item, ItemKind, MAX_PARTITION_COUNT, StoredExpr, Table, check_column_count};
+use tidemark_catalog::{
+    CatalogOp, Check, Item, ItemKind, StoredExpr, Table, check_column_count, check_partition_count,
+};
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -83,11 +85,7 @@ fn set_key(table: &mut Table, definition: &CreateTable) -> SqlResult<()> {
 }
 
 fn set_partitioning(table: &mut Table, names: &[String], partition_count: u32) -> SqlResult<()> {
-    if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
-        let message = format!("PARTITIONS {partition_count} is outside the range 1 to {MAX_PARTITION_COUNT}");
-        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
-    }
-    table.partition_count = Some(partition_count);
+    table.partition_count = Some(check_partition_count(partition_count)?);
     table.partition_columns = resolve_key_columns(&table.columns, names, "the partition key")?;
     match table.partition_columns.iter().find(|index| !table.key_columns.contains(index)) {
         Some(index) => {

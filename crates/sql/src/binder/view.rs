@@ -44,7 +44,7 @@ impl Binder<'_> {
                 environment: view.environment,
                 cluster: self.select_cluster(definition.cluster.as_deref())?,
                 retain_history_ms: options.retain_history_ms,
-                partition_count: None,
+                partition_count: options.partition_count,
             })
         } else {
             ItemKind::View(View { query_sql, is_security_barrier: options.is_security_barrier, ..view })

@@ -27,6 +27,8 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
 
 fn list_view_options(catalog: &Catalog, item: &Item, query_sql: &str, environment: &ViewEnvironment) -> Vec<String> {
     let (mut options, mentions) = (Vec::from_iter(format_retention(item)), Mentions::scan(query_sql));
+    options
+        .extend(item.as_materialized_view().and_then(|view| Some(format!("PARTITIONS = {}", view.partition_count?))));
     if matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier) {
         options.push("security_barrier".to_owned());
     }

@@ -36,7 +36,7 @@ pub fn can_operator_fail(plan: &RelationExpr, catalog: &Catalog) -> bool {
     }
 }
 
-fn can_aggregate_fail(aggregate: &AggregateExpr, input: &RelationExpr, catalog: &Catalog) -> bool {
+pub(super) fn can_aggregate_fail(aggregate: &AggregateExpr, input: &RelationExpr, catalog: &Catalog) -> bool {
     use AggregateKind::{Avg, BitAnd, BitOr, BoolAnd, BoolOr, Count, Max, Min, Sum};
     match aggregate.function.kind {
         Count | Min | Max | BoolAnd | BoolOr | BitAnd | BitOr | Sum(ScalarType::Int8) => false,

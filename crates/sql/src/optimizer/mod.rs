@@ -19,6 +19,7 @@ mod projections;
 mod properties;
 pub mod scalar;
 mod simplify;
+mod stages;
 
 use tidemark_catalog::Catalog;
 use tidemark_expr::RelationExpr;
@@ -28,6 +29,7 @@ pub use failures::{can_plan_fail, copies_stored_column};
 pub use joins::swap_key;
 pub use projections::prune_columns;
 pub use properties::{Analyzer, COLLECTION_ROW_COUNT};
+pub use stages::plan_stages;
 
 /// Returns columns in which no two rows of the optimized `plan` are equal, if some are known.
 pub fn find_unique_key(plan: &RelationExpr, catalog: &Catalog) -> Option<Vec<usize>> {

@@ -257,6 +257,13 @@ impl Parser<'_> {
     }
 
     fn parse_alter_action(&mut self, item_type: ItemType) -> SqlResult<AlterAction> {
+        if item_type == ItemType::MaterializedView && self.peek_at(2) == "partitions" {
+            if self.accept_all(&["reset", "(", "partitions", ")"]) {
+                return Ok(AlterAction::SetPartitionCount(None));
+            }
+            self.expect("set")?;
+            return Ok(AlterAction::SetPartitionCount(Some(self.parse_parenthesized(Self::parse_partitions_option)?)));
+        }
         if matches!(item_type, ItemType::Table | ItemType::MaterializedView) {
             if self.accept_all(&["reset", "(", "retain", "history", ")"]) {
                 return Ok(AlterAction::SetRetainHistory(0));

@@ -1,6 +1,6 @@
 //! `CREATE VIEW` and `CREATE MATERIALIZED VIEW`.
 
-use tidemark_catalog::{QualifiedName, ViewInput};
+use tidemark_catalog::{QualifiedName, ViewInput, check_partition_count};
 use tidemark_repr::{SqlError, SqlResult, SqlState, TimeZone};
 
 use super::Parser;
@@ -43,6 +43,7 @@ impl Parser<'_> {
     fn parse_view_option(&mut self, options: &mut ViewOptions, is_materialized: bool) -> SqlResult<()> {
         match self.peek() {
             "retain" if is_materialized => options.retain_history_ms = self.parse_retain_history_option()?,
+            "partitions" if is_materialized => options.partition_count = Some(self.parse_partitions_option()?),
             "security_barrier" if !is_materialized => {
                 let name = self.advance();
                 let value = self.parse_after(&["="], Self::parse_setting_value)?;
@@ -59,6 +60,13 @@ impl Parser<'_> {
             _ => return Err(self.build_unsupported_error("the option")),
         }
         Ok(())
+    }
+
+    /// Parses `PARTITIONS [=] n`.
+    pub(super) fn parse_partitions_option(&mut self) -> SqlResult<u32> {
+        self.expect("partitions")?;
+        self.accept("=");
+        self.parse_integer().and_then(check_partition_count)
     }
 
     /// Parses `schema.name ([column, ...])`.

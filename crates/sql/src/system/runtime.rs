@@ -19,6 +19,11 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "tidemark.placements",
         "name text, partition int4, replica int4, node text, is_hydrated bool, schema text",
     ),
+    declare_relation(
+        "tidemark.view_statistics",
+        "name text, partitions int4, row_count int8, state_bytes int8, cpu_seconds float8, input_changes int8, \
+         paced_ms int8, error text, schema text",
+    ),
     declare_relation("tidemark.holds", "owner text, kind text, collection text, timestamp int8, age_ms int8, pid int4"),
     declare_relation("tidemark.memory", "node text, kind text, name text, schema text, bytes int8"),
     declare_relation(

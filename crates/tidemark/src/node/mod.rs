@@ -298,6 +298,7 @@ async fn run_coordinator(mut node: BoundNode, config: tidemark_coordinator::Conf
     let index = index as u32;
     let context = CoordinatorContext {
         list_upgrade_operations: tidemark_sql::list_upgrade_operations,
+        plan_stages: tidemark_sql::optimizer::plan_stages,
         index,
         coordinator_addresses: addresses.clone(),
         data_directory: node.options.data_dir.clone(),

@@ -1,0 +1,87 @@
+//! What one partition of a view computes, and which partitions it reads.
+
+use std::sync::Arc;
+
+use tidemark_catalog::{PhysicalPlan, StagePlan, Table};
+use tidemark_dataflow::Source;
+use tidemark_expr::{HashTest, Mfp, RelationExpr};
+use tidemark_protocol::stream::StreamSource;
+use tidemark_repr::{HashRange, PartitionId, SqlError, SqlResult, Stage};
+
+use crate::view::View;
+
+impl View {
+    fn get_stage_plan(&self) -> Option<&StagePlan> {
+        self.generation.as_ref()?.plan.as_ref()?.get_stage(self.get_partition_id().stage)
+    }
+
+    /// Returns the range of the partition within its stage, or `None` for a serving copy.
+    pub fn get_range(&self) -> Option<HashRange> {
+        Some(self.generation.as_ref()?.get_range(self.get_partition_id()))
+    }
+
+    /// Returns the optimized plan of the partition.
+    pub fn build_plan(&self) -> SqlResult<RelationExpr> {
+        if let Some((stage, range)) = self.get_stage_plan().zip(self.get_range()) {
+            return Ok(stage.bind_range(range));
+        }
+        let definition = (self.item.as_materialized_view())
+            .ok_or_else(|| SqlError::internal(format!("{} is not a materialized view", self.item.name)))?;
+        Ok(tidemark_sql::optimizer::optimize(definition.plan.clone(), &self.catalog))
+    }
+
+    /// Returns the primary key of the partition's store.
+    pub fn list_key_columns(&self) -> Vec<usize> {
+        match (self.get_partition_id().stage, self.get_stage_plan().map(|stage| &stage.relation)) {
+            (Stage::Exchange(_), Some(RelationExpr::Reduce { group_key, .. })) => (0..group_key.len()).collect(),
+            (Stage::Exchange(_), _) => Vec::new(),
+            _ => self.item.get_key_columns().to_vec(),
+        }
+    }
+
+    /// Lists the streams whose union is `source`.
+    pub fn list_streams(&self, source: &Source) -> SqlResult<Vec<StreamSource>> {
+        let mfp = (!source.mfp.is_identity()).then(|| Arc::new(source.mfp.clone()));
+        if let Some((generation, stage)) = self.generation.as_ref().zip(PhysicalPlan::find_exchange(source.collection))
+        {
+            // A partition whose rows are all in other ranges can still have errors.
+            let partitions = generation.list_stage(self.item.id, stage);
+            return Ok(partitions.map(|partition| StreamSource { partition, mfp: mfp.clone() }).collect());
+        }
+        // The catalog of the placement has every input, even one that is dropped by now.
+        let input = (self.catalog.get_item(source.collection))
+            .ok_or_else(|| SqlError::internal(format!("collection {} is unknown", source.collection)))?;
+        let Some(table) = input.as_table() else {
+            return Ok(vec![StreamSource { partition: PartitionId::new(input.id, 0), mfp }]);
+        };
+        // The rows of a table can have more columns than the plan expects, so they are always transformed.
+        let build_stream = |index| {
+            let mfp = restrict_to_partition(&source.mfp, table, index)?;
+            Some(StreamSource { partition: PartitionId::new(input.id, index), mfp: Some(Arc::new(mfp)) })
+        };
+        Ok((0..input.get_partition_count()).filter_map(build_stream).collect())
+    }
+}
+
+/// Returns `mfp` without a test of the range that all rows pass in the partition of `table` at `index`, or `None` if no
+/// row can pass.
+fn restrict_to_partition(mfp: &Mfp, table: &Table, index: u32) -> Option<Mfp> {
+    let mut restricted = mfp.clone();
+    let Some((count, (_, leading_columns))) = table.partition_count.zip(table.partition_columns.split_last()) else {
+        return Some(restricted);
+    };
+    let has_same_hash = leading_columns.iter().all(|column| table.columns[*column].scalar_type.is_integer());
+    let aligned_test = mfp.list_hash_tests().find_map(|(position, columns, test)| match test {
+        HashTest::InRange(range, _) if has_same_hash && columns == table.partition_columns => Some((position, range)),
+        _ => None,
+    });
+    let Some((position, range)) = aligned_test else { return Some(restricted) };
+    let stored_range = HashRange::cover_table_partition(index, count);
+    if range.start <= stored_range.start && stored_range.end <= range.end {
+        restricted.predicates.remove(position);
+    }
+    range.overlaps(stored_range).then_some(restricted)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,150 @@
+//! Views that are split over the workers of their cluster.
+
+mod common;
+
+use std::collections::BTreeMap;
+
+use common::{TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
+use tokio_postgres::Client;
+
+const TOTALS: &str = "SELECT s.customer, count(*) AS scan_count, sum(e.weight) AS weight \
+                      FROM shipments s JOIN scans e ON e.shipment = s.id GROUP BY s.customer";
+
+async fn start_cluster(flags: &[&str]) -> (TestCluster, Client) {
+    let topology =
+        ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=3"];
+    let cluster = TestCluster::start(&[&topology, flags].concat());
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE shipments (id int PRIMARY KEY, customer int) PARTITION BY HASH (id) PARTITIONS 2",
+        "CREATE TABLE scans (id int PRIMARY KEY, shipment int, weight int) PARTITION BY HASH (id) PARTITIONS 2",
+        "INSERT INTO shipments SELECT id, id % 10 FROM generate_series(0, 99) id",
+        "INSERT INTO scans SELECT id, id % 100, 1 + id % 7 FROM generate_series(0, 999) id",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    (cluster, client)
+}
+
+async fn wait_for_partitions(client: &Client, view: &str, expected_count: usize) {
+    let sql = format!("SELECT count(*), bool_and(is_hydrated) FROM tidemark.placements WHERE name = '{view}'");
+    wait_until_rows(client, &sql, &[&format!("{expected_count}|t")]).await;
+}
+
+/// Compares `query` over the view `totals` with the same query over its definition.
+async fn check_totals(client: &Client, query: &str) {
+    let expected = query_rows(client, &format!("WITH totals AS ({TOTALS}) {query}")).await;
+    assert_eq!(query_rows(client, query).await, expected, "{query}");
+}
+
+#[tokio::test]
+async fn every_kind_of_read_combines_the_partitions() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW totals WITH (PARTITIONS = 3) AS {TOTALS}")).await;
+    query_rows(&client, "CREATE INDEX ON totals (weight)").await;
+    for query in [
+        "SELECT * FROM totals ORDER BY 1",
+        "SELECT * FROM totals WHERE customer = 4",
+        "SELECT * FROM totals WHERE customer IN (1, 2, 3, 4, 77) ORDER BY 1",
+        "SELECT * FROM totals WHERE weight = 400 ORDER BY 1",
+        "SELECT * FROM totals WHERE customer > 2 ORDER BY customer LIMIT 3",
+        "SELECT * FROM totals ORDER BY weight DESC, customer LIMIT 2 OFFSET 1",
+        "SELECT count(*), max(weight) FROM totals",
+        "SELECT avg(weight), count(DISTINCT scan_count) FROM totals",
+        "SELECT scan_count, count(*) FROM totals GROUP BY 1",
+        "SELECT sum(weight) FROM shipments JOIN totals USING (customer) WHERE id < 5",
+    ] {
+        check_totals(&client, query).await;
+    }
+    let node_count = "SELECT count(DISTINCT node) FROM tidemark.placements WHERE name = 'totals'";
+    assert_eq!(query_integer(&client, node_count).await, 3);
+    assert!(query_rows(&client, "SHOW CREATE MATERIALIZED VIEW totals").await[0].contains("PARTITIONS = 3"));
+    assert_eq!(query_error(&client, "ALTER MATERIALIZED VIEW totals SET (PARTITIONS = 65)").await.0, "22023");
+}
+
+#[tokio::test]
+async fn an_error_fails_every_key_and_ends_in_a_later_generation() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    for sql in [
+        "CREATE MATERIALIZED VIEW rates WITH (PARTITIONS = 3) AS SELECT id, 100 / weight AS rate FROM scans",
+        "CREATE MATERIALIZED VIEW low_rates AS SELECT * FROM rates WHERE id < 10",
+        "CREATE MATERIALIZED VIEW rate_count AS SELECT count(*) FROM low_rates",
+        "UPDATE scans SET weight = 0 WHERE id IN (500, 501)",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    for id in 0..10 {
+        assert_eq!(query_error(&client, &format!("SELECT * FROM rates WHERE id = {id}")).await.0, "22012");
+    }
+    for view in ["rates", "low_rates"] {
+        query_rows(&client, &format!("ALTER MATERIALIZED VIEW {view} SET (PARTITIONS = 2)")).await;
+        wait_for_partitions(&client, view, 2).await;
+    }
+    assert_eq!(query_error(&client, "TABLE rate_count").await.0, "22012");
+    query_rows(&client, "UPDATE scans SET weight = 1 WHERE weight = 0").await;
+    assert_eq!(query_rows(&client, "TABLE rate_count").await, ["10"]);
+}
+
+#[tokio::test]
+async fn repartitioning_keeps_subscriptions_transactions_and_history() {
+    let (cluster, client) = start_cluster(&["--set=coordinator.default-history=1s"]).await;
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW totals AS {TOTALS}")).await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW total AS SELECT sum(weight) FROM totals").await;
+    let (subscriber, reader) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&subscriber, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE totals").await;
+    let mut updates = query_rows(&subscriber, "FETCH 1 changes").await;
+    wait_until_rows(&client, "SELECT count(*) > 0 FROM tidemark.holds WHERE kind = 'subscription'", &["t"]).await;
+    let first_rows = query_rows(&reader, "BEGIN READ ONLY; SELECT * FROM totals ORDER BY 1").await;
+    let first_timestamp = query_integer(&reader, "SELECT mz_now()").await;
+    for count in [3, 2, 1, 5] {
+        query_rows(&client, &format!("ALTER MATERIALIZED VIEW totals SET (PARTITIONS = {count})")).await;
+        wait_until(async || {
+            query_rows(&client, "UPDATE scans SET weight = weight + 1 WHERE id < 10").await;
+            check_totals(&client, "SELECT sum(weight), sum(weight) - (TABLE total) FROM totals").await;
+            let actual = query_integer(&client, "SELECT count(*) FROM tidemark.placements WHERE name = 'totals'").await;
+            if actual == count { Ok(()) } else { Err(format!("the view has {actual} partitions, expected {count}")) }
+        })
+        .await;
+        if count == 2 {
+            assert_eq!(query_rows(&reader, "SELECT * FROM totals ORDER BY 1; COMMIT").await, first_rows);
+        }
+    }
+    let expected: BTreeMap<_, _> = query_rows(&client, "TABLE totals").await.into_iter().map(|row| (row, 1)).collect();
+    wait_until(async || {
+        updates.extend(query_rows(&subscriber, "FETCH ALL changes WITH (TIMEOUT = '100ms')").await);
+        let mut counts = BTreeMap::<String, i64>::new();
+        for update in &updates {
+            let [_, diff, row] = update.splitn(3, '|').collect::<Vec<_>>()[..] else { panic!("{update}") };
+            *counts.entry(row.into()).or_default() += diff.parse::<i64>().unwrap();
+        }
+        counts.retain(|_, count| *count != 0);
+        if counts == expected { Ok(()) } else { Err(format!("the subscriber has {counts:?}")) }
+    })
+    .await;
+    // The first generation is gone, and the subscription holds this time.
+    let sql = format!("SELECT * FROM totals ORDER BY 1 AS OF {first_timestamp}");
+    assert_eq!(query_rows(&client, &sql).await, first_rows);
+}
+
+#[tokio::test]
+async fn a_dead_worker_rebuilds_only_its_partitions() {
+    let (mut cluster, client) = start_cluster(&[]).await;
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW totals WITH (PARTITIONS = 3) AS {TOTALS}")).await;
+    check_totals(&client, "SELECT * FROM totals ORDER BY 1").await;
+    let sql = "SELECT node FROM tidemark.placements WHERE name = 'totals' AND partition = 1";
+    cluster.get_node(&query_rows(&client, sql).await[0]).send_signal(libc::SIGKILL);
+    query_rows(&client, "UPDATE scans SET weight = weight + id").await;
+    check_totals(&client, "SELECT * FROM totals ORDER BY 1").await;
+    let read_log = |index| std::fs::read_to_string(cluster.get_directory().join(format!("logs/compute-{index}.log")));
+    let logs: String = (0..3).map(|index| read_log(index).unwrap()).collect();
+    let count_hydrations = |index| {
+        logs.lines()
+            .filter(|line| line.contains("hydrated the view") && line.contains(&format!("partition={index}")))
+            .count()
+    };
+    // Each range has two stages.
+    assert!([0, 2].map(count_hydrations) == [2, 2] && count_hydrations(1) >= 4, "{logs}");
+
+    cluster.crash_and_restart();
+    check_totals(&cluster.connect(0).await, "SELECT * FROM totals ORDER BY 1").await;
+}
