@@ -13,6 +13,12 @@ pub fn read_wall_clock() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
+/// Returns the resident memory of this process, if the system reports it.
+pub fn read_resident_bytes() -> Option<u64> {
+    return_if_simulated!(None);
+    memory_stats::memory_stats().map(|statistics| statistics.physical_mem as u64)
+}
+
 /// Ends the process with the status `code`.
 pub fn exit(code: i32) -> ! {
     #[cfg(feature = "simulation")]

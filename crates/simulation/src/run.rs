@@ -80,7 +80,8 @@ async fn check_scenario(scenario: &Scenario) -> Outcome {
 
 /// Runs the random scenario of `seed`, or else the default one with `schedule`. `RUST_LOG` selects the logs.
 pub fn run_seed(seed: u64, schedule: Option<Vec<Step>>) -> anyhow::Result<Outcome> {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
+    let filter =
+        EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off,tokio_postgres=off"));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(false);
     logs.with_timer(write_log_prefix as fn(&mut Writer) -> std::fmt::Result).init();
     // Even a panic that a session would contain is a bug.

@@ -118,7 +118,11 @@ impl Scenario {
     pub fn build_run_options(&self, platform: SimulatedPlatform) -> RunOptions {
         RunOptions {
             topology: Some(self.topology),
-            node_flags: self.node_flags.clone(),
+            // The default would depend on the host's limit on open files.
+            node_flags: [("frontend", "--max-connections=400".into())]
+                .into_iter()
+                .chain(self.node_flags.clone())
+                .collect(),
             exceeds_history_budget: self.exceeds_history_budget,
             workload: self.workload,
             ..RunOptions::for_platform(platform, self.workload.seed)

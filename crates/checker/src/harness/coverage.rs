@@ -12,6 +12,7 @@ use super::topology::Topology;
 const CACHE_HITS: &str = "cache hits";
 const PREFETCH_HITS: &str = "prefetch hits";
 const RECOMPUTED_READS: &str = "recomputed reads";
+const RELAYED_MESSAGES: &str = "relayed feed messages";
 const SERVING_LOOKUPS: &str = "lookups on serving workers";
 const THROTTLED_COMMITS: &str = "throttled commits";
 /// Workers of all roles have it. It includes refused lookups, so only the planted bug `stale-copy-range` shows that the
@@ -26,7 +27,7 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     (RECOMPUTED_READS, "tidemark_view_recomputations_total", ""),
     (SERVING_LOOKUPS, LOOKUP_METRIC, ""),
     ("leader changes", "tidemark_raft_leader_changes_total", ""),
-    ("relayed reports", "tidemark_feed_relayed_reports_total", ""),
+    (RELAYED_MESSAGES, "tidemark_feed_messages_sent_total", ""),
     ("snapshot installs", "tidemark_raft_snapshot_installs_total", ""),
     ("stream switches", "tidemark_stream_switches_total", ""),
     ("view rebuilds", "tidemark_view_rebuilds_total", ""),
@@ -79,7 +80,12 @@ impl Coverage {
         let earlier_lookup_count = self.get_count(SERVING_LOOKUPS);
         for (node, pid, page) in pages {
             for (name, metric, labels) in COUNTERS {
-                if *name != SERVING_LOOKUPS || topology.list_serving_workers().contains(node) {
+                let is_counted = match *name {
+                    SERVING_LOOKUPS => topology.list_serving_workers().contains(node),
+                    RELAYED_MESSAGES => !topology.list_coordinators().contains(node),
+                    _ => true,
+                };
+                if is_counted {
                     self.values.insert((name, *pid), sum_samples(page, metric, labels));
                 }
             }

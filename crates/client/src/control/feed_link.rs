@@ -224,7 +224,8 @@ impl FeedLink {
 
     async fn send_heartbeats(self: Arc<Self>, node: NodeId) {
         loop {
-            let heartbeat = Report::Heartbeat { memory_bytes: read_resident_bytes() };
+            let heartbeat =
+                Report::Heartbeat { memory_bytes: tidemark_runtime::process::read_resident_bytes().unwrap_or(0) };
             let metadata = self.feed.metadata.borrow().clone();
             let is_replica = |log: &LogId| {
                 metadata.logs.get(log).is_some_and(|log| log.replicas.contains(&node) || log.retiring.contains(&node))
@@ -339,8 +340,4 @@ impl FeedLink {
             state.send_to_coordinators(&FeedRequest::Unsubscribe);
         }
     }
-}
-
-fn read_resident_bytes() -> u64 {
-    memory_stats::memory_stats().map_or(0, |statistics| statistics.physical_mem as u64)
 }

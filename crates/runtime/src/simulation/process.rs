@@ -9,6 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_repr::memory::NodeMemory;
 use tokio::sync::SetOnce;
 
 use super::{Task, block_on, get_config, network};
@@ -47,6 +48,7 @@ pub struct Process {
     pub name: String,
     /// The address of its machine, which selects its links.
     pub ip: IpAddr,
+    pub(super) memory: &'static NodeMemory,
     state: Mutex<State>,
     /// The exit status, or `None` for a signal.
     exit_code: SetOnce<Option<i32>>,
@@ -66,7 +68,7 @@ impl std::fmt::Debug for Process {
 impl Process {
     fn create(name: String, ip: IpAddr) -> &'static Self {
         let (state, exit_code, metrics_recorder) = Default::default();
-        Box::leak(Box::new(Self { name, ip, state, exit_code, metrics_recorder }))
+        Box::leak(Box::new(Self { name, ip, memory: NodeMemory::create(), state, exit_code, metrics_recorder }))
     }
 
     pub(super) fn start_client() {
@@ -91,6 +93,7 @@ impl Process {
 
     pub(super) fn run_as_current<T>(&'static self, work: impl FnOnce() -> T) -> T {
         let previous = CURRENT.replace(Some(self));
+        let _memory_scope = self.memory.enter();
         let result = match self.metrics_recorder.get() {
             Some(recorder) => metrics::with_local_recorder(recorder.as_ref(), work),
             None => work(),

@@ -14,6 +14,7 @@ use corosensei::{Coroutine, CoroutineResult, Yielder};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
+use tidemark_repr::work::suspend_metering;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep};
 
@@ -157,8 +158,10 @@ pub(crate) fn block_on<F: Future>(future: F) -> F::Output {
             return output;
         }
         RUNNING.set(None);
+        // The current memory account and the quota of work are thread-local, so the other tasks must not see them.
+        let _memory_scope = Process::get_current().memory.enter();
         // SAFETY: the yielder is on the stack of the running coroutine, below this frame.
-        waker = unsafe { yielder.as_ref() }.suspend(());
+        waker = suspend_metering(|| unsafe { yielder.as_ref() }.suspend(()));
         has_blocked = true;
     }
 }

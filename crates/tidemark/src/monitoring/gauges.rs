@@ -44,8 +44,8 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
 }
 
 fn record_process(monitor: &Monitor) {
-    if let Some(statistics) = memory_stats::memory_stats() {
-        gauge!("process_resident_memory_bytes").set(statistics.physical_mem as f64);
+    if let Some(resident_bytes) = tidemark_runtime::process::read_resident_bytes() {
+        gauge!("process_resident_memory_bytes").set(resident_bytes as f64);
     }
     let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     counter!("process_cpu_seconds_total").absolute(cpu_time.tv_sec.unsigned_abs());
