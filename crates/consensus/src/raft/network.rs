@@ -16,7 +16,9 @@ use openraft::{EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use tidemark_repr::NodeId;
 use tokio::sync::Semaphore;
 
+use super::commit_merging::merge_empty_requests;
 use super::{SnapshotData, Types};
+use crate::GroupId;
 use crate::replica::Replica;
 use crate::transport::{Request, Response};
 use crate::wal::READ_BATCH_BYTES;
@@ -107,7 +109,13 @@ impl RaftNetworkV2<Types> for Peer {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let peer = &*self;
-        let responses = input.enumerate().map(move |(index, request)| peer.send_append(request, index == 0));
+        // A coordinator applies its entries when it learns of their commit.
+        let is_log = matches!(peer.replica.id, GroupId::Log(_));
+        let is_mergeable = move |request: &AppendEntriesRequest<Types>| is_log && request.entries.is_empty();
+        // With half the heartbeat interval, a delayed request still makes the next heartbeat unnecessary.
+        let max_delay = peer.replica.options.election_timeout / 18;
+        let requests = merge_empty_requests(input, is_mergeable, max_delay);
+        let responses = requests.enumerate().map(move |(index, request)| peer.send_append(request, index == 0));
         Box::pin(std::future::ready(Ok(responses.buffered(MAX_PIPELINED_REQUESTS).boxed())))
     }
 
