@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{read_varint, write_varint};
 use crate::shared_bytes::deserialize_shared;
-use crate::short_bytes::append_bytes;
+use crate::short_bytes::{append_bytes, are_bytes_equal};
 use crate::{Diff, Row, RowRef, SqlError, Timestamp, WorkingSet};
 
 /// An immutable sequence of `(row, diff)` entries.
@@ -54,6 +54,10 @@ impl RowBatch {
     #[inline]
     pub fn iter(&self) -> RowBatchIter<'_> {
         RowBatchIter(&self.bytes)
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// Returns a copy that keeps no larger buffer allocated, as a decoded batch may.
@@ -180,15 +184,34 @@ impl RowBatchBuilder {
     /// Appends one entry.
     #[inline]
     pub fn push(&mut self, row: &RowRef, diff: Diff) {
-        let (zigzag, length) = ((diff << 1 ^ diff >> 63) as u64, row.as_bytes().len() as u64);
+        self.push_header(row.as_bytes().len(), diff);
+        append_bytes(row.as_bytes(), &mut self.bytes);
+    }
+
+    /// Starts an entry whose row has `length` bytes.
+    #[inline(always)]
+    fn push_header(&mut self, length: usize, diff: Diff) {
+        let (zigzag, length) = ((diff << 1 ^ diff >> 63) as u64, length as u64);
         if zigzag | length < 0x80 {
             self.bytes.extend_from_slice(&[zigzag as u8, length as u8]);
         } else {
             write_varint(zigzag, &mut self.bytes);
             write_varint(length, &mut self.bytes);
         }
-        append_bytes(row.as_bytes(), &mut self.bytes);
         self.entry_count += 1;
+    }
+
+    /// Replaces the two entries from the offset `start`, whose rows are the same `length` bytes, by one with `diff`.
+    /// Returns `start`, the offset of its row and `diff`, unless `diff` is zero and no entry remains.
+    fn merge_last_entries(&mut self, start: usize, length: usize, diff: Diff) -> Option<(usize, usize, Diff)> {
+        let end = self.bytes.len();
+        self.entry_count -= 2;
+        if diff != 0 {
+            self.push_header(length, diff);
+            self.bytes.extend_from_within(end - length..end);
+        }
+        self.bytes.drain(start..end);
+        (diff != 0).then(|| (start, self.bytes.len() - length, diff))
     }
 
     /// Appends several entries.
@@ -247,6 +270,50 @@ impl RowBatchBuilder {
 }
 
 const MAX_RETAINED_BYTES: usize = 1 << 20;
+
+/// Appends entries to a builder, and sums the diffs of adjacent equal rows.
+pub struct SummingWriter<'a> {
+    builder: &'a mut RowBatchBuilder,
+    /// The offsets of the last entry and of its row, and its diff. `None` unless this writer has just appended it.
+    last_entry: Option<(usize, usize, Diff)>,
+}
+
+impl<'a> SummingWriter<'a> {
+    /// Creates a writer that leaves the present entries of `builder` unchanged.
+    pub fn new(builder: &'a mut RowBatchBuilder) -> Self {
+        Self { builder, last_entry: None }
+    }
+
+    /// Returns the size of all entries of the builder in bytes.
+    #[inline]
+    pub fn get_byte_size(&self) -> usize {
+        self.builder.get_byte_size()
+    }
+
+    /// Appends one entry.
+    #[inline]
+    pub fn push_row(&mut self, row: &RowRef, diff: Diff) {
+        self.push_with(row.as_bytes().len(), diff, |output| append_bytes(row.as_bytes(), output));
+    }
+
+    /// Appends one entry. `write_row` must append the `length` bytes of its row.
+    #[inline(always)]
+    pub(crate) fn push_with(&mut self, length: usize, diff: Diff, write_row: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.get_byte_size();
+        self.builder.push_header(length, diff);
+        let row_start = self.get_byte_size();
+        write_row(&mut self.builder.bytes);
+        let bytes = &self.builder.bytes;
+        self.last_entry = match self.last_entry {
+            Some((last_start, last_row_start, last_diff))
+                if are_bytes_equal(&bytes[last_row_start..start], &bytes[row_start..]) =>
+            {
+                self.builder.merge_last_entries(last_start, length, last_diff + diff)
+            }
+            _ => Some((start, row_start, diff)),
+        };
+    }
+}
 
 /// The changes of one collection partition at one timestamp.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_expr::{Comparison, Mfp, ScalarExpr};
+use tidemark_repr::short_bytes::{compare_bytes, extract_prefix};
 use tidemark_repr::{Datum, Key, KeyPacker};
 
 use super::range_index::RangeIndex;
@@ -48,27 +49,30 @@ fn choose_constraints(mfp: &Mfp) -> Vec<Constraint> {
     constraints
 }
 
-/// Returns the first bytes of `key`, padded with zeros. Unequal prefixes are ordered like their keys.
-#[inline]
-fn extract_prefix(key: &[u8]) -> u64 {
-    key.iter().zip((0..u64::BITS).step_by(8).rev()).fold(0, |prefix, (byte, shift)| prefix | u64::from(*byte) << shift)
-}
-
 /// The filters that are indexed on one column.
 pub(super) struct ColumnIndex {
     pub column: usize,
-    /// Sorted and distinct, each with its [`extract_prefix`].
-    constants: Vec<(u64, Key)>,
+    /// Sorted and distinct.
+    constants: Vec<Key>,
+    /// The [`extract_prefix`] of each constant.
+    prefixes: Vec<u64>,
     /// Segment `2i + 1` is constant `i`, and the even segments are the values around the constants.
     segments: Vec<Vec<u32>>,
 }
 
 impl ColumnIndex {
     fn find_segment(&self, key: &[u8]) -> usize {
-        let target = (extract_prefix(key), key);
-        match self.constants.binary_search_by(|(prefix, constant)| (*prefix, constant.as_bytes()).cmp(&target)) {
-            Ok(position) => 2 * position + 1,
-            Err(position) => 2 * position,
+        // A search by prefixes alone has no unpredictable branch, and mostly ends between two constants.
+        let prefix = extract_prefix(key);
+        let start = self.prefixes.partition_point(|other| *other < prefix);
+        let candidates = match self.prefixes[start..] {
+            [_, second, ..] if second == prefix => &self.constants[start..],
+            [first, ..] if first == prefix => &self.constants[start..=start],
+            _ => &[],
+        };
+        match candidates.binary_search_by(|constant| compare_bytes(constant, key)) {
+            Ok(offset) => 2 * (start + offset) + 1,
+            Err(offset) => 2 * (start + offset),
         }
     }
 
@@ -127,11 +131,12 @@ impl PredicateIndex {
 
     fn add_column(&mut self, column: usize, constrained_filters: &[(u32, Vec<Constraint>)], filters: &mut [Mfp]) {
         let constraints = constrained_filters.iter().flat_map(|(_, constraints)| constraints);
-        let mut constants: Vec<_> =
-            constraints.map(|Constraint { constant, .. }| (extract_prefix(constant), constant.clone())).collect();
+        let mut constants: Vec<_> = constraints.map(|Constraint { constant, .. }| constant.clone()).collect();
         constants.sort_unstable();
         constants.dedup();
-        let mut index = ColumnIndex { column, segments: vec![Vec::new(); 2 * constants.len() + 1], constants };
+        let prefixes = constants.iter().map(|constant| extract_prefix(constant)).collect();
+        let mut index =
+            ColumnIndex { column, prefixes, segments: vec![Vec::new(); 2 * constants.len() + 1], constants };
         let mut entry_count = 0;
         for (filter, constraints) in constrained_filters {
             let segments = index.find_accepted_segments(constraints);

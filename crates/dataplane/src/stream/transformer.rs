@@ -9,7 +9,7 @@ use std::ops::Range;
 use tidemark_expr::{Function, Mfp, MfpEvaluator, ScalarExpr};
 use tidemark_repr::work::{Work, measure_work, try_within_quota};
 use tidemark_repr::{
-    Datums, Diff, KeyPacker, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, UpdateBatch, hash_key,
+    Diff, KeyPacker, LocatedRows, RowBatch, RowBatchBuilder, RowIndex, SqlError, SummingWriter, UpdateBatch, hash_key,
 };
 
 use super::predicate_index::PredicateIndex;
@@ -20,32 +20,6 @@ pub(super) const MAX_EXPANSION_BYTES: usize = 64 << 20;
 /// An [`Mfp`] was abandoned in the middle of a batch, because of its output's size or its work.
 #[derive(Debug)]
 pub(super) struct LimitExceeded;
-
-/// The byte offsets of the columns of a row, found on demand.
-struct ColumnOffsets<'a> {
-    row: &'a [u8],
-    rest: Datums<'a>,
-    /// Starts with 0, and has the end of each column before `rest`.
-    offsets: &'a mut Vec<usize>,
-}
-
-impl<'a> ColumnOffsets<'a> {
-    fn new(row: &'a RowRef, offsets: &'a mut Vec<usize>) -> Self {
-        offsets.clear();
-        offsets.push(0);
-        Self { row: row.as_bytes(), rest: row.iter(), offsets }
-    }
-
-    /// Returns those of `columns` that the row has.
-    #[inline]
-    fn get_columns(&mut self, columns: &Range<usize>) -> &'a RowRef {
-        while self.offsets.len() <= columns.end {
-            self.rest.skip_columns(1);
-            self.offsets.push(self.row.len() - self.rest.as_row().as_bytes().len());
-        }
-        RowRef::from_bytes(&self.row[self.offsets[columns.start]..self.offsets[columns.end]])
-    }
-}
 
 /// Returns whether `mfp` may take long for a small input.
 pub(super) fn has_builtin(mfp: &Mfp) -> bool {
@@ -74,69 +48,65 @@ impl Program {
         let runs = mfp.projection.chunk_by(|left, right| left + 1 == *right);
         Self::Project(runs.map(|run| run[0]..run[0] + run.len()).collect())
     }
+
+    /// Returns how many leading columns of a row must be located.
+    fn count_located_columns(&self) -> usize {
+        match self {
+            Self::Project(runs) => runs.iter().map(|run| run.end).max().unwrap_or(0),
+            Self::Evaluate { .. } => 0,
+        }
+    }
 }
 
 struct Output {
     program: Program,
     rows: RowBatchBuilder,
-    /// The latest row, which is not in `rows` yet.
-    last_row: RowPacker,
-    last_diff: Diff,
+    /// The rows of the current chunk that the index has not rejected.
+    selection: Vec<RowIndex>,
     errors: Vec<(SqlError, Diff)>,
-    /// What is left of the limits of the current batch. Rows are skipped once either is zero.
-    remaining_bytes: usize,
+    /// The limit on the size of `rows` in the current batch, less the size of `errors`.
+    max_row_bytes: usize,
+    /// What is left of the quota of the current batch.
     remaining_work: Option<Work>,
 }
 
 impl Output {
     #[inline]
     fn has_exceeded_limit(&self) -> bool {
-        self.remaining_bytes == 0 || self.remaining_work == Some(0)
+        self.rows.get_byte_size() >= self.max_row_bytes || self.remaining_work == Some(0)
     }
 
-    #[inline]
-    fn push_row(&mut self, columns: &mut ColumnOffsets<'_>, diff: Diff, scratch: &mut RowPacker) {
-        if self.has_exceeded_limit() {
-            return;
-        }
-        scratch.clear();
-        match &mut self.program {
-            Program::Project(runs) => runs.iter().for_each(|run| scratch.push_row(columns.get_columns(run))),
-            Program::Evaluate { evaluator, has_builtin } => {
-                let mut evaluate = || {
-                    evaluator.evaluate(RowRef::from_bytes(columns.row)).map(|row| row.map(|row| scratch.push_row(row)))
-                };
-                let result = match &mut self.remaining_work {
-                    Some(remaining_work) if *has_builtin => {
-                        let (result, work) = measure_work(|| try_within_quota(*remaining_work, evaluate));
-                        *remaining_work -= work;
-                        let Some(result) = result else { return };
-                        result
-                    }
-                    _ => evaluate(),
-                };
-                match result {
-                    Ok(Some(())) => {}
-                    Ok(None) => return,
-                    Err(error) => {
-                        self.remaining_bytes = self.remaining_bytes.saturating_sub(error.message.len());
-                        return self.errors.push((error, diff));
+    /// Transforms the selected rows of `chunk`, until a limit is exceeded, and clears the selection.
+    fn push_selection(&mut self, chunk: &LocatedRows<'_>) {
+        let (selection, mut writer) = (self.selection.drain(..), SummingWriter::new(&mut self.rows));
+        let (evaluator, has_builtin) = match &mut self.program {
+            Program::Evaluate { evaluator, has_builtin } => (evaluator, *has_builtin),
+            Program::Project(runs) => {
+                for index in selection {
+                    if writer.get_byte_size() < self.max_row_bytes {
+                        chunk.project_entry(index, runs, &mut writer);
                     }
                 }
+                return;
             }
-        }
-        self.remaining_bytes = self.remaining_bytes.saturating_sub(scratch.as_row().as_bytes().len());
-        if self.last_diff == 0 || self.last_row.as_row() != scratch.as_row() {
-            self.flush_last_row();
-            std::mem::swap(&mut self.last_row, scratch);
-        }
-        self.last_diff += diff;
-    }
-
-    #[inline]
-    fn flush_last_row(&mut self) {
-        if self.last_diff != 0 {
-            self.rows.push(self.last_row.as_row(), std::mem::take(&mut self.last_diff));
+        };
+        for (row, diff) in selection.map(|index| chunk.get_entry(index)) {
+            if writer.get_byte_size() >= self.max_row_bytes || self.remaining_work == Some(0) {
+                return;
+            }
+            let mut evaluate = || evaluator.evaluate(row).map(|row| row.map(|row| writer.push_row(row, diff)));
+            let result = match &mut self.remaining_work {
+                Some(remaining_work) if has_builtin => {
+                    let (result, work) = measure_work(|| try_within_quota(*remaining_work, evaluate));
+                    *remaining_work -= work;
+                    result
+                }
+                _ => Some(evaluate()),
+            };
+            if let Some(Err(error)) = result {
+                self.max_row_bytes = self.max_row_bytes.saturating_sub(error.message.len());
+                self.errors.push((error, diff));
+            }
         }
     }
 }
@@ -145,9 +115,11 @@ impl Output {
 pub(super) struct BatchTransformer {
     index: PredicateIndex,
     outputs: Vec<Output>,
-    offsets: Vec<usize>,
+    /// The number of leading columns that the index and the projections read.
+    located_column_count: usize,
+    /// The positions of the outputs whose selection is not empty.
+    selected_outputs: Vec<u32>,
     key: KeyPacker,
-    scratch: RowPacker,
 }
 
 impl BatchTransformer {
@@ -156,13 +128,17 @@ impl BatchTransformer {
         let create_output = |mfp| Output {
             program: Program::compile(mfp),
             rows: RowBatchBuilder::new(),
-            last_row: RowPacker::new(),
-            last_diff: 0,
+            selection: Vec::new(),
             errors: Vec::new(),
-            remaining_bytes: 0,
+            max_row_bytes: 0,
             remaining_work: None,
         };
-        Self { index, outputs: filters.into_iter().map(create_output).collect(), ..Self::default() }
+        let outputs: Vec<Output> = filters.into_iter().map(create_output).collect();
+        let hashed_columns = index.ranges.iter().flat_map(|range_index| &range_index.columns);
+        let indexed_columns = hashed_columns.chain(index.columns.iter().map(|column_index| &column_index.column));
+        let projected_counts = outputs.iter().map(|output| output.program.count_located_columns());
+        let located_column_count = indexed_columns.map(|column| column + 1).chain(projected_counts).max().unwrap_or(0);
+        Self { index, outputs, located_column_count, ..Self::default() }
     }
 
     /// Calls `emit` with the position of each [`Mfp`] whose output for `input` is not empty, or which
@@ -177,12 +153,11 @@ impl BatchTransformer {
             return;
         }
         for output in &mut self.outputs {
-            (output.remaining_bytes, output.remaining_work) =
+            (output.max_row_bytes, output.remaining_work) =
                 (MAX_EXPANSION_BYTES + 2 * input.rows.get_byte_size(), quota);
         }
         self.push_rows(&input.rows);
         for (position, output) in self.outputs.iter_mut().enumerate() {
-            output.flush_last_row();
             output.errors.extend_from_slice(&input.errors);
             let mut errors = std::mem::take(&mut output.errors);
             if output.has_exceeded_limit() {
@@ -196,24 +171,35 @@ impl BatchTransformer {
     }
 
     fn push_rows(&mut self, rows: &RowBatch) {
-        let Self { index, outputs, offsets, key, scratch } = self;
-        for (row, diff) in rows {
-            let mut columns = ColumnOffsets::new(row, offsets);
-            for range_index in &index.ranges {
-                let values =
-                    range_index.columns.iter().map(|column| columns.get_columns(&(*column..column + 1)).get_datum(0));
-                for &filter in range_index.find_filters(hash_key(key.pack(values))) {
-                    outputs[filter as usize].push_row(&mut columns, diff, scratch);
+        let Self { index, outputs, located_column_count, selected_outputs, key } = self;
+        let mut chunk = LocatedRows::new(rows, *located_column_count);
+        while let Some(row_indexes) = chunk.load_chunk() {
+            let mut select_row = |row_index, filters: &[u32]| {
+                for &filter in filters {
+                    let selection = &mut outputs[filter as usize].selection;
+                    if selection.is_empty() {
+                        selected_outputs.push(filter);
+                    }
+                    selection.push(row_index);
                 }
-            }
-            for column_index in &index.columns {
-                let value = columns.get_columns(&(column_index.column..column_index.column + 1)).get_datum(0);
-                for &filter in column_index.find_filters(value, key) {
-                    outputs[filter as usize].push_row(&mut columns, diff, scratch);
+            };
+            for row_index in row_indexes.clone() {
+                for range_index in &index.ranges {
+                    let values = range_index.columns.iter().map(|column| chunk.get_datum(row_index, *column));
+                    select_row(row_index, range_index.find_filters(hash_key(key.pack(values))));
+                }
+                for column_index in &index.columns {
+                    select_row(
+                        row_index,
+                        column_index.find_filters(chunk.get_datum(row_index, column_index.column), key),
+                    );
                 }
             }
             for &filter in &index.unindexed {
-                outputs[filter as usize].push_row(&mut columns, diff, scratch);
+                outputs[filter as usize].selection.extend(row_indexes.clone());
+            }
+            for filter in selected_outputs.drain(..).chain(index.unindexed.iter().copied()) {
+                outputs[filter as usize].push_selection(&chunk);
             }
         }
     }
@@ -282,7 +268,9 @@ mod tests {
                     let arity = random.random_range(ARITY - padding.count_columns()..ARITY + 2);
                     (Row::pack((0..arity).map(|column| draw_datum(column, random))), random.random_range(-2..3))
                 };
-                let mut input = UpdateBatch::new(timestamp, (0..40).map(draw_update).collect());
+                // Some batches have several chunks.
+                let row_count = if seed % 50 == 0 { 4_000 } else { 40 };
+                let mut input = UpdateBatch::new(timestamp, (0..row_count).map(draw_update).collect());
                 input.errors.extend((timestamp == 1).then(|| (SqlError::internal("input"), 1)));
                 let mut outputs = vec![UpdateBatch::new(timestamp, RowBatch::default()); filters.len()];
                 transformer.transform_batch(&input, None, |position, batch| outputs[position] = batch.unwrap());
