@@ -13,13 +13,13 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, de};
 
-/// With a receive buffer of 16 KiB, strings from 1 KiB are shared. Copying less costs no more than a reference count
+/// With a receive buffer of 32 KiB, strings from 1 KiB are shared. Copying less costs no more than a reference count
 /// that another core changes.
-pub const MAX_PINNED_RATIO: usize = 16;
+pub const MAX_PINNED_RATIO: usize = 32;
 
 struct Source {
     bytes: Bytes,
-    min_shared_length: usize,
+    allocation_bytes: usize,
 }
 
 thread_local! {
@@ -36,25 +36,33 @@ pub fn decode_shared<T>(bytes: &Bytes, allocation_bytes: usize, decode: impl FnO
         }
     }
 
-    let source = Source { bytes: bytes.clone(), min_shared_length: allocation_bytes.div_ceil(MAX_PINNED_RATIO) };
+    let source = Source { bytes: bytes.clone(), allocation_bytes };
     let _outer_source = RestoreOnDrop(SOURCE.replace(Some(source)));
     decode(bytes)
 }
 
 /// Deserializes what `Bytes` serializes.
 pub fn deserialize_shared<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
-    deserializer.deserialize_bytes(SharingVisitor)
+    deserializer.deserialize_bytes(SharingVisitor { max_pinned_ratio: MAX_PINNED_RATIO })
 }
 
-fn find_shared_slice(string: &[u8]) -> Option<Bytes> {
+/// Like [`deserialize_shared`], for a string that is kept for long under a limit on its length. It is shared only if it
+/// is at least half of its allocation.
+pub fn deserialize_retained<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    deserializer.deserialize_bytes(SharingVisitor { max_pinned_ratio: 2 })
+}
+
+fn find_shared_slice(string: &[u8], max_pinned_ratio: usize) -> Option<Bytes> {
     SOURCE.with_borrow(|source| {
-        let source = source.as_ref().filter(|source| string.len() >= source.min_shared_length)?;
+        let source = source.as_ref().filter(|source| string.len() * max_pinned_ratio >= source.allocation_bytes)?;
         let (outer, inner) = (source.bytes.as_ptr_range(), string.as_ptr_range());
         (outer.start <= inner.start && inner.end <= outer.end).then(|| source.bytes.slice_ref(string))
     })
 }
 
-struct SharingVisitor;
+struct SharingVisitor {
+    max_pinned_ratio: usize,
+}
 
 impl<'de> de::Visitor<'de> for SharingVisitor {
     type Value = Bytes;
@@ -64,7 +72,7 @@ impl<'de> de::Visitor<'de> for SharingVisitor {
     }
 
     fn visit_bytes<E>(self, string: &[u8]) -> Result<Bytes, E> {
-        Ok(find_shared_slice(string).unwrap_or_else(|| Bytes::copy_from_slice(string)))
+        Ok(find_shared_slice(string, self.max_pinned_ratio).unwrap_or_else(|| Bytes::copy_from_slice(string)))
     }
 
     fn visit_seq<A: de::SeqAccess<'de>>(self, sequence: A) -> Result<Bytes, A::Error> {

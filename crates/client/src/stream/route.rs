@@ -46,6 +46,7 @@ fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
 impl StreamRoute {
     fn deliver_events(link: &Link<Self>, events: &[(u64, SourceEvent<'_>)]) {
         let mut deliveries = Vec::with_capacity(GROUP_LENGTH);
+        let mut wakers = Vec::new();
         for events in events.chunks(GROUP_LENGTH) {
             // The link's lock is released before any consumer is locked, because consumers take it.
             if let Some(routes) = link.routes.lock().as_ref() {
@@ -55,10 +56,11 @@ impl StreamRoute {
             }
             deliveries.iter().for_each(|(route, ..)| route.consumer.lock().prefetch_source(route.index));
             for (route, id, event) in deliveries.drain(..) {
-                let waker = route.consumer.lock().apply_event(route.index, id, event);
-                waker.into_iter().for_each(Waker::wake);
+                wakers.extend(route.consumer.lock().apply_event(route.index, id, event));
             }
         }
+        // Woken one by one, a thread that runs the readers could go back to sleep between two of them.
+        wakers.into_iter().for_each(Waker::wake);
     }
 }
 

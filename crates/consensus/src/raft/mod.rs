@@ -39,7 +39,7 @@ pub type RaftMetrics = openraft::RaftMetrics<Types>;
 
 /// The user's bytes. Formatting prints the length only.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Payload(#[serde(deserialize_with = "tidemark_repr::shared_bytes::deserialize_shared")] pub Bytes);
+pub struct Payload(#[serde(deserialize_with = "tidemark_repr::shared_bytes::deserialize_retained")] pub Bytes);
 
 impl fmt::Display for Payload {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

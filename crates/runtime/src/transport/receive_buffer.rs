@@ -9,10 +9,10 @@ use tidemark_repr::shared_bytes::{MAX_PINNED_RATIO, decode_shared};
 
 use super::FRAME_HEADER_BYTES;
 
-const MIN_ALLOCATION_BYTES: usize = 16 << 10;
+const MIN_ALLOCATION_BYTES: usize = 32 << 10;
 /// The free space beyond the current frame. A read that does not fill the buffer shows that the socket is empty,
 /// which saves a system call.
-const MIN_SPARE_BYTES: usize = 4 << 10;
+const MIN_SPARE_BYTES: usize = 8 << 10;
 /// A larger allocation is released as soon as its frame is decoded.
 const MAX_RETAINED_BYTES: usize = 64 << 10;
 
