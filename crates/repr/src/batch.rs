@@ -242,12 +242,17 @@ impl RowBatchBuilder {
         }
     }
 
+    /// Copies the entries to an allocation of their exact size.
+    pub fn to_batch(&self) -> RowBatch {
+        RowBatch { entry_count: self.entry_count, bytes: Bytes::copy_from_slice(&self.bytes) }
+    }
+
     /// Returns the entries in an allocation of their exact size, and clears the builder.
     pub fn finish(&mut self) -> RowBatch {
         if self.bytes.capacity() > MAX_RETAINED_BYTES {
             return std::mem::take(self).into_batch();
         }
-        let batch = RowBatch { entry_count: self.entry_count, bytes: Bytes::copy_from_slice(&self.bytes) };
+        let batch = self.to_batch();
         self.clear();
         batch
     }

@@ -1,49 +1,63 @@
 //! Entry points into long version chains, which readers leave for each other.
 //!
 //! A hot key has a version per timestamp, and reads behind a lagging view ask for one that is seconds old.
-//! Their timestamps creep forward, so a record shortly after one read's timestamp serves the next ones too.
+//! Their timestamps creep forward, so a record shortly after one read's horizon serves the next ones too.
 //!
-//! A shortcut is only a hint. It is used if it names a live record of the same slot that ends after the
-//! timestamp. A slot is reused only once all its records have expired, so that record is in the chain.
+//! A shortcut is only a hint. It is used if it names a live record of the same slot that ends at or after the
+//! horizon. A slot is reused only once all its records have expired, so that record is in the chain.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidemark_repr::{RowRef, Timestamp};
+use crate::undo_log::UndoLog;
+use crate::version::{Sequence, Version};
 
-use crate::entry::{Entry, Slot};
-use crate::undo_log::{UndoLog, UndoRecord};
-
-/// A shortcut leads to the version that is visible this long after the read that leaves it.
-const LEAD_MS: Timestamp = 500;
+/// A strict read is fewer cuts old than this, and so never touches a shortcut.
+const SHORT_CHAIN_LENGTH: usize = 16;
+/// A shortcut leads to a record between one and two times this many versions after the one that was read.
+const LEAD_VERSION_COUNT: usize = 32;
 /// Slots share this many shortcuts.
-const SHORTCUT_COUNT: usize = 4096;
+const SHORTCUT_COUNT: usize = 4095;
 
 /// Allocated by the first read that needs it.
 #[derive(Default)]
 pub(crate) struct ChainShortcuts(OnceLock<Box<[AtomicU64]>>);
 
-impl ChainShortcuts {
-    /// Returns the superseded version of `entry` that is visible at `timestamp`, unless it has expired.
-    pub fn find_record<'a>(
+impl UndoLog {
+    /// Returns the version that `horizon` sees instead of the later `current`, with the change that ended it. If that version
+    /// has expired, the error is the last expired change of the slot.
+    pub fn find_old_version(
         &self,
-        log: &'a UndoLog,
-        (slot, entry): (Slot, &Entry),
-        timestamp: Timestamp,
-    ) -> Option<(&'a UndoRecord, &'a RowRef)> {
-        let mut start = entry.previous;
-        if entry.begin - timestamp > 2 * LEAD_MS {
-            let shortcuts = self.0.get_or_init(|| (0..SHORTCUT_COUNT).map(|_| AtomicU64::new(0)).collect());
-            let shortcut = &shortcuts[slot as usize % SHORTCUT_COUNT];
-            let hint = shortcut.load(Ordering::Relaxed);
-            if log.get_record(hint).is_some_and(|(record, _)| record.slot == slot && record.end > timestamp) {
-                start = hint;
+        current: &Version<'_>,
+        horizon: Sequence,
+    ) -> Result<(Sequence, Version<'_>), Sequence> {
+        let (mut end, mut shortcut) = (current.begin, None);
+        let mut milestones = [end; 2];
+        for version_count in 1.. {
+            let version = self.find_version(end).ok_or(end)?;
+            if version.begin < horizon {
+                shortcut.inspect(|shortcut: &&AtomicU64| shortcut.store(milestones[0], Ordering::Relaxed));
+                return Ok((end, version));
             }
-            let later_records = log.iter_chain(start).take_while(|(record, _)| record.begin > timestamp + LEAD_MS);
-            start = later_records.last().map_or(start, |(record, _)| record.previous);
-            shortcut.store(start, Ordering::Relaxed);
+            end = version.begin;
+            if version_count == SHORT_CHAIN_LENGTH {
+                let hint = shortcut.insert(self.get_shortcut(current)).load(Ordering::Relaxed);
+                if (horizon..end).contains(&hint)
+                    && self.find_version(hint).is_some_and(|other| other.slot == current.slot)
+                {
+                    (end, milestones) = (hint, [hint; 2]);
+                }
+            } else if version_count % LEAD_VERSION_COUNT == 0 {
+                milestones = [milestones[1], end];
+            }
         }
-        log.iter_chain(start).find(|(record, _)| record.begin <= timestamp)
+        unreachable!("a chain is shorter than the undo log")
+    }
+
+    fn get_shortcut(&self, version: &Version<'_>) -> &AtomicU64 {
+        let create_shortcuts = || (0..SHORTCUT_COUNT).map(|_| AtomicU64::new(0)).collect();
+        let shortcuts = self.shortcuts.0.get_or_init(|| self.memory.charge_allocations(create_shortcuts));
+        &shortcuts[version.slot as usize % SHORTCUT_COUNT]
     }
 }
 
@@ -51,7 +65,7 @@ impl ChainShortcuts {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
-    use tidemark_repr::{Datum, Key, Row};
+    use tidemark_repr::{Datum, Key, Row, Timestamp};
 
     use super::*;
     use crate::{Change, Partition, Retention, Selection};

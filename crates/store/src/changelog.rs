@@ -5,9 +5,11 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
+use tidemark_repr::memory::{MemoryAccount, measure_retained_bytes};
 use tidemark_repr::{Diff, Key, RowRef, Timestamp, UpdateBatch, prefetch_value};
 
 use crate::selection::extract_key;
+use crate::undo_log::release_capacity;
 
 /// A batch of the changelog. It is read outside the partition's lock.
 pub(crate) struct LoggedBatch {
@@ -37,10 +39,26 @@ impl LoggedBatch {
     }
 }
 
+/// A batch with its timestamp and its memory, so that searches and truncation read no batch.
+pub(crate) type ChangelogEntry = (Timestamp, usize, Arc<LoggedBatch>);
+
+/// Charges `memory` with the batch that `allocate_batch` returns.
+pub(crate) fn create_entry(memory: &MemoryAccount, allocate_batch: impl FnOnce() -> UpdateBatch) -> ChangelogEntry {
+    let _scope = memory.enter();
+    let (logged, byte_count) =
+        measure_retained_bytes(|| Arc::new(LoggedBatch { batch: allocate_batch(), key_hashes: OnceLock::new() }));
+    (logged.batch.timestamp, byte_count, logged)
+}
+
+/// Like [`create_entry`], for a copy of `batch`. The original can be a slice of a much larger message.
+pub(crate) fn copy_entry(memory: &MemoryAccount, batch: &UpdateBatch) -> ChangelogEntry {
+    let UpdateBatch { timestamp, rows, errors } = batch;
+    create_entry(memory, || UpdateBatch { timestamp: *timestamp, rows: rows.copy_unshared(), errors: errors.clone() })
+}
+
 #[derive(Default)]
 pub(crate) struct Changelog {
-    /// Each batch with its timestamp and size, so that searches and truncation read no batch.
-    batches: VecDeque<(Timestamp, usize, Arc<LoggedBatch>)>,
+    batches: VecDeque<ChangelogEntry>,
     byte_count: usize,
 }
 
@@ -54,24 +72,19 @@ impl Changelog {
         later_batches.map(|(_, byte_count, _)| byte_count).sum()
     }
 
-    fn count_batch(&mut self, batch: UpdateBatch) -> (Timestamp, usize, Arc<LoggedBatch>) {
-        self.byte_count += batch.get_byte_size();
-        (batch.timestamp, batch.get_byte_size(), Arc::new(LoggedBatch { batch, key_hashes: OnceLock::new() }))
-    }
-
     /// Starts loading the position of the latest batch, which the next one usually shares a cache line with.
     pub fn prefetch_end(&self) {
         self.batches.back().into_iter().for_each(prefetch_value);
     }
 
-    pub fn push_back(&mut self, batch: UpdateBatch) {
-        let item = self.count_batch(batch);
-        self.batches.push_back(item);
+    pub fn push_back(&mut self, entry: ChangelogEntry) {
+        self.byte_count += entry.1;
+        self.batches.push_back(entry);
     }
 
-    pub fn push_front(&mut self, batch: UpdateBatch) {
-        let item = self.count_batch(batch);
-        self.batches.push_front(item);
+    pub fn push_front(&mut self, entry: ChangelogEntry) {
+        self.byte_count += entry.1;
+        self.batches.push_front(entry);
     }
 
     /// Iterates over the batches with `after < timestamp < upper`.
@@ -91,6 +104,7 @@ impl Changelog {
             self.byte_count -= byte_count;
             removed.push(batch);
         }
+        release_capacity(&mut self.batches);
         removed
     }
 }

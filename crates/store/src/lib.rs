@@ -18,6 +18,14 @@
 //! by undoing changes. Both sets only shrink at their lower end, so a hold that returns after it was
 //! released revives nothing.
 //!
+//! # Layout
+//!
+//! | Versions | Stored in | Memory account |
+//! |---|---|---|
+//! | Current | Packed cells, found through a hash index and by slot | `collection` |
+//! | Superseded after the index's since | The undo log | `history` |
+//! | Older, and seen by a held snapshot | One segment per snapshot | `hold` |
+//!
 //! # Example
 //!
 //! ```
@@ -38,22 +46,29 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod cell_heap;
 mod chain_shortcuts;
 mod changelog;
+mod current_rows;
 mod cursor;
-mod entry;
 mod error_history;
+mod hash_index;
+mod item_tree;
 mod ordered_index;
 mod partition;
 mod pinned_versions;
-mod primary_index;
+mod row_key;
 mod scan;
 mod selection;
+mod slot_table;
 mod table;
 mod undo_log;
 mod update_pairs;
+mod version;
+mod version_page;
 
 pub use partition::{Change, Changes, Partition, PartitionStats, ReadError};
+pub use pinned_versions::SnapshotBytes;
 pub use scan::Scan;
 pub use selection::{Columns, KeyRange, ScanOrder, Selection};
 pub use tidemark_timeline::Retention;

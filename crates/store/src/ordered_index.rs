@@ -1,68 +1,49 @@
-//! An ordered index over the entries of a table.
+//! An ordered index over the slots of a table.
 //!
-//! The index contains `(key, slot)` whenever a readable version of `slot` has that key, and maps it to
-//! the end of the latest such version. Readers take the visible version from the entry and check its key
-//! again. An update that leaves the indexed columns alone therefore does not touch the tree.
+//! The index contains `(key, slot)` whenever a readable version of `slot` has that key, with the end of the
+//! latest such version. Readers take the visible version from the slot and check its key again. An update that
+//! leaves the indexed columns alone therefore does not touch the tree.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidemark_repr::{Key, RowRef, Timestamp};
+use tidemark_repr::RowRef;
 
-use crate::entry::Slot;
+use crate::item_tree::{ENDED_ITEM_BYTES, ItemTree, Lifetime, Position};
 use crate::pinned_versions::PinnedVersions;
-use crate::selection::extract_key;
-
-/// The end of a current version.
-pub(crate) const LIVE: Timestamp = Timestamp::MAX;
+use crate::selection::{extract_key, inspect_key};
+use crate::version::{Sequence, Slot, Version};
 
 /// The columns of an index. A cursor's clone keeps the index from being dropped.
 pub(crate) type IndexHandle = Arc<[usize]>;
-pub(crate) type IndexItem = (Key, Slot);
 
 pub(crate) struct OrderedIndex {
     pub columns: IndexHandle,
-    pub tree: BTreeMap<IndexItem, Timestamp>,
+    pub tree: ItemTree,
     /// The first slot that the initial build has not visited; `None` once the index is complete.
     pub build_position: Option<Slot>,
-    /// Items that may be removable once the index's since has reached the timestamp.
-    garbage: VecDeque<(Timestamp, IndexItem)>,
-    /// The memory of `garbage`, and of the items of `tree` that no current version has.
-    version_bytes: usize,
-}
-
-/// Returns the memory of `item` in a tree node or a queue, both of which can be half empty.
-fn measure_item((key, _): &IndexItem) -> usize {
-    2 * size_of::<(IndexItem, Timestamp)>() + key.get_heap_size()
+    item_count: usize,
+    /// The memory of the items that no current version has.
+    ended_bytes: usize,
 }
 
 impl OrderedIndex {
     pub fn new(columns: &[usize]) -> Self {
         Self {
             columns: columns.into(),
-            tree: BTreeMap::new(),
+            tree: ItemTree::default(),
             build_position: Some(0),
-            garbage: VecDeque::new(),
-            version_bytes: 0,
+            item_count: 0,
+            ended_bytes: 0,
         }
     }
 
-    pub fn get_version_bytes(&self) -> usize {
-        self.version_bytes
+    #[inline]
+    pub fn get_item_count(&self) -> usize {
+        self.item_count
     }
 
-    /// Records that the latest version with `item` ends at `end`.
-    fn set_end(&mut self, item: IndexItem, end: Timestamp) {
-        let item_bytes = measure_item(&item);
-        if end != LIVE {
-            self.garbage.push_back((end, item.clone()));
-            self.version_bytes += 2 * item_bytes;
-        }
-        let previous_end = self.tree.insert(item, end);
-        if previous_end.is_some_and(|previous_end| previous_end != LIVE) {
-            self.version_bytes -= item_bytes;
-        }
+    pub fn get_ended_bytes(&self) -> usize {
+        self.ended_bytes
     }
 
     pub fn is_complete(&self) -> bool {
@@ -73,48 +54,59 @@ impl OrderedIndex {
         Arc::strong_count(&self.columns) > 1
     }
 
-    /// Indexes a version that existed before the index.
-    pub fn add_version(&mut self, slot: Slot, row: &RowRef, end: Timestamp) {
-        let item = (extract_key(row, &self.columns), slot);
-        if self.tree.get(&item).is_none_or(|latest_end| *latest_end < end) {
-            self.set_end(item, end);
-        }
-    }
-
-    /// Records that the row of `slot` changed from `old` to `new` at `timestamp`.
-    pub fn apply_change(&mut self, slot: Slot, old: Option<&RowRef>, new: Option<&RowRef>, timestamp: Timestamp) {
-        let [old, new] = [old, new].map(|row| row.map(|row| (extract_key(row, &self.columns), slot)));
-        if old == new {
-            return;
-        }
-        if let Some(item) = old {
-            self.set_end(item, timestamp);
-        }
-        if let Some(item) = new {
-            self.set_end(item, LIVE);
-        }
-    }
-
-    /// Examines one item of the garbage through `expired_time`. Returns false if there is none.
-    pub fn collect_item(&mut self, expired_time: Timestamp, pinned: &PinnedVersions) -> bool {
-        let Some((_, item)) = self.garbage.pop_front_if(|(end, _)| *end <= expired_time) else {
-            self.garbage.shrink_to(4 * self.garbage.len().max(256));
-            return false;
+    fn update_item(&mut self, key: &[u8], slot: Slot, update: impl FnOnce(Option<Lifetime>) -> Option<Lifetime>) {
+        let position = Position::new(key, slot);
+        let [old, new] = self.tree.update_item(position, update);
+        let measure_ended_bytes = |lifetime: Option<Lifetime>| match lifetime.map(Lifetime::get_end) {
+            None | Some(Lifetime::NO_END) => 0,
+            Some(_) => ENDED_ITEM_BYTES + position.tail.len(),
         };
-        self.version_bytes -= measure_item(&item);
-        self.remove_item_if_unused(item, expired_time, pinned);
-        true
+        self.ended_bytes = self.ended_bytes + measure_ended_bytes(new) - measure_ended_bytes(old);
+        self.item_count = self.item_count + usize::from(new.is_some()) - usize::from(old.is_some());
     }
 
-    /// Removes `item` if only versions that ended through `expired_time`, and are not pinned, had it.
-    pub fn remove_item_if_unused(&mut self, item: IndexItem, expired_time: Timestamp, pinned: &PinnedVersions) {
-        if let Entry::Occupied(entry) = self.tree.entry(item)
-            && let (key, slot) = entry.key()
-            && *entry.get() <= expired_time
-            && pinned.iter_versions(*slot).all(|version| extract_key(version.row, &self.columns) != *key)
-        {
-            self.version_bytes -= measure_item(entry.key());
-            entry.remove();
+    fn add_key(&mut self, key: &[u8], slot: Slot, end: Sequence) {
+        self.update_item(key, slot, |old| match old {
+            None => Some(Lifetime::new(end, false)),
+            Some(old) => Some(Lifetime::new(end.max(old.get_end()), true)),
+        });
+    }
+
+    /// Indexes a version that the change `end` has ended, or a current one with [`Lifetime::NO_END`].
+    pub fn add_version(&mut self, version: &Version<'_>, end: Sequence) {
+        if let Some(row) = version.get_present_row() {
+            self.add_key(&extract_key(row, &self.columns), version.slot, end);
         }
+    }
+
+    /// Records that the change `sequence` replaced `old` by `new`. Returns whether that ended an item.
+    pub fn apply_change(&mut self, old: &Version<'_>, new: &Version<'_>, sequence: Sequence) -> bool {
+        let find_key = |version: &Version<'_>| version.get_present_row().map(|row| extract_key(row, &self.columns));
+        let (old_key, new_key) = (find_key(old), find_key(new));
+        if old_key == new_key {
+            return false;
+        }
+        if let Some(key) = &old_key {
+            self.update_item(key, old.slot, |old| Some(Lifetime::new(sequence, old.is_some_and(Lifetime::has_gaps))));
+        }
+        if let Some(key) = &new_key {
+            self.add_key(key, new.slot, Lifetime::NO_END);
+        }
+        old_key.is_some()
+    }
+
+    /// Removes the item of `version` if only versions that ended before `first_live`, and are not pinned, had it.
+    pub fn remove_item_if_unused(&mut self, version: &Version<'_>, first_live: Sequence, pinned: &PinnedVersions) {
+        let Some(row) = version.get_present_row().filter(|_| self.ended_bytes > 0) else { return };
+        let (key, columns) = (extract_key(row, &self.columns), self.columns.clone());
+        let has_key = |row: &RowRef| inspect_key(row, &columns, |other| other == key.as_bytes());
+        let is_used = |lifetime: &Lifetime| {
+            // Without gaps, a snapshot sees the key only if the latest one before its end does.
+            let version_count = if lifetime.has_gaps() { usize::MAX } else { 1 };
+            let mut versions = pinned.iter_chain(version.slot, lifetime.get_end()).take(version_count);
+            lifetime.get_end() >= first_live
+                || versions.any(|(_, pinned)| pinned.get_present_row().is_some_and(has_key))
+        };
+        self.update_item(&key, version.slot, |lifetime| lifetime.filter(is_used));
     }
 }

@@ -5,18 +5,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use smallvec::SmallVec;
+use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{
-    Diff, Key, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, Timestamp, UpdateBatch, WorkingSet, planted,
+    CollectionId, Diff, Key, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, Timestamp, UpdateBatch,
+    WorkingSet, planted,
 };
 
 use crate::Retention;
-use crate::changelog::Changelog;
-use crate::cursor::{Cursor, ReadStep};
+use crate::changelog::{Changelog, ChangelogEntry, copy_entry, create_entry};
+use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::ErrorHistory;
 use crate::ordered_index::OrderedIndex;
+use crate::pinned_versions::SnapshotBytes;
 use crate::scan::Scan;
-use crate::selection::Selection;
-use crate::table::{HashedKey, Table};
+use crate::selection::{Columns, Selection};
+use crate::table::Table;
 use crate::update_pairs::{PairedDiff, pair_diffs};
 
 /// The most entries that are changed under one acquisition of the write lock.
@@ -64,13 +67,13 @@ pub struct Changes {
 pub struct PartitionStats {
     /// The number of distinct current rows.
     pub row_count: usize,
-    /// The bytes of the current rows, without index overhead.
+    /// The memory of the current rows and their indexes.
     pub live_bytes: usize,
-    /// The bytes of superseded versions that the indexes keep.
+    /// The memory of superseded versions, with the slots and index items that only they need.
     pub version_bytes: usize,
     /// The number of items in the primary index and all ordered indexes.
     pub index_item_count: usize,
-    /// The bytes of the changelog.
+    /// The memory of the changelog.
     pub changelog_bytes: usize,
 }
 
@@ -94,7 +97,7 @@ pub(crate) struct State {
 /// [`Partition::advance_upper`]. All other methods may run concurrently with them and each other.
 pub struct Partition {
     pub(crate) state: RwLock<State>,
-    key_columns: Vec<usize>,
+    key_columns: Columns,
     as_of: Timestamp,
     upper: AtomicU64,
     /// The timestamp of the latest write, or `as_of`. It changes only under the state's lock.
@@ -103,27 +106,39 @@ pub struct Partition {
     pub(crate) pins: Mutex<Vec<Timestamp>>,
     /// Serializes compactions, each of which works from its own list of snapshots.
     compaction_lock: Mutex<()>,
+    row_memory: MemoryAccount,
+    changelog_memory: MemoryAccount,
 }
 
 impl Partition {
     /// Creates an empty partition with `since = upper = as_of`. Updates at `as_of` are its initial
     /// contents. `key_columns` is empty for a keyless collection; keys need not be unique.
     pub fn new(key_columns: Vec<usize>, as_of: Timestamp) -> Self {
+        let (table, row_memory) = Table::new(&key_columns, as_of);
         let state = State {
-            table: Table::new(&key_columns, as_of),
+            table,
             changelog: Changelog::default(),
             errors: ErrorHistory::default(),
             retention: Retention { since: as_of, index_since: as_of, snapshots: Vec::new() },
         };
         Self {
             state: RwLock::new(state),
-            key_columns,
+            key_columns: key_columns[..].into(),
             as_of,
             upper: AtomicU64::new(as_of),
             written_timestamp: AtomicU64::new(as_of),
             pins: Mutex::default(),
             compaction_lock: Mutex::default(),
+            row_memory,
+            changelog_memory: MemoryAccount::new(MemoryKind::History),
         }
+    }
+
+    /// Lists the partition's memory accounts under `collection`.
+    pub fn set_collection(&self, collection: CollectionId) {
+        self.row_memory.set_collection(collection);
+        self.changelog_memory.set_collection(collection);
+        self.state.read().table.set_collection(collection);
     }
 
     /// Returns the columns of the primary key.
@@ -159,13 +174,20 @@ impl Partition {
     /// Returns the partition's size.
     pub fn get_stats(&self) -> PartitionStats {
         let state = self.state.read();
+        let deleted_bytes = state.table.get_deleted_bytes();
         PartitionStats {
-            row_count: state.table.sizes.live_row_count,
-            live_bytes: state.table.sizes.live_bytes,
-            version_bytes: state.table.get_version_bytes(),
+            row_count: state.table.rows.get_slots().get_live_count(),
+            live_bytes: self.row_memory.get_bytes().saturating_sub(deleted_bytes),
+            version_bytes: state.table.get_superseded_bytes() + deleted_bytes,
             index_item_count: state.table.count_index_items(),
             changelog_bytes: state.changelog.get_byte_count(),
         }
+    }
+
+    /// Lists the snapshots and scans that the last compaction kept, in ascending order, with their part of
+    /// [`PartitionStats::version_bytes`]. The rest is in the undo log, which also serves the snapshots within the pin delay.
+    pub fn list_snapshot_bytes(&self) -> Vec<SnapshotBytes> {
+        self.state.read().table.list_snapshot_bytes()
     }
 
     /// Returns the rate of changes in the `window_ms` before the upper, as far as the changelog has them.
@@ -183,24 +205,21 @@ impl Partition {
     /// Adds the memory that every write uses, whatever its keys, to `working_set`.
     pub fn list_write_working_set(&self, working_set: &mut WorkingSet) {
         working_set.add_value(self);
-        working_set.add_buffer(&self.key_columns);
-        self.state.read().table.entries.list_working_set(working_set);
+        self.state.read().table.rows.list_working_set(working_set);
     }
 
     fn begin_write(&self, timestamp: Timestamp) -> RwLockWriteGuard<'_, State> {
-        let state = self.state.write();
+        let mut state = self.state.write();
         state.changelog.prefetch_end();
         let lower = self.get_written_timestamp().max(self.get_upper());
         assert!(timestamp >= lower, "a write at {timestamp} is below the write frontier {lower}");
         self.written_timestamp.store(timestamp, Ordering::Release);
+        state.table.begin_write(timestamp);
         state
     }
 
-    /// The initial contents are no change, so they stay out of the changelog.
-    fn record_batch(&self, state: &mut State, batch: UpdateBatch) {
-        if batch.timestamp > self.as_of && !batch.is_empty() {
-            state.changelog.push_back(batch);
-        }
+    fn record_entry(&self, state: &mut State, entry: ChangelogEntry) {
+        self.changelog_memory.charge_allocations(|| state.changelog.push_back(entry));
     }
 
     /// Adds the diffs of `batch`. Several batches may have the same timestamp.
@@ -209,11 +228,20 @@ impl Partition {
     ///
     /// If the timestamp is below the upper or below that of an earlier write.
     pub fn append(&self, batch: UpdateBatch) {
+        // The initial contents are no change, so they stay out of the changelog.
+        let is_change = batch.timestamp > self.as_of && !batch.is_empty();
+        let entry = is_change.then(|| copy_entry(&self.changelog_memory, &batch));
         let mut state = self.begin_write(batch.timestamp);
-        let hash_key = |table: &Table, update: PairedDiff<'_>| table.hash_row_key(update.row);
-        let apply = |table: &mut Table, key, PairedDiff { row, diff, replacement }: PairedDiff<'_>| match replacement {
-            Some(new_row) => table.apply_replacement(key, (row, new_row), batch.timestamp, -diff),
-            None => table.apply_diff(key, row, batch.timestamp, diff),
+        let _scope = self.row_memory.enter();
+        let hash_key = |table: &Table, update: PairedDiff<'_>| {
+            if table.has_duplicates() {
+                table.rows.prefetch_group(table.rows.key.hash_bytes(update.row.as_bytes()));
+            }
+            table.rows.key.hash_row_key(update.row)
+        };
+        let apply = |table: &mut Table, hash, PairedDiff { row, diff, replacement }: PairedDiff<'_>| match replacement {
+            Some(new_row) => table.apply_replacement(hash, row, new_row, -diff),
+            None => table.apply_diff(hash, row, diff),
         };
         // Retractions come first, so that an update reuses the entry of its key.
         let mut has_insertions = false;
@@ -223,9 +251,11 @@ impl Partition {
             let insertions = pair_diffs(&batch.rows, &self.key_columns).filter(|update| update.diff > 0);
             apply_in_chunks(&mut state, insertions, hash_key, apply);
         }
-        seal_changes(&mut state, |_, _| {});
+        seal_changes(&mut state, None);
         state.errors.append(batch.timestamp, &batch.errors);
-        self.record_batch(&mut state, batch);
+        if let Some(entry) = entry {
+            self.record_entry(&mut state, entry);
+        }
     }
 
     /// Applies `changes` in order, and records their net diffs. A partition takes either upserts or
@@ -236,31 +266,36 @@ impl Partition {
     /// If `timestamp` is below the upper or below that of an earlier write.
     pub fn apply_upserts<'a>(&self, timestamp: Timestamp, changes: impl IntoIterator<Item = Change<'a>>) {
         let mut state = self.begin_write(timestamp);
+        let _scope = self.row_memory.enter();
         let hash_key = |table: &Table, change| match change {
-            Change::Upsert(row) | Change::Merge(row, _) => table.hash_row_key(row),
-            Change::Delete(key) => table.hash_key(key.clone()),
+            Change::Upsert(row) | Change::Merge(row, _) => table.rows.key.hash_row_key(row),
+            Change::Delete(key) => table.rows.key.hash_bytes(key),
         };
         let (mut diff_bytes, mut packer) = (0, RowPacker::new());
-        apply_in_chunks(&mut state, changes.into_iter(), hash_key, |table, key, change| match change {
+        apply_in_chunks(&mut state, changes.into_iter(), hash_key, |table, hash, change| match change {
             Change::Upsert(row) => {
                 diff_bytes += 2 * row.as_bytes().len();
-                table.upsert_row(key, row, timestamp);
+                table.upsert_row(hash, row);
             }
             Change::Merge(row, kept_columns) => {
-                let row =
-                    table.get_latest_row(&key).map_or(row, |old_row| packer.merge_upsert(row, old_row, kept_columns));
+                let row = table
+                    .get_latest_row(hash, row)
+                    .map_or(row, |old_row| packer.merge_upsert(row, old_row, kept_columns));
                 diff_bytes += 2 * row.as_bytes().len();
-                table.upsert_row(key, row, timestamp);
+                table.upsert_row(hash, row);
             }
-            Change::Delete(_) => table.delete_key(key, timestamp),
+            Change::Delete(key) => table.delete_key(hash, key),
         });
         if timestamp == self.as_of {
-            return seal_changes(&mut state, |_, _| {});
+            return seal_changes(&mut state, None);
         }
-        let mut diffs = RowBatchBuilder::with_capacity(diff_bytes);
-        seal_changes(&mut state, |row, diff| diffs.push(row, diff));
-        let rows = RwLockWriteGuard::unlocked(&mut state, || diffs.finish());
-        self.record_batch(&mut state, UpdateBatch { timestamp, rows, errors: Vec::new() });
+        let mut diffs = self.changelog_memory.charge_allocations(|| RowBatchBuilder::with_capacity(diff_bytes.max(1)));
+        seal_changes(&mut state, Some(&mut diffs));
+        if !diffs.is_empty() {
+            let copy_diffs = || UpdateBatch::new(timestamp, diffs.to_batch());
+            let entry = RwLockWriteGuard::unlocked(&mut state, || create_entry(&self.changelog_memory, copy_diffs));
+            self.record_entry(&mut state, entry);
+        }
     }
 
     /// Declares the times below `upper` complete. A lower value than the current one has no effect.
@@ -272,13 +307,15 @@ impl Partition {
     /// `since` through the partition's `as_of`; others are ignored. It has no effect once compaction
     /// has passed `as_of`.
     pub fn restore_history(&self, since: Timestamp, batches: Vec<UpdateBatch>) {
+        let entries: Vec<_> = batches.into_iter().map(|batch| copy_entry(&self.changelog_memory, &batch)).collect();
+        let _scope = self.changelog_memory.enter();
         let mut state = self.state.write();
         if state.retention.since > self.as_of {
             return;
         }
         let missing_times = since + 1..=state.retention.since;
-        for batch in batches.into_iter().rev().filter(|batch| missing_times.contains(&batch.timestamp)) {
-            state.changelog.push_front(batch);
+        for entry in entries.into_iter().rev().filter(|(timestamp, ..)| missing_times.contains(timestamp)) {
+            state.changelog.push_front(entry);
         }
         state.retention.since = state.retention.since.min(since);
     }
@@ -320,7 +357,7 @@ impl Partition {
         Ok(index_timestamp)
     }
 
-    /// Reads `selection` under one short lock, if that takes at most `entry_limit` index entries and
+    /// Reads `selection` under one short lock, if that takes at most `entry_limit` index entries and 256 KiB, and
     /// the partition has no recent errors. Returns `None` if a [`Scan`] is needed instead.
     pub fn try_lookup(
         &self,
@@ -333,13 +370,19 @@ impl Partition {
             return Ok(None);
         }
         let mut cursor = Cursor::new(&state.table, selection);
-        let is_small = state.table.entries.get_slot_count() as usize <= entry_limit;
+        let is_small = state.table.rows.get_slots().get_live_count() <= entry_limit;
         if cursor.is_sequential() && !(is_small && *selection == Selection::All) {
             return Ok(None);
         }
         let mut rows = RowBatchBuilder::default();
         let visit = |row: &RowRef, count| rows.push(row, count);
-        let mut step = ReadStep { table: &state.table, timestamp, entry_budget: entry_limit, visit };
+        let mut step = ReadStep {
+            table: &state.table,
+            horizon: state.table.find_horizon(timestamp),
+            entry_budget: entry_limit,
+            byte_budget: STEP_BYTES,
+            visit,
+        };
         let is_complete = cursor.advance(selection, &mut step);
         drop(state);
         Ok(is_complete.then(|| rows.finish()))
@@ -357,11 +400,11 @@ impl Partition {
             Selection::Keys { columns, keys }
                 if **columns == *self.key_columns
                     && !columns.is_empty()
+                    && !state.table.has_duplicates()
                     && state.errors.is_empty_from(timestamp)
                     && timestamp >= state.retention.index_since =>
             {
-                let slots = keys.iter().flat_map(|key| state.table.iter_slots(key));
-                slots.filter_map(|slot| state.table.find_next_change(slot, timestamp)).min()
+                keys.iter().filter_map(|key| state.table.find_next_change(key, timestamp)).min()
             }
             _ if timestamp >= state.retention.since => {
                 state.changelog.iter_between(timestamp, upper).next().map(|logged| logged.batch.timestamp)
@@ -411,8 +454,9 @@ impl Partition {
         // Pinning copies nearly every expiring version, which is wasted on a snapshot that ends soon.
         let young_snapshot = snapshots.iter().find(|time| time.saturating_add(pin_delay_ms) > index_since);
         let expiry_time = young_snapshot.map_or(index_since, |time| index_since.min(*time));
-        let mut collection = state.table.start_collection(expiry_time, snapshots);
-        while state.table.collect_garbage(&mut collection, 4 * WRITE_CHUNK_ENTRY_COUNT) {
+        let _scope = self.row_memory.enter();
+        state.table.start_collection(expiry_time, &snapshots);
+        while state.table.collect_garbage() {
             RwLockWriteGuard::bump(&mut state);
         }
         drop(state);
@@ -424,6 +468,7 @@ impl Partition {
     pub fn set_indexes(&self, column_lists: &[Vec<usize>]) {
         let is_listed = |index: &OrderedIndex| column_lists.iter().any(|columns| **columns == *index.columns);
         let mut state = self.state.write();
+        let _scope = self.row_memory.enter();
         let indexes = &mut state.table.indexes;
         let dropped: Vec<_> = indexes.extract_if(.., |index| !is_listed(index) && !index.is_in_use()).collect();
         for columns in column_lists {
@@ -439,8 +484,9 @@ impl Partition {
     /// indexes are complete.
     pub fn build_indexes(&self, entry_limit: usize) -> bool {
         let mut state = self.state.write();
+        let _scope = self.row_memory.enter();
         for _ in 0..entry_limit.div_ceil(WRITE_CHUNK_ENTRY_COUNT) {
-            if !state.table.continue_index_build(WRITE_CHUNK_ENTRY_COUNT as u32) {
+            if !state.table.continue_index_build(WRITE_CHUNK_ENTRY_COUNT) {
                 break;
             }
             RwLockWriteGuard::bump(&mut state);
@@ -449,8 +495,8 @@ impl Partition {
     }
 }
 
-fn seal_changes(state: &mut RwLockWriteGuard<'_, State>, mut emit_diff: impl FnMut(&RowRef, Diff)) {
-    while state.table.seal_changes(WRITE_CHUNK_ENTRY_COUNT, &mut emit_diff) {
+fn seal_changes(state: &mut RwLockWriteGuard<'_, State>, mut diffs: Option<&mut RowBatchBuilder>) {
+    while state.table.seal_changes(WRITE_CHUNK_ENTRY_COUNT, diffs.as_deref_mut()) {
         RwLockWriteGuard::bump(state);
     }
 }
@@ -459,15 +505,20 @@ fn seal_changes(state: &mut RwLockWriteGuard<'_, State>, mut emit_diff: impl FnM
 fn apply_in_chunks<T: Copy>(
     state: &mut RwLockWriteGuard<'_, State>,
     mut items: impl Iterator<Item = T>,
-    hash_key: impl Fn(&Table, T) -> HashedKey,
-    mut apply: impl FnMut(&mut Table, HashedKey, T),
+    hash_key: impl Fn(&Table, T) -> u64,
+    mut apply: impl FnMut(&mut Table, u64, T),
 ) {
-    let mut chunk = SmallVec::<[(HashedKey, T); WRITE_CHUNK_ENTRY_COUNT]>::new();
+    let mut chunk = SmallVec::<[(u64, T); WRITE_CHUNK_ENTRY_COUNT]>::new();
     loop {
-        chunk.extend(items.by_ref().take(WRITE_CHUNK_ENTRY_COUNT).map(|item| (hash_key(&state.table, item), item)));
+        let rows = &state.table.rows;
+        for item in items.by_ref().take(WRITE_CHUNK_ENTRY_COUNT) {
+            let hash = hash_key(&state.table, item);
+            rows.prefetch_group(hash);
+            chunk.push((hash, item));
+        }
         let is_last = chunk.len() < WRITE_CHUNK_ENTRY_COUNT;
-        state.table.prefetch_entries(chunk.iter().map(|(key, _)| key));
-        chunk.drain(..).for_each(|(key, item)| apply(&mut state.table, key, item));
+        chunk.iter().for_each(|(hash, _)| rows.prefetch_candidate(*hash));
+        chunk.drain(..).for_each(|(hash, item)| apply(&mut state.table, hash, item));
         if is_last {
             return;
         }

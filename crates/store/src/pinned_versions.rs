@@ -1,134 +1,287 @@
 //! Versions that have expired from the undo log and that a held snapshot still sees.
 //!
-//! With hundreds of open transactions nearly every change of the last minute is here, so the versions
-//! of a slot are packed into one buffer, at about ten bytes beyond their rows.
+//! A version is stored once, in the *segment* of the latest snapshot that sees it. Pinning appends to a segment. Releasing a
+//! snapshot copies what its predecessor sees, and frees the segment's pages together.
+//!
+//! Invariant: if a slot existed at a held snapshot, its first change after that snapshot has expired, and no later snapshot
+//! precedes that change, then the snapshot's segment has the slot's version, even if that is a deletion.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use tidemark_repr::Timestamp;
+use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 
-use tidemark_repr::hash::HashMap;
-use tidemark_repr::{Diff, RowRef, Timestamp};
+use crate::hash_index::{HashIndex, spread_bits};
+use crate::version::{Sequence, Slot, Version};
+use crate::version_page::{PAGE_RECORD_COUNT, VersionPage};
 
-use crate::entry::Slot;
-
-/// The longest encoding of a version's header: four varints.
-const MAX_HEADER_BYTES: usize = 40;
-
-/// `(begin, end - begin, count, row length)`.
-type Header = (Timestamp, u64, Diff, usize);
-
-/// A row that has the non-zero multiplicity `count` during `[begin, end)`.
-#[derive(Clone, Copy)]
-pub(crate) struct PinnedVersion<'a> {
-    pub row: &'a RowRef,
-    pub begin: Timestamp,
-    pub end: Timestamp,
-    pub count: Diff,
+/// The memory that a partition keeps for one held snapshot or running scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotBytes {
+    /// The snapshot.
+    pub timestamp: Timestamp,
+    /// The versions that no other snapshot sees. Releasing this one alone frees them.
+    pub exclusive_bytes: usize,
+    /// The versions that no later snapshot sees. Releasing this one and all earlier ones frees them.
+    pub latest_bytes: usize,
 }
 
-/// Decodes the versions in `bytes`, each with its position.
-fn decode_versions(bytes: &[u8]) -> impl Iterator<Item = (Range<usize>, PinnedVersion<'_>)> {
-    let mut end_offset = 0;
-    std::iter::from_fn(move || {
-        let start_offset = end_offset;
-        let ((begin, duration, count, length), rest) =
-            postcard::take_from_bytes::<Header>(&bytes[start_offset..]).ok()?;
-        end_offset = bytes.len() - rest.len() + length;
-        Some((
-            start_offset..end_offset,
-            PinnedVersion { row: RowRef::from_bytes(&rest[..length]), begin, end: begin + duration, count },
-        ))
-    })
+struct Segment {
+    horizon: Sequence,
+    /// All but the last are full.
+    pages: Vec<VersionPage>,
+    /// The position of each slot's record.
+    positions: HashIndex,
+    record_bytes: usize,
+    /// The size of the records that begin at or after `exclusive_start`, among the first `measured_count`.
+    exclusive_bytes: usize,
+    exclusive_start: Sequence,
+    measured_count: u32,
 }
 
-/// Returns the latest of the sorted `snapshots` in `[begin, end)`.
-#[inline]
-pub(crate) fn find_pinning_snapshot(snapshots: &[Timestamp], begin: Timestamp, end: Timestamp) -> Option<Timestamp> {
-    snapshots[..snapshots.partition_point(|time| *time < end)].last().copied().filter(|snapshot| *snapshot >= begin)
+/// Clients do not choose slots, so a fixed multiplier suffices.
+fn hash_slot(slot: Slot) -> u64 {
+    spread_bits(slot.into())
 }
 
-#[derive(Default)]
+fn get_record(pages: &[VersionPage], position: u32) -> &[u8] {
+    pages[position as usize / PAGE_RECORD_COUNT].get_record(position as usize % PAGE_RECORD_COUNT)
+}
+
+impl Segment {
+    fn get_record_count(&self) -> u32 {
+        self.positions.get_value_count() as u32
+    }
+
+    fn find_version(&self, slot: Slot) -> Option<Version<'_>> {
+        self.positions.find_value(hash_slot(slot), |position| {
+            Some(Version::decode(get_record(&self.pages, position))).filter(|version| version.slot == slot)
+        })
+    }
+
+    fn push_record(&mut self, slot: Slot, record: &[u8]) {
+        if self.pages.last().is_none_or(VersionPage::is_full) {
+            self.pages.last_mut().into_iter().for_each(VersionPage::shrink_to_fit);
+            self.pages.push(VersionPage::default());
+        }
+        self.pages.last_mut().expect("a page has room").push_record(record);
+        self.record_bytes += record.len();
+        let position = self.get_record_count();
+        self.positions.insert_value(hash_slot(slot), position);
+        if self.positions.needs_resize() {
+            let hash_record = |position| (position, hash_slot(Version::decode(get_record(&self.pages, position)).slot));
+            self.positions.advance_resize(|start| (start..=position).map(hash_record));
+        }
+    }
+
+    /// Adds one page's worth of records to `exclusive_bytes`, for the preceding snapshot `start`. Returns false if none is left.
+    fn measure_exclusive_bytes(&mut self, start: Sequence) -> bool {
+        if start == 0 {
+            (self.exclusive_bytes, self.measured_count) = (self.record_bytes, self.get_record_count());
+        } else if start != self.exclusive_start {
+            (self.exclusive_bytes, self.measured_count) = (0, 0);
+        }
+        self.exclusive_start = start;
+        let positions =
+            self.measured_count..self.get_record_count().min(self.measured_count + PAGE_RECORD_COUNT as u32);
+        let records = positions.clone().map(|position| get_record(&self.pages, position));
+        let exclusive_records = records.filter(|record| Version::decode(record).begin >= start);
+        self.exclusive_bytes += exclusive_records.map(<[u8]>::len).sum::<usize>();
+        self.measured_count = positions.end;
+        !positions.is_empty()
+    }
+}
+
+/// The result of [`PinnedVersions::advance_release`].
+pub(crate) enum Release {
+    Complete,
+    Progressed,
+    /// These versions have left a released snapshot's segment. Their slots and index items may be unused now.
+    Removed(VersionPage),
+}
+
 pub(crate) struct PinnedVersions {
-    /// The encoded versions of each slot, oldest first. Their intervals are disjoint.
-    by_slot: HashMap<Slot, Vec<u8>>,
-    /// Each version once, under the latest snapshot that sees it.
-    by_snapshot: BTreeMap<Timestamp, Vec<Slot>>,
-    version_bytes: usize,
+    pub memory: MemoryAccount,
+    /// The held snapshots in ascending order, each with its horizon.
+    snapshots: Vec<(Timestamp, Sequence)>,
+    /// In the order of their horizons. None is empty.
+    segments: Vec<Segment>,
+    /// The segments before this index belong to held snapshots, and their exclusive bytes are measured.
+    checked_segment_count: usize,
+    /// The records of the segment at that index that were offered to its predecessor.
+    copied_record_count: u32,
+    /// The pages of a segment that no read finds any more.
+    removed_pages: Vec<VersionPage>,
 }
 
 impl PinnedVersions {
-    pub fn get_byte_count(&self) -> usize {
-        self.version_bytes + self.by_slot.len() * size_of::<(Slot, Vec<u8>)>()
-    }
-
-    pub fn has_versions(&self, slot: Slot) -> bool {
-        self.by_slot.contains_key(&slot)
-    }
-
-    pub fn iter_versions(&self, slot: Slot) -> impl Iterator<Item = PinnedVersion<'_>> {
-        decode_versions(self.by_slot.get(&slot).map_or(&[], Vec::as_slice)).map(|(_, version)| version)
-    }
-
-    pub fn find_version(&self, slot: Slot, timestamp: Timestamp) -> Option<PinnedVersion<'_>> {
-        self.iter_versions(slot).find(|version| version.end > timestamp).filter(|version| version.begin <= timestamp)
-    }
-
-    /// Keeps `version`, which must be the newest of `slot`, for `snapshot`.
-    pub fn add_version(&mut self, slot: Slot, version: PinnedVersion<'_>, snapshot: Timestamp) {
-        let (row, mut buffer) = (version.row.as_bytes(), [0; MAX_HEADER_BYTES]);
-        let header: Header = (version.begin, version.end - version.begin, version.count, row.len());
-        let header = postcard::to_slice(&header, &mut buffer).expect("the buffer fits every header");
-        let (bytes, byte_count) = (self.by_slot.entry(slot).or_default(), header.len() + row.len());
-        if bytes.len() + byte_count > bytes.capacity() {
-            bytes.reserve_exact(byte_count.max(bytes.len() / 4));
+    pub fn new() -> Self {
+        Self {
+            memory: MemoryAccount::new(MemoryKind::Hold),
+            snapshots: Vec::new(),
+            segments: Vec::new(),
+            checked_segment_count: 0,
+            copied_record_count: 0,
+            removed_pages: Vec::new(),
         }
-        bytes.extend_from_slice(header);
-        bytes.extend_from_slice(row);
-        self.version_bytes += byte_count + size_of::<Slot>();
-        self.by_snapshot.entry(snapshot).or_default().push(slot);
     }
 
-    /// Returns the snapshots that pin versions and are not among the sorted `snapshots`, newest first.
-    pub fn find_released_snapshots(&self, snapshots: &[Timestamp]) -> Vec<Timestamp> {
-        self.by_snapshot.keys().rev().copied().filter(|snapshot| snapshots.binary_search(snapshot).is_err()).collect()
+    /// Returns the horizon of `timestamp`, if that is a held snapshot.
+    pub fn find_horizon(&self, timestamp: Timestamp) -> Option<Sequence> {
+        let index = self.snapshots.binary_search_by_key(&timestamp, |(time, _)| *time).ok()?;
+        Some(self.snapshots[index].1)
     }
 
-    /// Returns a slot with a version that the `released` snapshot pins, for [`Self::release_version`].
-    pub fn pop_slot(&mut self, released: Timestamp) -> Option<Slot> {
-        let slot = self.by_snapshot.get_mut(&released)?.pop();
-        if slot.is_none() {
-            self.by_snapshot.remove(&released);
-        }
-        slot
+    /// Replaces the held snapshots. [`Self::advance_release`] must complete before the next version is pinned.
+    pub fn set_snapshots(&mut self, snapshots: Vec<(Timestamp, Sequence)>) {
+        (self.snapshots, self.checked_segment_count, self.copied_record_count) = (snapshots, 0, 0);
     }
 
-    /// Moves the version of `slot` at `released` to another of `snapshots`. If none sees it, removes it
-    /// and returns the result of `inspect_row` for its row.
-    pub fn release_version<T>(
-        &mut self,
-        slot: Slot,
-        released: Timestamp,
-        snapshots: &[Timestamp],
-        inspect_row: impl FnOnce(&RowRef) -> T,
-    ) -> Option<T> {
-        let bytes = self.by_slot.get_mut(&slot)?;
-        let (position, version) = decode_versions(bytes).find(|(_, version)| version.end > released)?;
-        if let Some(snapshot) = find_pinning_snapshot(snapshots, version.begin, version.end) {
-            self.by_snapshot.entry(snapshot).or_default().push(slot);
-            return None;
+    /// Returns the horizon of the latest held snapshot before the change `end`.
+    #[inline]
+    pub fn find_latest_horizon(&self, end: Sequence) -> Option<Sequence> {
+        let snapshot_count = self.snapshots.partition_point(|(_, horizon)| *horizon <= end);
+        Some(self.snapshots[snapshot_count.checked_sub(1)?].1)
+    }
+
+    fn get_segments_before(&self, end: Sequence) -> &[Segment] {
+        &self.segments[..self.segments.partition_point(|segment| segment.horizon <= end)]
+    }
+
+    /// Returns the version of `slot` in the segment of the held `horizon`. A key that changes often has it there.
+    pub fn find_own_version(&self, slot: Slot, horizon: Sequence) -> Option<Version<'_>> {
+        self.get_segments_before(horizon).last().filter(|segment| segment.horizon == horizon)?.find_version(slot)
+    }
+
+    /// Returns the version of `slot` at the held `horizon`. `end` is the slot's last expired change, and not below `horizon`.
+    ///
+    /// It searches the segments forwards and the slot's chain backwards in turns. The former is short if the slot changes
+    /// often, and the latter if it does not.
+    pub fn find_version(&self, slot: Slot, horizon: Sequence, end: Sequence) -> Option<Version<'_>> {
+        let later_segments = &self.segments[self.get_segments_before(horizon - 1).len()..];
+        let mut steps = self.iter_chain(slot, end).zip(later_segments);
+        let first_version = steps.find_map(|((_, version), segment)| match version.begin < horizon {
+            true => Some(version),
+            false => segment.find_version(slot),
+        });
+        first_version.filter(|version| version.begin < horizon)
+    }
+
+    /// Iterates backwards over the pinned versions of `slot` before its expired change `end`. Each comes with a change that is
+    /// at or after its end, and before the next held snapshot.
+    pub fn iter_chain(&self, slot: Slot, mut end: Sequence) -> impl Iterator<Item = (Sequence, Version<'_>)> {
+        std::iter::from_fn(move || {
+            let version = self.get_segments_before(end).last()?.find_version(slot)?;
+            Some((std::mem::replace(&mut end, version.begin), version))
+        })
+    }
+
+    /// Returns the index of the segment of `horizon`, which is created if there is none.
+    fn ensure_segment(segments: &mut Vec<Segment>, horizon: Sequence) -> usize {
+        if segments.last().is_some_and(|segment| segment.horizon == horizon) {
+            return segments.len() - 1;
         }
-        let result = inspect_row(version.row);
-        self.version_bytes -= position.len() + size_of::<Slot>();
-        bytes.drain(position);
-        if bytes.is_empty() {
-            self.by_slot.remove(&slot);
-        } else if bytes.len() * 2 < bytes.capacity() {
-            // A fresh allocation, because an allocator may keep the whole block when it shrinks one.
-            *bytes = bytes.clone();
+        segments.binary_search_by_key(&horizon, |segment| segment.horizon).unwrap_or_else(|index| {
+            let segment = Segment {
+                horizon,
+                pages: Vec::with_capacity(1),
+                positions: HashIndex::default(),
+                record_bytes: 0,
+                exclusive_bytes: 0,
+                exclusive_start: 0,
+                measured_count: 0,
+            };
+            segments.insert(index, segment);
+            index
+        })
+    }
+
+    /// Keeps the undo `record` of the change `end` if a held snapshot sees it.
+    pub fn pin_if_visible(&mut self, record: &[u8], end: Sequence) {
+        let version = Version::decode(record);
+        let precedes_slot = version.begin == 0 && version.count == 0;
+        if !precedes_slot
+            && let Some(horizon) = self.find_latest_horizon(end).filter(|horizon| version.begin < *horizon)
+        {
+            let _scope = self.memory.enter();
+            let index = Self::ensure_segment(&mut self.segments, horizon);
+            self.segments[index].push_record(version.slot, record);
+            self.checked_segment_count = self.checked_segment_count.min(index);
         }
-        if self.by_slot.is_empty() {
-            self.by_slot = HashMap::default();
+    }
+
+    /// Does one page's worth of removing the segments of released snapshots, and of measuring the others.
+    pub fn advance_release(&mut self) -> Release {
+        if let Some(page) = self.removed_pages.pop() {
+            return Release::Removed(page);
         }
-        Some(result)
+        while let Some(segment) = self.segments.get(self.checked_segment_count) {
+            let earlier_horizon = self.find_latest_horizon(segment.horizon - 1);
+            if self.find_latest_horizon(segment.horizon) != Some(segment.horizon) {
+                self.advance_segment_removal(earlier_horizon);
+                return Release::Progressed;
+            }
+            let has_measured =
+                self.segments[self.checked_segment_count].measure_exclusive_bytes(earlier_horizon.unwrap_or(0));
+            if has_measured {
+                return Release::Progressed;
+            }
+            self.checked_segment_count += 1;
+        }
+        self.removed_pages = Vec::new();
+        if self.segments.len() * 4 < self.segments.capacity() {
+            self.segments.shrink_to_fit();
+        }
+        Release::Complete
+    }
+
+    /// The segment stays readable until the snapshot at `earlier_horizon` has a copy of all that it sees.
+    fn advance_segment_removal(&mut self, earlier_horizon: Option<Sequence>) {
+        let _scope = self.memory.enter();
+        let released = &self.segments[self.checked_segment_count];
+        let (released_horizon, record_count) = (released.horizon, released.get_record_count());
+        let Some(earlier_horizon) = earlier_horizon.filter(|_| self.copied_record_count < record_count) else {
+            self.removed_pages = self.segments.remove(self.checked_segment_count).pages;
+            self.copied_record_count = 0;
+            self.checked_segment_count = self.checked_segment_count.saturating_sub(1);
+            return;
+        };
+        let positions = self.copied_record_count..record_count.min(self.copied_record_count + PAGE_RECORD_COUNT as u32);
+        self.copied_record_count = positions.end;
+        let is_visible = |record: &&[u8]| Version::decode(record).begin < earlier_horizon;
+        if !positions.clone().any(|position| is_visible(&get_record(&released.pages, position))) {
+            return;
+        }
+        let earlier_index = Self::ensure_segment(&mut self.segments, earlier_horizon);
+        self.checked_segment_count = earlier_index + 1;
+        let [earlier, released, ..] = &mut self.segments[earlier_index..] else { unreachable!("both segments exist") };
+        assert_eq!(released.horizon, released_horizon, "segments are released in ascending order");
+        for record in positions.map(|position| get_record(&released.pages, position)).filter(is_visible) {
+            let slot = Version::decode(record).slot;
+            // It is there already if an earlier compaction stopped halfway.
+            if earlier.find_version(slot).is_none() {
+                earlier.push_record(slot, record);
+            }
+        }
+    }
+
+    /// Divides `total_bytes` among the held snapshots, in proportion to the size of their records.
+    pub fn list_snapshot_bytes(&self, total_bytes: usize) -> Vec<SnapshotBytes> {
+        let record_bytes: usize = self.segments.iter().map(|segment| segment.record_bytes).sum();
+        let scale_bytes =
+            |byte_count: usize| (byte_count as u128 * total_bytes as u128 / record_bytes as u128) as usize;
+        let mut sizes = Vec::with_capacity(self.snapshots.len());
+        // Snapshots without a change between them see the same versions.
+        for group in self.snapshots.chunk_by(|left, right| left.1 == right.1) {
+            sizes.extend(group.iter().map(|&(timestamp, _)| SnapshotBytes {
+                timestamp,
+                exclusive_bytes: 0,
+                latest_bytes: 0,
+            }));
+            let segment = self.get_segments_before(group[0].1).last().filter(|segment| segment.horizon == group[0].1);
+            if let (Some(segment), Some(size)) = (segment, sizes.last_mut()) {
+                size.latest_bytes = scale_bytes(segment.record_bytes);
+                size.exclusive_bytes = if group.len() == 1 { scale_bytes(segment.exclusive_bytes) } else { 0 };
+            }
+        }
+        sizes
     }
 }

@@ -7,10 +7,11 @@ use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch};
 
 use crate::changelog::{LoggedBatch, hash_key};
-use crate::cursor::{Cursor, ReadStep};
+use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::add_error;
 use crate::partition::{Partition, ReadError};
 use crate::selection::{ScanOrder, Selection, extract_key};
+use crate::version::Sequence;
 
 /// The entries that [`Iterator::next`] examines under one acquisition of the read lock.
 const CHUNK_ENTRY_COUNT: usize = 512;
@@ -27,6 +28,7 @@ pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
     partition: P,
     /// The pinned time at which the indexes are read.
     index_timestamp: Timestamp,
+    horizon: Sequence,
     selection: Selection,
     errors: Vec<(SqlError, Diff)>,
     /// The batches between the requested time and `index_timestamp` that are not in `corrections` yet.
@@ -49,6 +51,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         let state = partition.state.read();
         let index_timestamp = partition.check_readable(&state, timestamp)?;
         partition.pins.lock().push(index_timestamp);
+        let horizon = state.table.find_horizon(index_timestamp);
         let cursor = Cursor::new(&state.table, &selection);
         let undo_batches: Vec<_> = state.changelog.iter_between(timestamp, index_timestamp + 1).cloned().collect();
         let mut errors = state.errors.get_errors(index_timestamp);
@@ -67,6 +70,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             key_hash,
             partition,
             index_timestamp,
+            horizon,
             needs_sort: selection.get_order() != ScanOrder::Any && !is_cursor_ordered,
             selection,
             errors: errors.into_iter().collect(),
@@ -121,7 +125,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         self.cursor.is_none() && self.deferred_rows.is_empty()
     }
 
-    /// Returns the next chunk, which comes from at most `entry_limit` keys, or `None` at the end.
+    /// Returns the next chunk, which comes from at most `entry_limit` entries and has about 256 KiB at most, or `None` at the end.
     pub fn read_chunk(&mut self, entry_limit: usize) -> Option<RowBatch> {
         let entry_limit = entry_limit.max(1);
         let mut rows = RowBatchBuilder::default();
@@ -163,7 +167,8 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             }
         };
         let state = self.partition.state.read();
-        let mut step = ReadStep { table: &state.table, timestamp: self.index_timestamp, entry_budget, visit };
+        let mut step =
+            ReadStep { table: &state.table, horizon: self.horizon, entry_budget, byte_budget: STEP_BYTES, visit };
         let is_exhausted = cursor.advance(selection, &mut step);
         drop(state);
         if is_exhausted {

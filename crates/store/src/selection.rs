@@ -114,13 +114,19 @@ impl Selection {
     }
 }
 
-pub(crate) fn extract_key(row: &RowRef, columns: &[usize]) -> Key {
+/// Calls `inspect` with the key of `columns` in `row`. `inspect` must not encode another key.
+#[inline]
+pub(crate) fn inspect_key<T>(row: &RowRef, columns: &[usize], inspect: impl FnOnce(&[u8]) -> T) -> T {
     thread_local! {
         static PACKER: RefCell<KeyPacker> = RefCell::default();
     }
-    PACKER.with_borrow_mut(|packer| Key::from_bytes(packer.pack_columns(row, columns)))
+    PACKER.with_borrow_mut(|packer| inspect(packer.pack_columns(row, columns)))
 }
 
-pub(crate) fn has_prefix(key: &Key, prefix: &Key) -> bool {
+pub(crate) fn extract_key(row: &RowRef, columns: &[usize]) -> Key {
+    inspect_key(row, columns, Key::from_bytes)
+}
+
+fn has_prefix(key: &Key, prefix: &Key) -> bool {
     key.as_bytes().starts_with(prefix.as_bytes())
 }

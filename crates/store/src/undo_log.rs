@@ -1,148 +1,175 @@
 //! Superseded versions, in the order in which they were superseded.
 //!
-//! Records are addressed by sequence number and expire from the front. A reference to an expired record
-//! is recognized by its number, so expiry reads the log sequentially and touches no entry.
+//! The record with a change's sequence number is the version that the change ended, so the `begin` of each version leads
+//! to the one before. Records expire from the front. A reference to an expired record is recognized by its number, so expiry
+//! touches only the records that are marked for cleanup.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidemark_repr::{Diff, RowRef, Timestamp, prefetch_end};
+use tidemark_repr::Timestamp;
+use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 
-use crate::entry::{Entry, Slot};
+use crate::chain_shortcuts::ChainShortcuts;
+use crate::version::{MAX_SEQUENCE, Sequence, Version};
+use crate::version_page::{PAGE_RECORD_COUNT, VersionPage};
 
-const PAGE_RECORD_COUNT: u64 = 128;
+/// A page starts with the size of its predecessor, up to this one.
+const MAX_INITIAL_PAGE_BYTES: usize = 64 << 10;
 
-/// The number of a record. Zero is never used, so it means "none".
-pub(crate) type Sequence = u64;
-
-/// The row of `slot` had multiplicity `count`, possibly zero, during `[begin, end)`.
-#[derive(Clone)]
-pub(crate) struct UndoRecord {
-    pub begin: Timestamp,
-    pub end: Timestamp,
-    pub count: Diff,
-    pub previous: Sequence,
-    pub slot: Slot,
-    /// Whether the next version has multiplicity zero, so that the slot may be freed after this record.
-    pub is_deletion: bool,
-    row_bytes: Range<usize>,
-}
-
-#[derive(Default)]
 struct Page {
-    records: Vec<UndoRecord>,
-    bytes: Vec<u8>,
+    records: VersionPage,
+    /// The records whose expiry may free a slot or an item of an ordered index.
+    cleanup_mask: u128,
 }
 
 pub(crate) struct UndoLog {
-    /// The first page starts at a multiple of the page size, at or before `live.start`.
+    pub memory: MemoryAccount,
+    pub shortcuts: ChainShortcuts,
+    /// All but the last are full.
     pages: VecDeque<Page>,
-    /// An expired page, whose allocations the next page uses.
-    spare_page: Option<Page>,
+    /// The number of the first page's first record.
+    first_page_start: Sequence,
     live: Range<Sequence>,
-    byte_count: usize,
-}
-
-impl Default for UndoLog {
-    fn default() -> Self {
-        Self { pages: VecDeque::new(), spare_page: None, live: PAGE_RECORD_COUNT..PAGE_RECORD_COUNT, byte_count: 0 }
-    }
+    /// The timestamps of the recent writes, each with its first change.
+    write_times: VecDeque<(Timestamp, Sequence)>,
 }
 
 impl UndoLog {
-    /// A larger buffer is freed instead of reused.
-    const MAX_SPARE_BYTES: usize = 64 << 10;
+    pub fn new() -> Self {
+        Self {
+            memory: MemoryAccount::new(MemoryKind::History),
+            shortcuts: ChainShortcuts::default(),
+            pages: VecDeque::new(),
+            first_page_start: 1,
+            live: 1..1,
+            write_times: VecDeque::new(),
+        }
+    }
 
+    #[inline]
     pub fn get_live_range(&self) -> Range<Sequence> {
         self.live.clone()
     }
 
-    pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+    /// Gives the following changes `timestamp`.
+    #[inline]
+    pub fn begin_write(&mut self, timestamp: Timestamp) {
+        if let Some(page) = self.pages.back() {
+            page.records.prefetch_end();
+        }
+        if self.write_times.back().is_none_or(|(latest, _)| *latest < timestamp) {
+            let _scope = self.memory.enter();
+            self.write_times.push_back((timestamp, self.live.end));
+        }
+    }
+
+    /// Returns the number of the first change after `timestamp`, which is not below the last [`Self::forget_times`].
+    #[inline]
+    pub fn find_horizon(&self, timestamp: Timestamp) -> Sequence {
+        // Most reads are at most a few writes old.
+        let index = match self.write_times.iter().rev().take(4).position(|(time, _)| *time <= timestamp) {
+            Some(later_count) => self.write_times.len() - later_count,
+            None => self.write_times.partition_point(|(time, _)| *time <= timestamp),
+        };
+        self.write_times.get(index).map_or(self.live.end, |(_, sequence)| *sequence)
+    }
+
+    /// Returns the timestamp of the change `sequence`, unless it is forgotten.
+    pub fn find_time(&self, sequence: Sequence) -> Option<Timestamp> {
+        let write_count = self.write_times.partition_point(|(_, first)| *first <= sequence);
+        Some(self.write_times[write_count.checked_sub(1)?].0)
+    }
+
+    /// Forgets the timestamps of the writes through `timestamp`.
+    pub fn forget_times(&mut self, timestamp: Timestamp) {
+        let write_count = self.write_times.iter().take_while(|(time, _)| *time <= timestamp).count();
+        self.write_times.drain(..write_count);
+        release_capacity(&mut self.write_times);
     }
 
     #[inline]
     fn locate_record(&self, sequence: Sequence) -> (usize, usize) {
-        let page_index = sequence / PAGE_RECORD_COUNT - self.live.start / PAGE_RECORD_COUNT;
-        (page_index as usize, (sequence % PAGE_RECORD_COUNT) as usize)
+        let offset = (sequence - self.first_page_start) as usize;
+        (offset / PAGE_RECORD_COUNT, offset % PAGE_RECORD_COUNT)
     }
 
-    /// Returns the record `sequence` and its row, unless it has expired.
+    /// Returns the encoding of the live record `sequence`.
     #[inline]
-    pub fn get_record(&self, sequence: Sequence) -> Option<(&UndoRecord, &RowRef)> {
-        if !self.live.contains(&sequence) {
-            return None;
-        }
-        let (page_index, position) = self.locate_record(sequence);
-        let page = &self.pages[page_index];
-        let record = &page.records[position];
-        Some((record, RowRef::from_bytes(&page.bytes[record.row_bytes.clone()])))
+    pub fn get_record(&self, sequence: Sequence) -> &[u8] {
+        let (page_index, index) = self.locate_record(sequence);
+        self.pages[page_index].records.get_record(index)
     }
 
-    /// Iterates from the record `sequence` back through the earlier versions of its entry.
-    pub fn iter_chain(&self, sequence: Sequence) -> impl Iterator<Item = (&UndoRecord, &RowRef)> {
-        std::iter::successors(self.get_record(sequence), |(record, _)| self.get_record(record.previous))
+    /// Returns the version that the change `sequence` ended, unless it has expired.
+    #[inline]
+    pub fn find_version(&self, sequence: Sequence) -> Option<Version<'_>> {
+        self.live.contains(&sequence).then(|| Version::decode(self.get_record(sequence)))
     }
 
-    /// Starts loading the memory that the next record is written to.
-    pub fn prefetch_end(&self) {
-        if let Some(page) = self.pages.back() {
-            prefetch_end(&page.records);
-            prefetch_end(&page.bytes);
+    /// Saves the encoded version `record`, and returns the number of the change that ends it.
+    #[inline]
+    pub fn push_record(&mut self, record: &[u8]) -> Sequence {
+        if self.pages.back().is_none_or(|page| page.records.is_full()) {
+            self.push_page();
         }
-    }
-
-    /// Saves the current version of `entry`, which ends at `end`.
-    pub fn push_version(&mut self, slot: Slot, entry: &Entry, end: Timestamp) -> Sequence {
-        let (page_index, _) = self.locate_record(self.live.end);
-        if page_index == self.pages.len() {
-            let page = self.spare_page.take().unwrap_or_else(|| Page {
-                records: Vec::with_capacity(PAGE_RECORD_COUNT as usize),
-                bytes: Vec::with_capacity(
-                    self.pages.back().map_or(0, |page| page.bytes.len() * 9 / 8).min(Self::MAX_SPARE_BYTES),
-                ),
-            });
-            self.pages.push_back(page);
-        }
-        let Page { records, bytes } = &mut self.pages[page_index];
-        let start = bytes.len();
-        if entry.count != 0 {
-            bytes.extend_from_slice(entry.get_row().as_bytes());
-        }
-        let Entry { begin, count, previous, .. } = *entry;
-        records.push(UndoRecord {
-            begin,
-            end,
-            count,
-            previous,
-            slot,
-            is_deletion: false,
-            row_bytes: start..bytes.len(),
-        });
-        self.byte_count += size_of::<UndoRecord>() + bytes.len() - start;
+        self.pages.back_mut().expect("a page has room").records.push_record(record);
         self.live.end += 1;
         self.live.end - 1
     }
 
-    pub fn mark_deletion(&mut self, sequence: Sequence) {
-        let (page_index, position) = self.locate_record(sequence);
-        self.pages[page_index].records[position].is_deletion = true;
+    #[cold]
+    fn push_page(&mut self) {
+        let page_end = self.live.end + PAGE_RECORD_COUNT as Sequence;
+        assert!(page_end < MAX_SEQUENCE, "a partition has had {MAX_SEQUENCE} changes; a restart resets their numbers");
+        let _scope = self.memory.enter();
+        let byte_count = self.pages.back().map_or(0, |page| page.records.get_used_bytes() * 9 / 8);
+        let records = VersionPage::with_capacity(byte_count.min(MAX_INITIAL_PAGE_BYTES));
+        self.pages.push_back(Page { records, cleanup_mask: 0 });
     }
 
-    /// Expires the first record, which must exist.
-    pub fn expire_first(&mut self) {
-        let page = &mut self.pages[0];
-        self.byte_count -=
-            size_of::<UndoRecord>() + page.records[(self.live.start % PAGE_RECORD_COUNT) as usize].row_bytes.len();
-        self.live.start += 1;
-        let is_page_expired = self.live.start.is_multiple_of(PAGE_RECORD_COUNT);
-        if is_page_expired || self.live.is_empty() {
-            page.bytes.clear();
-            page.bytes.shrink_to(Self::MAX_SPARE_BYTES);
+    pub fn mark_for_cleanup(&mut self, sequence: Sequence) {
+        let (page_index, index) = self.locate_record(sequence);
+        self.pages[page_index].cleanup_mask |= 1 << index;
+    }
+
+    /// Returns the live records of the first page that are below `end`.
+    pub fn get_first_records(&self, end: Sequence) -> Range<Sequence> {
+        self.live.start..end.min(self.first_page_start + PAGE_RECORD_COUNT as Sequence)
+    }
+
+    /// Iterates over the marked versions among `records`, which are not empty and come from [`Self::get_first_records`].
+    pub fn iter_marked_versions(&self, records: &Range<Sequence>) -> impl Iterator<Item = Version<'_>> + use<'_> {
+        let page = &self.pages[0];
+        let [start_bit, end_bit] = [records.start, records.end].map(|sequence| 1 << (sequence - self.first_page_start));
+        let mut mask: u128 = page.cleanup_mask & (end_bit - start_bit);
+        std::iter::from_fn(move || {
+            let index = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+            mask &= mask - 1;
+            Some(Version::decode(page.records.get_record(index)))
+        })
+    }
+
+    /// Expires `records`, which come from [`Self::get_first_records`].
+    pub fn expire_records(&mut self, records: Range<Sequence>) {
+        self.live.start = records.end;
+        if self.live.is_empty() || records.end == self.first_page_start + PAGE_RECORD_COUNT as Sequence {
+            self.first_page_start = records.end;
+            self.pages.pop_front();
+            release_capacity(&mut self.pages);
+        } else {
+            let _scope = self.memory.enter();
+            self.pages[0].records.discard_records_before((records.end - self.first_page_start) as usize);
         }
-        if is_page_expired {
-            page.records.clear();
-            self.spare_page = self.pages.pop_front();
+        if self.live.is_empty() {
+            self.shortcuts = ChainShortcuts::default();
         }
+    }
+}
+
+/// Shrinks a queue that is less than a quarter full. Half stays free, so that a varying length causes few copies.
+pub(crate) fn release_capacity<T>(queue: &mut VecDeque<T>) {
+    if queue.len() * 4 < queue.capacity() {
+        queue.shrink_to(2 * queue.len());
     }
 }

@@ -4,6 +4,8 @@
 
 use tidemark_repr::{Diff, RowBatch, RowRef};
 
+use crate::row_key::have_equal_prefixes;
+
 /// A diff of `row`. With a `replacement`, that row has the same key and the opposite diff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct PairedDiff<'a> {
@@ -20,7 +22,7 @@ pub(crate) fn pair_diffs<'a>(rows: &'a RowBatch, key_columns: &[usize]) -> impl 
     std::iter::from_fn(move || {
         let (row, diff) = rows.next()?;
         let is_replacement = |(next_row, next_diff): &(&RowRef, Diff)| {
-            *next_diff == -diff && next_row.split_at(key_count).0 == row.split_at(key_count).0
+            *next_diff == -diff && have_equal_prefixes(row, next_row, key_count)
         };
         let replacement = if is_key_leading && diff < 0 { rows.next_if(is_replacement) } else { None };
         Some(PairedDiff { row, diff, replacement: replacement.map(|(row, _)| row) })

@@ -194,6 +194,7 @@ impl Controller {
             let stream =
                 self.streams.open_with_snapshot_limit(vec![source], StreamStart::Snapshot { as_of }, limit_bytes);
             let store = Arc::new(Partition::new(item.get_key_columns().to_vec(), as_of));
+            store.set_collection(collection);
             let writer =
                 CopyWriter::new(store.clone(), limit_bytes, self.cluster.published.clone(), self.cluster.pace.clone());
             copy.writers.spawn(writer.follow_stream(stream));

@@ -110,7 +110,8 @@ mod tests {
 
     use super::*;
 
-    const LIMIT_BYTES: usize = 10_000;
+    /// It is far above the memory of an empty partition.
+    const LIMIT_BYTES: usize = 100_000;
 
     fn create_writer(as_of: Timestamp, published: Timestamp) -> CopyWriter {
         let (_, published) = watch::channel(OracleValue { timestamp: published, ..OracleValue::default() });
@@ -135,7 +136,7 @@ mod tests {
         assert!(!writer.has_room(&build_advance(1, 3 * LIMIT_BYTES, 1)));
         assert!(writer.apply_if_cheap(build_advance(1, 3 * LIMIT_BYTES, 1)).is_some());
         assert_eq!(writer.store.get_upper(), 0);
-        writer.apply_advance(build_advance(1, LIMIT_BYTES / 2, 1));
+        writer.apply_advance(build_advance(1, LIMIT_BYTES / 3, 1));
         assert!(writer.has_room(&build_advance(2, LIMIT_BYTES / 2, 1)));
         assert!(!writer.has_room(&build_advance(2, LIMIT_BYTES * 3 / 2, 1)));
     }
@@ -144,7 +145,7 @@ mod tests {
     fn compaction_makes_room_for_further_changes() {
         let mut writer = create_writer(0, 10_000);
         for (timestamp, diff) in (10..10_000).step_by(10).zip([1, -1].into_iter().cycle()) {
-            let advance = build_advance(timestamp, 200, diff);
+            let advance = build_advance(timestamp, LIMIT_BYTES / 100, diff);
             assert!(writer.has_room(&advance), "at {timestamp}");
             writer.apply_advance(advance);
         }

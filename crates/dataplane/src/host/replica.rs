@@ -59,6 +59,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(id: PartitionId, store: Arc<Partition>) -> Self {
+        store.set_collection(id.collection);
         Self {
             id,
             streamed_upper: AtomicU64::new(store.get_upper()),

@@ -78,14 +78,14 @@ async fn years_and_months_of_retention_are_never_shorter_than_in_the_calendar() 
 
 #[tokio::test]
 async fn deleted_rows_that_a_transaction_holds_count_against_the_budget() {
-    // The deleted rows are under 2 MB, and their entries and index items over 20 MB.
+    // The deleted rows take under 4 MB, and over 9 MB with their slots and index items.
     let cluster = TestCluster::start(&[
         "--coordinators=1",
         "--frontends=1",
         "--ingest-workers=1",
         "--clusters=1",
         "--set=coordinator.default-history=1s",
-        "--set=ingest.history-budget-bytes=16000000",
+        "--set=ingest.history-budget-bytes=7000000",
     ]);
     let (writer, reader) = (cluster.connect(0).await, cluster.connect(0).await);
     let schema = "CREATE TABLE ticks (id int); CREATE TABLE queue (id int PRIMARY KEY, dock int, carrier int);

@@ -1,0 +1,150 @@
+//! Applies diffs and upserts.
+//!
+//! A write has two phases. The first changes cells, and saves each to the undo log before its first change. The second seals
+//! those records: it derives the net change of each slot, and applies it to the ordered indexes. Garbage collection stops at
+//! the first unsealed record. A new slot of the initial contents skips both phases, because no earlier time is read from it.
+
+use tidemark_repr::{Diff, RowBatchBuilder, RowRef, Timestamp};
+
+use super::Table;
+use crate::current_rows::Location;
+use crate::item_tree::Lifetime;
+use crate::version::{HEADER_BYTES, Version};
+
+impl Table {
+    /// Gives the following changes `timestamp`.
+    pub fn begin_write(&mut self, timestamp: Timestamp) {
+        self.written_timestamp = timestamp;
+        self.undo_log.begin_write(timestamp);
+    }
+
+    /// Stores `row` in a new slot. `count` is not zero.
+    fn insert_row(&mut self, hash: u64, is_hashed_by_row: bool, row: &RowRef, count: Diff) {
+        let is_initial = self.written_timestamp == self.as_of;
+        let begin = if is_initial { 0 } else { self.undo_log.get_live_range().end };
+        let mut version = Version { slot: 0, begin, count, is_hashed_by_row, row };
+        self.rows.insert_version(hash, &mut version);
+        if is_initial {
+            let duplicates = (is_hashed_by_row && !self.rows.key.columns.is_empty()).then_some(&mut self.duplicates);
+            self.indexes.iter_mut().chain(duplicates).for_each(|index| index.add_version(&version, Lifetime::NO_END));
+        } else {
+            let mut record = [0; HEADER_BYTES];
+            Version { begin: 0, count: 0, row: row.split_at(0).0, ..version }.encode(&mut record);
+            self.undo_log.push_record(&record);
+        }
+    }
+
+    /// Gives the slot at `location` `count` copies of `row`, which has the slot's hash.
+    #[inline]
+    fn replace_row(&mut self, location: Location, row: &RowRef, count: Diff) {
+        let cell = self.rows.get_cell(location.address);
+        let Version { slot, mut begin, is_hashed_by_row, .. } = Version::decode(cell);
+        if begin < self.first_unsealed {
+            begin = self.undo_log.push_record(cell);
+        }
+        if count == 0 {
+            self.undo_log.mark_for_cleanup(begin);
+        }
+        let row = if count == 0 && !is_hashed_by_row { self.rows.key.get_key_prefix(row) } else { row };
+        self.rows.replace_version(location, &Version { slot, begin, count, is_hashed_by_row, row });
+    }
+
+    /// Adds `diff` copies of `row`, whose [`hash_row_key`](crate::row_key::PrimaryKey::hash_row_key) is `hash`.
+    pub fn apply_diff(&mut self, hash: u64, row: &RowRef, diff: Diff) {
+        if self.rows.key.columns.is_empty() {
+            return match self.rows.find_by_row(hash, row) {
+                Some((location, version)) => self.replace_row(location, row, version.count + diff),
+                None => self.insert_row(hash, true, row, diff),
+            };
+        }
+        let first = self.rows.find_by_row_key(hash, row);
+        if let Some((location, version)) = first.filter(|(_, version)| version.get_present_row() == Some(row)) {
+            return self.replace_row(location, row, version.count + diff);
+        }
+        let hash_row = || self.rows.key.hash_bytes(row.as_bytes());
+        let duplicate = if self.has_duplicates() { self.rows.find_by_row(hash_row(), row) } else { None };
+        match (duplicate, first) {
+            (Some((location, version)), _) => self.replace_row(location, row, version.count + diff),
+            (None, None) => self.insert_row(hash, false, row, diff),
+            (None, Some((location, Version { count: 0, .. }))) => self.replace_row(location, row, diff),
+            (None, Some(_)) => self.insert_row(hash_row(), true, row, diff),
+        }
+    }
+
+    /// Retracts `count` copies of `old_row` and inserts as many of `new_row`. Their common key has `hash`.
+    pub fn apply_replacement(&mut self, hash: u64, old_row: &RowRef, new_row: &RowRef, count: Diff) {
+        match self.rows.find_copies(hash, old_row, count) {
+            Some(location) if !self.has_duplicates() => self.replace_row(location, new_row, count),
+            _ => {
+                self.apply_diff(hash, old_row, -count);
+                self.apply_diff(hash, new_row, count);
+            }
+        }
+    }
+
+    /// Makes `row` the row of its key, which has `hash`. A table that takes upserts has one slot per key.
+    pub fn upsert_row(&mut self, hash: u64, row: &RowRef) {
+        match self.rows.find_by_row_key(hash, row) {
+            Some((location, version)) => {
+                // Sealing finds the new row through its slot.
+                self.rows.get_slots().prefetch_address(version.slot);
+                self.replace_row(location, row, 1);
+            }
+            None => self.insert_row(hash, false, row, 1),
+        }
+    }
+
+    /// Returns the row with the key of `row`, with the changes of the write in progress.
+    pub fn get_latest_row(&self, hash: u64, row: &RowRef) -> Option<&RowRef> {
+        self.rows.find_by_row_key(hash, row)?.1.get_present_row()
+    }
+
+    pub fn delete_key(&mut self, hash: u64, key: &[u8]) {
+        if let Some((location, version)) = self.rows.find_by_key(hash, key).filter(|(_, version)| version.count != 0) {
+            let key_prefix = self.rows.key.get_key_prefix(version.row).to_row();
+            self.replace_row(location, &key_prefix, 0);
+        }
+    }
+
+    /// Seals up to `record_limit` records of the write in progress, and appends their net changes to `diffs`. Returns whether
+    /// any are left.
+    pub fn seal_changes(&mut self, record_limit: usize, mut diffs: Option<&mut RowBatchBuilder>) -> bool {
+        let end = self.undo_log.get_live_range().end;
+        let unsealed = self.first_unsealed..end.min(self.first_unsealed + record_limit as u64);
+        let needs_rows = diffs.is_some() || !self.indexes.is_empty() || self.has_duplicates();
+        if !needs_rows {
+            self.first_unsealed = end;
+            return false;
+        }
+        for sequence in unsealed.clone() {
+            let old = Version::decode(self.undo_log.get_record(sequence));
+            let address = self.rows.get_slots().find_address(old.slot).expect("a slot outlives its records");
+            let new = self.rows.get_version(address);
+            if old.count == new.count && old.get_present_row() == new.get_present_row() {
+                continue;
+            }
+            if let Some(diffs) = &mut diffs {
+                if old.count != 0 {
+                    diffs.push(old.row, -old.count);
+                }
+                if new.count != 0 {
+                    diffs.push(new.row, new.count);
+                }
+            }
+            // A slot keeps its key, so an update does not move it in an index on the key.
+            let (key_columns, is_update) = (&self.rows.key.columns, old.count != 0 && new.count != 0);
+            let duplicates = (new.is_hashed_by_row && !key_columns.is_empty()).then_some(&mut self.duplicates);
+            let mut has_ended_item = false;
+            for index in self.indexes.iter_mut().chain(duplicates) {
+                if !is_update || *index.columns != **key_columns {
+                    has_ended_item |= index.apply_change(&old, &new, sequence);
+                }
+            }
+            if has_ended_item {
+                self.undo_log.mark_for_cleanup(sequence);
+            }
+        }
+        self.first_unsealed = unsealed.end;
+        unsealed.end < end
+    }
+}
