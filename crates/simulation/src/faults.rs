@@ -15,7 +15,7 @@ const STEP_COUNTS: RangeInclusive<usize> = 2..=5;
 const KIND_COUNTS: RangeInclusive<usize> = 1..=6;
 const MAX_OVERLAPPING_FAULTS: usize = 3;
 /// A smaller Raft group cannot lose a member or a disk.
-const MIN_REDUNDANT_COUNT: usize = 3;
+pub const MIN_REDUNDANT_COUNT: usize = 3;
 
 /// Lists every kind of fault with each target to which it applies, in some topology.
 pub fn list_fault_types() -> Vec<(FaultKind, Target)> {

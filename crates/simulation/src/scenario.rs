@@ -12,7 +12,7 @@ use tidemark_checker::harness::topology::Topology;
 use tidemark_checker::workload::WorkloadOptions;
 use tidemark_runtime::simulation::{Config, Stalls};
 
-use crate::faults::generate_schedule;
+use crate::faults::{MIN_REDUNDANT_COUNT, generate_schedule};
 use crate::platform::SimulatedPlatform;
 
 /// A deployment of more than 64 nodes uses relays.
@@ -24,7 +24,6 @@ const DISK_RESERVE_BYTES: u64 = 8 << 20;
 
 /// Each role with a flag and its unusual values.
 const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
-    ("coordinator", "tick", &["3ms", "25ms", "60ms"]),
     ("coordinator", "pace-limit", &["0ms", "5ms", "100ms"]),
     ("coordinator", "node-timeout", &["700ms"]),
     ("coordinator", "log-replacement-timeout", &["2s", "1min"]),
@@ -104,8 +103,10 @@ impl Scenario {
             free_disk_bytes: choose_value(&[DISK_RESERVE_BYTES + (1 << 20), 1 << 30]),
         };
         let flags = FLAG_CHOICES.iter().filter(|_| rand::random_bool(0.25));
-        let node_flags =
+        let mut node_flags: Vec<_> =
             flags.map(|(role, flag, values)| (*role, format!("--{flag}={}", choose_value(values)))).collect();
+        // Cuts take most of the CPU time, so most seeds have fewer than the default 100 per second.
+        node_flags.push(("coordinator", format!("--tick={}ms", choose_value(&[4, 10, 10, 25, 25, 25, 50, 50]))));
         let defaults = Self::for_schedule(seed, generate_schedule(topology));
         let (session_probability, pause_factor) =
             choose_value(&[(0.1, 5), (0.25, 20), (0.25, 50), (0.5, 50), (1.0, 200)]);
@@ -116,13 +117,14 @@ impl Scenario {
     }
 
     pub fn build_run_options(&self, platform: SimulatedPlatform) -> RunOptions {
+        let required_flags = [
+            ("coordinator", format!("--log-replicas={}", self.topology.ingest_count.min(MIN_REDUNDANT_COUNT))),
+            // The default would depend on the host's limit on open files.
+            ("frontend", "--max-connections=400".into()),
+        ];
         RunOptions {
             topology: Some(self.topology),
-            // The default would depend on the host's limit on open files.
-            node_flags: [("frontend", "--max-connections=400".into())]
-                .into_iter()
-                .chain(self.node_flags.clone())
-                .collect(),
+            node_flags: required_flags.into_iter().chain(self.node_flags.clone()).collect(),
             exceeds_history_budget: self.exceeds_history_budget,
             workload: self.workload,
             ..RunOptions::for_platform(platform, self.workload.seed)
