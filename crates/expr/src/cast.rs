@@ -134,7 +134,7 @@ fn is_relabeling(from: ScalarType, to: ScalarType) -> bool {
         (Int2, Int4) | (Float4, Float8) => true,
         (_, Int8 | MzTimestamp) => from.is_integer() || from.is_oid(),
         (_, Text | Varchar(None)) => from.is_string() || matches!(from, Unknown | InternalChar),
-        _ => from.is_oid() && to.is_oid(),
+        _ => from.is_oid() && to.is_oid() && to != RegType,
     }
 }
 
@@ -213,6 +213,9 @@ impl Cast {
             (Datum::Int(value), Type::Float4) => Datum::Float((value as f32).into()),
             (Datum::Int(value), Type::Float8) => Datum::Float(value as f64),
             (Datum::Int(value), Type::Int4) if self.from.is_oid() => (value as i32).into(),
+            (Datum::Int(value), Type::RegType) if let Ok(oid) = u32::try_from(value) => {
+                Type::resolve_oid(oid).map(|_| datum)?
+            }
             (Datum::Int(value), to) if to.is_oid() && self.from != Type::Int8 => (value as u32).into(),
             (Datum::Int(value), to) => check_integer(Some(value), to)?,
             (Datum::Float(value), Type::Float4) => Datum::Float(narrow_float(value)?),

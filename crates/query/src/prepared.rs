@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use tidemark_catalog::Catalog;
 use tidemark_expr::{Finishing, RelationExpr};
-use tidemark_repr::{CollectionId, SqlResult};
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
+use tidemark_sql::gate_subqueries;
 use tidemark_sql::optimizer::{optimize, prune_columns};
 
 use crate::clock_plan::ClockPlan;
@@ -26,6 +27,28 @@ pub struct PreparedQuery {
     system_relations: Vec<String>,
     /// Present if the result can change through the passing of time alone.
     pub(crate) clock_plan: Option<Arc<ClockPlan>>,
+    /// A slower plan, which does not evaluate a subquery that no row needs.
+    gated_plan: Option<Box<FallbackPlan>>,
+}
+
+/// Another unoptimized plan for the same rows, which is optimized on first use.
+#[derive(Debug)]
+struct FallbackPlan {
+    relation: RelationExpr,
+    finishing: Finishing,
+    query: OnceLock<SqlResult<PreparedQuery>>,
+}
+
+impl FallbackPlan {
+    fn new(relation: RelationExpr, finishing: &Finishing) -> Box<Self> {
+        Box::new(Self { relation, finishing: finishing.clone(), query: OnceLock::new() })
+    }
+
+    fn get_query(&self, catalog: &Catalog) -> Option<&PreparedQuery> {
+        let plan_query =
+            || PreparedQuery::from_optimized(optimize(self.relation.clone(), catalog), self.finishing.clone(), catalog);
+        self.query.get_or_init(plan_query).as_ref().ok()
+    }
 }
 
 impl PreparedQuery {
@@ -42,7 +65,8 @@ impl PreparedQuery {
         }
         let relation = relation.project(columns);
         let clock_plan = ClockPlan::new(&relation, &finishing.order, catalog);
-        Ok(Self { clock_plan, ..Self::from_optimized(optimize(relation, catalog), finishing, catalog)? })
+        let gated_plan = gate_subqueries(&relation).map(|gated| FallbackPlan::new(gated, &finishing));
+        Ok(Self { clock_plan, gated_plan, ..Self::from_optimized(optimize(relation, catalog), finishing, catalog)? })
     }
 
     /// Lowers the optimized `plan`, followed by `finishing`, whose result columns must come first.
@@ -68,6 +92,7 @@ impl PreparedQuery {
             system_relations: system_relations.into_iter().collect(),
             inlined_relations: Vec::new(),
             clock_plan: None,
+            gated_plan: None,
             plan,
             finishing,
         })
@@ -102,6 +127,11 @@ impl PreparedQuery {
         lines
     }
 
+    /// Returns the query to execute instead of this one, which has failed with `error`.
+    pub(crate) fn find_fallback(&self, error: &SqlError, catalog: &Catalog) -> Option<&Self> {
+        self.gated_plan.as_ref().filter(|_| is_data_error(error))?.get_query(catalog)
+    }
+
     pub(crate) fn get_program(&self, has_own_writes: bool, catalog: &Catalog) -> SqlResult<&Arc<Program>> {
         if !has_own_writes {
             return Ok(&self.program);
@@ -110,4 +140,9 @@ impl PreparedQuery {
             || lower_query(self.plan.clone(), self.finishing.clone(), catalog, LoweringMode::OwnWrites).map(Arc::new);
         self.own_writes_program.get_or_init(lower).as_ref().map_err(Clone::clone)
     }
+}
+
+/// Returns whether the evaluation of an expression or of a scalar subquery raises `error`.
+pub(crate) fn is_data_error(error: &SqlError) -> bool {
+    error.state.0.starts_with(b"22") || error.state == SqlState::CARDINALITY_VIOLATION
 }

@@ -2,7 +2,8 @@
 //!
 //! The type `record` names no field types, so a field's datum selects its output. Where types with different outputs
 //! share a datum variant, as `real` and `double precision` do, the field is annotated: it is stored as the array
-//! (TRUE, type OID, value). No SQL array has that form, because its elements have one type.
+//! (TRUE, type OID, value). No SQL array has that form, because its elements have one type. An object identifier such
+//! as a `regclass` is followed by its name, which only text output uses.
 
 use crate::{Arena, Datum, ScalarType};
 
@@ -28,5 +29,14 @@ pub fn unpack_field(field: Datum<'_>) -> (Datum<'_>, ScalarType) {
             (value, ScalarType::from_oid(oid as u32).unwrap_or(ScalarType::Unknown))
         }
         _ => (field, ScalarType::Unknown),
+    }
+}
+
+/// Like [`unpack_field`], but returns the name of an object instead of its identifier.
+pub fn unpack_printable_field(field: Datum<'_>) -> (Datum<'_>, ScalarType) {
+    let (value, field_type) = unpack_field(field);
+    match field.as_array().filter(|_| field_type.get_printable_type() != field_type) {
+        Some(parts) => (parts.get_datum(3), field_type.get_printable_type()),
+        None => (value, field_type),
     }
 }

@@ -315,6 +315,14 @@ impl ScalarType {
         }
     }
 
+    /// Like [`ScalarType::from_oid`], but fails with 0A000 for an OID that can be that of a type of PostgreSQL.
+    pub fn resolve_oid(oid: u32) -> SqlResult<Option<Self>> {
+        match Self::from_oid(oid) {
+            None if is_postgres_type(oid) => Err(SqlError::unsupported(format_args!("the type with OID {oid}"))),
+            scalar_type => Ok(scalar_type),
+        }
+    }
+
     /// Returns whether this is `text`, `character varying`, `character` or `name`.
     pub fn is_string(self) -> bool {
         matches!(self, Self::Text | Self::Varchar(_) | Self::Char(_) | Self::Name)
@@ -353,4 +361,20 @@ impl Column {
     pub fn new(name: impl Into<String>, scalar_type: ScalarType) -> Self {
         Self { name: name.into(), scalar_type, nullable: true }
     }
+}
+
+/// Returns whether `oid` is in `pg_type` of PostgreSQL 15, or in the range that its build and `initdb` assign.
+#[rustfmt::skip]
+fn is_postgres_type(oid: u32) -> bool {
+    matches!(
+        oid,
+        16..=30 | 32 | 71 | 75 | 81 | 83 | 114 | 142..=143 | 194 | 199 | 210 | 269..=273 | 325 | 600..=604
+        | 628..=629 | 650..=651 | 700..=701 | 705 | 718..=719 | 774..=775 | 790..=791 | 829 | 869 | 1000..=1003
+        | 1005..=1022 | 1027..=1028 | 1033..=1034 | 1040..=1043 | 1082..=1083 | 1114..=1115 | 1182..=1187 | 1231
+        | 1248 | 1263 | 1266 | 1270 | 1560..=1563 | 1700 | 1790 | 2201..=2211 | 2249 | 2275..=2281 | 2283 | 2287
+        | 2776 | 2842..=2843 | 2949..=2951 | 2970 | 3115 | 3220..=3221 | 3310 | 3361 | 3402 | 3500 | 3614..=3615
+        | 3642..=3645 | 3734..=3735 | 3769..=3770 | 3802 | 3807 | 3831 | 3838 | 3904..=3913 | 3926..=3927 | 4066
+        | 4072..=4073 | 4089..=4090 | 4096..=4097 | 4191..=4192 | 4451 | 4532..=4538 | 4600..=4601 | 5017
+        | 5038..=5039 | 5069 | 5077..=5080 | 6101 | 6150..=6153 | 6155 | 6157 | 10_000..16_384
+    )
 }

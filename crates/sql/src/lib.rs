@@ -29,6 +29,7 @@ pub mod plan;
 mod system;
 
 pub use binder::{Footprint, bind, list_upgrade_operations};
+pub use logical::gate::gate_subqueries;
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};
 pub use system::{build_system_rows, get_system_columns};

@@ -84,9 +84,10 @@ impl JsonType {
             }
             Datum::Timestamp(_) | Datum::TimestampTz(_) => jsonb::encode_string(&convert_to_iso_8601(&format_text())),
             Datum::Array(fields) if scalar_type == ScalarType::Record => {
-                let members = fields.iter().map(record::unpack_field).zip(1..).map(|((value, field_type), number)| {
-                    Ok((format!("f{number}"), self.convert_value(value, field_type, zone)?))
-                });
+                let members =
+                    fields.iter().map(record::unpack_printable_field).zip(1..).map(|((value, field_type), number)| {
+                        Ok((format!("f{number}"), self.convert_value(value, field_type, zone)?))
+                    });
                 self.build_object(members.collect::<SqlResult<_>>()?, Spacing::Compact)
             }
             Datum::Array(elements) => {

@@ -1,4 +1,7 @@
 //! Mathematical functions.
+//!
+//! The transcendental methods of `f64` call the machine's C library, so the replicas of a view could differ. `pxfm` rounds
+//! correctly, which glibc nearly always does too. Its hyperbolic functions do not, and are closer to those of `libm`.
 
 use std::f64::consts::PI;
 
@@ -42,17 +45,17 @@ pub(super) const TABLE: &[Definition] = &[
         let scale = Numeric::select_inexact_scale(&[value], value.get_leading_group().0 * 2 + 1);
         Ok(compute_square_root(value, scale, call.arena)?.into())
     }),
-    define("cbrt(float8) -> float8", |call| map_float(call, f64::cbrt)),
-    define("||/(float8) -> float8", |call| map_float(call, f64::cbrt)),
+    define("cbrt(float8) -> float8", |call| map_float(call, pxfm::f_cbrt)),
+    define("||/(float8) -> float8", |call| map_float(call, pxfm::f_cbrt)),
     define("exp(float8) -> float8", |call| {
         let value = call.get_float(0)?;
-        Ok(check_float(value.exp(), value.is_infinite(), value.is_infinite())?.into())
+        Ok(check_float(pxfm::f_exp(value), value.is_infinite(), value.is_infinite())?.into())
     }),
     define("exp(numeric) -> numeric", |call| map_numeric(call, compute_exponential)),
-    define("ln(float8) -> float8", |call| Ok(check_logarithm_argument(call.get_float(0)?)?.ln().into())),
+    define("ln(float8) -> float8", |call| Ok(pxfm::f_log(check_logarithm_argument(call.get_float(0)?)?).into())),
     define("ln(numeric) -> numeric", |call| map_numeric(call, compute_natural_logarithm)),
-    define("log(float8) -> float8", |call| Ok(check_logarithm_argument(call.get_float(0)?)?.log10().into())),
-    define("log10(float8) -> float8", |call| Ok(check_logarithm_argument(call.get_float(0)?)?.log10().into())),
+    define("log(float8) -> float8", |call| Ok(pxfm::f_log10(check_logarithm_argument(call.get_float(0)?)?).into())),
+    define("log10(float8) -> float8", |call| Ok(pxfm::f_log10(check_logarithm_argument(call.get_float(0)?)?).into())),
     define("log(numeric) -> numeric", compute_decimal_logarithm),
     define("log10(numeric) -> numeric", compute_decimal_logarithm),
     define("log(numeric, numeric) -> numeric", |call| combine_numerics(call, compute_logarithm)),
@@ -65,17 +68,17 @@ pub(super) const TABLE: &[Definition] = &[
     define("pi() -> float8", |_| Ok(PI.into())),
     define("degrees(float8) -> float8", |call| convert_angle(call, |value| value / (PI / 180.0))),
     define("radians(float8) -> float8", |call| convert_angle(call, f64::to_radians)),
-    define("sin(float8) -> float8", |call| map_float(call, f64::sin)),
-    define("cos(float8) -> float8", |call| map_float(call, f64::cos)),
-    define("tan(float8) -> float8", |call| map_float(call, f64::tan)),
-    define("cot(float8) -> float8", |call| map_float(call, |value| value.tan().recip())),
-    define("asin(float8) -> float8", |call| map_float(call, f64::asin)),
-    define("acos(float8) -> float8", |call| map_float(call, f64::acos)),
-    define("atan(float8) -> float8", |call| map_float(call, f64::atan)),
-    define("atan2(float8, float8) -> float8", |call| Ok(call.get_float(0)?.atan2(call.get_float(1)?).into())),
-    define("sinh(float8) -> float8", |call| map_float(call, f64::sinh)),
-    define("cosh(float8) -> float8", |call| map_float(call, f64::cosh)),
-    define("tanh(float8) -> float8", |call| map_float(call, f64::tanh)),
+    define("sin(float8) -> float8", |call| map_float(call, pxfm::f_sin)),
+    define("cos(float8) -> float8", |call| map_float(call, pxfm::f_cos)),
+    define("tan(float8) -> float8", |call| map_float(call, pxfm::f_tan)),
+    define("cot(float8) -> float8", |call| map_float(call, |value| pxfm::f_tan(value).recip())),
+    define("asin(float8) -> float8", |call| map_float(call, pxfm::f_asin)),
+    define("acos(float8) -> float8", |call| map_float(call, pxfm::f_acos)),
+    define("atan(float8) -> float8", |call| map_float(call, pxfm::f_atan)),
+    define("atan2(float8, float8) -> float8", |call| Ok(pxfm::f_atan2(call.get_float(0)?, call.get_float(1)?).into())),
+    define("sinh(float8) -> float8", |call| map_float(call, libm::sinh)),
+    define("cosh(float8) -> float8", |call| map_float(call, libm::cosh)),
+    define("tanh(float8) -> float8", |call| map_float(call, libm::tanh)),
     define("gcd(int4, int4) -> int4", |call| check_integer(compute_gcd(call)?.try_into().ok(), ScalarType::Int4)),
     define("gcd(int8, int8) -> int8", |call| check_integer(compute_gcd(call)?.try_into().ok(), ScalarType::Int8)),
     define("lcm(int4, int4) -> int4", |call| check_integer(compute_lcm(call)?, ScalarType::Int4)),
@@ -119,7 +122,7 @@ fn raise_float<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let (base, exponent) = (call.get_float(0)?, call.get_float(1)?);
     check_power_arguments(base, exponent, exponent.is_nan() || exponent.floor() == exponent)?;
     let has_infinity = base.is_infinite() || exponent.is_infinite();
-    Ok(check_float(base.powf(exponent), has_infinity, has_infinity || base == 0.0)?.into())
+    Ok(check_float(pxfm::f_pow(base, exponent), has_infinity, has_infinity || base == 0.0)?.into())
 }
 
 fn raise_numeric<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {

@@ -12,9 +12,6 @@ const ENCODING_NAMES: &str = "SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004
     ISO_8859_6 ISO_8859_7 ISO_8859_8 WIN1250 WIN1253 WIN1254 WIN1255 WIN1257 KOI8U SJIS BIG5 GBK UHC GB18030 JOHAB \
     SHIFT_JIS_2004";
 
-/// From `boolean` to the first OID of user objects. PostgreSQL has types here that Tidemark lacks.
-const BUILT_IN_TYPE_OIDS: std::ops::Range<i64> = 16..16_384;
-
 pub(super) const TABLE: &[Definition] = &[
     define_nullable("format_type(oid, int4) -> text", format_type),
     define("to_regtype(text) -> regtype", |call| {
@@ -43,9 +40,7 @@ pub(super) const TABLE: &[Definition] = &[
     define_nullable("num_nonnulls(any...) -> int4", |call| Ok(count_arguments(call, false))),
     // The binder applies this to some fields of a row constructor.
     define("annotate_record_field(any) -> record", |call| {
-        // The name of an object has already replaced its identifier.
-        let field_type = call.get_type(0).get_printable_type();
-        Ok(record::annotate_field(call.get_datum(0), field_type, call.arena))
+        Ok(record::annotate_field(call.get_datum(0), call.get_type(0), call.arena))
     }),
     // The binder applies this to a string with the collation "C" before a function that classifies letters.
     define("require_ascii(text) -> text", |call| match call.get_text(0)? {
@@ -64,11 +59,8 @@ pub(super) const TABLE: &[Definition] = &[
 
 fn format_type<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     let Some(oid) = call.get_datum(0).as_int() else { return Ok(Datum::Null) };
-    match ScalarType::from_oid(oid as u32) {
+    match ScalarType::resolve_oid(oid as u32)? {
         Some(scalar_type) => call.store_text(&format_modified_type(scalar_type, call.get_datum(1).as_int())),
-        None if BUILT_IN_TYPE_OIDS.contains(&oid) => {
-            Err(SqlError::unsupported(format_args!("the type with OID {oid}")))
-        }
         None => Ok(if oid == 0 { "-" } else { "???" }.into()),
     }
 }

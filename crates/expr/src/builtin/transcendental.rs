@@ -123,7 +123,8 @@ fn estimate_decimal_logarithm<'a>(value: Numeric<'a>, arena: &'a Arena) -> SqlRe
 fn approximate_decimal_logarithm(value: Numeric<'_>) -> f64 {
     let magnitude = value.to_coefficient().abs();
     let shift = magnitude.bits().saturating_sub(64);
-    (magnitude >> shift).to_f64().unwrap_or(f64::NAN).log10() + shift as f64 * LOG10_2 - f64::from(value.get_scale())
+    pxfm::f_log10((magnitude >> shift).to_f64().unwrap_or(f64::NAN)) + shift as f64 * LOG10_2
+        - f64::from(value.get_scale())
 }
 
 /// Returns the position of the first digit of `ln(value)`, as PostgreSQL estimates it.
@@ -133,7 +134,7 @@ fn estimate_logarithm_weight<'a>(value: Numeric<'a>, arena: &'a Arena) -> SqlRes
     if Some(distance) <= Numeric::from_parts(1, 1) {
         return Ok(distance.get_exponent().unwrap_or(0));
     }
-    Ok((estimate_decimal_logarithm(value, arena)? / LOG10_E).abs().log10() as i32)
+    Ok(pxfm::f_log10((estimate_decimal_logarithm(value, arena)? / LOG10_E).abs()) as i32)
 }
 
 pub(super) fn check_logarithm_argument(value: f64) -> SqlResult<f64> {

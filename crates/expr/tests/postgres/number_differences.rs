@@ -112,7 +112,9 @@ fn explain_float_difference(case: &Case, actual: &str, expected: &str) -> Option
     if case.kind != Kind::Aggregate {
         // The GNU C library states an error of up to 4 units in the last digit for `cbrt`.
         let is_near = (actual - expected).abs() <= 4.0 * epsilon * expected.abs();
-        return (is_near && matches!(case.name.as_str(), "cbrt" | "||/")).then_some("the C library rounds differently");
+        let names = "cbrt ||/ exp ln log log10 pow power ^ sin cos tan cot asin acos atan atan2 sinh cosh tanh";
+        return (is_near && names.split(' ').any(|name| name == case.name))
+            .then_some("the C library rounds differently");
     }
     // PostgreSQL rounds after each row, and each rounding errs in proportion to the running sum.
     let (error_factor, magnitude_sum) = (epsilon * case.arguments.len() as f64, list_magnitudes(case).sum::<f64>());

@@ -176,11 +176,12 @@ impl Charset {
             (_, &[byte @ ..0xa0]) if is_iso_8859 => return Some(byte.into()),
             // EUC lacks the extensions of UHC and GBK.
             ("EUC_KR" | "EUC_CN", [..0xa1, _] | [_, ..0xa1]) => return None,
-            // Variants of Big5 assign different characters to these rows.
-            ("BIG5", [0xc6, 0xa1..=0xff] | [0xc7 | 0xc8, _]) => return None,
             _ => {}
         }
         let code = sequence.iter().fold(0, |code, byte| code << 8 | u32::from(*byte));
+        if self.is_vendor_extension(code) {
+            return None;
+        }
         if let Some((_, character)) = self.list_corrections().iter().find(|correction| correction.0 == code) {
             return char::from_u32(*character);
         }
@@ -189,6 +190,19 @@ impl Charset {
         // WHATWG maps unassigned codes to control and private use characters. GB18030 does encode all of Unicode.
         let is_unassigned = matches!(character, '\u{80}'..='\u{9f}' | '\u{e000}'..='\u{f8ff}');
         (!is_unassigned || self.name == "GB18030").then_some(character)
+    }
+
+    /// Returns whether WHATWG maps `code`, and PostgreSQL has no character for it or that of another variant.
+    #[rustfmt::skip]
+    fn is_vendor_extension(self, code: u32) -> bool {
+        matches!(
+            (self.name, code),
+            ("BIG5", ..0xa140 | 0xa15a | 0xa1c3 | 0xa1c5 | 0xa1fe | 0xa240 | 0xa2cc | 0xa2ce | 0xa3c0..=0xa3e1 | 0xc6a1..=0xc8ff | 0xf9dd..)
+                | ("EUC_CN", 0xa2a1..=0xa2aa | 0xa2e3 | 0xa6d9..=0xa6f5 | 0xa8bb..=0xa8c0)
+                | ("EUC_JP", 0xf9a1..=0xfcfe | 0x8fa2b7)
+                | ("GBK", 0xa2e3 | 0xa3a0 | 0xa6d9..=0xa6df | 0xa6ec | 0xa6ed | 0xa6f3 | 0xa8bc | 0xa8bf | 0xa989..=0xa995 | 0xfe50..)
+                | ("WIN1255", 0xca)
+        )
     }
 
     /// Lists the codes that PostgreSQL maps to another code point than WHATWG does.

@@ -194,7 +194,7 @@ fn apply_min_timestamp(values: &mut Values, text: &str) -> Option<String> {
 fn apply_time_zone(values: &mut Values, text: &str) -> Option<String> {
     let time_zone = TimeZone::parse(text).ok()?;
     values.update_bind_context(|context| context.time_zone = time_zone);
-    Some(time_zone.to_string())
+    Some(time_zone.format_setting(text))
 }
 
 fn apply_search_path(values: &mut Values, text: &str) -> Option<String> {

@@ -29,6 +29,7 @@ use self::clock_reads::ClockReads;
 pub use self::mutation::{MutationResult, PreparedMutation};
 use self::read_set::ReadSet;
 use crate::executor::{Batch, Fetch, Program, execute_program};
+use crate::prepared::is_data_error;
 use crate::written_views::WrittenViewSource;
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
@@ -101,7 +102,29 @@ impl Transaction {
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
         let source = &WrittenViewSource::new(source, self);
-        execute_program(self.start_query(query, context.catalog)?, self, context, source).await
+        match execute_program(self.start_query(query, context.catalog)?, self, context, source).await {
+            Err(error) => Box::pin(self.run_fallbacks(query, error, context, source)).await,
+            rows => rows,
+        }
+    }
+
+    /// Executes the fallbacks of `query`, which has failed with `error`, until one succeeds.
+    async fn run_fallbacks(
+        &self,
+        mut query: &PreparedQuery,
+        mut error: SqlError,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<Vec<Row>> {
+        while let Some(fallback) = query.find_fallback(&error, context.catalog) {
+            match execute_program(self.start_query(fallback, context.catalog)?, self, context, source).await {
+                // A gate needs more memory, and the error of the data is the more useful one.
+                Err(next) if next.state == SqlState::OUT_OF_MEMORY && is_data_error(&error) => break,
+                Err(next) => (query, error) = (fallback, next),
+                rows => return rows,
+            }
+        }
+        Err(error)
     }
 
     /// Executes `queries`, each with its own parameters instead of those of `context`, and sends their peeks
@@ -112,17 +135,18 @@ impl Transaction {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> Vec<SqlResult<Vec<Row>>> {
-        let mut batch = Batch::new(self, context, queries.len());
-        for query in queries {
-            match query {
-                Ok((query, parameters)) => {
-                    batch.add_program(self.start_query(query, context.catalog), parameters.iter())
-                }
-                Err(error) => batch.add_program(Err(error.clone()), std::iter::empty()),
+        let merged_source = &WrittenViewSource::new(source, self);
+        let mut results = Vec::with_capacity(queries.len());
+        while results.len() < queries.len() && results.last().is_none_or(Result::is_ok) {
+            let mut batch = self.build_batch(&queries[results.len()..], context);
+            batch.run_rounds(merged_source).await;
+            results.extend(batch.take_results());
+            let index = results.len() - 1;
+            if let (Err(error), Ok((query, parameters))) = (&results[index], &queries[index]) {
+                let context = StatementContext { parameters: &parameters.unpack(), ..*context };
+                results[index] = Box::pin(self.run_fallbacks(query, error.clone(), &context, merged_source)).await;
             }
         }
-        batch.run_rounds(&WrittenViewSource::new(source, self)).await;
-        let mut results: Vec<_> = batch.take_results().collect();
         let success_count = results.iter().flatten().count();
         for (index, (query, parameters)) in queries.iter().flatten().take(success_count).enumerate() {
             let Some(plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) else { continue };
@@ -132,6 +156,23 @@ impl Transaction {
             }
         }
         results
+    }
+
+    fn build_batch<'a>(
+        &'a self,
+        queries: &[SqlResult<(&'a PreparedQuery, &RowRef)>],
+        context: &'a StatementContext<'_>,
+    ) -> Batch<'a> {
+        let mut batch = Batch::new(self, context, queries.len());
+        for query in queries {
+            match query {
+                Ok((query, parameters)) => {
+                    batch.add_program(self.start_query(query, context.catalog), parameters.iter())
+                }
+                Err(error) => batch.add_program(Err(error.clone()), std::iter::empty()),
+            }
+        }
+        batch
     }
 
     /// Records the definitions that `query` reads, and returns its program for this transaction.

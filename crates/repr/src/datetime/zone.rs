@@ -81,6 +81,15 @@ impl TimeZone {
         if is_printable { Ok(zone) } else { Err(report_unknown_zone(name)) }
     }
 
+    /// Returns what `SHOW TimeZone` prints for this zone, which [`TimeZone::parse`] returned for `name`.
+    pub fn format_setting(self, name: &str) -> String {
+        match NamedZone::find_by_name(name) {
+            Some(zone) => zone.get_name().to_owned(),
+            None if name.parse::<f64>().is_ok() => self.to_string().replace("<+00>+00", "<+00>-00"),
+            None => name.to_ascii_uppercase(),
+        }
+    }
+
     /// Parses the operand of `AT TIME ZONE`: an abbreviation, an IANA name or a POSIX offset.
     pub fn parse_specification(name: &str) -> SqlResult<Self> {
         Self::from_abbreviation(name).map_or_else(|| Self::parse_name(name), Ok)

@@ -149,6 +149,9 @@ fn parse_object_name(text: &str, scalar_type: ScalarType) -> SqlResult<Datum<'st
         return Ok(Datum::Int(0));
     }
     if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        if let (ScalarType::RegType, Ok(oid)) = (scalar_type, text.parse()) {
+            ScalarType::resolve_oid(oid)?;
+        }
         return parse_integer(text, ScalarType::Oid);
     }
     if scalar_type != ScalarType::RegType {

@@ -159,7 +159,8 @@ fn write_sequence(elements: &RowRef, scalar_type: ScalarType, zone: TimeZone, ou
     for (index, element) in elements.iter().enumerate() {
         output.extend((index > 0).then_some(separator));
         text.clear();
-        let (value, value_type) = if is_record { record::unpack_field(element) } else { (element, element_type) };
+        let (value, value_type) =
+            if is_record { record::unpack_printable_field(element) } else { (element, element_type) };
         write_text(value, value_type, zone, &mut text);
         if element.is_null() {
             output.extend_from_slice(if is_record { b"" } else { b"NULL" });

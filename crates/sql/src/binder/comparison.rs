@@ -182,7 +182,7 @@ impl Binder<'_> {
         }
         let targets = [resolution.argument_types[0], resolution.argument_types[1].to_array()?];
         let quantify = if is_all { Function::All } else { Function::Any };
-        let arguments = self.coerce_all(vec![left, array], &targets)?;
+        let arguments = self.coerce_elements(vec![left, array], &targets)?;
         Ok(Typed::new_bool(ScalarExpr::new_call(quantify(Box::new(resolution.function)), arguments)))
     }
 }

@@ -10,6 +10,11 @@ use crate::ast::{Expr, QueryBody};
 
 impl Binder<'_> {
     pub(super) fn bind_expression(&mut self, expression: &Expr) -> SqlResult<Typed> {
+        let has_sibling = std::mem::take(&mut self.derived_names.has_operand);
+        self.bind_syntax(expression).inspect(|value| self.record_collation(value, has_sibling))
+    }
+
+    fn bind_syntax(&mut self, expression: &Expr) -> SqlResult<Typed> {
         match expression {
             Expr::Null => Ok(Typed::new(ScalarExpr::new_null(), ScalarType::Unknown)),
             Expr::Bool(value) => Ok(Typed::new_bool(ScalarExpr::new_literal(*value))),
@@ -17,9 +22,7 @@ impl Binder<'_> {
             Expr::String(text) => Ok(Typed::new(ScalarExpr::new_literal(text.as_str()), ScalarType::Unknown)),
             Expr::Parameter(index) => self.bind_parameter(*index),
             Expr::Default => Err(build_syntax_error("DEFAULT is not allowed in this context")),
-            Expr::Column { relation, name } => {
-                self.resolve_column(relation.as_ref(), name).inspect(|column| self.record_collation(column))
-            }
+            Expr::Column { relation, name } => self.resolve_column(relation.as_ref(), name),
             Expr::Wildcard(_) => Err(SqlError::unsupported("a whole-row reference inside an expression")),
             Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
             Expr::Binary { operator, left, right } => self.bind_binary(operator, left, right),
@@ -118,7 +121,16 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply_resolution(&mut self, resolution: Resolution, arguments: Vec<Typed>) -> SqlResult<Typed> {
-        let arguments = self.coerce_all(arguments, &resolution.argument_types)?;
+        let ignores_lower_bound = match &resolution.function {
+            Function::Builtin(builtin) => {
+                builtin.get_name() == "array_slice" || resolution.result_type.get_element_type().is_none()
+            }
+            _ => false,
+        };
+        let arguments = match ignores_lower_bound {
+            true => self.coerce_elements(arguments, &resolution.argument_types)?,
+            false => self.coerce_all(arguments, &resolution.argument_types)?,
+        };
         Ok(Typed::new(ScalarExpr::new_call(resolution.function, arguments), resolution.result_type))
     }
 
@@ -253,24 +265,23 @@ impl Binder<'_> {
     }
 
     fn cast_value(&mut self, value: Typed, target: ScalarType) -> SqlResult<Typed> {
-        let keeps_lower_bound = value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_));
-        let mut converted = self.coerce_value(value, target, CastContext::Explicit)?;
-        // A view of format 1 keeps working, with subscripts from 1.
-        if keeps_lower_bound && !self.stored.is_existing_view {
-            let error = SqlError::unsupported("an array with the lower bound 0")
-                .with_hint("Use the int2vector without a cast.");
-            let is_definition = self.stored.literal_zone.is_some();
-            if is_definition {
-                return Err(error);
-            }
-            // psql has this cast in queries of empty catalogs, so only a value fails.
-            converted = ScalarExpr::new_if(
-                ScalarExpr::new_is_null(converted),
-                ScalarExpr::new_null(),
-                ScalarExpr::Error(error),
-            );
+        Ok(Typed::new(self.coerce_value(value, target, CastContext::Explicit)?, target))
+    }
+
+    /// Returns what replaces the conversion of the `int2vector` `value` to an array, which would lose its lower bound.
+    pub(super) fn refuse_lower_bound(&self, value: ScalarExpr) -> SqlResult<ScalarExpr> {
+        let error = SqlError::unsupported("an array with the lower bound 0")
+            .with_hint("Use the int2vector without a cast, or ARRAY(SELECT unnest(...)) for its elements.");
+        // Only a view of format 1 can have one, and it must keep its rows.
+        if self.stored.is_existing_view {
+            return Ok(value);
         }
-        Ok(Typed::new(converted, target))
+        let is_new_definition = self.stored.literal_zone.is_some();
+        if is_new_definition {
+            return Err(error);
+        }
+        // psql has this cast in queries of empty catalogs, so only a value fails.
+        Ok(ScalarExpr::new_if(ScalarExpr::new_is_null(value), ScalarExpr::new_null(), ScalarExpr::Error(error)))
     }
 
     /// Binds an array whose elements or bounds are read. An `int2vector` that is cast to `smallint[]` keeps its

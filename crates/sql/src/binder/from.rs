@@ -106,6 +106,9 @@ impl Binder<'_> {
                 self.lowering.renumber_local_ids(&mut plan);
                 let key = Some(&key_columns[..]).filter(|key| !key.is_empty());
                 let (node, columns) = self.build_leaf(plan, item.get_columns(), key);
+                for index in self.stored.derived_name_columns.get(&item.id).into_iter().flatten() {
+                    self.derived_names.insert_column(columns[*index].id);
+                }
                 (self.declare_leaf_order(node, &order), columns)
             }
             _ => self.build_leaf(item.build_get(), item.get_columns(), Some(key).filter(|key| !key.is_empty())),
@@ -173,8 +176,9 @@ impl Binder<'_> {
             return Err(SqlError::unsupported("WITH ORDINALITY on a scalar function"));
         }
         self.count_relation()?;
-        let value = self.bind_function(call)?;
+        let value = self.bind_expression(&Expr::Function(call.clone().into()))?;
         let columns = self.allocate_scope_columns(&[Column::new(&call.name, value.scalar_type)]);
+        self.derived_names.copy_collation(&value, columns[0].id);
         Ok((attach_steps(Node::new_unit(), self.take_steps()).map(vec![(columns[0].id, value.expression)]), columns))
     }
 
@@ -287,7 +291,9 @@ fn build_join(operator: JoinOperator, left: Node, right: Node, condition: Condit
     // A subquery in the condition is computed by the input that it reads. If it reads both, the right input does.
     for step in condition.steps {
         let free = match &step {
-            Step::Subquery(subquery) => subquery.list_free_columns(),
+            Step::Subquery(subquery, guards) => {
+                subquery.list_free_columns().into_iter().chain(guards.clone()).collect()
+            }
             Step::Guard(_, condition) => condition.list_columns(),
             _ => {
                 return Err(SqlError::unsupported(

@@ -117,9 +117,15 @@ impl Binder<'_> {
 
     /// Returns the array of `value` and its object names, of which the client's format selects one for output.
     pub(super) fn pair_with_names(&mut self, value: Typed) -> SqlResult<ScalarExpr> {
+        self.append_names(Vec::new(), value)
+    }
+
+    /// Returns the array of `elements`, `value` and its object names, or NULL if `value` is.
+    pub(super) fn append_names(&mut self, mut elements: Vec<ScalarExpr>, value: Typed) -> SqlResult<ScalarExpr> {
         let names = self.coerce_value(value.clone(), value.scalar_type.get_printable_type(), CastContext::Explicit)?;
-        let pair = ScalarExpr::new_call(tidemark_expr::Function::MakeArray, vec![value.expression.clone(), names]);
-        Ok(ScalarExpr::new_if(ScalarExpr::new_is_null(value.expression), ScalarExpr::new_null(), pair))
+        elements.extend([value.expression.clone(), names]);
+        let array = ScalarExpr::new_call(tidemark_expr::Function::MakeArray, elements);
+        Ok(ScalarExpr::new_if(ScalarExpr::new_is_null(value.expression), ScalarExpr::new_null(), array))
     }
 
     fn bind_setting(&mut self, name: &Typed, missing_ok: Option<&Typed>) -> SqlResult<Typed> {

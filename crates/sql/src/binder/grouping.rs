@@ -144,7 +144,7 @@ impl Grouping<'_> {
     pub fn rewrite_step(&mut self, step: &mut Step) -> SqlResult<()> {
         let mut scalars = Vec::new();
         match step {
-            Step::Subquery(node) => {
+            Step::Subquery(node, _) => {
                 node.collect_scalars_mut(&mut scalars);
                 // In a subquery only a column reads a key, so `a + 1` is not NULL in a set that has just `a`.
                 if self.has_sets {

@@ -3,13 +3,16 @@
 //! PostgreSQL runs a subquery when its value is needed, and tests the cheap correlation first. Here a subquery is a
 //! join, which is computed for all rows and whose filters run as early as possible. An expression that can fail is
 //! therefore made conditional on what guards it. It then reads the outer row, so it runs after the join.
+//!
+//! A join key and the plan of a view cannot be made conditional. Such a subquery gets a [gate](crate::logical::gate).
 
 use tidemark_expr::clock::uses_mz_now;
-use tidemark_expr::{AggregateExpr, Comparison, Function, RelationExpr, ScalarExpr};
+use tidemark_expr::{AggregateExpr, Comparison, Function, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::SqlResult;
 
 use super::scope::Step;
 use super::{Binder, count_nodes};
+use crate::logical::gate::{copy_fallible_bindings, has_scalar};
 use crate::logical::{ColumnId, ColumnSet, Node, Operator};
 
 /// What must hold for an operand of `CASE`, `COALESCE`, `AND` or `OR` to be evaluated.
@@ -50,8 +53,10 @@ pub(super) fn test_not_null(operand: ScalarExpr) -> ScalarExpr {
     ScalarExpr::new_not(ScalarExpr::new_is_null(operand))
 }
 
-fn can_plan_fail(plan: &RelationExpr) -> bool {
-    plan.list_scalars().into_iter().any(ScalarExpr::can_reject_row) || plan.list_inputs().into_iter().any(can_plan_fail)
+fn has_fallible_leaf(node: &Node, can_fail: fn(&ScalarExpr) -> bool) -> bool {
+    let mut is_found = false;
+    node.visit(&mut |node| is_found |= matches!(node, Node::Leaf { plan, .. } if has_scalar(plan, can_fail)));
+    is_found
 }
 
 fn is_repeatable(expression: &ScalarExpr) -> bool {
@@ -70,19 +75,27 @@ fn make_conditional(expression: &mut ScalarExpr, condition: ScalarExpr) {
 }
 
 /// Makes the fallible expressions of some steps conditional on one Boolean column.
-struct StepGuard {
+struct StepGuard<'a> {
     column: ColumnId,
     /// The guards among the steps. They imply this one, so what they protect needs nothing more.
     inner_guards: ColumnSet,
-    /// Whether some `WITH` query of the statement can reject a value.
-    can_shared_plan_fail: bool,
+    shared_plans: &'a [(LocalId, RelationExpr)],
     is_used: bool,
+    /// Whether an expression that can reject a value has stayed unconditional.
+    needs_gate: bool,
 }
 
-impl StepGuard {
+impl StepGuard<'_> {
     fn protect_step(&mut self, step: &mut Step) {
         match step {
-            Step::Subquery(node) => self.protect_node(node),
+            Step::Subquery(node, guards) => {
+                self.protect_node(node);
+                let can_fail = ScalarExpr::can_fail_for_row;
+                if node.has_scalar(can_fail) || has_fallible_leaf(node, can_fail) {
+                    guards.push(self.column);
+                    self.is_used = true;
+                }
+            }
             Step::Value(_, value) => self.protect_expression(value),
             Step::Guard(id, condition) => {
                 self.protect_expression(condition);
@@ -108,7 +121,7 @@ impl StepGuard {
         let can_fail = if outer_columns.is_empty() { ScalarExpr::can_reject_row } else { ScalarExpr::can_fail_for_row };
         // The plan of a view cannot read the guard. Instead the correlated filter above it matches no row.
         if !outer_columns.is_empty()
-            && self.has_fallible_leaf(node)
+            && has_fallible_leaf(node, ScalarExpr::can_reject_row)
             && let Node::Unary { operator: Operator::Filter(predicates), .. } = node
         {
             predicates.push(ScalarExpr::Column(self.column));
@@ -133,19 +146,12 @@ impl StepGuard {
                     aggregates.iter_mut().for_each(|(_, aggregate)| self.protect_aggregate(aggregate));
                 }
             }
-            Node::Leaf { .. } | Node::Union { .. } | Node::Recursive(_) => {}
-        }
-    }
-
-    fn has_fallible_leaf(&self, node: &Node) -> bool {
-        let mut is_found = false;
-        node.visit(&mut |node| {
-            if let Node::Leaf { plan, .. } = node {
-                is_found |= can_plan_fail(plan)
-                    || (self.can_shared_plan_fail && matches!(**plan, RelationExpr::LocalGet { .. }));
+            Node::Leaf { plan, .. } => {
+                copy_fallible_bindings(plan, self.shared_plans, ScalarExpr::can_reject_row);
+                self.needs_gate |= has_scalar(plan, ScalarExpr::can_reject_row);
             }
-        });
-        is_found
+            Node::Union { .. } | Node::Recursive(_) => {}
+        }
     }
 
     fn protect_predicate(&mut self, predicate: &mut ScalarExpr, outer_columns: &ColumnSet) {
@@ -155,6 +161,8 @@ impl StepGuard {
         predicate.visit_children_mut(|operand| {
             if operand.can_fail() && operand.list_columns().is_subset(outer_columns) {
                 self.protect_expression(operand);
+            } else {
+                self.needs_gate |= operand.can_reject_row();
             }
         });
     }
@@ -185,18 +193,22 @@ impl Binder<'_> {
         if conjuncts.is_empty() {
             return Ok(());
         }
-        let can_shared_plan_fail = self.shared_plans.iter().any(|(_, plan)| can_plan_fail(plan));
+        let mut steps = self.get_frame().steps.split_off(first_step);
         let mut guard = StepGuard {
             column: self.allocate_column(true),
             inner_guards: ColumnSet::new(),
-            can_shared_plan_fail,
+            shared_plans: &self.shared_plans,
             is_used: false,
+            needs_gate: false,
         };
-        self.get_frame().steps[first_step..].iter_mut().for_each(|step| guard.protect_step(step));
-        if guard.is_used {
+        steps.iter_mut().for_each(|step| guard.protect_step(step));
+        let StepGuard { column, is_used, needs_gate, .. } = guard;
+        self.lowering.gate_columns.extend(needs_gate.then_some(column));
+        if is_used {
             self.count_copies(count_nodes(&conjuncts))?;
-            self.get_frame().steps.insert(first_step, Step::Guard(guard.column, ScalarExpr::And(conjuncts)));
+            self.get_frame().steps.push(Step::Guard(column, ScalarExpr::And(conjuncts)));
         }
+        self.get_frame().steps.extend(steps);
         Ok(())
     }
 

@@ -39,7 +39,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use footprint::CatalogReader;
 pub use footprint::Footprint;
 use scope::{Frame, ScopeColumn};
-use size::{check_expression_height, check_plan_size, count_nodes, count_plan_nodes};
+pub(crate) use size::check_plan_size;
+use size::{check_expression_height, count_nodes, count_plan_nodes};
 use stored::StoredState;
 use tidemark_catalog::Catalog;
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
@@ -105,6 +106,7 @@ struct Binder<'a> {
     record_types: record::RecordTypes,
     /// The columns of the type `name` that the statement has named so far.
     name_columns: BTreeSet<ColumnId>,
+    derived_names: collation::DerivedNames,
     /// The literal or parameter behind each output column whose type `UNION` or `INSERT` may still decide.
     untyped_values: BTreeMap<ColumnId, ScalarExpr>,
     /// The enclosing scopes, outermost first.
@@ -137,6 +139,7 @@ impl<'a> Binder<'a> {
             record_fields: BTreeMap::new(),
             record_types: record::RecordTypes::default(),
             name_columns: BTreeSet::new(),
+            derived_names: collation::DerivedNames::default(),
             untyped_values: BTreeMap::new(),
             frames: Vec::new(),
             references: Vec::new(),
@@ -187,6 +190,9 @@ impl<'a> Binder<'a> {
                 value.scalar_type = self.parameter_types[index];
             }
         }
+        if value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_)) {
+            value.expression = self.refuse_lower_bound(value.expression)?;
+        }
         let literal_zone = self.stored.literal_zone.filter(|_| value.scalar_type == ScalarType::Unknown);
         match self.cast_object_name(&value, target, context)? {
             Some(converted) => Ok(converted),
@@ -203,6 +209,16 @@ impl<'a> Binder<'a> {
     fn coerce_all(&mut self, values: Vec<Typed>, targets: &[ScalarType]) -> SqlResult<Vec<ScalarExpr>> {
         let pairs = values.into_iter().zip(targets);
         pairs.map(|(value, target)| self.coerce_value(value, *target, CastContext::Implicit)).collect()
+    }
+
+    /// Like [`Self::coerce_all`], for a function whose result does not have the bounds of an array among `values`.
+    fn coerce_elements(&mut self, mut values: Vec<Typed>, targets: &[ScalarType]) -> SqlResult<Vec<ScalarExpr>> {
+        for (value, target) in values.iter_mut().zip(targets) {
+            if value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_)) {
+                value.scalar_type = ScalarType::Int2.to_array()?;
+            }
+        }
+        self.coerce_all(values, targets)
     }
 
     /// Converts `value` to `target` with an assignment cast, and reports a missing cast as the type of `subject`.

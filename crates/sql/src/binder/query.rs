@@ -106,8 +106,10 @@ impl Binder<'_> {
         let mut conversions = Vec::new();
         for (column, target) in columns.iter_mut().zip(types).filter(|(column, target)| column.scalar_type != **target)
         {
-            let converted = self.coerce_value(column.to_value(), *target, CastContext::Assignment)?;
+            let source = column.to_value();
+            let converted = self.coerce_value(source.clone(), *target, CastContext::Assignment)?;
             (column.id, column.scalar_type) = (self.allocate_column(true), *target);
+            self.derived_names.copy_collation(&source, column.id);
             conversions.push((column.id, converted));
         }
         Ok(node.map(conversions))
@@ -178,6 +180,9 @@ impl Binder<'_> {
                 columns.push(Column::new(format!("column{}", index + 1), find_common_type("VALUES", &types)?));
             }
             let types: Vec<_> = columns.iter().map(|column| column.scalar_type).collect();
+            let has_name =
+                |index: &usize| bound_rows.iter().any(|(row, _)| binder.derived_names.contains_value(&row[*index]));
+            let name_indexes = Vec::from_iter((0..arity).filter(has_name));
             let rows = bound_rows.into_iter().map(|(row, mut steps)| {
                 let row = binder.coerce_all(row, &types)?;
                 steps.extend(binder.take_steps());
@@ -185,6 +190,7 @@ impl Binder<'_> {
             });
             let rows = rows.collect::<SqlResult<_>>()?;
             let columns = binder.allocate_scope_columns(&columns);
+            name_indexes.into_iter().for_each(|index| binder.derived_names.insert_column(columns[index].id));
             Ok(BoundQuery::new(binder.build_values(rows, list_ids(&columns)), columns))
         })?;
         Ok(bound)
@@ -240,6 +246,7 @@ impl Binder<'_> {
         let ([mut left, right], columns) = self.align_operands(get_keyword(operator), left, right)?;
         let columns = self.allocate_scope_columns(&columns);
         let ids = list_ids(&columns);
+        [&left, &right].into_iter().for_each(|(_, sources)| self.derived_names.copy_collations(sources, &ids));
         if operator != SetOperator::Union && !is_all {
             left.0 = left.0.apply(Operator::Distinct(left.1.clone()));
         }

@@ -60,6 +60,7 @@ impl Binder<'_> {
         for field in fields {
             values.push(match field.scalar_type {
                 ScalarType::Char(_) => self.coerce_value(field, ScalarType::Char(None), CastContext::Implicit)?,
+                other if other.get_printable_type() != other => self.annotate_object_name(field)?,
                 other if record::needs_annotation(other) => {
                     self.apply_function("annotate_record_field", vec![field])?.expression
                 }
@@ -67,5 +68,11 @@ impl Binder<'_> {
             });
         }
         Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, values), ScalarType::Record))
+    }
+
+    /// Builds the field that [`record::unpack_printable_field`] reads.
+    fn annotate_object_name(&mut self, field: Typed) -> SqlResult<ScalarExpr> {
+        let type_oid = ScalarExpr::new_literal(i64::from(field.scalar_type.get_oid()));
+        self.append_names(vec![ScalarExpr::new_literal(true), type_oid], field)
     }
 }

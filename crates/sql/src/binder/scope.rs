@@ -149,8 +149,8 @@ impl Clause {
 
 /// An operator that must be added below an expression, to compute a column that the expression reads.
 pub(super) enum Step {
-    /// A subquery that has at most one row for each input row.
-    Subquery(Node),
+    /// A subquery that has at most one row for each input row, and the Boolean columns that are true where it is needed.
+    Subquery(Node, Vec<ColumnId>),
     /// A volatile expression that is read several times but must be evaluated once.
     Value(ColumnId, ScalarExpr),
     /// The condition under which later steps are needed.
@@ -162,7 +162,9 @@ pub(super) enum Step {
 impl Step {
     pub fn attach(self, input: Node) -> Node {
         match self {
-            Self::Subquery(subquery) => input.join(JoinKind::Left, subquery, Vec::new()),
+            Self::Subquery(subquery, guards) => {
+                input.join(JoinKind::Left, subquery, guards.into_iter().map(ScalarExpr::Column).collect())
+            }
             Self::Value(id, expression) | Self::Guard(id, expression) => input.map(vec![(id, expression)]),
             Self::Window(window) => input.apply(Operator::Window(window)),
             Self::TableFunction(call) => call.attach(input),

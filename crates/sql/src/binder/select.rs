@@ -253,6 +253,7 @@ impl Binder<'_> {
             None => self.bind_source(&source)?,
         };
         let id = self.allocate_column(self.is_nullable(&value.expression));
+        self.derived_names.copy_collation(&value, id);
         if let Some(fields) = value.expression.as_column().and_then(|source| self.record_fields.get(&source)) {
             self.record_fields.insert(id, fields.clone());
         }

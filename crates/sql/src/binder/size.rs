@@ -10,7 +10,7 @@ use crate::limits::{MAX_CONJUNCT_COUNT, MAX_DEFINITION_BYTES, MAX_PLAN_DEPTH, bu
 const NODE_BYTES: usize = 64;
 
 /// Fails if the complete `plan` of a statement is too high or has too many conditions.
-pub(super) fn check_plan_size(plan: &RelationExpr) -> SqlResult<()> {
+pub(crate) fn check_plan_size(plan: &RelationExpr) -> SqlResult<()> {
     check_plan_height(plan, MAX_PLAN_DEPTH)?;
     let mut conjunct_count = 0;
     plan.visit(&mut |operator| {

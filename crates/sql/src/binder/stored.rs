@@ -6,17 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::{Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, View, ViewEnvironment, ViewInput};
-use tidemark_expr::ScalarExpr;
+use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, TimeZone};
 
 use super::Binder;
 use super::footprint::Relation;
 use super::scope::{Scope, ScopeRelation, build_undefined_column_error};
+use super::upgrade::collect_literals;
 use crate::BindContext;
 use crate::ast::{Alias, Expr, ObjectName};
-use crate::definition::find_literal_time_zone;
+use crate::definition::{find_literal_time_zone, has_local_time, list_candidate_zones, list_distant_zones};
 use crate::logical::ColumnId;
-use crate::parser::{parse_expression, parse_query};
+use crate::parser::{Mentions, parse_expression, parse_query};
 
 /// The part of a binder's state that concerns stored definitions.
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub(super) struct StoredState {
     pub system_relations: BTreeSet<ObjectName>,
     /// The plain views that have been bound for this statement.
     views: BTreeMap<CollectionId, View>,
+    /// For each of those views, the indexes of the columns that derive from a `name`.
+    pub derived_name_columns: BTreeMap<CollectionId, Vec<usize>>,
     /// The columns that were added to an input after the creation of the view, with that input.
     added_columns: BTreeMap<ColumnId, QualifiedName>,
     /// The inputs whose added columns a whole-row reference has read.
@@ -58,7 +61,9 @@ impl Binder<'_> {
         let mut nested = Binder::new(self.catalog.create_nested(context, &environment.inputs), context, "");
         nested.stored.literal_zone = Some(environment.time_zone);
         nested.stored.views = std::mem::take(&mut self.stored.views);
+        nested.stored.derived_name_columns = std::mem::take(&mut self.stored.derived_name_columns);
         let result = action(&mut nested);
+        self.stored.derived_name_columns = nested.stored.derived_name_columns;
         self.catalog.merge_nested(&nested.catalog);
         self.has_parameters |= nested.has_parameters;
         self.stored.views = nested.stored.views;
@@ -134,9 +139,28 @@ impl Binder<'_> {
 
     /// Binds the query of the plain or materialized view `item`.
     pub(super) fn rebind_view_query(&mut self, item: &Item) -> SqlResult<View> {
-        let (text, environment) = (self.catalog.find_view_source(item))
+        let (text, mut environment) = (self.catalog.find_view_source(item))
             .ok_or_else(|| SqlError::internal(format!("{} is not a view", item.name)))?;
-        let result = self.bind_nested(self.context, &environment, |binder| {
+        if let ItemKind::View(View { environment: None, plan, .. }) = &item.kind
+            && plan.find_time_zone().is_none()
+        {
+            let zone = self.search_literal_zone(text, environment.time_zone, plan, |binder, context| {
+                let environment = ViewEnvironment { time_zone: context.time_zone, inputs: environment.inputs.clone() };
+                Ok(binder.bind_stored_query(item, text, context, &environment)?.plan)
+            });
+            environment.to_mut().time_zone = zone;
+        }
+        self.bind_stored_query(item, text, self.context, &environment)
+    }
+
+    fn bind_stored_query(
+        &mut self,
+        item: &Item,
+        text: &str,
+        context: &BindContext,
+        environment: &ViewEnvironment,
+    ) -> SqlResult<View> {
+        let result = self.bind_nested(context, environment, |binder| {
             binder.stored.is_existing_view = true;
             let mut bound = binder.bind_typed_query(&*parse_query(text)?)?;
             let types: Vec<_> = item.get_columns().iter().map(|column| column.scalar_type).collect();
@@ -149,6 +173,8 @@ impl Binder<'_> {
             }
             // The result type of a function can have been corrected since the view was created.
             bound.node = binder.convert_columns(bound.node, &mut bound.columns, &types)?;
+            let is_derived_name = |index: &usize| binder.derived_names.contains_column(bound.columns[*index].id);
+            binder.stored.derived_name_columns.insert(item.id, (0..types.len()).filter(is_derived_name).collect());
             binder.finish_view(bound, item.is_collection())
         });
         let mut view =
@@ -171,32 +197,97 @@ impl Binder<'_> {
             }
         }
         for check in &mut rebound.checks {
-            let name = ObjectName::from(&item.name);
             self.rebind_expression(&mut check.predicate, |binder, syntax| {
-                binder.bind_check_predicate(syntax, name, &table.columns, table.hidden_key)
+                binder.bind_check_predicate(syntax, ObjectName::from(&item.name), &table.columns, table.hidden_key)
             })?;
         }
         Ok(rebound)
     }
 
-    fn rebind_expression(
+    fn rebind_expression(&mut self, stored: &mut StoredExpr, bind_syntax: impl BindSyntax) -> SqlResult<()> {
+        let (syntax, mut literal_zone) = (parse_expression(&stored.sql)?, find_literal_time_zone(stored));
+        if stored.time_zone.is_none() && stored.expression.find_time_zone().is_none() {
+            let to_plan = |expression| RelationExpr::new_unit().map(vec![expression]);
+            let plan = to_plan(stored.expression.clone());
+            literal_zone = self.search_literal_zone(&stored.sql, literal_zone, &plan, |binder, context| {
+                Ok(to_plan(binder.bind_in_zones(&syntax, context, context.time_zone, &bind_syntax).0?))
+            });
+        }
+        match self.bind_in_zones(&syntax, self.context, literal_zone, &bind_syntax) {
+            // A table has no dependencies, so only the bound expression knows which relation a `regclass` literal was.
+            (_, true) => stored.expression.set_time_zone(self.context.time_zone),
+            (result, false) => stored.expression = result?,
+        }
+        Ok(())
+    }
+
+    /// Binds a new default or `CHECK`. One that names a relation keeps its constants, so they must not depend on the zone.
+    pub(super) fn bind_stored_expression(
         &mut self,
-        stored: &mut StoredExpr,
-        bind_syntax: impl FnOnce(&mut Binder<'_>, &Expr) -> SqlResult<ScalarExpr>,
-    ) -> SqlResult<()> {
-        let environment = ViewEnvironment { time_zone: find_literal_time_zone(stored), inputs: Vec::new() };
-        self.bind_nested(self.context, &environment, |binder| {
-            let result = bind_syntax(binder, &parse_expression(&stored.sql)?);
-            if binder.catalog.has_lookups() {
-                // A table has no dependencies, so only the bound expression knows which relation a `regclass` literal was.
-                stored.expression.set_time_zone(binder.context.time_zone);
-            } else {
-                stored.expression = result?;
+        syntax: &Expr,
+        bind_syntax: impl BindSyntax,
+    ) -> SqlResult<ScalarExpr> {
+        let expression = bind_syntax(self, syntax)?;
+        for time_zone in list_distant_zones() {
+            let context = BindContext { time_zone, ..self.context.clone() };
+            let (result, names_relation) = self.bind_in_zones(syntax, &context, self.context.time_zone, &bind_syntax);
+            let mut expected = expression.clone();
+            expected.set_time_zone(time_zone);
+            if names_relation && result? != expected {
+                let construct = "a regclass literal beside a constant that depends on TimeZone in a default or CHECK";
+                return Err(SqlError::unsupported(construct).with_hint("Convert the constant with AT TIME ZONE."));
             }
-            Ok(())
-        })
+        }
+        Ok(expression)
+    }
+
+    /// Binds a default or a `CHECK` for the session `context`. Also returns whether it names a relation.
+    fn bind_in_zones(
+        &mut self,
+        syntax: &Expr,
+        context: &BindContext,
+        literal_zone: TimeZone,
+        bind_syntax: &impl BindSyntax,
+    ) -> (SqlResult<ScalarExpr>, bool) {
+        let (environment, mut names_relation) =
+            (ViewEnvironment { time_zone: literal_zone, inputs: Vec::new() }, false);
+        let result = self.bind_nested(context, &environment, |binder| {
+            let result = bind_syntax(binder, syntax);
+            names_relation = binder.catalog.has_lookups();
+            result
+        });
+        (result, names_relation)
+    }
+
+    /// Returns the zone of the literals in `text`, a definition of format 1 whose `stored` plan has only folded constants.
+    ///
+    /// It is one in which `bind_plan` gives those constants. They can fit several zones, as the date of a local time fits all.
+    /// The session's is tried first, so that it gets the stored constants whenever it can have created the definition.
+    fn search_literal_zone(
+        &mut self,
+        text: &str,
+        likely_zone: TimeZone,
+        stored: &RelationExpr,
+        bind_plan: impl Fn(&mut Binder<'_>, &BindContext) -> SqlResult<RelationExpr>,
+    ) -> TimeZone {
+        if !has_local_time(&Mentions::scan(text).strings) {
+            return likely_zone;
+        }
+        let stored_literals = collect_literals(stored);
+        let gives_stored_literals = |time_zone: &TimeZone| {
+            let context = BindContext { time_zone: *time_zone, ..self.context.clone() };
+            let plan = bind_plan(&mut Binder::new(self.catalog.create_nested(&context, &[]), &context, ""), &context);
+            plan.is_ok_and(|plan| stored_literals.is_subset(&collect_literals(&plan)))
+        };
+        let mut zones = [self.context.time_zone, likely_zone].into_iter().chain(list_candidate_zones());
+        zones.find(gives_stored_literals).unwrap_or(likely_zone)
     }
 }
+
+/// Binds the syntax of one default or `CHECK`.
+pub(super) trait BindSyntax: Fn(&mut Binder<'_>, &Expr) -> SqlResult<ScalarExpr> {}
+
+impl<F: Fn(&mut Binder<'_>, &Expr) -> SqlResult<ScalarExpr>> BindSyntax for F {}
 
 fn build_qualified_name(relation: Relation<'_>) -> QualifiedName {
     match relation {

@@ -188,7 +188,9 @@ impl Binder<'_> {
             outer_conditions.map(|condition| ScalarExpr::new_call(Function::IsTrue, vec![condition])).collect();
         let marker = self.allocate_column(true);
         let node = test.node.filter(test.conditions).apply(Operator::Distinct(Vec::new()));
-        self.get_frame().steps.push(Step::Subquery(node.map(vec![(marker, ScalarExpr::new_literal(true))])));
+        self.get_frame()
+            .steps
+            .push(Step::Subquery(node.map(vec![(marker, ScalarExpr::new_literal(true))]), Vec::new()));
         conjuncts.push(ScalarExpr::new_not(ScalarExpr::new_is_null(ScalarExpr::Column(marker))));
         ScalarExpr::And(conjuncts)
     }
@@ -237,7 +239,7 @@ impl Binder<'_> {
         } else {
             self.postpone_select_list(&mut node, &mut values);
         }
-        self.get_frame().steps.push(Step::Subquery(node));
+        self.get_frame().steps.push(Step::Subquery(node, Vec::new()));
         Ok(values)
     }
 
@@ -299,7 +301,9 @@ impl Binder<'_> {
         aggregate.extend_order(&self.derive_order(&mut node, false).columns);
         let id = self.allocate_column(true);
         let aggregates = vec![(id, aggregate)];
-        self.get_frame().steps.push(Step::Subquery(node.apply(Operator::Reduce { keys: Vec::new(), aggregates })));
+        self.get_frame()
+            .steps
+            .push(Step::Subquery(node.apply(Operator::Reduce { keys: Vec::new(), aggregates }), Vec::new()));
         let empty_array = ScalarExpr::new_call(Function::MakeArray, Vec::new());
         let array_type: ScalarType = column.scalar_type.to_array()?;
         Ok(Typed::new(ScalarExpr::Coalesce(vec![ScalarExpr::Column(id), empty_array]), array_type))

@@ -124,7 +124,9 @@ impl Binder<'_> {
 
     fn bind_default(&mut self, definition: &ColumnDefinition) -> SqlResult<Option<StoredExpr>> {
         let Some(SourceExpr { expression, sql }) = &definition.default else { return Ok(None) };
-        let expression = self.bind_default_value(expression, &to_column(definition))?;
+        let expression = self.bind_stored_expression(expression, |binder, syntax| {
+            binder.bind_default_value(syntax, &to_column(definition))
+        })?;
         Ok(Some(StoredExpr { expression, sql: sql.clone(), time_zone: Some(self.context.time_zone) }))
     }
 
@@ -136,8 +138,9 @@ impl Binder<'_> {
         let mut checks: Vec<Check> = Vec::new();
         for constraint in &definition.constraints {
             let Constraint::Check { name, predicate } = constraint else { continue };
-            let expression =
-                self.bind_check_predicate(&predicate.expression, definition.name.clone(), columns, None)?;
+            let expression = self.bind_stored_expression(&predicate.expression, |binder, syntax| {
+                binder.bind_check_predicate(syntax, definition.name.clone(), columns, None)
+            })?;
             let stem = match Vec::from_iter(expression.list_columns())[..] {
                 [index] => format!("{}_{}", definition.name.name, columns[index].name),
                 _ => definition.name.name.clone(),

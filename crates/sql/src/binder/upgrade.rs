@@ -7,13 +7,13 @@ use std::collections::HashSet;
 
 use tidemark_catalog::{Catalog, CatalogOp, Item, ItemKind, MaterializedView, ViewEnvironment, build_failing_plan};
 use tidemark_expr::{RelationExpr, ScalarExpr};
-use tidemark_repr::{Row, SqlError, SqlResult, SqlState, TimeZone};
+use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::footprint::CatalogReader;
 use super::view::check_maintainable;
 use crate::BindContext;
-use crate::definition::{find_view_source, list_candidate_zones};
+use crate::definition::{find_view_source, list_candidate_zones, list_distant_zones};
 
 /// Returns the operations that give each materialized view of format 1 the plan of this build.
 ///
@@ -51,15 +51,14 @@ fn rebind_in_matching_zone(
     if stored.plan.find_time_zone().is_some() || has_stored_literals(&view) {
         return Ok(view);
     }
-    // These zones differ in both the date and the time of every instant.
-    let [west, east] = [-12, 14].map(|hours| rebind_in_zone(TimeZone::from_offset(hours * 3600)).map(|view| view.plan));
+    let [west, east] = list_distant_zones().map(|zone| rebind_in_zone(zone).map(|view| view.plan));
     if west == east {
         return Ok(view);
     }
     Ok(list_candidate_zones().flat_map(rebind_in_zone).find(has_stored_literals).unwrap_or(view))
 }
 
-fn collect_literals(plan: &RelationExpr) -> HashSet<Row> {
+pub(super) fn collect_literals(plan: &RelationExpr) -> HashSet<Row> {
     let mut literals = HashSet::new();
     plan.visit(&mut |operator| {
         for scalar in operator.list_scalars() {
@@ -80,7 +79,13 @@ fn rebind_definition(
     environment: ViewEnvironment,
 ) -> SqlResult<MaterializedView> {
     let user = catalog.identify_role(&item.owner).expect("the owner of an item cannot be dropped");
-    let context = BindContext { user, time_zone: environment.time_zone, ..BindContext::default() };
+    let mut context = BindContext { user, time_zone: environment.time_zone, ..BindContext::default() };
+    // Only a constant of the stored plan says what `current_schema()` was.
+    let stored_literals = collect_literals(&stored.plan);
+    let mut schemas = std::iter::once(item.name.schema.as_str()).chain(catalog.list_schemas().map(|(name, _)| name));
+    if let Some(schema) = schemas.find(|name| stored_literals.contains(&Row::pack([Datum::Text(name)]))) {
+        context.search_path = vec![schema.to_owned()];
+    }
     let view = MaterializedView { environment: Some(environment), ..stored.clone() };
     let item = Item { kind: ItemKind::MaterializedView(view.clone()), ..item.clone() };
     let bound = Binder::new(CatalogReader::new(catalog, &context), &context, "").rebind_view_query(&item)?;

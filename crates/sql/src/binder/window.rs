@@ -142,11 +142,15 @@ impl Binder<'_> {
         self.count_relation()?;
         let arguments = self.bind_arguments(name, arguments)?;
         let (name, arguments) = self.apply_name_collation(name, arguments)?;
+        let has_name = arguments.iter().any(|argument| self.derived_names.contains_value(argument));
         let resolution = resolve_table_function(name, &list_types(&arguments), self.context.time_zone)?;
-        let arguments = self.coerce_all(arguments, &resolution.argument_types)?;
+        let arguments = self.coerce_elements(arguments, &resolution.argument_types)?;
         let mut columns = resolution.columns;
         columns.extend(with_ordinality.then(|| Column::new("ordinality", ScalarType::Int8)));
-        let ids = columns.iter().map(|_| self.allocate_column(true)).collect();
+        let ids: Vec<_> = columns.iter().map(|_| self.allocate_column(true)).collect();
+        if has_name {
+            ids.iter().for_each(|id| self.derived_names.insert_column(*id));
+        }
         Ok((TableCall { function: resolution.function, arguments, columns: ids, record: None }, columns))
     }
 
@@ -252,7 +256,9 @@ impl Expansion {
                     expansion.columns.extend(call.columns.iter().chain(&call.record));
                     expansion.calls.push(call);
                 }
-                Step::Subquery(ref subquery) if !subquery.list_free_columns().is_disjoint(&expansion.columns) => {
+                Step::Subquery(ref subquery, ref guards)
+                    if subquery.list_free_columns().iter().chain(guards).any(|id| expansion.columns.contains(id)) =>
+                {
                     expansion.columns.extend(subquery.list_columns());
                     expansion.steps.push(step);
                 }

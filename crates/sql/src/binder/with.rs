@@ -11,7 +11,7 @@ use super::order::convert_to_positions;
 use super::query::find_key_indexes;
 use super::scope::{ScopeColumn, list_ids, rename_columns};
 use crate::ast::{self, QueryBody, SetOperator, With};
-use crate::logical::{ColumnSet, Node, Operator, Recursive};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, Recursive};
 
 /// A visible `WITH` query.
 pub(super) struct CommonTable {
@@ -22,8 +22,8 @@ pub(super) struct CommonTable {
 
 #[derive(Clone)]
 enum Definition {
-    /// A shared plan. `key` and `order` hold indexes into its columns.
-    Shared { id: LocalId, columns: Vec<Column>, key: Option<Vec<usize>>, order: RowOrder },
+    /// A shared plan. `key` and `order` hold indexes into its columns, which are `sources` inside the plan.
+    Shared { id: LocalId, sources: Vec<ColumnId>, columns: Vec<Column>, key: Option<Vec<usize>>, order: RowOrder },
     /// A correlated query, which is bound again at each reference in the first `frame_count` frames.
     Correlated { table: Rc<ast::CommonTable>, is_recursive: bool, frame_count: usize, is_volatile: bool },
     /// Inside the recursive term, one row of the previous iteration.
@@ -67,7 +67,7 @@ impl Binder<'_> {
                 convert_to_positions(&mut order.columns, &mut ids);
                 let (id, plan) = (self.lowering.allocate_local_id(), self.lowering.lower(node, &ids)?);
                 self.shared_plans.push((id, plan));
-                Definition::Shared { id, columns: self.describe_columns(&columns), key, order }
+                Definition::Shared { id, sources: ids, columns: self.describe_columns(&columns), key, order }
             };
             self.common_tables.push(CommonTable { name, definition, reference_count: 0 });
         }
@@ -126,6 +126,7 @@ impl Binder<'_> {
             working.push(Column::new(&column.name, find_common_type("UNION", &[column.scalar_type])?));
         }
         let working = self.allocate_scope_columns(&working);
+        self.derived_names.copy_collations(&list_ids(&initial.columns), &list_ids(&working));
         self.common_tables[index].definition = Definition::WorkingRow(working.clone());
         let step = self.bind_body(terms[1], &[])?;
         match self.common_tables[index].reference_count {
@@ -140,6 +141,7 @@ impl Binder<'_> {
             return Err(build_recursion_error(&alias.name, "must appear only below filters, joins and select lists"));
         }
         let columns = self.allocate_scope_columns(&columns);
+        terms.iter().for_each(|(_, sources)| self.derived_names.copy_collations(sources, &list_ids(&columns)));
         let recursive = Recursive { terms, working_columns, columns: list_ids(&columns), is_distinct: !is_all };
         Ok(Some((Node::Recursive(Box::new(recursive)), columns)))
     }
@@ -149,9 +151,10 @@ impl Binder<'_> {
         let Some(index) = self.common_tables.iter().rposition(|table| table.name == name) else { return Ok(None) };
         self.common_tables[index].reference_count += 1;
         match self.common_tables[index].definition.clone() {
-            Definition::Shared { id, columns, key, order } => {
+            Definition::Shared { id, sources, columns, key, order } => {
                 let arity = order.columns.iter().map(|item| item.column + 1).fold(columns.len(), usize::max);
                 let (leaf, columns) = self.build_leaf(RelationExpr::LocalGet { id, arity }, &columns, key.as_deref());
+                self.derived_names.copy_collations(&sources, &list_ids(&columns));
                 Ok(Some((self.declare_leaf_order(leaf, &order), columns)))
             }
             Definition::Later => {
@@ -177,6 +180,7 @@ impl Binder<'_> {
                 for column in working {
                     self.record_reference(column.id, column.scalar_type)?;
                     let id = self.allocate_column(true);
+                    self.derived_names.copy_collation(&column.to_value(), id);
                     values.push((id, ScalarExpr::Column(column.id)));
                     columns.push(ScopeColumn { id, ..column });
                 }

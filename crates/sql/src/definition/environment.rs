@@ -64,9 +64,14 @@ pub(crate) fn find_literal_time_zone(stored: &StoredExpr) -> TimeZone {
 }
 
 /// Returns whether one of `strings` is a `timestamptz` literal without an offset.
-pub(super) fn has_local_time(strings: &BTreeSet<String>) -> bool {
+pub(crate) fn has_local_time(strings: &BTreeSet<String>) -> bool {
     let other_zone = TimeZone::from_offset(3600);
     parse_instants(strings, TimeZone::UTC) != parse_instants(strings, other_zone)
+}
+
+/// Returns two zones that differ in both the date and the time of every instant.
+pub(crate) fn list_distant_zones() -> [TimeZone; 2] {
+    [-12, 14].map(|hours| TimeZone::from_offset(hours * 3600))
 }
 
 /// Lists the zones in which a definition can have been created, the simplest first.

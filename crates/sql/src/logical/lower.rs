@@ -25,6 +25,8 @@ pub(crate) struct Lowering {
     /// For a column whose equal values can differ, as `1.0` and `1.00` do, an expression that tells them apart.
     /// A domain includes it, because a subquery can return different results for such values.
     pub representations: BTreeMap<ColumnId, ScalarExpr>,
+    /// A left join that has one of these columns as a condition gets a [gate](super::gate).
+    pub gate_columns: ColumnSet,
 }
 
 /// A positional plan and the position of each column in it. Several columns may share a position.
@@ -283,6 +285,24 @@ impl Lowering {
         Ok(joined)
     }
 
+    /// Like [`Lowered::join`], and adds a gate if `on` asks for one.
+    fn join_with_gate(
+        &mut self,
+        kind: JoinKind,
+        left: Lowered,
+        right: Lowered,
+        shared: &[ColumnId],
+        on: Vec<ScalarExpr>,
+    ) -> SqlResult<Lowered> {
+        let needs_gate = on.iter().filter_map(ScalarExpr::as_column).any(|id| self.gate_columns.contains(&id));
+        let mut joined = left.join(kind, right, shared, on)?;
+        if needs_gate && kind == JoinKind::Left {
+            let ids = [self.allocate_local_id(), self.allocate_local_id()];
+            super::gate::add_gate(&mut joined.plan, ids, ScalarExpr::can_reject_row);
+        }
+        Ok(joined)
+    }
+
     /// Joins `left`, which has every free column of `right`.
     fn lower_join(
         &mut self,
@@ -295,7 +315,8 @@ impl Lowering {
         let is_volatile = right.has_scalar(ScalarExpr::is_volatile);
         if free.is_empty() || (!is_volatile && has_only_correlated_filters(&right, &free)) {
             extract_correlated_filters(&mut right, &free, &mut on);
-            return left.join(kind, self.lower_node(right, None)?, &[], on);
+            let right = self.lower_node(right, None)?;
+            return self.join_with_gate(kind, left, right, &[], on);
         }
         if kind == JoinKind::Inner && is_row_function(&right) {
             return apply_row_function(left, right)?.filter(on);
@@ -320,8 +341,8 @@ impl Lowering {
         let domain = Domain { id: self.allocate_local_id(), columns };
         let domain_plan = shared_left.project(left.get_positions(&domain.columns)?).distinct();
         let right = self.lower_node(right, Some(&domain))?;
-        Ok(left
-            .join(kind, right, &domain.columns, on)?
+        Ok(self
+            .join_with_gate(kind, left, right, &domain.columns, on)?
             .wrap_plan(|body| RelationExpr::Let { id: domain.id, value: Box::new(domain_plan), body })
             .wrap_plan(|body| RelationExpr::Let { id: left_id, value: Box::new(left_plan), body }))
     }

@@ -5,6 +5,7 @@
 //! join may read the columns of its left input, which expresses both `LATERAL` and subqueries. Invariant: free
 //! columns occur only in scalar expressions, never in a list of columns.
 
+pub(crate) mod gate;
 mod keys;
 mod lower;
 

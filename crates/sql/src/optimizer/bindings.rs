@@ -36,7 +36,8 @@ fn rename_in_scope(plan: &mut RelationExpr, scope: &mut Vec<(LocalId, LocalId)>,
 ///
 /// The binder computes the right input once for each distinct value of some left columns, and joins it back
 /// on those values with keys in which NULLs are equal. It creates such keys for nothing else. Removing left
-/// rows therefore changes no result for the remaining ones, although the binding is read twice.
+/// rows therefore changes no result for the remaining ones, although the binding is read twice. The same holds for a
+/// gate, which is a domain without columns.
 pub(super) fn find_correlated_inputs(plan: &RelationExpr) -> HashSet<LocalId> {
     let mut ids = HashSet::new();
     plan.visit(&mut |operator| {
@@ -46,12 +47,17 @@ pub(super) fn find_correlated_inputs(plan: &RelationExpr) -> HashSet<LocalId> {
             && matches!(**domain, RelationExpr::Distinct { .. })
             && matches!(**left, RelationExpr::LocalGet { id: left_id, .. } if left_id == *id)
             && *kind != JoinKind::Full
-            && keys.first().is_some_and(|key| key.nulls_equal)
+            && (keys.first().is_some_and(|key| key.nulls_equal) || is_gate(domain))
         {
             ids.insert(*id);
         }
     });
     ids
+}
+
+/// No query has a `DISTINCT` without columns, so only a gate binds one.
+fn is_gate(domain: &RelationExpr) -> bool {
+    domain.get_arity() == 0
 }
 
 /// Removes the bindings that are unused, used once, or, unless `kept`, no more expensive than a reference.

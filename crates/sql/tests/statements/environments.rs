@@ -93,3 +93,17 @@ fn an_upgrade_gives_a_materialized_view_the_plan_of_its_query() {
     assert_eq!(session.catalog.find_item("public", "v").unwrap().kind, expected);
     assert_eq!(list_upgrade_operations(&session.catalog), []);
 }
+
+#[test]
+fn the_zone_of_a_folded_constant_is_recovered() {
+    let constant = "extract(epoch FROM TIMESTAMPTZ '2024-10-01')";
+    let definitions = [
+        (format!("CREATE VIEW public.v AS SELECT {constant}"), "TABLE public.v"),
+        (format!("CREATE TABLE public.w (a numeric DEFAULT {constant})"), "INSERT INTO public.w DEFAULT VALUES"),
+    ];
+    for (definition, statement) in definitions {
+        let [recovered, expected] = [false, true]
+            .map(|has_environment| bind_later(&definition, "America/New_York", has_environment, statement));
+        assert_eq!(recovered, expected, "{definition}");
+    }
+}

@@ -84,3 +84,11 @@ async fn copy_keeps_wide_numerics_and_applies_interval_qualifiers() {
     }
     assert!(exports[0] == exports[1], "the binary exports differ");
 }
+
+/// The GNU C library rounds these results to a neighbouring value.
+#[tokio::test]
+async fn float_functions_do_not_depend_on_the_c_library() {
+    let cluster = TestCluster::start_small();
+    let rows = common::query_rows(&cluster.connect(0).await, "VALUES (exp(5.66::float8)), (log(0.17::float8))").await;
+    assert_eq!(rows, ["287.1486425560543", "-0.769551078621726"]);
+}

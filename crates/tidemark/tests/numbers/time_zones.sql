@@ -17,3 +17,8 @@ SET TimeZone = '+02:00';
 SELECT to_char(timestamptz '2024-06-01 12:00Z', 'HH24:MI TZ OF'), current_setting('TimeZone');
 SET TimeZone = 0;
 SELECT to_char(timestamptz '2024-06-01 12:00Z', 'HH24:MI TZ OF');
+SELECT current_setting('TimeZone');
+SET TimeZone = 'utc+2';
+SELECT current_setting('TimeZone');
+SET TimeZone = 'UTC+02';
+SELECT current_setting('TimeZone');

@@ -93,6 +93,16 @@ async fn encodings_have_the_names_and_mappings_of_postgres() {
     for (name, input) in [("WIN1252", b"a\x81"), ("EUC_JP", b"a\xa4"), ("UNICODE", b"a\xff"), ("LATIN1", b"a\0")] {
         assert!(!compare_loads(&servers, "notes", &format!("ENCODING '{name}'"), input).await);
     }
+    let extensions = [
+        ("BIG5", b"\x87\x40"),
+        ("EUC_CN", b"\xa2\xa1"),
+        ("EUC_JP", b"\xf9\xa1"),
+        ("GBK", b"\xfe\x50"),
+        ("WIN1255", b"a\xca"),
+    ];
+    for (name, input) in extensions {
+        assert!(!compare_loads(&servers, "notes", &format!("ENCODING '{name}'"), input).await);
+    }
     // These letters have the bytes of a UTF-16 byte order mark.
     assert!(compare_loads(&servers, "notes", "ENCODING 'WIN1251'", b"\xff\xfea\n").await);
 }

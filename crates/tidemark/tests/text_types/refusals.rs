@@ -26,6 +26,13 @@ async fn the_collation_c_is_not_ignored() {
         r#"SELECT upper(code) FROM (VALUES ('é' COLLATE "C")) AS codes (code)"#,
         r#"SELECT upper(identifier COLLATE "default") FROM audit"#,
         "SELECT upper(identifier || 'x') FROM audit",
+        "SELECT upper(code) FROM (SELECT identifier || 'x' AS code FROM audit) AS codes",
+        "SELECT upper(max(identifier::text)) FROM audit",
+        "SELECT upper((SELECT identifier::text FROM audit))",
+        "SELECT upper('é'::name::text)",
+        "WITH codes AS MATERIALIZED (SELECT identifier::text AS code FROM audit UNION SELECT 'a') SELECT upper(code) FROM codes",
+        "CREATE VIEW codes AS SELECT identifier::text AS code FROM audit; SELECT upper(code) FROM codes",
+        r"SELECT substring(identifier FROM '\w+') FROM audit",
         r"SELECT identifier ~ '^\w' FROM audit",
     ])
     .await;
@@ -43,10 +50,22 @@ async fn records_with_different_field_types_are_not_combined() {
 
 #[tokio::test]
 async fn an_array_loses_neither_its_lower_bound_nor_its_element_length() {
-    assert_unsupported(&["SELECT '{ab}'::char[]", "SELECT '1 2'::int2vector::int2[]"]).await;
+    assert_unsupported(&[
+        "SELECT '{ab}'::char[]",
+        "SELECT '1 2'::int2vector::int2[]",
+        "SELECT '1 2'::int2vector || 3::int2",
+        "SELECT coalesce(NULL::int2[], '1 2'::int2vector)",
+    ])
+    .await;
 }
 
 #[tokio::test]
 async fn a_missing_built_in_type_is_not_formatted_as_undefined() {
-    assert_unsupported(&["SELECT format_type(30, NULL)"]).await;
+    assert_unsupported(&[
+        "SELECT format_type(30, NULL)",
+        "SELECT 30::regtype",
+        "SELECT '30'::regtype",
+        "SELECT 30::oid::regtype",
+    ])
+    .await;
 }

@@ -5,3 +5,6 @@ SELECT to_json(names), names::text[], array_to_string(names, ','), array_to_json
     FROM (SELECT ARRAY['pg_type'::regclass, NULL, 'docks'::regclass]) AS lists (names);
 SELECT jsonb_agg(oid::regclass), count(oid::regclass) FROM pg_class WHERE oid = 'docks'::regclass;
 SELECT row_to_json(relations) FROM (SELECT 'docks'::regclass AS name) AS relations;
+CREATE TABLE aisles (id int);
+SELECT array_agg(ROW(name) ORDER BY ROW(name))::text FROM (VALUES ('aisles'::regclass), ('docks'), (NULL)) AS names (name);
+SELECT to_jsonb(ROW('docks'::regclass, ARRAY['aisles'::regclass]));
