@@ -130,3 +130,18 @@ impl MetadataDraft {
         self.has_changes().then_some(MetadataUpdate { version, timestamp, changes: self.changes })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "only a change to the catalog can fail")]
+    fn the_error_of_a_change_that_must_not_fail_is_not_dropped() {
+        let change = MetadataChange::Catalog(vec![tidemark_catalog::CatalogOp::DropSchema {
+            name: "absent".into(),
+            cascade: false,
+        }]);
+        MetadataDraft::new(&Metadata::default(), 0, 1).push_changes([change]);
+    }
+}

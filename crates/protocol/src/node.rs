@@ -67,6 +67,8 @@ pub struct IdentityResponse {
     pub list: CoordinatorList,
     /// The cuts that its directory has seen, or an empty lineage.
     pub lineage: Lineage,
+    /// The coordinators' addresses before the deployment got an identity, if its directory knows them.
+    pub former_addresses: Vec<String>,
 }
 
 /// The list of a coordinator, with its own index.

@@ -46,6 +46,7 @@ pub use signals::StopSignals;
 pub use task::spawn;
 pub use thread_priority::ThreadPriority;
 pub use transport::{
-    Connection, DeferredWrites, Frame, Listener, Message, Network, NetworkConfig, NodeCredentials, PROTOCOL_VERSION,
-    Receiver, RpcClient, RpcError, RpcPool, Sender, Service, batch_writes, create_crypto_provider, serve_requests,
+    Connection, DeferredWrites, Frame, KnownEpochs, Listener, Message, Network, NetworkConfig, NodeCredentials,
+    PROTOCOL_VERSION, Receiver, RpcClient, RpcError, RpcPool, Sender, Service, batch_writes, create_crypto_provider,
+    serve_requests,
 };

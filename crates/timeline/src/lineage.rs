@@ -56,7 +56,13 @@ impl Lineage {
         self.epochs.back().map(|epoch| epoch.id)
     }
 
-    fn get_last_cut(&self) -> Timestamp {
+    /// Lists the identifiers of the retained epochs, oldest first.
+    pub fn list_epochs(&self) -> Vec<u64> {
+        self.epochs.iter().map(|epoch| epoch.id).collect()
+    }
+
+    /// Returns the timestamp of the last cut, or zero.
+    pub fn get_last_cut(&self) -> Timestamp {
         self.epochs.back().map_or(0, |epoch| epoch.last_cut)
     }
 
@@ -104,6 +110,13 @@ impl Lineage {
         epoch.first_cut.get_or_insert(timestamp);
         self.first_cut.get_or_insert(timestamp);
         Ok(())
+    }
+
+    /// Records that `epoch` has a cut at `timestamp`, if it is the last epoch.
+    pub fn raise_last_cut(&mut self, epoch: u64, timestamp: Timestamp) {
+        if let Some(last) = self.epochs.back_mut().filter(|last| last.id == epoch) {
+            last.last_cut = last.last_cut.max(timestamp);
+        }
     }
 
     /// Adopts the lineage that a leader has `offered`. Returns false if that leader is deposed.

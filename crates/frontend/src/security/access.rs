@@ -43,6 +43,11 @@ impl ReadAccess {
         }
     }
 
+    /// Returns the history of the cuts that make times readable.
+    pub fn watch_lineage(&self) -> watch::Receiver<tidemark_timeline::Lineage> {
+        self.control.watch_lineage()
+    }
+
     /// Returns an `error` of the subscription as its role may see it now.
     pub fn redact_error(&self, error: SqlError) -> SqlError {
         redact_error(error, &self.control.get_metadata().catalog, &self.user, &self.privileges)

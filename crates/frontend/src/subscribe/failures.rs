@@ -144,9 +144,9 @@ mod tests {
                     tracker.push_batch(batch).unwrap().into_iter().for_each(|span| sequencer.push_span(span));
                 }
                 sequencer.advance_upper(tracker.advance_upper(upper));
-                sequencer.deliver_events(upper.saturating_sub(publication_lag), &mut events);
+                sequencer.deliver_events(upper.saturating_sub(publication_lag), &tidemark_timeline::Lineage::default(), &mut events);
             }
-            sequencer.deliver_events(Timestamp::MAX, &mut events);
+            sequencer.deliver_events(Timestamp::MAX, &tidemark_timeline::Lineage::default(), &mut events);
 
             let is_failed = |time: u64| states[time as usize].1 > 0;
             let (mut changes, mut last_marker) = (Vec::new(), 0);

@@ -183,7 +183,7 @@ impl Subscription {
     async fn wait_and_deliver_events(&mut self, due_time: Timestamp) -> SqlResult<()> {
         let published = self.access.wait_until_readable(due_time).await?;
         let input_bytes = self.sequencer.get_buffered_bytes();
-        self.sequencer.deliver_events(published, &mut self.events);
+        self.sequencer.deliver_events(published, &self.access.watch_lineage().borrow(), &mut self.events);
         self.output_bytes += input_bytes - self.sequencer.get_buffered_bytes();
         match self.evaluation.get_failure() {
             Some(failure) if failure.timestamp <= published && !self.sequencer.is_finished() => {

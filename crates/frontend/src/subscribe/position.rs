@@ -46,15 +46,17 @@ pub fn check_resume_time(
         let message = format!("timestamp {as_of} precedes an upgrade that can have changed the result of the query");
         return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
     }
-    // Progress rows are at cuts, unless a temporal filter changes the result between them.
-    if let Some(last_cut) = lineage.find_cut_before_gap(as_of)
-        && !is_temporal(relation, catalog)
-    {
+    // The sequencer sends no progress row whose resume time is in a gap.
+    if let Some(last_cut) = lineage.find_cut_before_gap(as_of) {
         let message = format!("timestamp {as_of} is in an interval in which this deployment published nothing");
-        return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(format!(
-            "If it comes from a progress row, the data directories were rolled back: subscribe with a snapshot. \
-             If it comes from AS OF or UP TO, resume AS OF {last_cut}, which has the same rows."
-        )));
+        let hint = match is_temporal(relation, catalog) {
+            true => "Subscribe with a snapshot.".to_owned(),
+            false => format!(
+                "If it comes from a progress row, the data directories were rolled back: subscribe with a snapshot. \
+                 If it comes from AS OF or UP TO, resume AS OF {last_cut}, which has the same rows."
+            ),
+        };
+        return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(hint));
     }
     Ok(())
 }

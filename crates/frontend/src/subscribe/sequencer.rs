@@ -3,11 +3,13 @@
 //! A marker is `min(upper, published, UP TO)`, and exactly the changes below it precede it. So no
 //! row and no marker is ahead of the oracle, and a client that resumes at a marker misses nothing.
 //! No marker lies inside a [`ChangeSpan`], so the query has a result at the time from which a client resumes.
+//! Nor is that time between two epochs, where only the markers of a rolled-back history lie.
 //! Without markers, the snapshot leaves at once, because its time is published.
 
 use std::collections::VecDeque;
 
 use tidemark_repr::{RowBatch, Timestamp, planted};
+use tidemark_timeline::Lineage;
 
 /// Markers that follow no change are at least this far apart, so idle subscribers cost few system calls.
 const IDLE_PROGRESS_INTERVAL_MS: Timestamp = 20;
@@ -113,7 +115,7 @@ impl Sequencer {
     }
 
     /// Appends the events that are complete and below `published`.
-    pub fn deliver_events(&mut self, published: Timestamp, output: &mut VecDeque<Event>) {
+    pub fn deliver_events(&mut self, published: Timestamp, lineage: &Lineage, output: &mut VecDeque<Event>) {
         if !self.is_started {
             self.is_started = true;
             output.extend(self.with_progress.then_some(Event::Progress(self.progress)));
@@ -125,20 +127,23 @@ impl Sequencer {
             if !span.rows.is_empty() {
                 output.push_back(Event::Changes(span.timestamp, span.rows));
             }
-            self.push_marker(limit, output);
+            self.push_marker(limit, lineage, output);
         }
-        self.push_marker(limit, output);
+        self.push_marker(limit, lineage, output);
     }
 
     /// Advances the marker to `limit`, or to the next undelivered span.
-    fn push_marker(&mut self, limit: Timestamp, output: &mut VecDeque<Event>) {
+    fn push_marker(&mut self, limit: Timestamp, lineage: &Lineage, output: &mut VecDeque<Event>) {
         let get_start = |span: &ChangeSpan| {
             if planted::is_active("progress-in-failed-interval") { span.timestamp } else { span.lower }
         };
         let marker = self.spans.front().map_or(limit, |next| get_start(next).min(limit));
         if marker > self.progress {
             self.progress = marker;
-            output.extend(self.with_progress.then_some(Event::Progress(marker)));
+            let is_resumable = lineage.find_cut_before_gap(marker - 1).is_none();
+            if self.with_progress && (is_resumable || marker == self.up_to) {
+                output.push_back(Event::Progress(marker));
+            }
         }
     }
 }
@@ -173,9 +178,27 @@ mod tests {
         sequencer.advance_upper(AS_OF + 2);
         assert_eq!(sequencer.get_release_time(), AS_OF);
         let mut output = VecDeque::new();
-        sequencer.deliver_events(AS_OF, &mut output);
+        sequencer.deliver_events(AS_OF, &Lineage::default(), &mut output);
         assert_eq!(output.iter().map(describe_event).collect::<Vec<_>>(), [(AS_OF, false)]);
         assert_eq!((sequencer.get_progress(), sequencer.get_release_time()), (AS_OF, AS_OF + 2));
+    }
+
+    #[test]
+    fn no_marker_resumes_between_two_epochs() {
+        let mut lineage = Lineage::default();
+        for (epoch, previous, timestamp) in [(1, 0, AS_OF), (2, AS_OF, 50)] {
+            lineage.enter_epoch(epoch);
+            lineage.record_cut(previous, timestamp).unwrap();
+        }
+        let (mut sequencer, mut output) = (Sequencer::new(true, AS_OF, None), VecDeque::new());
+        for timestamp in [20, 30] {
+            let rows = [(Row::EMPTY, 1)].into_iter().collect();
+            sequencer.push_span(ChangeSpan { lower: timestamp, timestamp, rows });
+        }
+        sequencer.advance_upper(52);
+        sequencer.deliver_events(51, &lineage, &mut output);
+        let expected = [(AS_OF, true), (20, false), (30, false), (51, true)];
+        assert_eq!(output.iter().map(describe_event).collect::<Vec<_>>(), expected);
     }
 
     proptest! {
@@ -199,7 +222,7 @@ mod tests {
                     _ => sequencer.advance_upper(upper + distance),
                 }
                 if !sequencer.is_finished() && sequencer.get_due_time() <= published.min(sequencer.get_upper()) {
-                    sequencer.deliver_events(published, &mut output);
+                    sequencer.deliver_events(published, &Lineage::default(), &mut output);
                 }
                 prop_assert!(output.iter().all(|event| describe_event(event).0 <= published));
             }

@@ -250,6 +250,7 @@ fn node_messages_keep_their_bytes() {
         status: IdentityStatus { state, confirmed: Some(identity), process_nonce: 2 },
         list: CoordinatorList { addresses: vec!["a".into()], index: 3 },
         lineage: Lineage::default(),
+        former_addresses: vec!["b".into()],
     });
     let deployment = Deployment { deployment_id: "d".into(), coordinator_addresses: vec!["a".into()] };
     let health = NodeHealth { unready_reason: Some("r".into()), histograms: [("h".into(), vec![2])].into() };

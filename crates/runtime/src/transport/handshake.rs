@@ -50,6 +50,7 @@ struct Extension {
     min_version: u32,
     identity: Option<DeploymentIdentity>,
     zone_database: String,
+    epoch: Option<u64>,
 }
 
 /// One end of a connection.
@@ -62,6 +63,8 @@ pub(super) struct Endpoint {
     pub identity: Option<DeploymentIdentity>,
     /// The release of the compiled time zone rules. With different rules, the replicas of a view would diverge.
     pub zone_database: String,
+    /// The last epoch of the coordinators that it has seen.
+    pub epoch: Option<u64>,
 }
 
 /// The answer to a compatible peer.
@@ -77,25 +80,25 @@ pub(super) type Answer = Result<Admission, String>;
 impl Endpoint {
     /// Encodes the message with which this end dials `service`.
     pub fn encode_hello(self, service: Service) -> postcard::Result<Vec<u8>> {
-        let Self { versions, name, deployment_id, identity, zone_database } = self;
+        let Self { versions, name, deployment_id, identity, zone_database, epoch } = self;
         let greeting = Greeting { max_version: versions.max, deployment_id, name, service_index: service as u32 };
-        postcard::to_stdvec(&(greeting, Extension { min_version: versions.min, identity, zone_database }))
+        postcard::to_stdvec(&(greeting, Extension { min_version: versions.min, identity, zone_database, epoch }))
     }
 
     /// Returns the dialing end, and the index of the service that it asks for.
     pub fn decode_hello(bytes: &[u8]) -> postcard::Result<(Self, u32)> {
         let (Greeting { max_version, deployment_id, name, service_index }, rest) = postcard::take_from_bytes(bytes)?;
-        let Extension { min_version, identity, zone_database } = match max_version {
-            1 => Extension { min_version: 1, identity: None, zone_database: String::new() },
+        let Extension { min_version, identity, zone_database, epoch } = match max_version {
+            1 => Extension { min_version: 1, identity: None, zone_database: String::new(), epoch: None },
             _ => postcard::from_bytes(rest)?,
         };
         let versions = VersionRange { min: min_version, max: max_version };
-        Ok((Self { versions, name, deployment_id, identity, zone_database }, service_index))
+        Ok((Self { versions, name, deployment_id, identity, zone_database, epoch }, service_index))
     }
 
     /// Returns the version in which this end serves the service `service_index` to `peer`, or the reason for a refusal.
     pub fn admit_peer(&self, peer: &Self, service_index: u32) -> Result<u32, String> {
-        let Self { versions, name, deployment_id, identity, zone_database } = self;
+        let Self { versions, name, deployment_id, identity, zone_database, .. } = self;
         let Some(version) = versions.find_highest_common(peer.versions) else {
             return Err(format!(
                 "{name} speaks protocol {versions}, and {} speaks {}; run the same release on both",
@@ -137,6 +140,7 @@ mod tests {
             deployment_id: "d".into(),
             identity: None,
             zone_database: String::new(),
+            epoch: None,
         }
     }
 
@@ -152,9 +156,12 @@ mod tests {
     #[test]
     fn hellos_of_earlier_and_later_versions_are_decoded() {
         assert_eq!(Endpoint::decode_hello(b"\x01\x01d\x01b\x05"), Ok((build_endpoint("b", 1, 1), 5)));
-        let with_unknown_service_and_field = b"\x09\x01d\x01b\x7f\x02\x00\x00\xaa";
+        let with_unknown_service_and_field = b"\x09\x01d\x01b\x7f\x02\x00\x00\x00\xaa";
         assert_eq!(Endpoint::decode_hello(with_unknown_service_and_field), Ok((build_endpoint("b", 2, 9), 127)));
-        assert_eq!(build_endpoint("b", 2, 3).encode_hello(Service::Peek).unwrap(), b"\x03\x01d\x01b\x05\x02\x00\x00");
+        assert_eq!(
+            build_endpoint("b", 2, 3).encode_hello(Service::Peek).unwrap(),
+            b"\x03\x01d\x01b\x05\x02\x00\x00\x00"
+        );
     }
 
     #[test]

@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use handshake::PROTOCOL_VERSION;
-pub use network::{Connection, Listener, Network, NetworkConfig};
+pub use network::{Connection, KnownEpochs, Listener, Network, NetworkConfig};
 pub use receiver::Receiver;
 pub use request::{RpcClient, RpcPool, serve_requests};
 pub use sender::{DeferredWrites, Frame, Sender, batch_writes};

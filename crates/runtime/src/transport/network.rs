@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
@@ -92,10 +92,21 @@ impl Socket {
 /// A connection that sends `Out` and receives `In`. Its I/O runs on the runtime that created it.
 pub type Connection<Out, In> = (Sender<Out>, Receiver<In>);
 
+/// The terms of the coordinators that a node has seen. A clone of all directories has the deployment's identity and the
+/// addresses of its workers, but its coordinators draw epochs of their own.
+#[derive(Default)]
+pub struct KnownEpochs {
+    /// The random identifiers of the terms, oldest first.
+    pub epochs: Vec<u64>,
+    /// Whether a peer whose last epoch is none of them is refused.
+    pub refuses_others: bool,
+}
+
 struct NetworkState {
     config: NetworkConfig,
     address: String,
     identity: OnceLock<DeploymentIdentity>,
+    known_epochs: watch::Sender<KnownEpochs>,
     /// The listeners by the index of their service.
     services: Mutex<HashMap<u32, mpsc::Sender<Socket>>>,
     refusal_logged_at: Mutex<Option<Instant>>,
@@ -123,6 +134,7 @@ impl Network {
             address: config.advertised_address.clone().unwrap_or(bound_address),
             config,
             identity: OnceLock::new(),
+            known_epochs: watch::Sender::default(),
             services: Mutex::default(),
             refusal_logged_at: Mutex::default(),
             accept_task: crate::spawn(accept_connections(listener, state.clone())).abort_handle(),
@@ -138,6 +150,11 @@ impl Network {
     pub fn set_deployment_identity(&self, identity: DeploymentIdentity) {
         let current = *self.0.identity.get_or_init(|| identity);
         assert_eq!(current, identity, "a process belongs to one deployment");
+    }
+
+    /// Sets the epochs that later handshakes send and check.
+    pub fn set_epochs(&self, known_epochs: KnownEpochs) {
+        self.0.known_epochs.send_replace(known_epochs);
     }
 
     /// Starts serving `service`, replacing an earlier listener. Until then, and after the listener is
@@ -191,7 +208,23 @@ impl NetworkState {
             deployment_id: self.config.deployment_id.clone(),
             identity: self.identity.get().copied(),
             zone_database: tidemark_repr::datetime::get_zone_database_version().to_owned(),
+            epoch: self.known_epochs.borrow().epochs.last().copied(),
         }
+    }
+
+    /// Returns the protocol version for `peer`, once this node has seen its epoch, or the reason for a refusal.
+    async fn wait_and_admit_peer(&self, peer: &Endpoint, service_index: u32) -> Result<u32, String> {
+        let version = self.build_endpoint().admit_peer(peer, service_index)?;
+        let Some(epoch) = peer.epoch else { return Ok(version) };
+        let mut known_epochs = self.known_epochs.subscribe();
+        let admission = known_epochs.wait_for(|known| !known.refuses_others || known.epochs.contains(&epoch));
+        // A peer can learn of an election first. The refusal must still arrive within its own timeout.
+        tokio::time::timeout(CALL_TIMEOUT / 2, admission).await.map(|_| version).map_err(|_| {
+            format!(
+                "{} has not seen the coordinator leader of {}; it is cut off, or one of them runs in a clone of the deployment",
+                self.config.name, peer.name
+            )
+        })
     }
 
     fn log_refusal(&self, peer: &str, reason: &str) {
@@ -208,9 +241,10 @@ impl NetworkState {
             None => Socket::from_tcp(stream),
         };
         let (peer, service_index) = Endpoint::decode_hello(&socket.read_handshake().await?)?;
+        let admission = self.wait_and_admit_peer(&peer, service_index).await;
         let listener = self.services.lock().get(&service_index).cloned();
         let permit = listener.and_then(|listener| listener.try_reserve_owned().ok());
-        let (answer, permit): (Answer, _) = match self.build_endpoint().admit_peer(&peer, service_index) {
+        let (answer, permit): (Answer, _) = match admission {
             Ok(version) if permit.is_some() => (Ok(Admission::Accepted { version }), permit),
             Ok(_) => (Ok(Admission::ServiceUnavailable), None),
             Err(reason) => {

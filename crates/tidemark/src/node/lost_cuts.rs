@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use super::lineage_file::wait_for_next_epoch;
+use tidemark_catalog::metadata::Role;
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::{ControlRequest, ControlResponse};
 use tidemark_repr::planted;
-use tidemark_runtime::{Network, RpcClient, Service};
+use tidemark_runtime::{KnownEpochs, Network, RpcClient, Service};
+use tidemark_timeline::Lineage;
 use tidemark_timeline::LostCuts;
+use tokio::sync::watch;
 
 /// Covers a handshake and one cut. A worker whose report is lost repeats it after its restart.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,5 +40,15 @@ pub async fn wait_for_report(control: &ControlClient) -> anyhow::Error {
             return anyhow::anyhow!("ingest worker {name:?} reports: {}", LostCuts { seen });
         }
         updates.changed().await.expect("the feed outlives its clients");
+    }
+}
+
+/// Keeps the epochs of `network` current, so that it refuses the nodes of a clone of the deployment.
+pub async fn share_epochs(network: Network, role: Role, lineage: watch::Receiver<Lineage>) {
+    let mut last_epoch = None;
+    while let Some(epochs) = wait_for_next_epoch(lineage.clone(), last_epoch).await {
+        last_epoch = epochs.last().copied();
+        // A coordinator learns of later epochs from those who dial it, and must hear the reports of lost cuts.
+        network.set_epochs(KnownEpochs { epochs, refuses_others: role != Role::Coordinator });
     }
 }

@@ -182,12 +182,12 @@ impl BoundNode {
     ) -> anyhow::Result<()> {
         let NodeOptions { role, name, data_dir, .. } = self.options.clone();
         let addresses = self.deployment.coordinator_addresses.clone();
-        let identity = fetch_identity(&self.network, &addresses).await?;
-        self.directory.check_deployment(identity)?;
+        let identity = self.directory.fetch_and_check_identity(&self.network, &addresses).await?;
         self.network.set_deployment_identity(identity);
         let control =
             ControlClient::start_unregistered(&self.network, addresses, lineage_file::read_lineage(&data_dir)?)?;
         let network = self.network.clone();
+        tidemark_runtime::spawn(lost_cuts::share_epochs(network.clone(), role, control.watch_lineage()));
         let run_until_superseded = async {
             let context = self.register_process(control.clone(), identity, coordinator_index).await?;
             let is_fenced = !tidemark_repr::planted::is_active("unchecked-incarnation");

@@ -202,3 +202,12 @@ pub fn reserve_address() -> (String, tokio::net::TcpSocket) {
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     (socket.local_addr().unwrap().to_string(), socket)
 }
+
+/// Compiles the C file `source`, relative to the tests, to a library in `output_directory`, and returns its path.
+pub fn compile_preloaded_library(source: &str, output_directory: &Path) -> PathBuf {
+    let (source, library) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(source), output_directory.join("preloaded.so"));
+    let status = Command::new("cc").args(["-shared", "-fPIC"]).arg(source).args(["-ldl", "-o"]).arg(&library).status();
+    assert!(status.unwrap().success());
+    library
+}

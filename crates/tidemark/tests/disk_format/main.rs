@@ -3,6 +3,8 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod definitions;
+#[cfg(target_os = "linux")]
+mod durability;
 mod format_1;
 mod permissions;
 mod recovery;

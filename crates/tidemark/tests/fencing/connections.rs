@@ -64,11 +64,7 @@ async fn a_peer_of_protocol_version_1_is_told_both_versions() {
 #[tokio::test]
 async fn a_host_is_reached_at_its_second_address() {
     let mut deployment = Deployment::start(1, 1).await;
-    let (source, library) =
-        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fencing/dual_stack.c"), deployment.get_path("dual_stack.so"));
-    let status =
-        std::process::Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status();
-    assert!(status.unwrap().success());
+    let library = crate::common::compile_preloaded_library("fencing/dual_stack.c", &deployment.get_path(""));
     deployment.environment.push(("LD_PRELOAD", library));
     deployment.coordinator_addresses[0] = deployment.coordinator_addresses[0].replace("127.0.0.1", "dual-stack.test");
     deployment.start_process("frontend-1", &[]).await;

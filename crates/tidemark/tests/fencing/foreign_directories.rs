@@ -53,12 +53,52 @@ async fn a_directory_without_an_identity_is_accepted_only_for_the_upgrade_of_its
     deployment.start_process("ingest-0", &["--name=ingest-renamed"]).await;
     deployment.wait_for_failure("ingest-0", "belongs to another deployment or node").await;
 
+    let path = deployment.get_path("ingest-0").join("deployment.json");
+    let mut foreign = stored.clone();
+    foreign["coordinator_addresses"][0] = "staging.invalid:6876".into();
+    std::fs::write(&path, foreign.to_string()).unwrap();
+    deployment.start_nodes("ingest").await;
+    deployment.wait_for_failure("ingest-0", "the deployment with the coordinators staging.invalid:6876").await;
+    std::fs::write(&path, stored.to_string()).unwrap();
+
     deployment.start_nodes("ingest").await;
     let client = deployment.connect("frontend-0").await;
     assert_eq!(query_rows(&client, "SELECT id FROM typed ORDER BY id").await, ["1", "2"]);
 
     deployment.kill_processes("ingest").await;
+    for (name, file) in [("ingest-0", "logs/0/snapshot.manifest"), ("coordinator-0", "coordinator/snapshot.manifest")] {
+        let kept_path = deployment.get_path(name).join("before-upgrade").join(file);
+        assert_eq!(std::fs::read(kept_path).unwrap(), std::fs::read(fixture.join(name).join(file)).unwrap());
+    }
     deployment.replace_directory("ingest-0", &fixture.join("ingest-0"));
     deployment.start_nodes("ingest").await;
     deployment.wait_for_failure("ingest-0", "belongs to another deployment or node").await;
+}
+
+#[tokio::test]
+async fn a_clone_of_all_directories_does_not_disturb_its_original() {
+    let mut original = Deployment::start(1, 3).await;
+    let mut clone = Deployment::create(1, 3).await;
+    original.kill_processes("").await;
+    for name in original.list_nodes("") {
+        clone.replace_directory(&name, &original.get_path(&name));
+    }
+    original.start_nodes("").await;
+    original.wait_until_all_ready().await;
+
+    // The clone's first worker knows only the original's addresses of its peers. Each restart raises its incarnation.
+    clone.start_nodes("coordinator").await;
+    for _ in 0..12 {
+        clone.kill_processes("ingest-0").await;
+        clone.start_nodes("ingest-0").await;
+        clone.wait_for_log_line("ingest-0", "registered").await;
+    }
+    original.wait_for_log_line("ingest-1", "a clone of the deployment").await;
+    for name in ["ingest-1", "ingest-2", "frontend-0"] {
+        clone.start_nodes(name).await;
+    }
+    for deployment in [&clone, &original] {
+        deployment.wait_until_all_ready().await;
+        insert_and_check_items(&deployment.connect("frontend-0").await, 21).await;
+    }
 }

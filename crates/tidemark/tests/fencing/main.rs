@@ -8,4 +8,5 @@ mod deployment;
 mod duplicates;
 mod foreign_directories;
 mod old_directories;
+mod power_loss;
 mod proxy;

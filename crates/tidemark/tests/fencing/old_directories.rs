@@ -1,5 +1,7 @@
 //! All members of a Raft group are restored from older copies.
 
+use tokio_postgres::Client;
+
 use crate::common::{query_error, query_rows, wait_until};
 use crate::deployment::{Deployment, insert_and_check_items};
 
@@ -88,6 +90,32 @@ async fn restarted_nodes_refuse_restored_coordinators() {
     // This one has seen no cut, and would list the dropped table.
     deployment.start_process("frontend-1", &[]).await;
     deployment.wait_for_failure("frontend-1", LOST_CUTS).await;
+}
+
+/// Drops `items`, and kills all nodes as soon as the ingest worker has received that cut.
+async fn drop_table_and_kill_nodes(deployment: &mut Deployment, client: &Client) {
+    let path = deployment.get_path("ingest-0").join("lineage.last");
+    let earlier = std::fs::read(&path).ok();
+    query_rows(client, "DROP TABLE items").await;
+    wait_until(async || (std::fs::read(&path).ok() != earlier).then_some(()).ok_or("no cut is stored".into())).await;
+    deployment.kill_processes("").await;
+}
+
+#[tokio::test]
+async fn a_coordinator_copy_from_just_before_all_nodes_were_killed_is_refused() {
+    let mut deployment = Deployment::start(1, 1).await;
+    let client = deployment.connect("frontend-0").await;
+    let lineage_path = deployment.get_path("ingest-0").join("lineage.json");
+    let lagging_lineage = std::fs::read(&lineage_path).unwrap();
+    deployment.send_signal("coordinator", libc::SIGSTOP);
+    copy_directories(&deployment, "coordinator", "", ".old");
+    deployment.send_signal("coordinator", libc::SIGCONT);
+    drop_table_and_kill_nodes(&mut deployment, &client).await;
+
+    std::fs::write(lineage_path, lagging_lineage).unwrap();
+    restore_old_directories(&mut deployment, "coordinator").await;
+    deployment.start_nodes("").await;
+    deployment.wait_for_failure("ingest-0", LOST_CUTS).await;
 }
 
 #[tokio::test]

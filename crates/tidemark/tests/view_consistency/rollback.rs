@@ -25,8 +25,11 @@ fn copy_data_directories(cluster: &TestCluster) -> tempfile::TempDir {
 
 #[tokio::test]
 async fn only_a_position_from_before_the_copies_is_accepted() {
-    let (original, client) =
-        start_with_statements(&["CREATE TABLE docks (id int PRIMARY KEY) WITH (RETAIN HISTORY FOR '1h')"]).await;
+    let (original, client) = start_with_statements(&[
+        "CREATE TABLE docks (id int PRIMARY KEY) WITH (RETAIN HISTORY FOR '1h')",
+        "CREATE VIEW open_docks AS SELECT id FROM docks WHERE mz_now() > id",
+    ])
+    .await;
     let copied_position = commit_write(&client, "INSERT INTO docks VALUES (1)").await;
     let copy = copy_data_directories(&original);
     let lost_position = commit_write(&client, "INSERT INTO docks VALUES (3)").await;
@@ -35,7 +38,10 @@ async fn only_a_position_from_before_the_copies_is_accepted() {
     let rolled_back = TestCluster::start_in(copy, &[]);
     let client = rolled_back.connect(0).await;
     let time = commit_write(&client, "INSERT INTO docks VALUES (4)").await;
-    let format_resume = |position| format!("SUBSCRIBE docks WITH (SNAPSHOT = false) AS OF {position} UP TO {time} + 1");
-    assert_eq!(query_error(&client, &format_resume(lost_position)).await.0, "72000");
-    assert_eq!(query_rows(&client, &format_resume(copied_position)).await, [format!("{time}|1|4")]);
+    for relation in ["docks", "open_docks"] {
+        let format_resume =
+            |position| format!("SUBSCRIBE {relation} WITH (SNAPSHOT = false) AS OF {position} UP TO {time} + 1");
+        assert_eq!(query_error(&client, &format_resume(lost_position)).await.0, "72000");
+        assert_eq!(query_rows(&client, &format_resume(copied_position)).await, [format!("{time}|1|4")]);
+    }
 }

@@ -204,3 +204,42 @@ fn a_missing_segment_is_corruption() {
         assert_no_byte_lost(&files, directory.path());
     }
 }
+
+/// Writes a batch for each list of payload sizes. Then it removes the sync mark, applies `damage` to the segment and to
+/// the offset of the second batch, and returns the number of entries with which a sole replica starts.
+fn count_entries_after_power_loss(batches: &[&[usize]], damage: impl FnOnce(&mut [u8], usize)) -> io::Result<usize> {
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = create_config(directory.path(), false);
+    config.options.segment_bytes = 100_000;
+    let (wal, path) = (Wal::open(config.clone(), None)?, get_segment_path(directory.path(), 1));
+    let (mut indexes, mut batch_ends) = (0.., Vec::new());
+    for sizes in batches {
+        let entries = sizes.iter().zip(&mut indexes).map(|(size_bytes, index)| LogEntry {
+            position: Model::default().create_position(index),
+            body: Body::Payload(vec![7; *size_bytes].into()),
+        });
+        block_on(wal.append_entries(entries.collect::<Vec<_>>(), || ()))?;
+        block_on(wal.flush_records())?;
+        batch_ends.push(fs::read(&path)?.iter().rposition(|byte| *byte != 0).unwrap() + 1);
+    }
+    close_wal(&wal);
+    fs::remove_file(directory.path().join("wal.synced")).ok();
+    let mut bytes = fs::read(&path)?;
+    damage(&mut bytes, batch_ends[0]);
+    fs::write(path, bytes)?;
+    let wal = Wal::open(config, None)?;
+    close_wal(&wal);
+    Ok(Model::read_from(&wal, None).entries.len())
+}
+
+#[test]
+fn a_sole_replica_starts_without_an_interior_page_of_its_unacknowledged_batch() {
+    let entry_count = count_entries_after_power_loss(&[&[50], &[12_000, 50]], |bytes, _| bytes[4096..8192].fill(0));
+    assert_eq!(entry_count.unwrap(), 1);
+}
+
+#[test]
+fn a_flipped_length_bit_before_a_later_batch_is_corruption() {
+    let error = count_entries_after_power_loss(&[&[50], &[50], &[50]], |bytes, offset| bytes[offset] ^= 4).unwrap_err();
+    assert!(error.to_string().contains("is corrupt"), "{error}");
+}

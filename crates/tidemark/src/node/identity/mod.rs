@@ -2,6 +2,7 @@
 
 mod coordinator_list;
 mod decision;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -29,6 +30,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that is cut off delays a coordinator's start by this much. Raft's requests have the same timeout.
 const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
+const REPLICA_DIRECTORIES: [&str; 2] = ["logs", "coordinator"];
+
 /// The contents of `identity.json`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct IdentityRecord {
@@ -38,6 +41,8 @@ struct IdentityRecord {
     coordinator: Option<CoordinatorPosition>,
     /// See [`DirectoryState::Established`].
     is_established: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_addresses: Vec<String>,
 }
 
 impl IdentityRecord {
@@ -57,6 +62,8 @@ pub struct DirectoryIdentity {
     name: String,
     coordinator: Option<CoordinatorPosition>,
     record: Option<IdentityRecord>,
+    /// See [`IdentityResponse::former_addresses`].
+    former_addresses: Vec<String>,
     /// What a coordinator serves.
     status: watch::Sender<IdentityStatus>,
 }
@@ -70,7 +77,7 @@ impl DirectoryIdentity {
         let has_entries = |child: &str| {
             tidemark_runtime::fs::list_directory(directory.join(child)).is_ok_and(|paths| !paths.is_empty())
         };
-        let has_replicas = has_entries("logs") || has_entries("coordinator");
+        let has_replicas = REPLICA_DIRECTORIES.into_iter().any(has_entries);
         if let Some(owner) = record.as_ref().filter(|_| has_replicas) {
             ensure!(
                 owner.role == role && owner.name == name,
@@ -86,7 +93,20 @@ impl DirectoryIdentity {
             None => DirectoryState::Empty,
         };
         let status = watch::Sender::new(IdentityStatus { state, confirmed: None, process_nonce: rand::random() });
-        Ok(Self { directory: directory.into(), role, name: name.into(), coordinator: None, record, status })
+        let former_addresses = match &record {
+            Some(record) => record.former_addresses.clone(),
+            None if has_replicas => upgrade::read_former_addresses(directory),
+            None => Vec::new(),
+        };
+        Ok(Self {
+            directory: directory.into(),
+            role,
+            name: name.into(),
+            coordinator: None,
+            record,
+            former_addresses,
+            status,
+        })
     }
 
     fn get_state(&self) -> DirectoryState {
@@ -101,7 +121,11 @@ impl DirectoryIdentity {
             name: self.name.clone(),
             coordinator: self.coordinator,
             is_established,
+            former_addresses: self.former_addresses.clone(),
         };
+        if self.get_state() == DirectoryState::Unidentified {
+            upgrade::keep_replica_files(&self.directory);
+        }
         if self.record.as_ref() != Some(&record) {
             files::write_json(&get_record_path(&self.directory), &record)?;
             self.status.send_modify(|status| status.state = record.get_state());
@@ -122,9 +146,27 @@ impl DirectoryIdentity {
         )
     }
 
-    /// Fails if the directory belongs to a deployment other than `identity`.
-    pub fn check_deployment(&self, identity: DeploymentIdentity) -> anyhow::Result<()> {
+    /// Like [`fetch_identity`], but fails if the directory belongs to another deployment.
+    pub async fn fetch_and_check_identity(
+        &self,
+        network: &Network,
+        addresses: &[String],
+    ) -> anyhow::Result<DeploymentIdentity> {
+        let (identity, former_addresses) = fetch_confirmation(network, addresses).await?;
         ensure!(self.get_state().get_identity().is_none_or(|own| own == identity), self.describe_refusal(identity));
+        self.check_former_addresses(addresses, &[former_addresses]).map(|()| identity)
+    }
+
+    /// Fails if a directory without an identity last ran with other coordinators than those at `addresses`, whose own
+    /// directories name `peer_lists`.
+    fn check_former_addresses(&self, addresses: &[String], peer_lists: &[Vec<String>]) -> anyhow::Result<()> {
+        ensure!(
+            self.record.is_some() || !upgrade::is_foreign(&self.former_addresses, addresses, peer_lists),
+            "the data directory {} belongs to the deployment with the coordinators {}; check --data-dir, or start this \
+             node with an empty directory; if those are earlier names of its coordinators, delete deployment.json there",
+            self.directory.display(),
+            self.former_addresses.join(",")
+        );
         Ok(())
     }
 
@@ -174,12 +216,18 @@ impl DirectoryIdentity {
 
     fn serve_queries(&self, network: &Network, list: CoordinatorList) {
         let (status, directory) = (self.status.subscribe(), self.directory.clone());
+        let former_addresses = self.former_addresses.clone();
         tidemark_runtime::spawn(serve_requests(network, Service::Identity, move |query| {
             let lineage = match query {
                 IdentityQuery::WithLineage => read_lineage(&directory).unwrap_or_default(),
                 IdentityQuery::WithoutLineage => Lineage::default(),
             };
-            std::future::ready(IdentityResponse { status: *status.borrow(), list: list.clone(), lineage })
+            std::future::ready(IdentityResponse {
+                status: *status.borrow(),
+                list: list.clone(),
+                lineage,
+                former_addresses: former_addresses.clone(),
+            })
         }));
     }
 
@@ -210,14 +258,16 @@ impl DirectoryIdentity {
             let query = query_coordinator(network, address, IdentityQuery::WithLineage);
             (index, tokio::time::timeout(PEER_QUERY_TIMEOUT, query).await)
         });
+        let mut peer_lists = Vec::new();
         for (index, response) in futures::future::join_all(queries).await {
-            let Ok(Ok(IdentityResponse { status, list, mut lineage })) = response else { continue };
+            let Ok(Ok(IdentityResponse { status, list, mut lineage, former_addresses })) = response else { continue };
             match check_addresses(&list, addresses, index) {
                 Ok(()) => states[index] = Some(status.state),
                 // A majority shares the list of a coordinator that has confirmed, so the local list is the wrong one.
                 Err(error) if status.confirmed.is_some() => return Err(error),
                 Err(_) => continue,
             }
+            peer_lists.push(former_addresses);
             // Raft would keep the history with the higher term, which is usually that of the older copies.
             let has_diverged = lineage.adopt_lineage(own_lineage).is_err();
             ensure!(
@@ -227,7 +277,11 @@ impl DirectoryIdentity {
                 addresses[index]
             );
         }
-        Ok(decide_identity(options, &states))
+        let decision = decide_identity(options, &states);
+        if matches!(decision, Decision::Adopt(_) | Decision::Generate) {
+            self.check_former_addresses(addresses, &peer_lists)?;
+        }
+        Ok(decision)
     }
 }
 
@@ -243,14 +297,27 @@ async fn query_coordinator(network: &Network, address: &str, query: IdentityQuer
 /// Waits until one of the coordinators at `addresses` has confirmed the deployment's identity, and returns it.
 /// It fails if `addresses` is not that coordinator's list.
 pub async fn fetch_identity(network: &Network, addresses: &[String]) -> anyhow::Result<DeploymentIdentity> {
+    Ok(fetch_confirmation(network, addresses).await?.0)
+}
+
+/// Like [`fetch_identity`], and also returns [`IdentityResponse::former_addresses`].
+async fn fetch_confirmation(
+    network: &Network,
+    addresses: &[String],
+) -> anyhow::Result<(DeploymentIdentity, Vec<String>)> {
     ensure!(!addresses.is_empty(), "no coordinator address is configured");
     let fetch_from = async |index: usize| {
         let address = &addresses[index];
         let mut retries = Retries::new();
         loop {
             let reason = match query_coordinator(network, address, IdentityQuery::WithoutLineage).await {
-                Ok(IdentityResponse { status: IdentityStatus { confirmed: Some(identity), .. }, list, .. }) => {
-                    return check_addresses(&list, addresses, index).map(|()| identity);
+                Ok(IdentityResponse {
+                    status: IdentityStatus { confirmed: Some(identity), .. },
+                    list,
+                    former_addresses,
+                    ..
+                }) => {
+                    return check_addresses(&list, addresses, index).map(|()| (identity, former_addresses));
                 }
                 Ok(_) => format!("the coordinator at {address} waits for the others"),
                 Err(error) => format!("the coordinator at {address} does not answer: {error}"),
