@@ -12,6 +12,7 @@ use tidemark_repr::{
 use crate::builtin::arithmetic::narrow_float;
 use crate::builtin::datetime::convert_to_instant;
 use crate::builtin::report_invalid_parameter;
+use crate::cost::charge_call;
 use crate::{Function, ScalarExpr};
 
 /// Where a cast occurs. Each context allows the casts of the earlier ones.
@@ -158,6 +159,7 @@ impl Cast {
     }
 
     fn convert_any_datum<'a>(&self, datum: Datum<'a>, arena: &'a Arena) -> SqlResult<Datum<'a>> {
+        charge_call(std::slice::from_ref(&datum));
         let Self { from, to, zone, .. } = *self;
         let converted = match (datum, from.get_element_type(), to.get_element_type()) {
             (Datum::Null, ..) => return Ok(datum),

@@ -1,6 +1,7 @@
 //! Evaluation of scalar expressions. It allocates only for variable-length results.
 
 use smallvec::SmallVec;
+use tidemark_repr::work::{COMPARISON_WORK, charge_work};
 use tidemark_repr::{Arena, Datum, SqlError, SqlResult, SqlState};
 
 use crate::{Function, ScalarExpr};
@@ -105,6 +106,7 @@ impl<'a> Scope<'a, '_> {
 
     #[inline(never)]
     fn evaluate_connective(&self, operands: &'a [ScalarExpr], absorbing: bool) -> SqlResult<Datum<'a>> {
+        charge_work(COMPARISON_WORK * operands.len() as u64);
         let mut result = Ok(Datum::Bool(!absorbing));
         for operand in operands {
             match self.evaluate(operand) {

@@ -4,8 +4,10 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tidemark_repr::work::{COMPARISON_WORK, charge_work};
 use tidemark_repr::{Arena, Datum, HashRange, Key, SqlError, SqlResult, compute_partition, hash_key};
 
+use crate::cost::charge_call;
 use crate::{Builtin, Cast};
 
 /// A comparison operator.
@@ -167,7 +169,10 @@ impl Function {
             (Self::AbbreviatedKey, _) => abbreviate_key(arguments, arena),
             (Self::IsInRange(range, _), _) => Datum::Bool(range.contains(hash_arguments(arguments))),
             (Self::HasHash(hashes), _) => Datum::Bool(hashes.contains(&hash_arguments(arguments))),
-            (Self::MakeArray, _) => arena.store_array(arguments.iter().copied()),
+            (Self::MakeArray, _) => {
+                charge_call(arguments);
+                arena.store_array(arguments.iter().copied())
+            }
             _ => return Err(report_bad_arguments(self, arguments)),
         })
     }
@@ -185,6 +190,7 @@ impl Function {
         };
         let mut result = Datum::Bool(!absorbing);
         for element in elements {
+            charge_work(COMPARISON_WORK);
             let outcome = match self {
                 Self::Compare(comparison) => comparison.apply(&value, &element),
                 _ => self.apply(&[value, element], arena)?,

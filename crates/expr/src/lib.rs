@@ -6,6 +6,7 @@ mod aggregate;
 mod builtin;
 mod cast;
 pub mod clock;
+mod cost;
 mod evaluate;
 mod failure;
 mod function;

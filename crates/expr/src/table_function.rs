@@ -14,6 +14,7 @@ use crate::builtin::json_conversion::JsonType;
 use crate::builtin::pattern::split_by_regex;
 use crate::builtin::regex::Regex;
 use crate::builtin::{Call, report_invalid_parameter};
+use crate::cost::charge_call;
 use crate::overload::{Signature, select_overload};
 use crate::resolve::report_function_mismatch;
 
@@ -149,6 +150,7 @@ impl TableFunction {
         if *self != Self::StringToTable && arguments.iter().any(Datum::is_null) {
             return Ok(());
         }
+        charge_call(arguments);
         let call = Call { arguments, argument_types: &[], arena, zone: TimeZone::UTC };
         match self {
             Self::GenerateSeries(zone) => generate_series(&Call { zone: *zone, ..call }, emit),

@@ -1,18 +1,21 @@
 //! The results of aggregates that store their inputs.
 
+use tidemark_repr::work::{charge_rows, charge_sort};
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::multiset::{Multiset, SortedRow};
 use super::{AggregateFunction, AggregateKind, OrderStatistic, SortDirection};
 use crate::builtin::check_value_size;
 use crate::builtin::json_conversion::{JsonAggregate, JsonType};
+use crate::cost::charge_bytes;
 
 pub(super) fn finish_collection<'a>(
     rows: &'a Multiset,
     function: &AggregateFunction,
     arena: &'a Arena,
 ) -> SqlResult<Datum<'a>> {
-    let entries = rows.iter().filter(|entry| entry.1 > 0).map(|(row, diff)| (row.get_value(), diff));
+    let entries =
+        rows.iter().inspect(|_| charge_rows(1)).filter(|entry| entry.1 > 0).map(|(row, diff)| (row.get_value(), diff));
     Ok(match function.kind {
         AggregateKind::Min => rows.find_extreme(false).map(SortedRow::get_value).into(),
         AggregateKind::Max => rows.find_extreme(true).map(SortedRow::get_value).into(),
@@ -37,9 +40,13 @@ pub(super) fn finish_collection<'a>(
 fn sort_rows<'a>(rows: &'a Multiset, order: &[SortDirection]) -> SqlResult<Vec<&'a RowRef>> {
     let mut entries: Vec<(&RowRef, usize)> = rows.iter().map(|(row, diff)| (&*row.0, diff.max(0) as usize)).collect();
     let sizes = entries.iter().map(|(row, count)| row.as_bytes().len().saturating_mul(*count));
-    check_value_size(sizes.fold(0, usize::saturating_add))?;
+    let byte_count = sizes.fold(0, usize::saturating_add);
+    check_value_size(byte_count)?;
+    charge_bytes(byte_count);
+    charge_sort(entries.len());
     let mut packer = KeyPacker::new();
     entries.sort_by_cached_key(|(row, _)| {
+        charge_rows(1);
         let sort_keys = row.iter().skip(row.count_columns().saturating_sub(order.len()));
         for (datum, direction) in sort_keys.zip(order) {
             packer.push_ordered(datum, direction.descending, direction.nulls_first);

@@ -1,8 +1,10 @@
 //! Functions of one-dimensional arrays, whose subscripts start at 1.
 
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Datum, RowRef, ScalarType, SqlResult, to_text};
 
 use super::{Call, Definition, check_value_size, define, define_nullable};
+use crate::cost::charge_bytes;
 
 pub(super) const TABLE: &[Definition] = &[
     define("[](anyarray, int4) -> anyelement", |call| Ok(get_element(call.get_array(0)?, call.get_int(1)? - 1))),
@@ -84,7 +86,10 @@ fn test_elements<'a>(
     inner: usize,
 ) -> SqlResult<impl Iterator<Item = bool> + use<'a>> {
     let outer = call.get_array(outer)?;
-    Ok(call.get_array(inner)?.iter().map(move |value| !value.is_null() && outer.iter().any(|element| element == value)))
+    Ok(call.get_array(inner)?.iter().map(move |value| {
+        charge_bytes(outer.as_bytes().len());
+        !value.is_null() && outer.iter().any(|element| element == value)
+    }))
 }
 
 fn join_elements<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
@@ -104,9 +109,9 @@ pub(crate) fn split_by_delimiter<'a>(call: &Call<'a, '_>) -> Option<Vec<Datum<'a
     let text = call.get_datum(0).as_text()?;
     let parts: Vec<&str> = match call.get_datum(1).as_text() {
         _ if text.is_empty() => Vec::new(),
-        None => text.split_inclusive(|_| true).collect(),
+        None => text.split_inclusive(|_| true).inspect(|_| charge_rows(1)).collect(),
         Some("") => vec![text],
-        Some(delimiter) => text.split(delimiter).collect(),
+        Some(delimiter) => text.split(delimiter).inspect(|_| charge_rows(1)).collect(),
     };
     let null_text = call.get_datum(2).as_text();
     Some(parts.into_iter().map(|part| (Some(part) != null_text).then_some(part).into()).collect())

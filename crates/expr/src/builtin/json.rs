@@ -7,6 +7,7 @@ use tidemark_repr::{Arena, Datum, ScalarType, SqlResult};
 
 use super::json_conversion::{JsonType, Spacing};
 use super::{Call, Definition, define, define_nullable, report_invalid_parameter};
+use crate::cost::charge_bytes;
 
 macro_rules! define_json_functions {
     ($json:literal, $type:expr) => {
@@ -128,6 +129,7 @@ fn find_child<'a>(call: &Call<'a, '_>, json_type: JsonType) -> SqlResult<Option<
 }
 
 pub(super) fn follow_step<'a>(parent: &'a str, step: Datum<'_>, json_type: JsonType) -> Option<&'a str> {
+    charge_bytes(parent.len());
     match get_kind(parent) {
         Kind::Array => find_element(parent, step.as_text()?.trim_ascii_start().parse::<i32>().ok()?.into()),
         _ => find_member(parent, step.as_text()?, json_type),

@@ -8,6 +8,7 @@ use tidemark_repr::{Arena, Datum, ScalarType, SqlError, SqlResult, SqlState, Tim
 use super::json::{follow_step, is_container, require_kind};
 use super::json_conversion::JsonType;
 use super::{Call, Definition, check_value_size, define, report_invalid_parameter};
+use crate::cost::charge_bytes;
 
 pub(super) const TABLE: &[Definition] = &[
     define("[](jsonb, text) -> jsonb", |call| {
@@ -49,12 +50,15 @@ fn contains_document(outer: &str, inner: &str) -> bool {
 }
 
 fn contains_value(outer: &str, inner: &str) -> bool {
+    // Each part of `inner` is searched in all of `outer`.
+    let charge_search = || charge_bytes(outer.len());
     match (get_kind(outer), get_kind(inner)) {
         (Kind::Object, Kind::Object) => list_members(inner)
+            .inspect(|_| charge_search())
             .all(|(key, value)| jsonb::find_member(outer, &key).is_some_and(|found| contains_value(found, value))),
-        (Kind::Array, Kind::Array) => {
-            list_elements(inner).all(|value| list_elements(outer).any(|element| contains_value(element, value)))
-        }
+        (Kind::Array, Kind::Array) => list_elements(inner)
+            .inspect(|_| charge_search())
+            .all(|value| list_elements(outer).any(|element| contains_value(element, value))),
         (Kind::Number, Kind::Number) => jsonb::compare_documents(outer, inner).is_eq(),
         _ => outer == inner,
     }
@@ -65,6 +69,7 @@ fn is_string(document: &str, contents: &str) -> bool {
 }
 
 fn contains_key(document: &str, key: &str) -> bool {
+    charge_bytes(document.len());
     jsonb::find_member(document, key).is_some()
         || list_elements(document).chain([document]).any(|element| is_string(element, key))
 }
@@ -85,12 +90,13 @@ fn concatenate_documents<'a>(left: &'a str, right: &'a str) -> String {
 
 fn delete_keys<'a>(call: &Call<'a, '_>, keys: &[Datum<'_>]) -> SqlResult<Datum<'a>> {
     let document = call.get_jsonb(0)?;
+    let list_keys = || keys.iter().filter_map(Datum::as_text).inspect(|key| charge_bytes(1 + key.len()));
     let result = if get_kind(document) == Kind::Array {
-        let is_deleted = |element: &str| keys.iter().filter_map(Datum::as_text).any(|key| is_string(element, key));
+        let is_deleted = |element: &str| list_keys().any(|key| is_string(element, key));
         build_array(list_elements(document).filter(|element| !is_deleted(element)))
     } else {
         let members = list_members(require_kind(document, Kind::Object, "delete from")?);
-        build_object(members.filter(|(key, _)| !keys.contains(&Datum::Text(key))))
+        build_object(members.filter(|(key, _)| list_keys().all(|deleted| deleted != key)))
     };
     store_document(call, &result)
 }
@@ -118,6 +124,7 @@ fn edit_path(document: &str, path: &[Datum<'_>], replacement: Option<&str>, crea
     if !is_container(document) {
         return Ok(document.to_owned());
     }
+    charge_bytes(document.len());
     let edit_child = |child: Option<&str>| match child {
         Some(child) if !rest.is_empty() => edit_path(child, rest, replacement, creates).map(Some),
         _ => Ok(replacement.filter(|_| rest.is_empty() && (creates || child.is_some())).map(str::to_owned)),
@@ -140,6 +147,7 @@ fn format_pretty(document: &str, depth: usize) -> SqlResult<String> {
     if !is_container(document) {
         return Ok(document.to_owned());
     }
+    charge_bytes(document.len());
     let indent = "    ".repeat(depth);
     let members = list_members(document).map(|(key, value)| (jsonb::encode_string(&key) + ": ", value));
     let mut text = document[..1].to_owned();

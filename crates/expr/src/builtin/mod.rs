@@ -27,8 +27,10 @@ use std::hash::{Hash, Hasher};
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use tidemark_repr::work::charge_work;
 use tidemark_repr::{Arena, Datum, Interval, Numeric, RowRef, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
 
+use crate::cost::{CALL_WORK, charge_bytes, charge_call};
 use crate::function::report_bad_arguments;
 use crate::overload::Signature;
 
@@ -133,6 +135,7 @@ impl Builtin {
         if self.is_strict() && arguments.iter().any(Datum::is_null) {
             return Ok(Datum::Null);
         }
+        charge_call(arguments);
         (self.definition.implementation)(&Call {
             arguments,
             argument_types: &self.argument_types,
@@ -257,6 +260,8 @@ impl<'a> Call<'a, '_> {
     pub fn join_texts(&self, parts: impl Iterator<Item = impl AsRef<str>>, separator: &str) -> SqlResult<Datum<'a>> {
         let mut result = String::new();
         for (index, part) in parts.enumerate() {
+            charge_work(CALL_WORK);
+            charge_bytes(separator.len());
             result.extend([if index == 0 { "" } else { separator }, part.as_ref()]);
             check_value_size(result.len())?;
         }

@@ -1,10 +1,12 @@
 //! Pattern matching functions: `LIKE`, `SIMILAR TO` and regular expressions.
 
+use tidemark_repr::work::{COMPARISON_WORK, charge_work};
 use tidemark_repr::{Datum, SqlError, SqlResult, SqlState};
 
 use super::regex::{Match, Regex};
 use super::string::change_case;
 use super::{Call, Definition, check_value_size, define};
+use crate::cost::list_charged_characters;
 
 pub(super) const TABLE: &[Definition] = &[
     define("~~(text, text) -> bool", |call| Ok(test_like(call, false)?.into())),
@@ -60,6 +62,7 @@ fn match_like(text: &str, pattern: &str, ignores_case: bool) -> SqlResult<bool> 
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut retry = None;
     loop {
+        charge_work(COMPARISON_WORK);
         let is_match = match pattern.next() {
             Some('%') if pattern.as_str().is_empty() => return Ok(true),
             Some('%') => {
@@ -183,7 +186,7 @@ fn replace_matches<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     {
         result.push_str(&text[copied_length..range.start]);
         copied_length = range.end;
-        let mut characters = replacement.chars();
+        let mut characters = list_charged_characters(replacement);
         while let Some(character) = characters.next() {
             match (character == '\\').then(|| characters.next()).flatten() {
                 Some('&') => result.push_str(&text[range.clone()]),

@@ -11,6 +11,7 @@ use tidemark_repr::{
 use super::regex::is_word_character;
 use super::{Call, Definition, check_value_size, define, define_nullable, report_invalid_parameter};
 use crate::cast::cast_to_text;
+use crate::cost::{charge_bytes, list_charged_characters};
 
 pub(super) const TABLE: &[Definition] = &[
     define("||(text, text) -> text", |call| call.store_text(&[call.get_text(0)?, call.get_text(1)?].concat())),
@@ -37,7 +38,9 @@ pub(super) const TABLE: &[Definition] = &[
             )
         })
     }),
-    define("reverse(text) -> text", |call| call.store_text(&call.get_text(0)?.chars().rev().collect::<String>())),
+    define("reverse(text) -> text", |call| {
+        call.store_text(&list_charged_characters(call.get_text(0)?).rev().collect::<String>())
+    }),
     define("substr(text, int4) -> text", extract_substring),
     define("substr(text, int4, int4) -> text", extract_substring),
     define("substring(text, int4) -> text", extract_substring),
@@ -74,15 +77,17 @@ pub(super) const TABLE: &[Definition] = &[
     define("repeat(text, int4) -> text", |call| {
         let (text, count) = (call.get_text(0)?, call.get_int(1)?.max(0) as usize);
         check_value_size(text.len().saturating_mul(count))?;
+        charge_bytes(text.len() * count);
         call.store_text(&text.repeat(count))
     }),
     define("replace(text, text, text) -> text", replace_text),
     define("translate(text, text, text) -> text", |call| {
         let (from, to) = (call.get_text(1)?, call.get_text(2)?);
         let translate = |character| {
+            charge_bytes(from.len());
             from.chars().position(|entry| entry == character).map_or(Some(character), |index| to.chars().nth(index))
         };
-        call.store_text(&call.get_text(0)?.chars().filter_map(translate).collect::<String>())
+        call.store_text(&list_charged_characters(call.get_text(0)?).filter_map(translate).collect::<String>())
     }),
     define("split_part(text, text, int4) -> text", select_field),
     define("ascii(text) -> int4", |call| Ok(call.get_text(0)?.chars().next().map_or(0, u32::from).into())),
@@ -92,9 +97,11 @@ pub(super) const TABLE: &[Definition] = &[
     define("quote_ident(text) -> text", |call| call.store_text(&quote_identifier(call.get_text(0)?))),
     define("quote_literal(any) -> text", quote_argument),
     define_nullable("quote_nullable(any) -> text", quote_argument),
-    define("md5(text) -> text", |call| call.store_text(&encode_hex(&Md5::digest(call.get_text(0)?)))),
-    define("md5(bytea) -> text", |call| call.store_text(&encode_hex(&Md5::digest(call.get_bytes(0)?)))),
-    define("sha256(bytea) -> bytea", |call| store_bytes(call, &Sha256::digest(call.get_bytes(0)?))),
+    define("md5(text) -> text", |call| {
+        call.store_text(&encode_hex(&compute_digest::<Md5>(call.get_text(0)?.as_bytes())))
+    }),
+    define("md5(bytea) -> text", |call| call.store_text(&encode_hex(&compute_digest::<Md5>(call.get_bytes(0)?)))),
+    define("sha256(bytea) -> bytea", |call| store_bytes(call, &compute_digest::<Sha256>(call.get_bytes(0)?))),
     define("||(bytea, bytea) -> bytea", |call| store_bytes(call, &[call.get_bytes(0)?, call.get_bytes(1)?].concat())),
     define("length(bytea) -> int4", |call| Ok(Datum::Int(call.get_bytes(0)?.len() as i64))),
     define("octet_length(bytea) -> int4", |call| Ok(Datum::Int(call.get_bytes(0)?.len() as i64))),
@@ -161,6 +168,17 @@ fn join_arguments<'a>(call: &Call<'a, '_>, first_index: usize, separator: &str) 
     call.join_texts((first_index..call.arguments.len()).filter_map(|index| format_argument(call, index)), separator)
 }
 
+fn compute_digest<Hasher: Digest>(bytes: &[u8]) -> md5::digest::Output<Hasher> {
+    /// Hashing this takes a fraction of a quota.
+    const CHUNK_BYTES: usize = 64 << 10;
+    let mut hasher = Hasher::new();
+    for chunk in bytes.chunks(CHUNK_BYTES) {
+        charge_bytes(chunk.len());
+        hasher.update(chunk);
+    }
+    hasher.finalize()
+}
+
 fn count_characters<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     Ok(Datum::Int(call.get_text(0)?.chars().count() as i64))
 }
@@ -181,7 +199,7 @@ pub(super) fn change_case(character: char, is_upper: bool) -> char {
 }
 
 fn map_characters<'a>(call: &Call<'a, '_>, mapping: impl FnMut(char) -> char) -> SqlResult<Datum<'a>> {
-    call.store_text(&call.get_text(0)?.chars().map(mapping).collect::<String>())
+    call.store_text(&list_charged_characters(call.get_text(0)?).map(mapping).collect::<String>())
 }
 
 /// Splits `text` after `count` characters, or at its nearest end.
@@ -220,16 +238,22 @@ fn find_position<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 
 fn trim_text<'a>(call: &Call<'a, '_>, trims_start: bool, trims_end: bool) -> SqlResult<Datum<'a>> {
     let removed = call.get_text_or(1, " ");
-    let text = call.get_text(0)?.trim_start_matches(|character| trims_start && removed.contains(character));
-    Ok(text.trim_end_matches(|character| trims_end && removed.contains(character)).into())
+    let is_removed = |character| {
+        charge_bytes(removed.len());
+        removed.contains::<char>(character)
+    };
+    let text = call.get_text(0)?.trim_start_matches(|character| trims_start && is_removed(character));
+    Ok(text.trim_end_matches(|character| trims_end && is_removed(character)).into())
 }
 
 fn pad_text<'a>(call: &Call<'a, '_>, pads_start: bool) -> SqlResult<Datum<'a>> {
     let length = call.get_int(1)?.max(0);
     check_value_size(length as usize)?;
     let text = split_at_character(call.get_text(0)?, length).0;
-    let padding: String =
-        call.get_text_or(2, " ").chars().cycle().take(length as usize - text.chars().count()).collect();
+    let padding: String = list_charged_characters(call.get_text_or(2, " "))
+        .cycle()
+        .take(length as usize - text.chars().count())
+        .collect();
     call.store_text(&if pads_start { [&padding, text] } else { [text, &padding] }.concat())
 }
 

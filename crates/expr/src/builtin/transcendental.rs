@@ -7,6 +7,7 @@ use std::f64::consts::{LOG10_2, LOG10_E};
 
 use num_bigint::BigInt;
 use num_traits::{Signed, ToPrimitive};
+use tidemark_repr::work::{ROW_WORK, charge_work};
 use tidemark_repr::{
     Arena, Numeric, Rounding, SqlError, SqlResult, SqlState, compute_power_of_ten, report_numeric_overflow,
 };
@@ -46,6 +47,8 @@ impl FixedPoint {
 
     /// Truncates toward zero, so that the terms of a series reach zero.
     fn multiply_values(self, left: &BigInt, right: &BigInt) -> BigInt {
+        // A product allocates, and multiplies each pair of words.
+        charge_work(2 * ROW_WORK + (left.bits() / 64) * (right.bits() / 64));
         let (sign, magnitude) = (left * right).into_parts();
         BigInt::from_biguint(sign, magnitude >> self.fraction_bits)
     }

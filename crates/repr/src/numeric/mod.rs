@@ -137,6 +137,15 @@ impl<'a> Numeric<'a> {
         })
     }
 
+    /// Returns the size of the text of a value that has too many digits for 128 bits, and otherwise zero.
+    #[inline]
+    pub fn get_wide_length(&self) -> usize {
+        match self.0 {
+            Form::Narrow(_) => 0,
+            Form::Wide(Wide { text }) => text.len(),
+        }
+    }
+
     /// Returns the value times `10^scale`. NaN gives 0.
     pub fn to_coefficient(self) -> BigInt {
         match self.0 {

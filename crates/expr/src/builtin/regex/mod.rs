@@ -17,6 +17,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::rc::Rc;
 
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Datum, SqlError, SqlResult, SqlState};
 
 use super::report_invalid_parameter;
@@ -61,17 +62,20 @@ thread_local! {
 impl Regex {
     /// Returns the compiled `pattern` from this thread's cache.
     pub fn compile(pattern: &str, flags: &str) -> SqlResult<Rc<Self>> {
+        let find_regex =
+            |compilations: &Compilations| Some(compilations.iter().find(|entry| entry.0 == flags)?.1.clone());
+        if let Some(regex) = CACHE.with_borrow(|cache| cache.get(pattern).and_then(find_regex)) {
+            return Ok(regex);
+        }
+        // Building can be suspended, and simulated threads share the cache, so it is not borrowed meanwhile.
+        let regex = Rc::new(Self::build(pattern, flags)?);
         CACHE.with_borrow_mut(|cache| {
-            if let Some((_, regex)) = cache.get(pattern).into_iter().flatten().find(|entry| entry.0 == flags) {
-                return Ok(regex.clone());
-            }
-            let regex = Rc::new(Self::build(pattern, flags)?);
             if cache.values().map(Vec::len).sum::<usize>() >= MAX_CACHED_PATTERNS {
                 cache.clear();
             }
             cache.entry(pattern.to_owned()).or_default().push((flags.to_owned(), regex.clone()));
-            Ok(regex)
-        })
+        });
+        Ok(regex)
     }
 
     /// Compiles `pattern` for a function that refuses the flag `g`.
@@ -83,15 +87,22 @@ impl Regex {
     }
 
     fn build(pattern: &str, flags: &str) -> SqlResult<Self> {
+        charge_rows(pattern.len());
         let (ast, group_count) = syntax::parse_pattern(pattern, flags)?;
         let mut nfa = Nfa::default();
         let root = nfa.compile_detached(&ast)?;
-        Ok(Self { nfa, root, prefilter: Prefilter::build(&ast), group_count, is_global: flags.contains('g') })
+        let prefilter = Prefilter::build(&ast, &nfa);
+        Ok(Self { nfa, root, prefilter, group_count, is_global: flags.contains('g') })
     }
 
     pub fn is_match(&self, text: &str) -> bool {
         match &self.prefilter {
-            Some(prefilter) if prefilter.is_exact => prefilter.is_match(text),
+            Some(prefilter)
+                if prefilter.is_exact
+                    && let Ok(is_match) = prefilter.is_match(text) =>
+            {
+                is_match
+            }
             _ => self.find_range(text, 0, true).is_some(),
         }
     }
@@ -106,6 +117,7 @@ impl Regex {
         if let Some(prefilter) = &self.prefilter
             && prefilter.is_exact
             && prefilter.is_flat
+            && prefilter.is_short_search(text.len() - start)
             && !self.root.attributes.is_mixed
         {
             return prefilter.find_match(text, start);
@@ -120,6 +132,7 @@ impl Regex {
     /// Lists all matches, including an empty one directly after another.
     pub fn list_matches<'a>(&self, text: &'a str) -> impl Iterator<Item = Match<'a>> {
         std::iter::successors(self.find_match(text, 0), move |Match { range, .. }| {
+            charge_rows(1);
             let skipped_length = if range.is_empty() { text[range.end..].chars().next()?.len_utf8() } else { 0 };
             self.find_match(text, range.end + skipped_length)
         })
@@ -137,4 +150,39 @@ fn report_invalid_pattern(cause: &str) -> SqlError {
 
 fn report_excessive_size() -> SqlError {
     report_invalid_pattern("regular expression is too complex")
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_repr::work::{QUOTA, try_within_quota};
+
+    use super::*;
+
+    /// Returns `length` of the letters `a` and `b`, in an order without a short period.
+    fn build_text(length: u64) -> String {
+        let select_letter =
+            |index: u64| if (index * index).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 0 { 'a' } else { 'b' };
+        (0..length).map(select_letter).collect()
+    }
+
+    /// The lazy DFA decides all patterns but the last, which has too many states.
+    #[test]
+    fn long_searches_find_the_same_matches_as_the_automaton_alone() {
+        let text = format!("{0}é12-34{0}a{1}c", build_text(100_000), "b".repeat(20));
+        for pattern in ["(\\d+)-(\\d)", "é1|é12", "\\d+?", "x", "^a|c$", "(?<=-)\\d", "a[ab]{20}c"] {
+            let regex = Regex::build(pattern, "").unwrap();
+            assert!(!regex.prefilter.as_ref().unwrap().is_short_search(text.len()) || pattern == "x");
+            let reference = Regex { prefilter: None, ..Regex::build(pattern, "").unwrap() };
+            let list_matches =
+                |regex: &Regex| Vec::from_iter(regex.list_matches(&text).map(|found| (found.range, found.groups)));
+            assert_eq!(list_matches(&regex), list_matches(&reference), "{pattern}");
+            assert_eq!(regex.is_match(&text), pattern != "x", "{pattern}");
+        }
+    }
+
+    #[test]
+    fn a_quota_ends_a_search_that_the_library_gives_up() {
+        let (regex, text) = (Regex::build("a([ab]{200}){20}c", "").unwrap(), build_text(10_000_000));
+        assert_eq!(try_within_quota(20 * QUOTA, || regex.is_match(&text)), None);
+    }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use regex_syntax::hir::ClassUnicode;
 use smallvec::{SmallVec, smallvec};
 use tidemark_repr::SqlResult;
+use tidemark_repr::work::{Work, charge_work};
 
 use super::classes::{contains_character, is_word_character};
 use super::report_excessive_size;
@@ -16,6 +17,9 @@ use super::syntax::Assertion;
 
 /// Keeps an automaton below about 8 MiB.
 pub(super) const MAX_STATE_COUNT: usize = 100_000;
+
+/// The work of creating or visiting one state.
+const STATE_WORK: Work = 16;
 
 pub(super) type StateId = u32;
 
@@ -58,8 +62,13 @@ impl Nfa {
         if self.states.len() == MAX_STATE_COUNT {
             return Err(report_excessive_size());
         }
+        charge_work(STATE_WORK);
         self.states.push(Default::default());
         Ok(self.states.len() as StateId - 1)
+    }
+
+    pub fn get_state_count(&self) -> usize {
+        self.states.len()
     }
 
     pub fn add_transition(&mut self, source: StateId, target: StateId, label: Label) {
@@ -67,6 +76,11 @@ impl Nfa {
         self.labels.push(label);
         self.states[source as usize][Direction::Forward as usize].push(Transition { label_index, target });
         self.states[target as usize][Direction::Backward as usize].push(Transition { label_index, target: source });
+    }
+
+    /// Returns the number of character ranges in all transitions.
+    pub fn count_ranges(&self) -> usize {
+        self.labels.iter().map(|label| if let Label::Class(class) = label { class.ranges().len() } else { 0 }).sum()
     }
 
     /// Going forward, lists the ends of the matches that start with `range`. Going backward, lists the starts of
@@ -169,6 +183,7 @@ impl<'a> Run<'a> {
         let mut pending = SmallVec::<[StateId; 16]>::new();
         pending.push(state);
         while let Some(state) = pending.pop() {
+            charge_work(STATE_WORK);
             let (word, bit) = (&mut self.visited[state as usize / 64], 1 << (state % 64));
             if *word & bit != 0 {
                 continue;
@@ -204,6 +219,7 @@ impl<'a> Run<'a> {
             character = self.text[self.final_position..self.position].chars().next_back()?;
             self.position -= character.len_utf8();
         }
+        charge_work(self.visited.len() as Work);
         self.visited.fill(0);
         let thread_count = self.threads.len();
         for index in 0..thread_count {

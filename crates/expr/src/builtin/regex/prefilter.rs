@@ -6,18 +6,76 @@
 //! and have the same greediness. For two matches of such a pattern from one start, the later of each pair of
 //! corresponding boundaries forms a match too, and so does the earlier. One match is therefore the longest (or the
 //! shortest) at every boundary, and the rules of both Perl and PostgreSQL select it.
+//!
+//! The library's searches cannot be suspended, and in the worst case take the length of the text times the size of the
+//! pattern. Where that product is large, only its lazy DFA runs, which gives up once its cache is full. The search is then
+//! left to [`Nfa`].
 
-use regex_automata::{Input, meta};
+use std::cell::{OnceCell, RefCell};
+
+use regex_automata::hybrid::{self, dfa::DFA};
+use regex_automata::nfa::thompson::{self, WhichCaptures};
+use regex_automata::{Input, MatchError, MatchKind, meta};
 use regex_syntax::hir::{Capture, Class, Hir, Look, Repetition};
+use tidemark_repr::work::{QUOTA, Work, charge_rows, charge_work};
 
 use super::Match;
+use super::nfa::Nfa;
 use super::syntax::{Assertion, Ast, Greediness};
+use crate::cost::charge_bytes;
 
 /// Bounds the memory of each cached pattern.
 const MAX_COMPILED_BYTES: usize = 2 << 20;
 
+/// The largest product of bytes and states for a search with all engines. In the worst case that takes a few quotas.
+const MAX_SHORT_SEARCH_STEP_COUNT: usize = 1 << 19;
+/// Most searches take far less than their worst case, so this many of its steps count as one unit of work.
+const STEPS_PER_WORK: usize = 8;
+/// The work of filling the cache of a lazy DFA.
+const FULL_CACHE_WORK: Work = 10 * QUOTA;
+
+/// The library has not decided a search.
+pub(super) struct Undecided;
+
+/// The engine for long searches.
+struct LazyDfa {
+    regex: hybrid::regex::Regex,
+    cache: RefCell<hybrid::regex::Cache>,
+}
+
+impl LazyDfa {
+    fn build(hir: &Hir) -> Option<Self> {
+        let build_dfa = |is_reverse, match_kind| {
+            let config = thompson::Config::new().reverse(is_reverse).which_captures(WhichCaptures::None);
+            let nfa = thompson::Compiler::new().configure(config).build_from_hir(hir).ok()?;
+            let config = DFA::config().match_kind(match_kind).minimum_cache_clear_count(Some(0));
+            DFA::builder().configure(config).build_from_nfa(nfa).ok()
+        };
+        let (forward, reverse) = (build_dfa(false, MatchKind::LeftmostFirst)?, build_dfa(true, MatchKind::All)?);
+        let regex = hybrid::regex::Builder::new().build_from_dfas(forward, reverse);
+        Some(Self { cache: RefCell::new(regex.create_cache()), regex })
+    }
+
+    /// Returns the start of the leftmost match in `input`.
+    fn find_start(&self, input: &Input<'_>) -> Result<Option<usize>, MatchError> {
+        let mut cache = self.cache.borrow_mut();
+        let searched_before = cache.forward().search_total_len();
+        let result = self.regex.try_search(&mut cache, input);
+        let searched_bytes = cache.forward().search_total_len() - searched_before;
+        if result.is_err() {
+            cache.reset(&self.regex);
+        }
+        drop(cache);
+        charge_bytes(searched_bytes);
+        result.map(|found| found.map(|found| found.start())).inspect_err(|_| charge_work(FULL_CACHE_WORK))
+    }
+}
+
 pub(super) struct Prefilter {
     regex: meta::Regex,
+    hir: Hir,
+    lazy_dfa: OnceCell<Option<LazyDfa>>,
+    state_count: usize,
     /// Whether it ignores nothing.
     pub is_exact: bool,
     /// Whether the pattern has no alternatives and no quantified groups.
@@ -26,29 +84,61 @@ pub(super) struct Prefilter {
 
 impl Prefilter {
     /// Returns `None` if the automaton, which reads bytes, would be too large.
-    pub fn build(ast: &Ast) -> Option<Self> {
+    pub fn build(ast: &Ast, nfa: &Nfa) -> Option<Self> {
+        charge_rows(nfa.count_ranges());
         let mut translator = Translator { is_exact: true, is_flat: true, remaining_bytes: MAX_COMPILED_BYTES };
         let hir = translator.translate_ast(ast)?;
         let config = meta::Config::new().nfa_size_limit(Some(MAX_COMPILED_BYTES));
         let regex = meta::Builder::new().configure(config).build_from_hir(&hir).ok()?;
-        Some(Self { regex, is_exact: translator.is_exact, is_flat: translator.is_flat })
+        Some(Self {
+            regex,
+            hir,
+            lazy_dfa: OnceCell::new(),
+            state_count: nfa.get_state_count(),
+            is_exact: translator.is_exact,
+            is_flat: translator.is_flat,
+        })
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.regex.is_match(text)
+    /// Returns whether all engines may search `byte_count` bytes.
+    pub fn is_short_search(&self, byte_count: usize) -> bool {
+        byte_count * self.state_count <= MAX_SHORT_SEARCH_STEP_COUNT
     }
 
-    /// Returns the first match from `start` on by Perl's rules.
+    fn charge_short_search(&self, byte_count: usize) {
+        charge_work((byte_count * self.state_count / STEPS_PER_WORK) as Work);
+    }
+
+    fn run_long_search(&self, input: &Input<'_>) -> Result<Option<usize>, Undecided> {
+        let lazy_dfa = self.lazy_dfa.get_or_init(|| LazyDfa::build(&self.hir)).as_ref().ok_or(Undecided)?;
+        lazy_dfa.find_start(input).map_err(|_| Undecided)
+    }
+
+    pub fn is_match(&self, text: &str) -> Result<bool, Undecided> {
+        if !self.is_short_search(text.len()) {
+            return self.run_long_search(&Input::new(text)).map(|start| start.is_some());
+        }
+        self.charge_short_search(text.len());
+        Ok(self.regex.is_match(text))
+    }
+
+    /// Returns the first match from `start` on by Perl's rules. The search must be short.
     pub fn find_match<'a>(&self, text: &'a str, start: usize) -> Option<Match<'a>> {
+        self.charge_short_search(text.len() - start);
         let mut captures = self.regex.create_captures();
         self.regex.search_captures(&Input::new(text).range(start..), &mut captures);
         let range = captures.get_match()?.range();
         Some(Match { range, groups: captures.iter().map(|span| text.get(span?.range())).collect() })
     }
 
-    /// Returns the first position from `start` on at which a match can start.
+    /// Returns a position from `start` on before which no match starts, or `None` if there is no match.
     pub fn find_start(&self, text: &str, start: usize) -> Option<usize> {
-        Some(self.regex.find(Input::new(text).range(start..))?.start())
+        let input = Input::new(text).range(start..);
+        if !self.is_short_search(text.len() - start) {
+            return self.run_long_search(&input).unwrap_or(Some(start));
+        }
+        self.charge_short_search(text.len() - start);
+        Some(self.regex.find(input)?.start())
     }
 }
 
