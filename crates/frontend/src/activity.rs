@@ -69,6 +69,11 @@ pub struct Registration {
 }
 
 impl Registration {
+    /// Returns another reference to the session's handle.
+    pub fn share_handle(&self) -> Arc<SessionHandle> {
+        self.handle.clone()
+    }
+
     /// Removes the session from the registry, unless that has been done.
     pub fn unregister(&mut self) {
         if std::mem::take(&mut self.is_listed) {

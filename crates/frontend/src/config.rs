@@ -20,11 +20,10 @@ pub struct Config {
     /// A file with the password of the role `postgres`. It applies until ALTER ROLE sets one.
     #[arg(long)]
     pub superuser_password_file: Option<PathBuf>,
-    /// The threads that serve short reads. By default there are as many as --threads, whose threads
-    /// serve writes.
+    /// The threads that serve short reads. By default there are as many as --threads.
     #[arg(long)]
     pub session_threads: Option<std::num::NonZeroUsize>,
-    /// The priority of the threads that serve subscriptions and large results: normal, batch[+NICE] or idle.
+    /// The priority of the threads that serve subscriptions, large queries and handshakes: normal, batch[+NICE] or idle.
     #[arg(long, default_value = "batch+5")]
     pub subscription_priority: tidemark_runtime::ThreadPriority,
     /// The largest number of sessions. Superusers may open 8 more.

@@ -1,14 +1,16 @@
 //! A session's client: its messages, and everything that can interrupt a wait.
 //!
-//! A session waits only through this type, so no statement outlives a cancel request, its timeout
-//! or its client. An interruption drops the awaited future, which releases whatever it holds.
+//! A session waits, and computes for long, only through this type, so no statement outlives a cancel request,
+//! its timeout or its client. An interruption drops the awaited future, which releases whatever it holds.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tidemark_protocol::sessions::Signal;
+use tidemark_repr::work::{self, Interrupt};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_runtime::timing::CLOSE_TIMEOUT;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -19,6 +21,8 @@ use crate::threads::{SessionThread, move_task};
 
 /// Output is sent before the next `Sync` once it reaches this size.
 const FLUSH_THRESHOLD_BYTES: usize = 64 << 10;
+/// The work of encoding and sending one byte of a result.
+const OUTPUT_BYTE_WORK: u64 = 4;
 /// A statement keeps waiting this long after its client closes the stream, because a client may
 /// close right after it has sent a write.
 const DISCONNECT_DELAY: Duration = Duration::from_secs(1);
@@ -40,7 +44,7 @@ pub struct Connection {
     is_fatal: bool,
     /// Whether a send was abandoned, possibly in the middle of a message.
     is_desynchronized: bool,
-    /// Whether the session thread watches the socket, instead of the handshake runtime.
+    /// Whether the session thread watches the socket, instead of the node's runtime.
     is_on_session_thread: bool,
 }
 
@@ -72,7 +76,7 @@ impl Connection {
             // This fails if no descriptor is free, and is then repeated at the next call.
             self.is_on_session_thread = self.socket.register_with_runtime(&thread.runtime.handle).is_ok();
         }
-        move_task(&thread.runtime.handle).await;
+        move_task(&thread.destination).await;
     }
 
     /// Removes the session from the registry, so that it no longer counts toward `max_connections`.
@@ -144,6 +148,7 @@ impl Connection {
 
     /// Sends a part of a large result, and fails if the statement is interrupted.
     pub async fn flush_partial_result(&mut self) -> SqlResult<()> {
+        work::charge_work(OUTPUT_BYTE_WORK * self.output.get_byte_size() as u64);
         Box::pin(self.flush()).await?;
         self.check_interruptions()
     }
@@ -159,9 +164,7 @@ impl Connection {
     /// Fails if the statement is cancelled or timed out, or the session is terminated.
     pub fn check_interruptions(&mut self) -> SqlResult<()> {
         check_termination(&self.registration, self.is_drainable).inspect_err(|_| self.is_fatal = true)?;
-        if self.registration.take_cancel() {
-            return Err(SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request"));
-        }
+        take_cancel_error(&self.registration)?;
         if let Some(timeout) = self.statement_timeout {
             let now = Instant::now();
             if *self.deadline.get_or_insert(now + timeout) <= now {
@@ -169,6 +172,22 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Runs `compute`, and abandons it at the end of a quota if the statement is interrupted. A session thread does not
+    /// check, because nothing may compute that long there.
+    pub fn run_interruptibly<T>(&self, compute: impl FnOnce() -> T) -> SqlResult<T> {
+        if !work::is_supervised() {
+            return Ok(compute());
+        }
+        let deadline = self.deadline.or_else(|| self.statement_timeout.map(|timeout| Instant::now() + timeout));
+        let interrupt = Arc::new(StatementInterrupt { handle: self.registration.share_handle(), deadline });
+        let result = work::run_interruptibly(interrupt, compute);
+        if result.is_none() {
+            check_termination(&self.registration, false)?;
+            take_cancel_error(&self.registration)?;
+        }
+        result.ok_or_else(build_timeout_error)
     }
 
     /// Waits for a subscription, which never ends by itself and so does not delay a stopping frontend.
@@ -186,7 +205,9 @@ impl Connection {
         let mut statement_timer = pin!(self.deadline.map(sleep_until));
         let mut disconnect_timer = pin!(None);
         poll_fn(|context| {
-            if let Poll::Ready(value) = future.as_mut().poll(context) {
+            let poll = self.run_interruptibly(|| future.as_mut().poll(context));
+            let poll = poll.inspect_err(|error| self.is_fatal |= error.state == SqlState::ADMIN_SHUTDOWN)?;
+            if let Poll::Ready(value) = poll {
                 return Poll::Ready(Ok(value));
             }
             self.registration.waker.register(context.waker());
@@ -205,6 +226,29 @@ impl Connection {
         })
         .await
     }
+}
+
+/// What ends a computation of a statement.
+struct StatementInterrupt {
+    handle: Arc<SessionHandle>,
+    deadline: Option<Instant>,
+}
+
+impl Interrupt for StatementInterrupt {
+    fn is_raised(&self) -> bool {
+        self.handle.has_signal(Signal::Cancel)
+            || self.handle.has_signal(Signal::Terminate)
+            || self.deadline.is_some_and(|deadline| deadline <= Instant::now())
+    }
+}
+
+/// Fails if a cancel request is pending, and clears it.
+fn take_cancel_error(handle: &SessionHandle) -> SqlResult<()> {
+    let is_cancelled = handle.take_cancel();
+    if is_cancelled {
+        return Err(SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request"));
+    }
+    Ok(())
 }
 
 /// Waits for I/O with the client. A cancel request cannot interrupt it, because that could split a message.

@@ -1,4 +1,4 @@
-//! Accepts SQL connections on the handshake runtime.
+//! Accepts SQL connections. Their handshakes run in the background of the CPU pool, behind established sessions.
 //!
 //! Only a few handshakes run at once, and further connections wait in the listen backlog. When
 //! thousands of clients connect together, the first sessions are therefore usable within
@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use crate::handshake::open_session;
 use crate::protocol::set_tcp_user_timeout;
 use crate::server::Frontend;
-use crate::threads::{SessionThread, spawn_movable};
+use crate::threads::SessionThread;
 
 /// The connections that may be in their handshake at once, slow ones included.
 const MAX_HANDSHAKE_COUNT: usize = 4096;
@@ -89,7 +89,7 @@ pub async fn accept_clients(
         // Each session owns one reference to its thread.
         let Some(thread) = threads.iter().min_by_key(|thread| Arc::strong_count(thread)) else { return };
         let mut handshake = Box::pin(open_session(frontend.clone(), thread.clone(), stream, peer));
-        spawn_movable(async move {
+        frontend.background.spawn_movable(Box::pin(async move {
             let fast_result = tokio::time::timeout(SLOW_HANDSHAKE_TIME, &mut handshake).await;
             drop(fast_permit);
             let session = match fast_result {
@@ -101,7 +101,7 @@ pub async fn accept_clients(
                 session.run().await;
             }
             drop(socket_permit);
-        });
+        }));
     }
 }
 

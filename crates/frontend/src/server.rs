@@ -12,6 +12,7 @@ use tidemark_query::ClusterSource;
 use tidemark_repr::PartitionId;
 use tidemark_repr::memory::NodeMemory;
 use tidemark_runtime::ThreadPriority;
+use tidemark_runtime::pool::{self, PoolConfig, Priority};
 use tidemark_runtime::task::Handle;
 
 use crate::activity::SessionRegistry;
@@ -20,11 +21,9 @@ use crate::listener::{accept_clients, bind_listener, grow_descriptor_table};
 use crate::security::Security;
 use crate::statement_cache::StatementCache;
 use crate::subscribe::EncodingCache;
-use crate::threads::{OwnedRuntime, SessionThread};
+use crate::threads::{Destination, OwnedRuntime, SessionThread};
 use crate::{Config, FrontendHandle};
 
-/// When many clients connect at once, their handshakes must not delay the established sessions.
-const HANDSHAKE_PRIORITY: ThreadPriority = ThreadPriority::Batch(5);
 /// A worker gathers the changes for subscribers for at most this long.
 const SUBSCRIPTION_WRITE_DELAY: Duration = Duration::from_millis(4);
 
@@ -32,9 +31,9 @@ const SUBSCRIPTION_WRITE_DELAY: Duration = Duration::from_millis(4);
 pub struct Frontend {
     pub config: Config,
     pub node: NodeContext,
-    pub node_runtime: Handle,
-    pub handshake_runtime: OwnedRuntime,
-    pub background_runtime: OwnedRuntime,
+    /// The CPU pool at each priority.
+    pub foreground: Destination,
+    pub background: Destination,
     pub cache: PartitionCache,
     _read_runtime: OwnedRuntime,
     pub security: Security,
@@ -57,19 +56,12 @@ pub struct Frontend {
 pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<FrontendHandle> {
     NodeMemory::get_current().get_statement_pool().set_limit_bytes(config.max_memory_bytes);
     let security = Security::load(&config, &node.control.get_metadata().catalog, node.deployment_identity)?;
-    let node_runtime = Handle::current();
-    let worker_count = node_runtime.get_worker_count();
-    let handshake_runtime = OwnedRuntime::start_pool("handshake", worker_count, HANDSHAKE_PRIORITY)?;
-    let listener = {
-        let _context = handshake_runtime.handle.enter();
-        bind_listener(config.sql_listen).with_context(|| format!("cannot listen on {}", config.sql_listen))?
-    };
+    let worker_count = Handle::current().get_worker_count();
+    pool::start(PoolConfig { background_priority: config.subscription_priority, ..PoolConfig::default() });
+    let listener =
+        bind_listener(config.sql_listen).with_context(|| format!("cannot listen on {}", config.sql_listen))?;
     grow_descriptor_table(&listener, config.max_connections);
-    let background_runtime = OwnedRuntime::start_pool("background", worker_count, config.subscription_priority)?;
-    let streams = {
-        let _context = background_runtime.handle.enter();
-        StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY)
-    };
+    let streams = StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY);
     let read_runtime = OwnedRuntime::start_pool("read", worker_count, ThreadPriority::Interactive)?;
     let lookups = LookupMonitor::start(&node);
     let (cache, reads, peeks) = {
@@ -88,9 +80,8 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
     let limits = ConnectionLimits::for_process(config.max_connections, node_count)?;
     config.max_connections = limits.session_count;
     let frontend = Arc::new(Frontend {
-        node_runtime,
-        handshake_runtime,
-        background_runtime,
+        foreground: Destination::new_pool(Priority::Foreground),
+        background: Destination::new_pool(Priority::Background),
         security,
         sessions: SessionRegistry::start(&node),
         statements: StatementCache::default(),
@@ -109,6 +100,6 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
     });
     tracing::info!(address = %listener.local_addr()?, "serving SQL");
     let accept_loop = accept_clients(frontend.clone(), threads, listener, limits.socket_count);
-    let listener_task = frontend.handshake_runtime.handle.spawn(accept_loop).abort_handle();
+    let listener_task = tidemark_runtime::spawn(accept_loop).abort_handle();
     Ok(FrontendHandle { frontend, listener_task })
 }

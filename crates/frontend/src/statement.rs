@@ -21,21 +21,15 @@ use tidemark_sql::{BindContext, BoundStatement, Footprint, Plan, Statement};
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
 use crate::statement_cache::ScriptAccount;
-use crate::threads::run_computation;
 
 /// The plans kept per statement, for different users, search paths and parameter types.
 const MAX_VARIANT_COUNT: usize = 8;
 /// `pg_stat_activity` shows this much of a statement.
 const MAX_ACTIVITY_TEXT_BYTES: usize = 1024;
-/// Parsing or compiling one byte of SQL costs about as much as processing this many bytes of rows.
-pub const SQL_COST_FACTOR: usize = 16;
-
-/// Runs `plan`, which parses or compiles `text`. Returns its result and the memory of that, which is charged to plans.
-pub fn run_planning<T>(text: &str, plan: impl FnOnce() -> T) -> (T, usize) {
-    run_computation(text.len() * SQL_COST_FACTOR, || {
-        let _scope = MemoryKind::Plan.enter_shared_account();
-        measure_retained_bytes(plan)
-    })
+/// Runs `plan`, which parses or compiles SQL. Returns its result and the memory of that, which is charged to plans.
+pub fn run_planning<T>(plan: impl FnOnce() -> T) -> (T, usize) {
+    let _scope = MemoryKind::Plan.enter_shared_account();
+    measure_retained_bytes(plan)
 }
 
 /// One statement with its recent plans.
@@ -90,7 +84,7 @@ impl Parsed {
             let bound = tidemark_sql::bind(catalog, context, &self.statement, parameter_hints)?;
             Compiler { catalog, context, text, account: &self.account }.compile_statement(bound)
         };
-        let (compiled, byte_count) = run_planning(text, compile_statement);
+        let (compiled, byte_count) = run_planning(compile_statement);
         let compiled = compiled?;
         // DDL is rarely repeated, and its plan can depend on the time or on a random salt.
         if !matches!(compiled.action, Action::Ddl(_)) {

@@ -1,12 +1,12 @@
-//! The runtimes on which sessions run.
+//! The threads on which sessions run.
 //!
-//! | Runtime | Work |
+//! | Threads | Work |
 //! |---|---|
 //! | One [`SessionThread`] per session | Reading requests, queries with small results, and the oracle's replies for cached reads |
-//! | The node's runtime | Writes, DDL, introspection and large requests |
-//! | The handshake runtime, at a lower priority | Handshakes, and a session's first request, which often prepares many statements |
-//! | The background runtime, at a lower priority | Subscriptions, large results and closing sessions |
+//! | The foreground of the CPU pool | Writes, DDL, introspection, large requests, and whatever exceeds its quota on a session thread |
+//! | Its background | Handshakes, a session's first request, subscriptions, large queries and results, and closing sessions |
 //! | The read runtime | The replies of the oracle and the workers, and the changes of cached partitions |
+//! | The node's runtime | All other connections, and the timers of the sessions on the pool |
 //!
 //! Nothing may compute for long on a session thread: before other work,
 //! a session [moves](move_task) its task, and it returns when its transaction ends. Its socket is
@@ -15,12 +15,14 @@
 
 use std::cell::Cell;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use tidemark_client::{NodeContext, OracleClient};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_runtime::ThreadPriority;
+use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_runtime::task::{Handle, Runtime};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
@@ -29,12 +31,10 @@ use tokio::sync::oneshot;
 const THREAD_STACK_BYTES: usize = 32 << 20;
 /// Work on more input than this would delay the other sessions of a session thread.
 pub const MAX_SESSION_THREAD_WORK_BYTES: usize = 32 << 10;
-/// Work on more input than this would delay the other tasks of a thread of a multi-threaded runtime.
-const MAX_SHARED_THREAD_WORK_BYTES: usize = 256 << 10;
 
 thread_local! {
-    /// The runtime to which the task that is being polled asks to move.
-    static DESTINATION: Cell<Option<Handle>> = const { Cell::new(None) };
+    /// Where the task that is being polled asks to move.
+    static DESTINATION: Cell<Option<Destination>> = const { Cell::new(None) };
 }
 
 /// A runtime that stops when this is dropped, which may happen inside a task.
@@ -64,6 +64,7 @@ impl OwnedRuntime {
 /// A single-threaded runtime for sessions.
 pub struct SessionThread {
     pub runtime: OwnedRuntime,
+    pub destination: Destination,
     /// Serves reads that the cache answers. They have no peeks to send with the frontend's rounds, and a reply on
     /// this thread saves them a wake-up (`journal/noisy-host.md`).
     pub oracle: OracleClient,
@@ -78,48 +79,71 @@ impl SessionThread {
             let _context = runtime.handle.enter();
             OracleClient::start(&node.network, node.control.get_coordinator_addresses())
         };
-        Ok(Self { runtime, oracle })
+        Ok(Self { destination: Destination::new_runtime(&runtime.handle), runtime, oracle })
     }
 }
 
-/// Runs `work` on `input_bytes` of input. For a very large input, the other tasks of a thread of a
-/// multi-threaded runtime first move off it.
-pub fn run_computation<T>(input_bytes: usize, work: impl FnOnce() -> T) -> T {
-    if input_bytes > MAX_SHARED_THREAD_WORK_BYTES { tidemark_runtime::task::block_in_place(work) } else { work() }
+/// The threads that may poll a session's task. Only clones are equal.
+#[derive(Clone)]
+pub struct Destination {
+    /// Provides the timers and sockets.
+    runtime: Arc<Handle>,
+    /// Without it, `runtime` polls the task too.
+    pool_priority: Option<Priority>,
 }
 
-/// Spawns `future` on the current runtime as a task that can move to another. A panic ends only that task.
-pub fn spawn_movable(future: impl Future<Output = ()> + Send + 'static) {
-    tidemark_runtime::spawn(MovableTask(Some(Box::pin(future))));
+impl Destination {
+    fn new_runtime(runtime: &Handle) -> Self {
+        Self { runtime: Arc::new(runtime.clone()), pool_priority: None }
+    }
+
+    /// Returns the CPU pool at `priority`, with the timers and sockets of the current runtime.
+    pub fn new_pool(priority: Priority) -> Self {
+        Self { pool_priority: Some(priority), ..Self::new_runtime(&Handle::current()) }
+    }
+
+    /// Spawns `future` here as a task that can [move](move_task). A panic ends only that task.
+    pub fn spawn_movable(&self, future: BoxFuture<'static, ()>) {
+        let task = MovableTask { future: Some(future), location: self.clone() };
+        let Some(priority) = self.pool_priority else { return drop(self.runtime.spawn(task)) };
+        let _context = self.runtime.enter();
+        // A publication wakes hundreds of subscribers and writers at once.
+        pool::spawn_task(TaskControl::new_batched(priority), task).detach();
+    }
 }
 
-/// Returns on `destination`. Only a task of [`spawn_movable`] may call it.
-pub async fn move_task(destination: &Handle) {
-    let mut is_requested = false;
-    std::future::poll_fn(|_| {
-        if std::mem::replace(&mut is_requested, true) || Handle::current().id() == destination.id() {
-            return Poll::Ready(());
-        }
-        DESTINATION.set(Some(destination.clone()));
-        Poll::Pending
-    })
-    .await;
+/// Returns on `destination`. Only a task of [`Destination::spawn_movable`] may call it.
+pub async fn move_task(destination: &Destination) {
+    DESTINATION.set(Some(destination.clone()));
+    // `MovableTask` polls again without a wake-up, here or on `destination`.
+    futures::pending!();
 }
 
 /// A future that is spawned again wherever it asks to move.
-struct MovableTask(Option<BoxFuture<'static, ()>>);
+struct MovableTask {
+    future: Option<BoxFuture<'static, ()>>,
+    location: Destination,
+}
 
 impl Future for MovableTask {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let poll = self.0.as_mut().map(|future| contain_panics(|| future.as_mut().poll(context)));
-        if poll.is_none_or(|poll| poll.is_ready()) {
-            return Poll::Ready(());
+        let Some(mut future) = self.future.take() else { return Poll::Ready(()) };
+        loop {
+            let poll = contain_panics(|| future.as_mut().poll(context));
+            match DESTINATION.take().filter(|_| poll.is_pending()) {
+                Some(destination) if Arc::ptr_eq(&destination.runtime, &self.location.runtime) => {}
+                Some(destination) => {
+                    destination.spawn_movable(future);
+                    return Poll::Ready(());
+                }
+                None => {
+                    self.future = Some(future);
+                    return poll;
+                }
+            }
         }
-        let Some(destination) = DESTINATION.take() else { return Poll::Pending };
-        destination.spawn(Self(self.0.take()));
-        Poll::Ready(())
     }
 }
 
@@ -129,17 +153,20 @@ mod tests {
 
     #[test]
     fn task_continues_on_each_destination() {
-        let runtimes = ["first", "second"]
-            .map(|name| Runtime::start(Builder::new_multi_thread().worker_threads(1).thread_name(name)).unwrap());
-        let handles = runtimes.each_ref().map(|runtime| runtime.handle().clone());
+        let runtime = Runtime::start(Builder::new_multi_thread().worker_threads(1).thread_name("runtime")).unwrap();
+        let _context = runtime.enter();
+        let destinations = [
+            Destination::new_runtime(&runtime),
+            Destination::new_pool(Priority::Foreground),
+            Destination::new_pool(Priority::Background),
+        ];
         let (sender, receiver) = std::sync::mpsc::channel();
-        let _context = runtimes[0].enter();
-        spawn_movable(async move {
-            for index in [0, 1, 1, 0] {
-                move_task(&handles[index]).await;
+        destinations[0].clone().spawn_movable(Box::pin(async move {
+            for index in [0, 1, 1, 2, 0] {
+                move_task(&destinations[index]).await;
                 sender.send(std::thread::current().name().unwrap().to_owned()).unwrap();
             }
-        });
-        assert_eq!(receiver.iter().collect::<Vec<_>>(), ["first", "second", "second", "first"]);
+        }));
+        assert_eq!(receiver.iter().collect::<Vec<_>>(), ["runtime", "pool", "pool", "pool-background", "runtime"]);
     }
 }

@@ -10,6 +10,7 @@ use tidemark_catalog::Catalog;
 use tidemark_dataplane::Reducer;
 use tidemark_expr::{ContextValue, Finishing, Mfp, MfpEvaluator, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{CollectionId, Datum, PartitionId, Row, RowBatch, SqlError, SqlResult};
 use tidemark_sql::optimizer::optimize;
 use tidemark_store::Selection;
@@ -80,6 +81,7 @@ pub(crate) fn apply_peek_plan(peek: &Peek, rows: RowBatch) -> SqlResult<RowBatch
         other => other.clone(),
     });
     for (row, diff) in &rows {
+        charge_rows(1);
         if let Some(row) = evaluator.evaluate(row)? {
             reducer.push_row(row, diff)?;
         }

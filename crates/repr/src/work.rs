@@ -222,6 +222,17 @@ pub fn run_supervised<T>(supervisor: Rc<dyn Supervisor>, compute: impl FnOnce() 
     })
 }
 
+/// Like [`try_within_quota`], but a supervised computation has no limit, because it is on the CPU pool already.
+#[inline]
+pub fn try_outside_pool<T>(quota: Work, compute: impl FnOnce() -> T) -> Option<T> {
+    if is_supervised() { Some(compute()) } else { try_within_quota(quota, compute) }
+}
+
+/// Returns whether the caller runs under a [`Supervisor`].
+pub fn is_supervised() -> bool {
+    OBSERVERS.with_borrow(|observers| observers.supervisor.is_some())
+}
+
 /// Returns whether the caller is a supervised computation of the higher priority.
 pub fn is_foreground() -> bool {
     OBSERVERS

@@ -10,11 +10,12 @@ use std::borrow::Cow;
 
 use tidemark_protocol::write::{DELETE, UPSERT};
 use tidemark_repr::panic_scope::contain_panics;
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{
     Arena, Column, Datum, Diff, RowBatch, RowBatchBuilder, RowPacker, ScalarType, SqlError, SqlResult, SqlState,
     TimeZone, parse_binary, parse_text,
 };
-use tidemark_runtime::ThreadPriority;
+use tidemark_runtime::pool;
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
 use super::dates::DateOrder;
@@ -63,7 +64,6 @@ pub(super) fn decode_parts(input: &CopyInput<'_>, text: &str, part_count: usize)
     let line_starts = (1..part_count).filter_map(|index| find_line_start(text.len() / part_count * index));
     let bounds: Vec<usize> = [0].into_iter().chain(line_starts).chain([text.len()]).collect();
     let decode_part = |start: usize, end: usize| {
-        ThreadPriority::Batch(0).apply_to_current_thread();
         let mut reader = match start {
             0 => RecordReader::new(text, input.options),
             _ => RecordReader::new_after_line(text, start, input.options),
@@ -75,16 +75,12 @@ pub(super) fn decode_parts(input: &CopyInput<'_>, text: &str, part_count: usize)
         let is_valid = is_aligned && !decoder.rows.is_empty() && decoder.date_order.find_ambiguity().is_none();
         is_valid.then(|| decoder.rows.finish())
     };
-    std::thread::scope(|scope| {
-        let spawn_thread = |part: &[usize]| {
-            let (start, end) = (part[0], part[1]);
-            std::thread::Builder::new()
-                .name("copy".into())
-                .spawn_scoped(scope, move || contain_panics(|| decode_part(start, end)))
-        };
-        let threads: Vec<_> = bounds.windows(2).map(spawn_thread).collect();
-        threads.into_iter().map(|thread| thread.ok()?.join().ok()?).collect()
-    })
+    let create_job = |part: &[usize]| {
+        let (start, end) = (part[0], part[1]);
+        move || contain_panics(|| decode_part(start, end))
+    };
+    let results = pool::run_in_parallel(bounds.windows(2).map(create_job).collect());
+    results.into_iter().map(|result| result.ok()?).collect()
 }
 
 /// One field of any format.
@@ -151,6 +147,7 @@ impl<'a> Decoder<'a> {
                 let index = fields.len().checked_sub(leading_count);
                 self.column = index.and_then(|index| self.input.columns.get(index).copied());
             })?;
+            charge_rows(fields.len());
             if !has_record {
                 return Ok(());
             }
@@ -224,6 +221,7 @@ impl<'a> Decoder<'a> {
                 let value = reader.read_value().map_err(report_truncation)?;
                 values.push(value.map_or(Value::Null, Value::Binary));
             }
+            charge_rows(field_count);
             self.push_record(values.drain(..))?;
             self.line_number += 1;
         }

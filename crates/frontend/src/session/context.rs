@@ -78,8 +78,10 @@ impl Session {
         let published = self.frontend.node.control.get_published().timestamp;
         let timestamp = self.transaction.snapshot.as_ref().map_or(published, |snapshot| snapshot.timestamp);
         let mut expression = expression.clone();
-        expression.bind(&parameters.unpack(), &borrow_context!(self, timestamp));
-        Ok(Row::pack([expression.evaluate(&[], &Arena::new())?]))
+        self.connection.run_interruptibly(|| {
+            expression.bind(&parameters.unpack(), &borrow_context!(self, timestamp));
+            Ok(Row::pack([expression.evaluate(&[], &Arena::new())?]))
+        })?
     }
 
     /// Evaluates the optional `AS OF` or `UP TO` clause called `clause`.

@@ -78,14 +78,15 @@ impl Session {
     /// Runs a statement. Returns its rows, or `None` if it has sent its whole response.
     async fn start_statement(&mut self, portal: &mut Portal, position: Position) -> SqlResult<Option<RowSource>> {
         if let Action::Execute { name, arguments } = &portal.prepared.compiled.action {
-            (portal.prepared, portal.parameters) = self.bind_arguments(name, arguments, &portal.parameters)?;
+            (portal.prepared, portal.parameters) =
+                self.run_computation(|session| session.bind_arguments(name, arguments, &portal.parameters)).await??;
             if self.is_snapshot_catalog_outdated() {
                 self.wait_and_fail_if_revoked(&portal.prepared).await?;
             }
         }
         let (prepared, parameters) = (portal.prepared.as_ref(), &portal.parameters);
         if !matches!(&prepared.compiled.action, Action::Select(select) if select.is_deferrable()) {
-            move_task(&self.frontend.node_runtime).await;
+            move_task(&self.frontend.foreground).await;
         }
         match &prepared.compiled.action {
             Action::Empty => self.connection.output.write_signal(Signal::EmptyQuery),

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use tidemark_query::WaitReport;
+use tidemark_repr::work::{INLINE_QUOTA, try_within_quota};
 use tidemark_repr::{Row, ScalarType};
 
 use super::Session;
@@ -104,7 +105,8 @@ impl Session {
     ) -> Option<Arc<Prepared>> {
         let hints = literals.map_or_else(|| parameter_hints.into(), Literals::list_types);
         let metadata = self.frontend.node.control.get_metadata();
-        let compiled = parsed.compile(&metadata.catalog, &self.settings.bind_context, &hints).ok()?;
+        let compile = || parsed.compile(&metadata.catalog, &self.settings.bind_context, &hints);
+        let compiled = try_within_quota(INLINE_QUOTA, compile)?.ok()?;
         if !compiled.needs_timestamp() || !matches!(&compiled.action, Action::Select(select) if select.is_deferrable())
         {
             return None;

@@ -4,6 +4,7 @@
 //! run concurrently (see [`pipeline`]). Output is sent once per `Sync` or simple query.
 
 mod commands;
+mod computation;
 mod context;
 mod ddl;
 mod execute;
@@ -99,18 +100,18 @@ impl Session {
         }
         self.connection.unregister_session();
         // Closing thousands of sockets at once would delay reads, commits and handshakes.
-        move_task(&self.frontend.background_runtime.handle).await;
+        move_task(&self.frontend.background).await;
         self.connection.close_socket().await;
     }
 
     /// Returns an error only if it ends the session.
     async fn serve_messages(&mut self) -> SqlResult<()> {
-        // The first request stays on the handshake runtime, because it often prepares many statements.
+        // The first request stays in the background, because it often prepares many statements.
         self.send_ready().await?;
         loop {
             let frame = self.receive_frame().await?;
             if frame.body.len() > MAX_SESSION_THREAD_WORK_BYTES {
-                move_task(&self.frontend.node_runtime).await;
+                move_task(&self.frontend.foreground).await;
             }
             self.connection.restart_timeout(self.settings.statement_timeout);
             match frame.tag {

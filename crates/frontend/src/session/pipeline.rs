@@ -90,7 +90,7 @@ impl Session {
         let (results, failure, catalog) = loop {
             let plans = reads.iter().map(|read| read.prepared.compiled.as_ref());
             let snapshot = self.select_read_snapshot(plans, is_final).await?;
-            let failure = self.recompile_reads(reads, &snapshot.catalog);
+            let failure = self.run_computation(|session| session.recompile_reads(reads, &snapshot.catalog)).await?;
             let valid_reads = &reads[..failure.as_ref().map_or(reads.len(), |(index, _)| *index)];
             let requests = valid_reads.iter().map(PendingRead::as_request);
             let results = self.run_queries(requests, &snapshot, &[], scope).await;

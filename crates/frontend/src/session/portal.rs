@@ -235,7 +235,7 @@ impl Session {
         row_count: usize,
         timeout: Option<Duration>,
     ) -> SqlResult<RowSource> {
-        move_task(&self.frontend.background_runtime.handle).await;
+        move_task(&self.frontend.background).await;
         let mut portal = self.portals.take_portal(name)?;
         let result = self.fetch_from_portal(&mut portal, row_count, timeout).await;
         let columns = portal.prepared.compiled.columns.clone();

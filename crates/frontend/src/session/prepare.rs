@@ -100,7 +100,7 @@ impl Frontend {
             return Ok(script);
         }
         if text.len() > MAX_SESSION_THREAD_SQL_BYTES {
-            move_task(&self.node_runtime).await;
+            move_task(&self.foreground).await;
         }
         self.statements.parse_script(text)
     }
@@ -145,22 +145,34 @@ impl Session {
         parameter_hints: &[Option<ScalarType>],
     ) -> SqlResult<Arc<Prepared>> {
         self.check_transaction_usable(parsed.as_session_command())?;
-        let context = self.settings.bind_context.clone();
-        let compiled = match self.find_catalog() {
-            Some(catalog) => parsed.compile(catalog, &context, parameter_hints)?,
+        let compiled = match self.find_catalog().cloned() {
+            Some(catalog) => self.compile_statement(parsed, &catalog, parameter_hints).await??,
             None => {
                 // Almost always this is the current catalog, and the plan is reused below.
                 let metadata = self.frontend.node.control.get_metadata();
                 let is_published = metadata.version <= self.frontend.node.control.get_published().metadata_version;
-                match parsed.compile(&metadata.catalog, &context, parameter_hints) {
+                match self.compile_statement(parsed, &metadata.catalog, parameter_hints).await? {
                     Ok(compiled) if compiled.is_constant() => compiled,
                     // This plan fixes no types, and is resolved again when the input has arrived.
                     Ok(compiled) if is_published && matches!(compiled.action, Action::CopyFrom(_)) => compiled,
-                    _ => parsed.compile(&self.ask_oracle().await?.catalog, &context, parameter_hints)?,
+                    _ => {
+                        let catalog = self.ask_oracle().await?.catalog;
+                        self.compile_statement(parsed, &catalog, parameter_hints).await??
+                    }
                 }
             }
         };
         Ok(Prepared::new(Some(parsed.clone()), compiled))
+    }
+
+    /// Returns the plan or the error of `parsed`. The outer error is an interruption.
+    async fn compile_statement(
+        &mut self,
+        parsed: &Parsed,
+        catalog: &Arc<Catalog>,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> SqlResult<SqlResult<Arc<Compiled>>> {
+        self.run_computation(|session| parsed.compile(catalog, &session.settings.bind_context, parameter_hints)).await
     }
 
     /// Prepares the template `parsed` for `literals`. Returns `None` if the original statement must run instead.
@@ -205,7 +217,7 @@ impl Session {
             Some((hints, _)) => hints.clone(),
             None => original.parameter_types.iter().copied().map(Some).collect(),
         };
-        let compiled = parsed.compile(catalog, context, &hints)?;
+        let compiled = self.connection.run_interruptibly(|| parsed.compile(catalog, context, &hints))??;
         if !list_column_types(&compiled).eq(list_column_types(original)) {
             return Err(build_changed_plan_error("result type"));
         }

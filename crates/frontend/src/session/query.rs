@@ -1,6 +1,7 @@
 //! Queries and the start of subscriptions.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 
 use tidemark_catalog::Catalog;
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
@@ -10,6 +11,7 @@ use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::{Effect, SubscribePlan};
 
 use super::Session;
+use super::computation::try_polls;
 use super::context::{SessionContext, borrow_context};
 use super::parked_reads::narrow_holds;
 use super::portal::RowSource;
@@ -81,9 +83,18 @@ impl Session {
         let inputs = queries.iter().flatten().flat_map(|(query, _)| query.get_collections()).copied();
         let holds = narrow_holds(&self.frontend, self.transaction.snapshot.as_mut(), &mut self.timeline, inputs);
         let execution = async {
+            let attempts = async {
+                loop {
+                    let results = try_polls(pin!(work.execute_queries(&queries, &context, source))).await;
+                    match results {
+                        Some(results) => return results,
+                        None => move_task(&self.frontend.foreground).await,
+                    }
+                }
+            };
             tokio::select! {
                 biased;
-                results = work.execute_queries(&queries, &context, source) => results,
+                results = attempts => results,
                 never = holds, if is_last_use => match never {},
             }
         };
@@ -91,7 +102,7 @@ impl Session {
         let results = outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, &report))]);
         let row_count: usize = results.iter().flatten().map(Vec::len).sum();
         if row_count * TYPICAL_ROW_BYTES > MAX_SESSION_THREAD_WORK_BYTES {
-            move_task(&self.frontend.background_runtime.handle).await;
+            move_task(&self.frontend.background).await;
         }
         results
     }
@@ -130,7 +141,7 @@ impl Session {
                 (self.select_read_snapshot(std::iter::once(compiled), false).await?, None, ReadScope::Transaction)
             }
         };
-        let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
+        let compiled = self.run_computation(|session| session.resolve_plan(prepared, &snapshot.catalog)).await??;
         let compiled = compiled.get_row_source();
         let select = compiled.as_select()?;
         let system_rows = self.load_system_rows(&select.query, &snapshot.catalog).await?;
@@ -196,13 +207,13 @@ impl Session {
             let lineage = self.frontend.node.control.watch_lineage();
             check_resume_time(&plan.relation, timestamp, &lineage.borrow(), &catalog)?;
         }
-        move_task(&self.frontend.background_runtime.handle).await;
+        move_task(&self.frontend.background).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
         let (user, privileges) = (&self.settings.bind_context.user, &compiled.get_row_source().privileges);
         let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, privileges);
         let request =
             SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, read_timestamp, parameters, context };
-        Subscription::start(&self.frontend, request).map(Box::new)
+        self.connection.run_interruptibly(|| Subscription::start(&self.frontend, request))?.map(Box::new)
     }
 
     /// Returns the rows of the system relations that `query` reads.

@@ -157,7 +157,7 @@ impl Session {
 
     /// Commits the changes so far and releases the snapshot. Settings and portals stay.
     pub(super) async fn commit_changes(&mut self) -> SqlResult<()> {
-        move_task(&self.frontend.node_runtime).await;
+        move_task(&self.frontend.foreground).await;
         let transaction = &mut self.transaction;
         let is_repeatable = transaction.block == Block::Implicit && !transaction.has_read && !transaction.has_written;
         (transaction.has_read, transaction.has_written) = (false, false);

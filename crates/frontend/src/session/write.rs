@@ -23,7 +23,6 @@ use crate::build_limit_error;
 use crate::copy::{CopyInput, decode_rows, get_wire_format, resolve_encoding};
 use crate::protocol::{CommandTag, Request, build_violation};
 use crate::statement::Action;
-use crate::threads::run_computation;
 
 /// An autocommit statement that still conflicts after this time fails with 40001.
 pub(super) const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
@@ -183,7 +182,7 @@ impl Session {
             }
             (Action::CopyFrom(plan), Some(work)) => {
                 let time_zone = self.settings.bind_context.time_zone;
-                let rows = run_computation(copy_data.len(), || decode_copy_data(plan, copy_data, time_zone))?;
+                let rows = self.connection.run_interruptibly(|| decode_copy_data(plan, copy_data, time_zone))??;
                 let outcome = self.connection.wait_for(work.copy_rows(plan, &rows, &context, source)).await;
                 outcome.map(|result| result.map(|row_count| MutationResult { row_count, returning: Vec::new() }))
             }

@@ -21,7 +21,7 @@ use tidemark_catalog::Catalog;
 use tidemark_client::StreamAdvance;
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, Timestamp};
+use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
@@ -33,7 +33,6 @@ pub use self::position::{check_position, check_resume_time};
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;
-use crate::threads::run_computation;
 
 /// The values that a subscription starts from.
 pub struct SubscriptionRequest<'a> {
@@ -68,6 +67,8 @@ pub struct Subscription {
     /// The size of the changes that were delivered since the caller last had no row left.
     output_bytes: usize,
     memory: MemoryReservation,
+    /// Stays set if an interruption abandons a step. The cursor can survive that through a savepoint, and must then fail.
+    is_in_step: bool,
     _holds: Vec<SubscriptionHold>,
 }
 
@@ -112,6 +113,7 @@ impl Subscription {
             failure: None,
             output_bytes: 0,
             memory: MemoryReservation::default(),
+            is_in_step: false,
             _holds: holds,
         })
     }
@@ -129,9 +131,7 @@ impl Subscription {
     /// Waits until it has appended at least one row to `output`, or has finished. Cancel safe.
     pub async fn produce_rows(&mut self, output: &mut VecDeque<Row>) -> SqlResult<()> {
         self.wait_for_events(output.is_empty()).await?;
-        run_computation(self.events.iter().map(Event::get_byte_size).sum(), || {
-            self.events.drain(..).for_each(|event| self.envelope.push_rows(&event, &mut self.packer, output));
-        });
+        self.events.drain(..).for_each(|event| self.envelope.push_rows(&event, &mut self.packer, output));
         Ok(())
     }
 
@@ -156,11 +156,17 @@ impl Subscription {
     }
 
     fn push_rows(&mut self, event: &Event, output: &mut VecDeque<Row>) {
-        run_computation(event.get_byte_size(), || self.envelope.push_rows(event, &mut self.packer, output));
+        self.envelope.push_rows(event, &mut self.packer, output);
     }
 
     /// Receives one advance of the input, or delivers what is complete and published.
     async fn advance(&mut self) -> SqlResult<()> {
+        if self.is_in_step {
+            let message = "the subscription was interrupted while it computed a change";
+            return Err(
+                SqlError::new(SqlState::QUERY_CANCELED, message).with_hint("Resume it from its last progress row.")
+            );
+        }
         if self.sequencer.get_upper() >= self.sequencer.get_due_time() {
             return self.wait_and_deliver_events(self.sequencer.get_release_time()).await;
         }
@@ -175,7 +181,9 @@ impl Subscription {
         };
         let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
         self.resize_memory(input_bytes)?;
-        run_computation(input_bytes, || self.process_advance(&advance))?;
+        self.is_in_step = true;
+        self.process_advance(&advance)?;
+        self.is_in_step = false;
         self.resize_memory(0)
     }
 

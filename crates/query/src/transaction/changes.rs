@@ -33,7 +33,7 @@ impl Transaction {
             (0..table.columns.len()).filter(|column| !plan.columns.contains(column)).collect();
         let may_exceed_row_limit = !kept_columns.is_empty() && has_large_value(table, rows);
         if !may_exceed_row_limit && !table.checks.iter().any(|check| needs_old_row(check, &kept_columns)) {
-            let result = build_blind_writes(plan, rows, &kept_columns, context).await;
+            let result = build_blind_writes(plan, rows, &kept_columns, context);
             let violations = [SqlState::NOT_NULL_VIOLATION, SqlState::CHECK_VIOLATION];
             // A default that violates a constraint is an error only for a new row.
             if kept_columns.is_empty() || !result.as_ref().is_err_and(|error| violations.contains(&error.state)) {
@@ -53,7 +53,7 @@ impl Transaction {
     ) -> SqlResult<Vec<PartitionWrites>> {
         let mut writer = TableWriter::new(&plan.table, context)?;
         let mut completer = RowCompleter::new(writer.table, &plan.columns, context);
-        let completed = completer.complete_rows(rows).await?;
+        let completed = completer.complete_rows(rows)?;
         let mut current_rows = self.look_up_keys(&plan.table, &list_upserts([&completed]), context, source).await?.rows;
         let mut packer = RowPacker::new();
         let write = |row: &RowRef, datums: &[Datum<'_>], kind| {
@@ -67,7 +67,7 @@ impl Transaction {
             current_rows.insert(key, new_row.to_row());
             Ok(())
         };
-        completer.process_rows(rows, write).await?;
+        completer.process_rows(rows, write)?;
         Ok(writer.into_partition_writes())
     }
 
@@ -89,7 +89,7 @@ impl Transaction {
     }
 }
 
-async fn build_blind_writes(
+fn build_blind_writes(
     plan: &CopyFromPlan,
     rows: &RowBatch,
     kept_columns: &[usize],
@@ -101,7 +101,7 @@ async fn build_blind_writes(
         DELETE => writer.delete_row(datums),
         _ => writer.upsert_row(row, datums),
     };
-    completer.process_rows(rows, write).await?;
+    completer.process_rows(rows, write)?;
     let writes = writer.into_partition_writes().into_iter();
     Ok(writes.map(|writes| PartitionWrites { kept_columns: kept_columns.to_vec(), ..writes }).collect())
 }

@@ -4,11 +4,12 @@ use std::borrow::Cow;
 
 use tidemark_catalog::Table;
 use tidemark_expr::ScalarExpr;
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
 use tidemark_sql::plan::{CopyFromPlan, OnConflict};
 
 use super::Transaction;
-use super::mutation::ROWS_PER_YIELD;
+use super::mutation::WRITE_COST_FACTOR;
 use super::table_writer::{generate_hidden_key, get_table};
 use crate::{ReadSource, StatementContext};
 
@@ -28,7 +29,7 @@ impl Transaction {
         self.resolve_clock_reads(context, source).await?;
         if !plan.is_changes {
             let mut completer = RowCompleter::new(get_table(&plan.table)?, &plan.columns, context);
-            let completed = completer.complete_rows(rows).await?;
+            let completed = completer.complete_rows(rows)?;
             let completed: Vec<&RowRef> = completed.iter().map(|(row, _)| row).collect();
             let result = self.insert_rows(&plan.table, &completed, &OnConflict::Fail, &[], context, source).await?;
             return Ok(result.row_count);
@@ -66,7 +67,7 @@ impl<'a> RowCompleter<'a> {
         }
     }
 
-    pub(super) async fn complete_rows(&mut self, rows: &RowBatch) -> SqlResult<RowBatch> {
+    pub(super) fn complete_rows(&mut self, rows: &RowBatch) -> SqlResult<RowBatch> {
         if self.is_complete {
             return Ok(rows.clone());
         }
@@ -74,21 +75,18 @@ impl<'a> RowCompleter<'a> {
         self.process_rows(rows, |row, _, diff| {
             completed.push(row, diff);
             Ok(())
-        })
-        .await?;
+        })?;
         Ok(completed.finish())
     }
 
-    /// Calls `process` with each completed row, its datums and its diff, and lets other tasks run in between.
-    pub(super) async fn process_rows(
+    /// Calls `process` with each completed row, its datums and its diff, and charges for it.
+    pub(super) fn process_rows(
         &mut self,
         rows: &RowBatch,
         mut process: impl FnMut(&RowRef, &[Datum<'_>], Diff) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        for (index, (row, diff)) in rows.iter().enumerate() {
-            if index % ROWS_PER_YIELD == ROWS_PER_YIELD - 1 {
-                tokio::task::yield_now().await;
-            }
+        for (row, diff) in rows {
+            charge_rows(WRITE_COST_FACTOR);
             self.complete_row(row, |row, datums| process(row, datums, diff))?;
         }
         Ok(())

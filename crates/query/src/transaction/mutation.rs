@@ -12,6 +12,7 @@ use tidemark_client::concatenate_batches;
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::hash::{HashMap, HashSet};
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Key, KeyPacker, PartitionId, Row, RowRef, SqlError, SqlResult, SqlState,
     compute_partition,
@@ -25,8 +26,8 @@ use crate::clock_plan::list_clock_comparisons;
 use crate::executor::MAX_KEYS_PER_PEEK;
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
-/// The number of rows that a statement processes before it lets other tasks run.
-pub(super) const ROWS_PER_YIELD: usize = 2048;
+/// Checking and encoding a written row costs about this many operators.
+pub(super) const WRITE_COST_FACTOR: usize = 2;
 
 /// A planned `INSERT`, `UPDATE` or `DELETE`. It is valid while its table and its query are unchanged.
 #[derive(Debug)]
@@ -165,8 +166,7 @@ impl Transaction {
                     let datums = row.unpack();
                     writer.writer.delete_row(&datums)?;
                     writer.count_row(&datums)
-                })
-                .await?;
+                })?;
                 self.finish_statement(writer)
             }
         }
@@ -205,8 +205,7 @@ impl Transaction {
                 let mut datums = buffer.take();
                 datums.extend(row);
                 writer.write_row(row, &datums).map(|()| buffer.restore(datums))
-            })
-            .await?;
+            })?;
             return self.finish_statement(writer);
         }
         if let OnConflict::DoUpdate { new_row, filter } = &on_conflict {
@@ -221,7 +220,7 @@ impl Transaction {
             let moved_rows = writer.list_moved_rows(rows, new_row, filter.as_ref())?;
             writer.keys.rows.extend(self.look_up_keys(item, &moved_rows, context, source).await?.rows);
         }
-        process_rows(rows, |row| writer.insert_row(row, &on_conflict)).await?;
+        process_rows(rows, |row| writer.insert_row(row, &on_conflict))?;
         self.finish_statement(writer)
     }
 
@@ -246,11 +245,10 @@ impl Transaction {
             vacated_keys.push(old_key);
             moved_rows.push(new_row.to_row());
             writer.writer.delete_row(&old_row.unpack())
-        })
-        .await?;
+        })?;
         writer.keys.rows = self.look_up_keys(&mutation.table, &moved_rows, context, source).await?.rows;
         vacated_keys.iter().for_each(|key| drop(writer.keys.rows.remove(key)));
-        process_rows(&moved_rows, |row| writer.insert_row(row, &OnConflict::Fail)).await?;
+        process_rows(&moved_rows, |row| writer.insert_row(row, &OnConflict::Fail))?;
         self.finish_statement(writer)
     }
 
@@ -294,18 +292,12 @@ impl Transaction {
     }
 }
 
-/// Calls `process` on each row, and lets other tasks run in between.
-async fn process_rows(
+/// Calls `process` on each row, and charges for it.
+fn process_rows(
     rows: &[impl Deref<Target = RowRef>],
     mut process: impl FnMut(&RowRef) -> SqlResult<()>,
 ) -> SqlResult<()> {
-    for (index, chunk) in rows.chunks(ROWS_PER_YIELD).enumerate() {
-        if index > 0 {
-            tokio::task::yield_now().await;
-        }
-        chunk.iter().try_for_each(|row| process(row))?;
-    }
-    Ok(())
+    rows.iter().inspect(|_| charge_rows(WRITE_COST_FACTOR)).try_for_each(|row| process(row))
 }
 
 fn fill_hidden_keys(item: &Item, rows: Vec<Row>) -> Vec<Row> {

@@ -17,6 +17,7 @@ mod task;
 mod tests;
 mod worker;
 
+use std::panic::AssertUnwindSafe;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -149,6 +150,23 @@ pub async fn run_slice<State: Send + 'static>(
         }
     };
     run_job(priority, run_steps).await
+}
+
+/// Runs `computations` in the background at the same time, and waits for the result or the panic of each. Unlike other
+/// jobs, they may borrow from the caller.
+pub fn run_in_parallel<'a, T: Send + 'static>(
+    computations: Vec<impl FnOnce() -> T + Send + 'a>,
+) -> Vec<std::thread::Result<T>> {
+    type Computation<'a, T> = Box<dyn FnOnce() -> T + Send + 'a>;
+    // Unwinding would end the borrows while jobs still use them.
+    scopeguard::defer_on_unwind!(std::process::abort());
+    let start_job = |compute| {
+        // SAFETY: only the lifetime changes. A job has consumed its closure when it has a result, and this function
+        // neither returns nor unwinds before every job has one.
+        let compute = unsafe { std::mem::transmute::<Computation<'a, T>, Computation<'static, T>>(Box::new(compute)) };
+        AssertUnwindSafe(spawn_job(Priority::Background, compute)).catch_unwind()
+    };
+    block_on(futures::future::join_all(computations.into_iter().map(start_job)))
 }
 
 /// Waits inside a computation for `future`, which needs no timer and no socket. Other tasks use the slot meanwhile.

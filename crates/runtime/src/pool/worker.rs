@@ -141,6 +141,7 @@ impl Supervisor for Worker {
     fn wait_for_quota(&self, used_work: Work) -> bool {
         self.flush_writes();
         self.record_usage(used_work);
+        metrics::counter!("tidemark_pool_quotas_total").increment(1);
         if self.is_cancelled() {
             return false;
         }

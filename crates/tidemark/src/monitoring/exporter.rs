@@ -19,12 +19,13 @@ impl Exporter {
         let handle = recorder.handle();
         tidemark_runtime::process::install_metrics_recorder(recorder)?;
         let maintained = handle.clone();
-        tidemark_runtime::thread::Builder::new().name("metrics".into()).spawn(move || {
+        tidemark_runtime::spawn(async move {
             loop {
-                tidemark_runtime::thread::sleep(BACKGROUND_INTERVAL);
-                maintained.run_upkeep();
+                tokio::time::sleep(BACKGROUND_INTERVAL).await;
+                let maintained = maintained.clone();
+                tidemark_runtime::task::spawn_blocking(move || maintained.run_upkeep()).await.ok();
             }
-        })?;
+        });
         Ok(Self(handle))
     }
 

@@ -67,6 +67,12 @@ fn run_role<RoleConfig: clap::Args>(
         Role::Ingest | Role::Frontend => tidemark_runtime::ThreadPriority::Normal,
     };
     let runtime = crate::runtime::build_runtime(&options.role.to_string(), thread_count, priority)?;
+    if options.exit_with_stdin {
+        runtime.spawn_blocking(|| {
+            std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
+            exit_process()
+        });
+    }
     let marker = SupersededMarker::new(&options.data_dir);
     let result = runtime.block_on(async {
         let mut signals = StopSignals::install()?;
@@ -107,13 +113,6 @@ fn initialize_process(options: &NodeOptions) {
         logs.with_ansi(false).fmt_fields(log_fields::build_formatter()).init()
     }
     tidemark_repr::panic_scope::abort_on_uncontained_panics();
-    if options.exit_with_stdin {
-        #[allow(clippy::disallowed_methods, reason = "a simulated process has no standard input")]
-        std::thread::spawn(|| {
-            std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
-            exit_process()
-        });
-    }
 }
 
 fn exit_process() -> ! {
