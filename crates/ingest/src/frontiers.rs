@@ -50,12 +50,13 @@ impl FrontierReporter {
         });
     }
 
-    /// Records that all partitions of `log` are served below `upper`.
-    pub fn advance_log(&self, log: LogId, upper: Timestamp) {
+    /// Records that the partitions of `log` are served below `upper`, except for those that `is_behind` selects.
+    pub fn advance_log(&self, log: LogId, upper: Timestamp, is_behind: impl Fn(PartitionId) -> bool) {
         self.update_state(|ReporterState { frontiers, logs }| {
             if let Some(frontier) = logs.get_mut(&log) {
                 frontier.upper = Some(upper);
-                frontier.partitions.iter().for_each(|&partition| frontiers.advance_partition(partition, upper));
+                let advanced = frontier.partitions.iter().filter(|partition| !is_behind(**partition));
+                advanced.for_each(|&partition| frontiers.advance_partition(partition, upper));
             }
         });
     }

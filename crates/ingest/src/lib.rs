@@ -21,6 +21,7 @@ mod worker;
 
 use tidemark_client::NodeContext;
 use tidemark_runtime::ThreadPriority;
+use tidemark_runtime::pool::{self, PoolConfig};
 
 /// The settings of an ingest worker.
 #[derive(Clone, Debug, clap::Args)]
@@ -48,5 +49,6 @@ pub struct Config {
 
 /// Runs an ingest worker. It returns only on an error that a restart or an operator must resolve.
 pub async fn run(context: NodeContext, config: Config) -> anyhow::Result<()> {
+    pool::start(PoolConfig { foreground_priority: config.log_thread_priority, ..PoolConfig::default() });
     worker::run_worker(context, config).await
 }

@@ -2,13 +2,15 @@
 //!
 //! # Invariant
 //!
-//! All partitions have the same upper, and a partition that is absent was either dropped or has been
+//! All partitions that are not [detached](Tables::detach_partitions) have the same upper, and
+//! a partition that is absent was either dropped or has been
 //! empty at all times. Writes carry their key columns, so applying them needs no catalog.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_protocol::write::{DELETE, PartitionWrites};
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
 use tidemark_store::{Change, Partition, Selection};
 
@@ -17,6 +19,14 @@ use crate::protocol::TableReader;
 /// When the changelog no longer reaches a transaction's read timestamp, a partition with at most
 /// this many rows is compared with its held snapshot. A larger one reports a conflict.
 const MAX_COMPARED_ROW_COUNT: usize = 50_000;
+
+/// The changes that are applied between two charges, a few quotas of work.
+const SLICE_CHANGE_COUNT: usize = 8192;
+/// Applying a change costs about this many operators, because it misses the cache.
+const CHANGE_COST_FACTOR: usize = 4;
+
+/// The writes of one cut, by partition and in serial order.
+pub type CutWrites = BTreeMap<PartitionId, Vec<PartitionWrites>>;
 
 /// One table partition.
 #[derive(Clone)]
@@ -69,11 +79,32 @@ impl Table {
 pub struct Tables {
     tables: BTreeMap<PartitionId, Table>,
     upper: Timestamp,
+    /// The detached partitions, each with the writes of the cuts after its [`BulkWrite`].
+    deferred_writes: BTreeMap<PartitionId, Vec<(Timestamp, Vec<PartitionWrites>)>>,
+}
+
+/// Writes of one cut that another thread applies, while later cuts advance the other partitions.
+pub struct BulkWrite {
+    tables: Tables,
+    timestamp: Timestamp,
+    writes: CutWrites,
+}
+
+/// The partitions of a [`BulkWrite`] that is complete.
+pub struct AppliedBulkWrite(Tables);
+
+impl BulkWrite {
+    /// Applies the writes. They become readable after [`Tables::attach_partitions`], when the upper next advances.
+    pub fn apply_writes(mut self) -> AppliedBulkWrite {
+        for (&partition, writes) in &self.writes {
+            self.tables.apply_writes(partition, self.timestamp, writes);
+        }
+        AppliedBulkWrite(self.tables)
+    }
 }
 
 impl Tables {
-    /// Returns the first incomplete time of every partition.
-    #[cfg(test)]
+    /// Returns the first incomplete time of every partition that is not detached.
     pub fn get_upper(&self) -> Timestamp {
         self.upper
     }
@@ -102,11 +133,38 @@ impl Tables {
         self.tables.retain(|&partition, _| is_kept(partition));
     }
 
+    /// Leaves `writes`, which belong to the cut at `timestamp`, to the result. Until it is attached, their partitions
+    /// keep their upper and defer later writes, and no checkpoint may be taken.
+    pub fn detach_partitions(&mut self, timestamp: Timestamp, writes: CutWrites) -> BulkWrite {
+        assert!(!self.has_detached_partitions(), "another bulk write is in progress");
+        let tables = writes.keys().map(|partition| (*partition, self.tables[partition].clone())).collect();
+        self.deferred_writes = writes.keys().map(|partition| (*partition, Vec::new())).collect();
+        BulkWrite { tables: Self { tables, ..Self::default() }, timestamp, writes }
+    }
+
+    /// Ends the detachment, and applies the deferred writes.
+    pub fn attach_partitions(&mut self, AppliedBulkWrite(applied): AppliedBulkWrite) {
+        for (partition, deferred_writes) in std::mem::take(&mut self.deferred_writes) {
+            // It may have been dropped meanwhile.
+            let Some(table) = self.tables.get_mut(&partition) else { continue };
+            table.clone_from(&applied.tables[&partition]);
+            deferred_writes.iter().for_each(|(timestamp, writes)| self.apply_writes(partition, *timestamp, writes));
+        }
+    }
+
+    /// Lists the writes that wait for [`Tables::attach_partitions`].
+    pub fn list_deferred_writes(&self) -> impl Iterator<Item = &PartitionWrites> {
+        self.deferred_writes.values().flatten().flat_map(|(_, writes)| writes)
+    }
+
     /// Applies all `writes` that the cut at `timestamp` has for `partition`, in order.
     pub fn apply_writes(&mut self, partition: PartitionId, timestamp: Timestamp, writes: &[PartitionWrites]) {
         let Some(first) = writes.first() else {
             return;
         };
+        if let Some(deferred_writes) = self.deferred_writes.get_mut(&partition) {
+            return deferred_writes.push((timestamp, writes.to_vec()));
+        }
         let table = self.ensure_table(partition, &first.key_columns);
         let mut min_column_count = usize::MAX;
         for (row, _) in writes.iter().flat_map(|writes| &writes.changes).filter(|(_, diff)| *diff != DELETE) {
@@ -123,25 +181,37 @@ impl Tables {
         let deletes = entries().filter(|(_, diff, _)| *diff == DELETE);
         let deleted_keys: Vec<Key> = deletes.map(|(row, ..)| packer.pack(row).into()).collect();
         let mut deleted_keys = deleted_keys.iter();
-        let changes = entries().filter_map(|(row, diff, kept_columns)| match diff {
+        let mut changes = entries().filter_map(|(row, diff, kept_columns)| match diff {
             DELETE => deleted_keys.next().map(Change::Delete),
             _ if has_short_rows || !kept_columns.is_empty() => Some(Change::Merge(row, kept_columns)),
             _ => Some(Change::Upsert(row)),
         });
-        table.store.apply_upserts(timestamp, changes);
+        let change_count: usize = writes.iter().map(|writes| writes.changes.len()).sum();
+        for applied_count in (0..change_count).step_by(SLICE_CHANGE_COUNT) {
+            charge_rows(CHANGE_COST_FACTOR * SLICE_CHANGE_COUNT.min(change_count - applied_count));
+            table.store.apply_upserts(timestamp, changes.by_ref().take(SLICE_CHANGE_COUNT));
+        }
         table.last_write = timestamp;
     }
 
-    /// Declares the times below `upper` complete in every partition.
+    /// Declares the times below `upper` complete in every partition that is not detached.
     pub fn advance_upper(&mut self, upper: Timestamp) {
         self.upper = upper;
-        for table in self.tables.values() {
+        for (_, table) in self.iter().filter(|(partition, _)| !self.is_detached(*partition)) {
             table.store.advance_upper(upper);
         }
     }
 }
 
 impl TableReader for Tables {
+    fn has_detached_partitions(&self) -> bool {
+        !self.deferred_writes.is_empty()
+    }
+
+    fn is_detached(&self, partition: PartitionId) -> bool {
+        self.deferred_writes.contains_key(&partition)
+    }
+
     fn get_last_write(&self, partition: PartitionId) -> Timestamp {
         self.tables.get(&partition).map_or(Timestamp::MAX, |table| table.last_write)
     }

@@ -156,7 +156,7 @@ impl Worker {
             options: GroupOptions { pending_bytes: 2 * MAX_SUBMISSION_BYTES as u64, ..GroupOptions::default() },
         };
         let group = self.raft.open_group(config).await.with_context(|| format!("cannot open log {log}"))?;
-        let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group)?;
+        let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group);
         self.replicas.write().insert(log, replica);
         tracing::info!(%log, "started a log replica");
         Ok(())

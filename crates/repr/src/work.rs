@@ -141,10 +141,15 @@ pub fn charge_sort(row_count: usize) {
     charge_work(COMPARISON_WORK * row_count as Work * Work::from(row_count.max(1).ilog2()));
 }
 
+/// Returns the work of the enclosing [`run_supervised`] so far.
+#[inline]
+pub fn get_used_work() -> Work {
+    METER.with(|meter| meter.used_work.get())
+}
+
 /// Returns the result of `compute` and the work that it has charged.
 #[inline]
 pub fn measure_work<T>(compute: impl FnOnce() -> T) -> (T, Work) {
-    let get_used_work = || METER.with(|meter| meter.used_work.get());
     let start = get_used_work();
     let result = compute();
     (result, get_used_work().wrapping_sub(start))

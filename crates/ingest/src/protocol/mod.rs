@@ -32,6 +32,6 @@ mod validation;
 pub use fragment::{BatchDecoder, encode_batch};
 pub use log_state::{LogState, Outcome};
 pub use record::Record;
-pub use sequencer::{AdmissionLimits, Sequencer};
+pub use sequencer::{AdmissionLimits, Sequencer, is_bulk_write};
 pub use stored::{StoredLogState, StoredPartition};
 pub use validation::TableReader;

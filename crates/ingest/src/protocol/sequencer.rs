@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use smallvec::{SmallVec, smallvec};
-use tidemark_protocol::write::{Submission, SubmissionKind, WriteResponse};
+use tidemark_protocol::write::{PartitionWrites, Submission, SubmissionKind, WriteResponse};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{LogPosition, SqlError, SqlState, planted};
 use tidemark_timeline::TransactionId;
@@ -24,6 +24,8 @@ use super::{LogState, Outcome, Record, TableReader};
 
 /// The memory that a transaction is charged in addition to its rows and keys.
 const TRANSACTION_OVERHEAD_BYTES: usize = 512;
+/// Applying a change costs as much as this many more bytes in its row would.
+const CHANGE_COST_BYTES: usize = 64;
 /// The most copies of one submission that wait for a response. Older ones are interrupted.
 const MAX_RESPONDERS: usize = 4;
 
@@ -36,6 +38,14 @@ pub struct AdmissionLimits {
     pub uncut_bytes: usize,
     /// Submissions are refused while this much is waiting.
     pub queued_bytes: usize,
+}
+
+/// Returns whether `writes` are so large that the other partitions of their log should not wait for them. With the
+/// default `uncut_bytes`, smaller ones take at most a few intervals between cuts to apply.
+pub fn is_bulk_write<'a>(writes: impl IntoIterator<Item = &'a PartitionWrites>, uncut_bytes: usize) -> bool {
+    let measure_writes =
+        |writes: &PartitionWrites| writes.changes.get_byte_size() + CHANGE_COST_BYTES * writes.changes.len();
+    writes.into_iter().map(measure_writes).sum::<usize>() > uncut_bytes / 2
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -227,6 +237,9 @@ impl<Responder> Sequencer<Responder> {
         if let Some(outcome) = state.get_outcome(submission.id) {
             return Verdict::Reject(to_response(outcome));
         }
+        if self.must_wait_for_bulk_write(submission, tables) {
+            return Verdict::Wait;
+        }
         if planted::is_active("skipped-validation") {
             return Verdict::Append;
         }
@@ -251,6 +264,16 @@ impl<Responder> Sequencer<Responder> {
         } else {
             Verdict::Reject(WriteResponse::Conflict)
         }
+    }
+
+    /// A detached partition cannot be validated. Writes wait too, because a replica applies one bulk write at a time and
+    /// defers few writes. The wait ends without any other transaction.
+    fn must_wait_for_bulk_write(&self, submission: &Submission, tables: &impl TableReader) -> bool {
+        let request = &submission.request;
+        tables.has_detached_partitions()
+            && (request.reads.iter().any(|reads| tables.is_detached(reads.partition))
+                || request.writes.iter().any(|writes| tables.is_detached(writes.partition))
+                || is_bulk_write(&request.writes, self.limits.uncut_bytes))
     }
 
     fn register_submission(&mut self, submission: &Submission) {

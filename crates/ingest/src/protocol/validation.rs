@@ -3,11 +3,24 @@
 use tidemark_expr::{Mfp, MfpEvaluator};
 use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites};
 use tidemark_repr::hash::HashSet;
+use tidemark_repr::work::{QUOTA, ROW_WORK, Work, measure_work, try_within_quota};
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowRef, Timestamp, UpdateBatch};
+
+/// The work that the filters of one test may use, enough to compile a regular expression. The whole log waits for them,
+/// so beyond their quota every row counts as a match.
+const FILTER_QUOTA: Work = 10 * QUOTA;
+/// Each evaluation adds this much to the quota, so that cheap filters never exhaust it.
+const FILTER_QUOTA_PER_ROW: Work = 32 * ROW_WORK;
 
 /// Read access to the tables of a replica, as of its last applied cut. A partition that is absent
 /// has been dropped, so nothing is known about its changes.
 pub trait TableReader {
+    /// Returns whether a bulk write is being applied.
+    fn has_detached_partitions(&self) -> bool;
+
+    /// Returns whether `partition` is behind the last applied cut because of a bulk write. It must not be read then.
+    fn is_detached(&self, partition: PartitionId) -> bool;
+
     /// Returns a timestamp at or after the last change to `partition`.
     fn get_last_write(&self, partition: PartitionId) -> Timestamp;
 
@@ -95,17 +108,21 @@ impl ProtectedReads {
 /// Tests rows against the filters of a read set.
 struct RowMatcher {
     evaluators: Vec<MfpEvaluator>,
+    remaining_work: Work,
 }
 
 impl RowMatcher {
     fn new(filters: &[Mfp]) -> Self {
         let compile = |filter: &Mfp| MfpEvaluator::new(filter.clone());
-        Self { evaluators: filters.iter().map(compile).collect() }
+        Self { evaluators: filters.iter().map(compile).collect(), remaining_work: FILTER_QUOTA }
     }
 
-    /// Returns whether `row` passes a filter or makes one fail.
+    /// Returns whether `row` passes a filter, makes one fail or exhausts the quota.
     fn is_match(&mut self, row: &RowRef) -> bool {
-        let mut evaluators = self.evaluators.iter_mut();
-        evaluators.any(|evaluator| !matches!(evaluator.evaluate(row), Ok(None)))
+        self.remaining_work += FILTER_QUOTA_PER_ROW * self.evaluators.len() as Work;
+        let test_row = || self.evaluators.iter_mut().any(|evaluator| !matches!(evaluator.evaluate(row), Ok(None)));
+        let (is_match, work) = measure_work(|| try_within_quota(self.remaining_work, test_row));
+        self.remaining_work -= work;
+        is_match.unwrap_or(true)
     }
 }

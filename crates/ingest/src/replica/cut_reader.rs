@@ -212,7 +212,8 @@ impl CutReader {
         }
         let metadata = control.get_metadata();
         let members = metadata.logs.get(&log).into_iter().flat_map(|log| log.replicas.iter().chain(&log.retiring));
-        for &peer in members.filter(|&&member| member != control.get_node_id()) {
+        let peers: Vec<_> = members.copied().filter(|&member| member != control.get_node_id()).collect();
+        for peer in peers {
             match context.group.download_snapshot(peer).await {
                 Ok(snapshot) => {
                     if let Some(input) = self.load_checkpoint(snapshot, required, false).await? {

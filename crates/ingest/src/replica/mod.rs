@@ -1,5 +1,5 @@
-//! One replica of a log. It runs on a thread of its own, so a large cut delays neither other logs
-//! nor the node's network tasks.
+//! One replica of a log. It is a task of the CPU pool, so a large cut delays neither other logs
+//! nor the node's network tasks. A bulk write is applied by another job, and delays only its own partitions.
 
 mod checkpoint_policy;
 mod checkpointer;
@@ -13,12 +13,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::Context;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, Term};
 use tidemark_protocol::write::{LogReplicaStatus, WriteOperation, WriteResponse};
 use tidemark_repr::{LogId, NodeId, Timestamp};
+use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -48,18 +48,17 @@ struct ReplicaContext {
     checkpoint_timestamp: watch::Sender<Timestamp>,
 }
 
-/// The worker's handle to a running replica. Dropping it stops the replica's thread.
+/// The worker's handle to a running replica. Dropping it stops the replica's task.
 pub struct ReplicaHandle {
     context: Arc<ReplicaContext>,
     /// Bounded by the transport, which limits the open requests of each connection.
     requests: mpsc::UnboundedSender<(WriteOperation, Responder)>,
-    /// Resolves when the thread has ended.
-    stopped: oneshot::Receiver<()>,
+    task: Task<()>,
 }
 
 impl ReplicaHandle {
     /// Starts the replica of `log`, which was empty at the cut `created_at`.
-    pub fn start(worker: Arc<WorkerContext>, log: LogId, created_at: Timestamp, group: Group) -> anyhow::Result<Self> {
+    pub fn start(worker: Arc<WorkerContext>, log: LogId, created_at: Timestamp, group: Group) -> Self {
         let context = Arc::new(ReplicaContext {
             worker,
             log,
@@ -69,22 +68,15 @@ impl ReplicaHandle {
             checkpoint_timestamp: watch::Sender::new(0),
         });
         let (requests, request_receiver) = mpsc::unbounded_channel();
-        let (stop_guard, stopped) = oneshot::channel();
-        let (runtime, thread_context) = (tidemark_runtime::task::Handle::current(), context.clone());
-        let run_thread = move || {
-            thread_context.worker.config.log_thread_priority.apply_to_current_thread();
-            let failures = thread_context.worker.failures.clone();
-            let result = runtime.block_on(Replica::new(thread_context, created_at).run(request_receiver));
+        let (replica, failures) = (Replica::new(context.clone(), created_at), context.worker.failures.clone());
+        // A cut wakes all replicas of a worker at once.
+        let task = pool::spawn_task(TaskControl::new_batched(Priority::Foreground), async move {
+            let result = replica.run(request_receiver).await;
             if let Err(error) = result {
                 failures.try_send(error.context(format!("the replica of log {log} failed"))).ok();
             }
-            drop::<oneshot::Sender<()>>(stop_guard);
-        };
-        tidemark_runtime::thread::Builder::new()
-            .name(format!("log-{log}"))
-            .spawn(run_thread)
-            .context("cannot start a thread")?;
-        Ok(Self { context, requests, stopped })
+        });
+        Self { context, requests, task }
     }
 
     /// Hands `operation` to the replica. A probe for the leader is answered at once.
@@ -127,7 +119,7 @@ impl ReplicaHandle {
     /// Stops the replica and releases its files.
     pub async fn stop(self) {
         drop(self.requests);
-        self.stopped.await.ok();
+        self.task.await;
         self.context.group.close().await;
     }
 }
@@ -168,13 +160,17 @@ impl Replica {
         loop {
             tokio::select! {
                 Some(input) = inputs.next() => {
-                    self.apply_input(input?)?;
+                    self.apply_input(input?).await?;
                     self.follow_term();
                 }
-                Ok(()) = status.changed() => self.follow_term(),
-                _ = checkpoint_timer.tick(), if self.tables.is_served() => {
-                    self.checkpointer.start_if_due(&self.state, self.tables.get_tables());
+                applied = self.tables.wait_for_bulk_write() => {
+                    self.tables.finish_bulk_write(applied);
+                    // This releases the submissions that have waited for the partitions.
+                    self.leadership.record_cut(&[]);
+                    self.start_checkpoint_if_due();
                 }
+                Ok(()) = status.changed() => self.follow_term(),
+                _ = checkpoint_timer.tick() => self.start_checkpoint_if_due(),
                 () = &mut closed => {
                     let cause = group.get_status().storage_error.unwrap_or_default();
                     anyhow::bail!("its Raft group has stopped: {cause}");
@@ -192,6 +188,13 @@ impl Replica {
                 }
             }
             self.leadership.append_submissions(&self.state, self.tables.get_tables())?;
+            pool::yield_if_quota_used().await;
+        }
+    }
+
+    fn start_checkpoint_if_due(&mut self) {
+        if self.tables.can_checkpoint() {
+            self.checkpointer.start_if_due(&self.state, self.tables.get_tables());
         }
     }
 
@@ -201,9 +204,9 @@ impl Replica {
         self.leadership.set_term(term.filter(|_| self.tables.is_served()));
     }
 
-    fn apply_input(&mut self, input: ReplicaInput) -> anyhow::Result<()> {
+    async fn apply_input(&mut self, input: ReplicaInput) -> anyhow::Result<()> {
         match input {
-            ReplicaInput::Cut(step) => self.apply_cut(step),
+            ReplicaInput::Cut(step) => self.apply_cut(step).await,
             ReplicaInput::Checkpoint(checkpoint) => {
                 // The sequencer would never see the outcomes of the skipped cuts.
                 self.leadership.set_term(None);
@@ -215,22 +218,22 @@ impl Replica {
         }
     }
 
-    fn apply_cut(&mut self, step: CutStep) -> anyhow::Result<()> {
+    async fn apply_cut(&mut self, step: CutStep) -> anyhow::Result<()> {
         let start = Instant::now();
         let CutStep { timestamp, head, records, commits, min_catalog_version, byte_size, is_latest } = step;
         let effects = self.state.apply_cut(timestamp, head, records, commits, min_catalog_version)?;
-        self.tables.apply_writes(timestamp, &effects.writes);
+        let change_count = effects.writes.values().flatten().map(|writes| writes.changes.len() as u64).sum();
+        self.tables.apply_writes(timestamp, effects.writes).await;
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);
         self.context.applied_timestamp.store(timestamp, Ordering::Relaxed);
         if head.is_some() {
-            let writes = effects.writes.values().flatten();
-            self.applied_changes.increment(writes.map(|writes| writes.changes.len() as u64).sum());
+            self.applied_changes.increment(change_count);
             self.apply_seconds.record(start.elapsed());
             self.checkpointer.record_advance(byte_size);
         }
         if is_latest {
-            self.checkpointer.start_if_due(&self.state, self.tables.get_tables());
+            self.start_checkpoint_if_due();
         }
         Ok(())
     }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
 use tidemark_dataplane::HostedPartition;
-use tidemark_protocol::write::PartitionWrites;
 use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_runtime::pool::{self, Priority, Task};
 use tidemark_store::Retention;
 
 use super::ReplicaContext;
-use crate::tables::Tables;
+use crate::protocol::{TableReader, is_bulk_write};
+use crate::tables::{AppliedBulkWrite, CutWrites, Tables};
 use crate::worker::list_tables;
 
 /// The tables of one replica. They are served once the replica has caught up with the cuts, so that
@@ -18,6 +19,8 @@ use crate::worker::list_tables;
 pub(super) struct ServedTables {
     context: Arc<ReplicaContext>,
     tables: Tables,
+    /// The job that has the detached partitions of `tables`.
+    bulk_write: Option<Task<AppliedBulkWrite>>,
     registrations: BTreeMap<PartitionId, HostedPartition>,
     /// The catalog that `registrations` follows; `None` while the tables are not served.
     catalog: Option<Arc<Catalog>>,
@@ -25,7 +28,7 @@ pub(super) struct ServedTables {
 
 impl ServedTables {
     pub fn new(context: Arc<ReplicaContext>) -> Self {
-        Self { context, tables: Tables::default(), registrations: BTreeMap::new(), catalog: None }
+        Self { context, tables: Tables::default(), bulk_write: None, registrations: BTreeMap::new(), catalog: None }
     }
 
     pub fn get_tables(&self) -> &Tables {
@@ -36,21 +39,65 @@ impl ServedTables {
         self.catalog.is_some()
     }
 
+    /// Returns whether the tables are served, and all have the last applied cut.
+    pub fn can_checkpoint(&self) -> bool {
+        self.is_served() && !self.tables.has_detached_partitions()
+    }
+
     /// Switches to the `tables` of a checkpoint.
     pub fn replace_tables(&mut self, tables: Tables) {
         self.registrations.clear();
         self.catalog = None;
+        self.bulk_write = None;
         self.tables = tables;
     }
 
     /// Applies the `writes` of the cut at `timestamp`. The local metadata covers that cut, so a table
     /// that it lacks has been dropped.
-    pub fn apply_writes(&mut self, timestamp: Timestamp, writes: &BTreeMap<PartitionId, Vec<PartitionWrites>>) {
-        for (&partition, writes) in writes {
-            if self.context.worker.control.get_metadata().get_log(partition).is_some() {
-                self.tables.apply_writes(partition, timestamp, writes);
-            }
+    ///
+    /// A bulk write only starts here. A follower that meets one during another, or has deferred as much, is slower than its
+    /// leader. It then applies everything before the next cut, which bounds its memory and lets it take checkpoints.
+    pub async fn apply_writes(&mut self, timestamp: Timestamp, mut writes: CutWrites) {
+        if writes.is_empty() {
+            return;
         }
+        let (metadata, uncut_bytes) =
+            (self.context.worker.control.get_metadata(), self.context.worker.config.max_uncut_bytes);
+        writes.retain(|partition, _| metadata.get_log(*partition).is_some());
+        if self.bulk_write.is_none() {
+            // Registering a partition may advance it, so only a registered one is detached.
+            let is_bulk = |partition: &_, writes: &mut Vec<_>| {
+                self.registrations.contains_key(partition) && is_bulk_write(&*writes, uncut_bytes)
+            };
+            let bulk_writes: CutWrites = writes.extract_if(.., is_bulk).collect();
+            if !bulk_writes.is_empty() {
+                metrics::counter!("tidemark_log_bulk_writes_total").increment(1);
+                let bulk_write = self.tables.detach_partitions(timestamp, bulk_writes);
+                self.bulk_write = Some(pool::spawn_job(Priority::Foreground, || bulk_write.apply_writes()));
+            }
+        } else if writes.values().any(|writes| is_bulk_write(writes, uncut_bytes))
+            || is_bulk_write(self.tables.list_deferred_writes(), uncut_bytes)
+        {
+            let applied = self.wait_for_bulk_write().await;
+            self.tables.attach_partitions(applied);
+        }
+        for (&partition, writes) in &writes {
+            self.tables.apply_writes(partition, timestamp, writes);
+        }
+    }
+
+    /// Waits until a bulk write is complete. Cancel safe.
+    pub async fn wait_for_bulk_write(&mut self) -> AppliedBulkWrite {
+        let Some(job) = &mut self.bulk_write else { return std::future::pending().await };
+        let applied = job.await;
+        self.bulk_write = None;
+        applied
+    }
+
+    /// Brings the partitions of `applied` to the upper of the others.
+    pub fn finish_bulk_write(&mut self, applied: AppliedBulkWrite) {
+        self.tables.attach_partitions(applied);
+        self.advance_upper(self.tables.get_upper(), true);
     }
 
     /// Completes the times below `upper`. `is_latest` is false while cuts are replayed.
@@ -61,10 +108,14 @@ impl ServedTables {
         }
         tidemark_runtime::batch_writes(|| {
             // A registered store must advance through its registration, which feeds the streams.
-            self.registrations.values().for_each(|registration| registration.advance_upper(upper));
+            let attached = self.registrations.iter().filter(|(partition, _)| !self.tables.is_detached(**partition));
+            attached.for_each(|(_, registration)| registration.advance_upper(upper));
             self.tables.advance_upper(upper);
             if is_latest {
-                self.context.worker.frontiers.advance_log(self.context.log, upper);
+                self.context
+                    .worker
+                    .frontiers
+                    .advance_log(self.context.log, upper, |partition| self.tables.is_detached(partition));
             }
         });
     }

@@ -152,6 +152,14 @@ pub async fn run_slice<State: Send + 'static>(
     run_job(priority, run_steps).await
 }
 
+/// Ends the current poll if it has used a quota. A task that is always busy with short work calls this in between, so
+/// that it does not count as one long computation.
+pub async fn yield_if_quota_used() {
+    if work::get_used_work() >= QUOTA {
+        futures_lite::future::yield_now().await;
+    }
+}
+
 /// Runs `computations` in the background at the same time, and waits for the result or the panic of each. Unlike other
 /// jobs, they may borrow from the caller.
 pub fn run_in_parallel<'a, T: Send + 'static>(

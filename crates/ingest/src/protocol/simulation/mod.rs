@@ -1,8 +1,8 @@
 //! A seeded simulation of the real sequencer, cut application, tables and checkpoints.
 //!
 //! Raft, the coordinator, the network and the clients are models. Messages are lost, duplicated and
-//! reordered; leaders change and lose their uncommitted entries; replicas lag, compact and restart
-//! from checkpoints; the clock jumps. A serial reference checks that
+//! reordered; leaders change and lose their uncommitted entries; replicas lag, detach bulk writes,
+//! compact and restart from checkpoints; the clock jumps. A serial reference checks that
 //!
 //! - every committed transaction reads at its commit what it read at its read timestamp;
 //! - no transaction is applied twice, and every response is true;
@@ -23,7 +23,7 @@ use tidemark_timeline::{TransactionId, get_closed_timestamp};
 use self::model::{Database, LOG_COUNT, Program, get_partition, pack_row};
 use super::{AdmissionLimits, BatchDecoder, LogState, Record, Sequencer, encode_batch};
 use crate::checkpoint::{CheckpointHeader, CheckpointReader, PinnedCheckpoint};
-use crate::tables::Tables;
+use crate::tables::{BulkWrite, Tables};
 
 const STEP_COUNT: usize = 6_000;
 const LIFETIME_MS: u64 = 150;
@@ -51,6 +51,16 @@ struct Replica {
     state: LogState,
     tables: Tables,
     applied_cut_count: usize,
+    bulk_write: Option<BulkWrite>,
+}
+
+impl Replica {
+    fn finish_bulk_write(&mut self) {
+        if let Some(bulk_write) = self.bulk_write.take() {
+            self.tables.attach_partitions(bulk_write.apply_writes());
+            self.tables.advance_upper(self.tables.get_upper());
+        }
+    }
 }
 
 #[derive(Default)]
@@ -337,23 +347,37 @@ impl Simulation {
 
     fn apply_cut(&mut self, index: usize, replica_index: usize) -> Result<(), String> {
         let log = &mut self.logs[index];
+        let is_bulk_write_complete = self.random.random_bool(0.2);
+        if is_bulk_write_complete {
+            log.replicas[replica_index].finish_bulk_write();
+        }
         let Some(cut) = self.cuts.get(log.replicas[replica_index].applied_cut_count) else {
             return Ok(());
         };
         let entry_count = cut.entry_counts[index];
         let records = log.read_records(log.replicas[replica_index].state.get_next_index() as usize..entry_count);
-        let Replica { state, tables, applied_cut_count } = &mut log.replicas[replica_index];
+        let Replica { state, tables, applied_cut_count, bulk_write } = &mut log.replicas[replica_index];
         let head = (entry_count > 0).then(|| get_position(entry_count));
         let commits = cut.commits.iter().copied().filter(|id| self.clients[id].logs.contains(&index));
         let effects = state.apply_cut(cut.timestamp, head, records, commits, 0).map_err(|error| error.to_string())?;
-        effects.writes.iter().for_each(|(&partition, writes)| tables.apply_writes(partition, cut.timestamp, writes));
+        let store = tables.ensure_table(get_partition(index), &[0]).store.clone();
+        let is_bulk = self.random.random_bool(0.1);
+        if is_bulk && bulk_write.is_none() {
+            *bulk_write = Some(tables.detach_partitions(cut.timestamp, effects.writes));
+        } else {
+            effects
+                .writes
+                .iter()
+                .for_each(|(&partition, writes)| tables.apply_writes(partition, cut.timestamp, writes));
+        }
         tables.advance_upper(state.get_upper());
         *applied_cut_count += 1;
         if let Some((_, sequencer)) = log.leader.as_mut().filter(|(leader, _)| *leader == replica_index) {
             sequencer.record_cut(&effects.outcomes);
         }
-        let store = tables.ensure_table(get_partition(index), &[0]).store.clone();
-        let retained_cuts = self.cuts[..*applied_cut_count].iter().rev().take(3);
+        assert!(bulk_write.is_some() || store.get_upper() == state.get_upper());
+        let complete_cuts = self.cuts[..*applied_cut_count].iter().filter(|cut| cut.timestamp < store.get_upper());
+        let retained_cuts = complete_cuts.rev().take(3);
         for cut in retained_cuts.filter(|cut| get_closed_timestamp(cut.timestamp) >= store.get_since()) {
             let mut rows = Vec::new();
             store.read(get_closed_timestamp(cut.timestamp), &Selection::All, |row, _| rows.push(row.to_row())).unwrap();
@@ -367,6 +391,7 @@ impl Simulation {
 
     fn restart_replica(&mut self, log: usize, replica_index: usize) {
         let replica = &mut self.logs[log].replicas[replica_index];
+        replica.finish_bulk_write();
         let header = CheckpointHeader { metadata_version: 0, state: replica.state.clone() };
         let mut file = Vec::new();
         PinnedCheckpoint::new(header, &replica.tables).unwrap().write_to(&mut file).unwrap();
