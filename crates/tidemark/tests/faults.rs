@@ -53,6 +53,7 @@ async fn promises_hold_across_restarts() {
     check_faults(&[
         (KillDuringHydration, UnreplicatedCompute),
         (Kill, ReplicatedCompute),
+        (DelayedFeed, Frontend),
         (Kill, Frontend),
         (ClusterRestart, CoordinatorLeader),
     ])

@@ -49,6 +49,11 @@ fn sum_samples(page: &str, metric: &str, label_suffix: &str) -> usize {
         .sum()
 }
 
+/// Returns the number of subscriptions that follow serving copies on the frontend `node`.
+pub async fn fetch_copy_subscription_count(cluster: &Cluster, node: usize) -> anyhow::Result<usize> {
+    Ok(sum_samples(&fetch_metrics(cluster, node).await?, "tidemark_sql_subscriptions_on_copies", ""))
+}
+
 /// Returns the number of lookups that the current process of `node` has received.
 pub async fn fetch_lookup_count(cluster: &Cluster, node: usize) -> anyhow::Result<usize> {
     Ok(sum_samples(&fetch_metrics(cluster, node).await?, LOOKUP_METRIC, ""))

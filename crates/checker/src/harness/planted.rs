@@ -22,7 +22,7 @@ pub struct PlantedBug {
 }
 
 /// All planted bugs.
-pub const PLANTED_BUGS: [PlantedBug; 16] = [
+pub const PLANTED_BUGS: [PlantedBug; 19] = [
     PlantedBug {
         name: "ack-before-publication",
         faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
@@ -44,6 +44,9 @@ pub const PLANTED_BUGS: [PlantedBug; 16] = [
     PlantedBug { name: "skipped-error-check", faults: &[(DelayedInputs, UnreplicatedCompute); 24] },
     PlantedBug { name: "staleness-from-oracle", faults: &[(QuorumPartition, CoordinatorLeader); 3] },
     PlantedBug { name: "stale-copy-range", faults: &[(KillOtherServingWorkers, Serving)] },
+    PlantedBug { name: "route-change-at-publication", faults: &[(KillAllServingWorkers, Serving)] },
+    PlantedBug { name: "skipped-plan-version-check", faults: &[(DelayedFeed, Frontend); 2] },
+    PlantedBug { name: "unconfirmed-planning-error", faults: &[(DelayedFeed, Frontend); 2] },
 ];
 
 impl PlantedBug {

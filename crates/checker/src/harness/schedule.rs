@@ -66,6 +66,9 @@ pub enum FaultKind {
     /// One frontend's requests reach the coordinators 100 ms late, so that timestamps are later than the uppers of
     /// prefetched replies. DDL is suspended, because it discards those replies. No seeded schedule has this fault.
     DelayedOracleRequests,
+    /// The coordinators' messages to the frontend are held back while another one runs DDL, again and again. A write that
+    /// skips the oracle then starts from the outdated catalog.
+    DelayedFeed,
     /// Entries commit without one follower. Then the leader is cut off and the other follower's disk is
     /// rolled back, so that a majority lacks them.
     StaleMajority,
@@ -221,6 +224,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[ForeignDirectory], &Target::ALL[..3]);
     add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);
+    add_types(&[DelayedFeed], &[Target::Frontend]);
     add_types(&[KillOtherServingWorkers, KillAllServingWorkers], &[Target::Serving]);
     types
 }

@@ -15,7 +15,7 @@ use super::session::{STATEMENT_TIMEOUT, Session};
 use crate::history::Promise;
 use Expected::{Error, Marker};
 
-const INSUFFICIENT_PRIVILEGE: &str = "42501";
+pub const INSUFFICIENT_PRIVILEGE: &str = "42501";
 const STEP_PAUSE_MS: Range<u64> = 5..100;
 
 /// The response to the statement after a step.

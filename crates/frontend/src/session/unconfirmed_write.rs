@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use tidemark_protocol::write::{CommitError, CommitRequest};
 use tidemark_query::MutationResult;
-use tidemark_repr::{Row, SqlResult, SqlState};
+use tidemark_repr::{Row, SqlResult, SqlState, planted};
 
 use super::Session;
 use super::prepare::Prepared;
@@ -26,7 +26,11 @@ impl Session {
         if !prepared.compiled.may_skip_oracle() || self.find_oracle_answer().is_some() {
             return Ok(None);
         }
-        let snapshot = self.frontend.reads.hold_published_snapshot().filter(|snapshot| {
+        let snapshot = self.frontend.reads.hold_published_snapshot();
+        if let Some(snapshot) = snapshot.as_ref().filter(|_| planted::is_active("unconfirmed-planning-error")) {
+            self.resolve_plan(prepared, &snapshot.catalog)?;
+        }
+        let snapshot = snapshot.filter(|snapshot| {
             self.settings.min_timestamp.is_none_or(|min_timestamp| min_timestamp <= snapshot.timestamp)
                 && self.resolve_plan(prepared, &snapshot.catalog).is_ok_and(|compiled| compiled.may_skip_oracle())
         });

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use tidemark_protocol::write::PartitionWrites;
-use tidemark_repr::{LogPosition, PartitionId, Timestamp};
+use tidemark_repr::{LogPosition, PartitionId, Timestamp, planted};
 use tidemark_timeline::{LostCuts, TransactionId, get_cut_upper};
 
 use super::record::{Record, RecordKind};
@@ -123,7 +123,11 @@ impl LogState {
             match record.kind {
                 _ if self.committed.contains_key(&record.id) => {}
                 // `min_catalog_version` never decreases, so later copies of the record are aborted too.
-                RecordKind::Commit if is_live && record.catalog_version < min_catalog_version => {
+                RecordKind::Commit
+                    if is_live
+                        && record.catalog_version < min_catalog_version
+                        && !planted::is_active("skipped-plan-version-check") =>
+                {
                     effects.outcomes.push((record.id, Outcome::CatalogChanged));
                 }
                 RecordKind::Commit if is_live => self.commit_record(record, &mut effects),

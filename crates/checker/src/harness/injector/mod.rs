@@ -162,6 +162,13 @@ impl Injector<'_> {
                 self.delay_links(vec![(links, 100)]).await;
                 self.workload.set_ddl_suspended(false);
             }
+            FaultKind::DelayedFeed => {
+                let [_, links] = list_links(node, self.topology.list_coordinators());
+                let set_feed_blocked =
+                    |is_blocked: bool| cluster.network.set_condition(&links, is_blocked.then_some(Condition::Blocked));
+                let frontend_index = node - self.topology.list_frontends().start;
+                self.workload.write_with_outdated_plans(frontend_index, self.duration, set_feed_blocked).await?;
+            }
             FaultKind::StaleMajority => {
                 let (leader_links, ()) = self.create_stale_majority(async { Ok(()) }).await?;
                 self.block_links(&leader_links).await;

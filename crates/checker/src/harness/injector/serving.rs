@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use super::Injector;
-use crate::harness::coverage::fetch_lookup_count;
+use crate::harness::coverage::{fetch_copy_subscription_count, fetch_lookup_count};
 use crate::workload::RECOVERY_TIMEOUT;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -18,6 +18,7 @@ impl Injector<'_> {
     pub(super) async fn restart_serving_workers(&self, survivor: Option<usize>) -> anyhow::Result<()> {
         let nodes: Vec<usize> = self.topology.list_serving_workers().filter(|node| Some(*node) != survivor).collect();
         self.wait_for_lookups(self.topology.list_serving_workers()).await.context("before the kill")?;
+        self.wait_for_copy_subscriptions().await?;
         try_join_all(nodes.iter().map(|node| self.cluster.kill_node(*node))).await?;
         let are_all_down = |down_nodes: &[usize]| nodes.iter().all(|node| down_nodes.contains(node));
         self.cluster.wait_for_nodes("SELECT name FROM tidemark.nodes WHERE status <> 'up'", are_all_down).await?;
@@ -27,6 +28,19 @@ impl Injector<'_> {
         nodes.into_iter().try_for_each(|node| self.cluster.start_node(node))?;
         self.cluster.wait_until_all_up().await?;
         self.wait_for_lookups(self.topology.list_serving_workers()).await.context("after the restart")
+    }
+
+    /// Waits until some subscription follows a copy.
+    async fn wait_for_copy_subscriptions(&self) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        for frontend in self.topology.list_frontends().cycle() {
+            if fetch_copy_subscription_count(self.cluster, frontend).await? > 0 {
+                break;
+            }
+            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "no subscription follows a serving copy");
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Waits until each of `nodes` has received another lookup.
