@@ -1,16 +1,23 @@
 //! Evaluation of scalar expressions. It allocates only for variable-length results.
 
 use smallvec::SmallVec;
+use tidemark_repr::short_bytes::are_bytes_equal;
 use tidemark_repr::work::{COMPARISON_WORK, charge_work};
 use tidemark_repr::{Arena, Datum, SqlError, SqlResult, SqlState};
 
-use crate::{Function, ScalarExpr};
+use crate::{Comparison, Function, ScalarExpr};
 
 impl ScalarExpr {
     /// Evaluates the expression on a row's `columns`.
     #[inline]
     pub fn evaluate<'a>(&'a self, columns: &[Datum<'a>], arena: &'a Arena) -> SqlResult<Datum<'a>> {
         self.evaluate_with_parameters(columns, &[], arena)
+    }
+
+    /// Returns whether the expression is TRUE for a row's `columns`.
+    #[inline]
+    pub fn evaluate_predicate<'a>(&'a self, columns: &[Datum<'a>], arena: &'a Arena) -> SqlResult<bool> {
+        Scope { columns, parameters: &[], arena }.evaluate_predicate(self)
     }
 
     /// Evaluates an expression that still refers to `parameters`, without copying it.
@@ -53,21 +60,65 @@ impl<'a> Scope<'a, '_> {
         self.evaluate_compound(expression)
     }
 
+    /// Like `evaluate`, but decodes a literal directly into `target`, which must be NULL.
+    #[inline(always)]
+    fn evaluate_into(&self, expression: &'a ScalarExpr, target: &mut Datum<'a>) -> SqlResult<()> {
+        match expression {
+            ScalarExpr::Column(index) if *index < self.columns.len() => *target = self.columns[*index],
+            ScalarExpr::Literal(row) => row.iter().decode_into(target),
+            _ => *target = self.evaluate_compound(expression)?,
+        }
+        Ok(())
+    }
+
+    /// Returns the column that `expression` is, or else `storage` with its value.
+    #[inline(always)]
+    fn borrow_operand<'o>(
+        &'o self,
+        expression: &'a ScalarExpr,
+        storage: &'o mut Datum<'a>,
+    ) -> SqlResult<&'o Datum<'a>> {
+        match expression {
+            ScalarExpr::Column(index) if *index < self.columns.len() => Ok(&self.columns[*index]),
+            _ => self.evaluate_into(expression, storage).map(|()| &*storage),
+        }
+    }
+
+    /// Most predicates are comparisons, which this evaluates without copying a datum.
+    fn evaluate_predicate(&self, predicate: &'a ScalarExpr) -> SqlResult<bool> {
+        let Some((comparison, left, right)) = predicate.as_comparison() else {
+            return Ok(self.evaluate_operand(predicate)?.is_true());
+        };
+        let [left_storage, right_storage] = &mut [Datum::Null; 2];
+        let operands = (self.borrow_operand(left, left_storage)?, self.borrow_operand(right, right_storage)?);
+        Ok(match (comparison, operands) {
+            (Comparison::Eq | Comparison::NotEq, (Datum::Text(left), Datum::Text(right))) => {
+                are_bytes_equal(left.as_bytes(), right.as_bytes()) == (comparison == Comparison::Eq)
+            }
+            (_, (left, right)) => comparison.apply(left, right).is_true(),
+        })
+    }
+
     fn evaluate_compound(&self, expression: &'a ScalarExpr) -> SqlResult<Datum<'a>> {
         match expression {
             ScalarExpr::Call { function, arguments } => match arguments.as_slice() {
-                [operand] => function.apply(&[self.evaluate(operand)?], self.arena),
+                [operand] => {
+                    function.apply(std::slice::from_ref(self.borrow_operand(operand, &mut Datum::Null)?), self.arena)
+                }
                 [left, right] => {
-                    let operands = [self.evaluate(left)?, self.evaluate(right)?];
+                    let mut operands = [Datum::Null; 2];
+                    self.evaluate_into(left, &mut operands[0])?;
+                    self.evaluate_into(right, &mut operands[1])?;
                     match function {
                         Function::Compare(comparison) => Ok(comparison.apply(&operands[0], &operands[1])),
+                        Function::Builtin(builtin) => builtin.apply(&operands, self.arena),
                         _ => function.apply(&operands, self.arena),
                     }
                 }
                 _ => self.evaluate_call(function, arguments),
             },
             ScalarExpr::If { condition, then, otherwise } => {
-                let is_true = self.evaluate_operand(condition)?.is_true();
+                let is_true = self.evaluate_predicate(condition)?;
                 self.evaluate_operand(if is_true { then } else { otherwise })
             }
             ScalarExpr::And(operands) => self.evaluate_connective(operands, false),

@@ -94,7 +94,9 @@ impl MfpEvaluator {
         let mut columns = self.columns.take();
         columns.resize(program.column_count, Datum::Null);
         let mut cursor = Cursor::new(row);
-        let result = match program.run_stages(&mut columns, &self.arena, |column| cursor.decode_column(column)) {
+        let result = match program
+            .run_stages(&mut columns, &self.arena, |column, target| cursor.decode_column(column, target))
+        {
             Ok(true) => Ok(Some(program.write_row(cursor, &columns, &mut self.output))),
             other => other.map(|_| None),
         };
@@ -113,7 +115,7 @@ impl MfpEvaluator {
         self.arena.reset();
         let mut columns = self.columns.take();
         columns.resize(program.column_count, Datum::Null);
-        let is_accepted = program.run_stages(&mut columns, &self.arena, get_input);
+        let is_accepted = program.run_stages(&mut columns, &self.arena, |column, target| *target = get_input(column));
         if matches!(is_accepted, Ok(true)) {
             let Mfp { projection, input_arity, .. } = &program.mfp;
             self.output.pack(
@@ -196,16 +198,16 @@ impl Program {
         &'a self,
         columns: &mut [Datum<'a>],
         arena: &'a Arena,
-        mut get_input: impl FnMut(usize) -> Datum<'a>,
+        mut load_input: impl FnMut(usize, &mut Datum<'a>),
     ) -> SqlResult<bool> {
         for stage in &self.stages {
             for &column in &stage.decoded {
-                columns[column] = get_input(column);
+                load_input(column, &mut columns[column]);
             }
             match self.run_stage(stage, columns, arena) {
                 Ok(true) => {}
                 Ok(false) => return Ok(false),
-                Err(error) => return self.confirm_error(error, columns, arena, &mut get_input),
+                Err(error) => return self.confirm_error(error, columns, arena, &mut load_input),
             }
         }
         Ok(true)
@@ -217,7 +219,7 @@ impl Program {
             columns[column] = self.evaluate_column(column, columns, arena)?;
         }
         match &stage.predicate {
-            Some(predicate) => Ok(predicate.evaluate(columns, arena)?.is_true()),
+            Some(predicate) => predicate.evaluate_predicate(columns, arena),
             None => Ok(true),
         }
     }
@@ -237,7 +239,7 @@ impl Program {
         error: SqlError,
         columns: &mut [Datum<'a>],
         arena: &'a Arena,
-        get_input: &mut dyn FnMut(usize) -> Datum<'a>,
+        load_input: &mut dyn FnMut(usize, &mut Datum<'a>),
     ) -> SqlResult<bool> {
         let mut failed_columns = BTreeSet::new();
         for stage in &self.stages {
@@ -245,7 +247,7 @@ impl Program {
                 break;
             };
             for &column in &stage.decoded {
-                columns[column] = get_input(column);
+                load_input(column, &mut columns[column]);
             }
             for &column in &stage.mapped {
                 match self.evaluate_column(column, columns, arena) {
@@ -301,10 +303,10 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
-    fn decode_column(&mut self, column: usize) -> Datum<'a> {
+    fn decode_column(&mut self, column: usize, target: &mut Datum<'a>) {
         self.seek_column(column);
         self.next_column += 1;
-        self.rest.next().unwrap_or_default()
+        self.rest.decode_into(target);
     }
 
     #[inline]

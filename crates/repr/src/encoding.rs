@@ -20,7 +20,7 @@
 
 use std::hint::select_unpredictable;
 
-use crate::short_bytes::append_bytes;
+use crate::short_bytes::{append_bytes, load_word};
 use crate::{Datum, Interval, Numeric, RowRef};
 
 const NULL: u8 = 0;
@@ -219,7 +219,7 @@ fn read_signed(payload: &[u8]) -> Option<i64> {
     Some(((bits << shift) as i64) >> shift)
 }
 
-#[inline]
+#[inline(always)]
 fn read_numeric(payload: &[u8]) -> Option<Numeric<'static>> {
     let (&scale, bytes) = payload.split_first()?;
     let coefficient = match bytes.split_first_chunk::<8>() {
@@ -233,7 +233,13 @@ fn read_numeric(payload: &[u8]) -> Option<Numeric<'static>> {
 
 #[inline(always)]
 fn read_text(payload: &[u8]) -> Option<&str> {
-    if payload.is_ascii() {
+    const HIGH_BITS: u64 = u64::from_le_bytes([0x80; 8]);
+    let is_ascii = match payload.len() {
+        // The standard library tests a short string byte by byte.
+        length @ ..=16 => (load_word(payload) | load_word(&payload[length.saturating_sub(8)..])) & HIGH_BITS == 0,
+        _ => payload.is_ascii(),
+    };
+    if is_ascii {
         // SAFETY: every ASCII string is valid UTF-8.
         return Some(unsafe { std::str::from_utf8_unchecked(payload) });
     }
@@ -243,13 +249,29 @@ fn read_text(payload: &[u8]) -> Option<&str> {
 /// Consumes and decodes one datum. Returns `None` at the end of `input` or for malformed bytes.
 #[inline(always)]
 pub(crate) fn read_datum<'a>(input: &mut &'a [u8]) -> Option<Datum<'a>> {
+    let mut datum = Datum::Null;
+    read_datum_into(input, &mut datum).map(|()| datum)
+}
+
+/// Like [`read_datum`], but stores the fields of the frequent types directly in `target`. A datum that is built elsewhere
+/// and then copied makes the copy wait until those fields have reached the cache.
+#[inline(always)]
+pub(crate) fn read_datum_into<'a>(input: &mut &'a [u8], target: &mut Datum<'a>) -> Option<()> {
     let (tag, payload) = split_datum(input)?;
+    match tag {
+        SMALL_INT.. => *target = Datum::Int(i64::from(tag - SMALL_INT)),
+        INT..=INT_LAST => *target = Datum::Int(read_signed(payload)?),
+        SHORT_TEXT..=SHORT_TEXT_LAST => *target = Datum::Text(read_text(payload)?),
+        NUMERIC..=NUMERIC_LAST => *target = Datum::Numeric(read_numeric(payload)?),
+        _ => *target = decode_other_datum(tag, payload)?,
+    }
+    Some(())
+}
+
+fn decode_other_datum(tag: u8, payload: &[u8]) -> Option<Datum<'_>> {
     let read_word = || Some(i64::from_le_bytes(*payload.last_chunk()?));
     Some(match tag {
-        SMALL_INT.. => Datum::Int(i64::from(tag - SMALL_INT)),
-        INT..=INT_LAST => Datum::Int(read_signed(payload)?),
-        SHORT_TEXT..=SHORT_TEXT_LAST | TEXT => Datum::Text(read_text(payload)?),
-        NUMERIC..=NUMERIC_LAST => Datum::Numeric(read_numeric(payload)?),
+        TEXT => Datum::Text(read_text(payload)?),
         WIDE_NUMERIC => Datum::Numeric(Numeric::from_wide_text(read_text(payload)?)?),
         NULL => Datum::Null,
         FALSE | TRUE => Datum::Bool(tag == TRUE),

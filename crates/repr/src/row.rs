@@ -11,7 +11,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{read_datum, split_datum, write_datum};
+use crate::encoding::{read_datum, read_datum_into, split_datum, write_datum};
 use crate::short_bytes::{append_bytes, are_bytes_equal};
 use crate::small_bytes::{SmallBytes, compare_through_deref};
 use crate::{Datum, SqlError, SqlResult, WorkingSet};
@@ -143,6 +143,13 @@ impl<'a> Datums<'a> {
                 break;
             }
         }
+    }
+
+    /// Decodes the next column into `target`, which stays unchanged at the end of the row. In a loop this is faster than
+    /// assigning the result of `next`.
+    #[inline(always)]
+    pub fn decode_into(&mut self, target: &mut Datum<'a>) {
+        read_datum_into(&mut self.0, target);
     }
 
     /// Consumes the next column and returns it undecoded, as a row of one column.

@@ -35,19 +35,14 @@ impl RowDecoder {
     }
 
     /// Decodes `row`. Columns that no expression reads are NULL.
-    #[inline]
+    #[inline(always)]
     pub fn decode_row<'a>(&'a mut self, row: &'a RowRef) -> DecodedRow<'a> {
         self.arena.reset();
         let mut columns = self.buffer.take();
         let mut datums = row.iter();
-        for is_read in &self.is_read {
-            columns.push(match is_read {
-                true => datums.next().unwrap_or_default(),
-                false => {
-                    datums.skip_columns(1);
-                    Datum::Null
-                }
-            });
+        columns.resize_with(self.is_read.len(), Datum::default);
+        for (column, is_read) in columns.iter_mut().zip(&self.is_read) {
+            if *is_read { datums.decode_into(column) } else { datums.skip_columns(1) }
         }
         DecodedRow { columns, arena: &self.arena, buffer: &mut self.buffer }
     }

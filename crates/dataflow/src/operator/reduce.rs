@@ -68,7 +68,7 @@ pub(super) fn append_arguments<'a>(
     arena: &'a Arena,
 ) -> SqlResult<Option<Range<usize>>> {
     if let Some(filter) = &aggregate.filter
-        && !filter.evaluate(columns, arena)?.is_true()
+        && !filter.evaluate_predicate(columns, arena)?
     {
         return Ok(None);
     }
