@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod apply;
+mod archives;
 mod collection_graph;
 mod copies;
 pub mod copy_selection;

@@ -151,9 +151,6 @@ pub struct Metadata {
     /// The highest generation that a view or a copy has had.
     #[serde(default)]
     pub last_generation: u32,
-    /// The collections whose retained history exceeds the budget of each worker. Writes to their base tables wait.
-    #[serde(default)]
-    pub throttles: Arc<BTreeMap<NodeId, Vec<CollectionId>>>,
 }
 
 /// One change to the [`Metadata`].
@@ -169,7 +166,7 @@ pub enum MetadataChange {
     SetLog(LogId, LogDescriptor),
     /// Places a view as one partition, as commands of format 1 do. An empty list removes its layout.
     SetPlacement(CollectionId, Vec<NodeId>),
-    /// Replaces the throttled collections of a worker. An empty list removes the entry.
+    /// Has no effect. Only commands of format 1 have it.
     SetThrottles(NodeId, Vec<CollectionId>),
     /// Adds, replaces or removes the serving copy of a collection.
     SetCopy(CollectionId, Option<CopyDescriptor>),
@@ -219,12 +216,7 @@ impl Metadata {
             }
             MetadataChange::SetPlacement(view, nodes) => self.set_placement(*view, nodes),
             MetadataChange::ChangeLayout(view, change) => self.change_layout(*view, change, timestamp),
-            MetadataChange::SetThrottles(node, collections) if collections.is_empty() => {
-                Arc::make_mut(&mut self.throttles).remove(node);
-            }
-            MetadataChange::SetThrottles(node, collections) => {
-                Arc::make_mut(&mut self.throttles).insert(*node, collections.clone());
-            }
+            MetadataChange::SetThrottles(..) => {}
         }
         Ok(())
     }

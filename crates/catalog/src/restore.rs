@@ -29,6 +29,9 @@ pub(crate) struct RestoreState {
     pub item_id_offset: u32,
     /// The number of restores. Each can reuse the object identifiers of dropped roles.
     pub count: u32,
+    /// The items with lower identifiers come from the last backup.
+    #[serde(default)]
+    first_new_item_id: u32,
 }
 
 impl Catalog {
@@ -42,6 +45,12 @@ impl Catalog {
     /// Returns whether a backup was ever restored into this catalog.
     pub fn is_restored(&self) -> bool {
         self.restores.count > 0
+    }
+
+    /// Returns a time before which `item` is not readable. The history that a restore brings precedes its creation.
+    pub fn get_first_timestamp(&self, item: &Item) -> Timestamp {
+        let has_restored_history = item.id.0 < self.restores.first_new_item_id && item.get_retain_history_ms() > 0;
+        if has_restored_history { 0 } else { item.created_at }
     }
 
     /// Fails with 55000 between the first and the last step of a restore.
@@ -99,6 +108,7 @@ impl Catalog {
                 incomplete_backup: Some(backup_timestamp),
                 item_id_offset: source.restores.item_id_offset + used_id_count,
                 count: self.restores.count + 1,
+                first_new_item_id: source.next_item_id + used_id_count,
             },
             schemas: source.schemas.clone(),
             roles: source.roles.clone(),

@@ -87,7 +87,7 @@ struct SuiteOptions {
     /// The same, but only the steps that begin with one of these faults.
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["fault_count", "complete"])]
     kinds: Vec<FaultKind>,
-    /// Retain more history than the ingest workers' budget, so that they throttle writes and revoke holds.
+    /// Give the workers a tiny history budget, so that they move history to disk and revoke snapshot holds.
     #[arg(long)]
     exceed_history_budget: bool,
     /// The number of clusters that run at once. Each needs about four cores.

@@ -12,7 +12,7 @@ use tidemark_timeline::{Compaction, FallbackBudget, FrontierSummary, Lane, Oracl
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::NodeContext;
+use crate::{ControlClient, NodeContext};
 
 /// The parts of a [`NodeContext`] that hosts and clients use. Tests build one without a coordinator.
 #[derive(Clone)]
@@ -68,20 +68,25 @@ impl Routing {
 
 impl From<&NodeContext> for ClusterView {
     fn from(context: &NodeContext) -> Self {
-        Self {
-            node_id: context.control.get_node_id(),
-            network: context.network.clone(),
-            metadata: context.control.watch_metadata(),
-            published: context.control.watch_published(),
-            compaction: context.control.watch_compaction(),
-            summary: context.control.watch_summary(),
-            pace: context.control.watch_pace(),
-            fallbacks: Arc::default(),
-        }
+        Self::new(&context.network, &context.control)
     }
 }
 
 impl ClusterView {
+    /// Returns the view of a node or a tool.
+    pub fn new(network: &Network, control: &ControlClient) -> Self {
+        Self {
+            node_id: control.get_node_id(),
+            network: network.clone(),
+            metadata: control.watch_metadata(),
+            published: control.watch_published(),
+            compaction: control.watch_compaction(),
+            summary: control.watch_summary(),
+            pace: control.watch_pace(),
+            fallbacks: Arc::default(),
+        }
+    }
+
     /// Returns the latest metadata.
     pub fn get_metadata(&self) -> Arc<Metadata> {
         self.metadata.borrow().clone()

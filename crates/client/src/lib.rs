@@ -8,6 +8,7 @@
 
 mod cluster;
 mod control;
+mod history;
 mod introspection;
 mod link;
 mod lookups;
@@ -21,6 +22,7 @@ use tidemark_runtime::{DeploymentIdentity, Network};
 
 pub use cluster::{ClusterView, Fallbacks};
 pub use control::{ControlClient, ControlConfig, FeedHub, OracleClient, ReadCoordinator, ReadSnapshot};
+pub use history::{HistoryClient, HistorySource, RemoteScan};
 pub use introspection::IntrospectionClient;
 pub use lookups::LookupMonitor;
 pub use peek::{

@@ -1,17 +1,17 @@
-//! Restores the history that a rebuilt view owes to its range holds.
+//! Restores the history that a rebuilt view owes to its holds.
 //!
 //! A second, temporary dataflow replays the inputs from the view's since to the snapshot of the
 //! live one. Dataflows are deterministic, so its updates are exactly those that the lost replica
 //! emitted, and they lead to the live dataflow's snapshot. Until they are installed, requests for
-//! older times wait instead of failing.
+//! older times wait instead of failing. `RETAIN HISTORY` needs only the changes that its archive lacks.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidemark_client::StreamError;
-use tidemark_dataplane::HostedPartition;
+use tidemark_dataplane::{HISTORY_FILE_BYTES, HostedPartition};
 use tidemark_repr::{Timestamp, UpdateBatch};
+use tidemark_store::Changes;
 use tidemark_timeline::Compaction;
 
 use crate::pipeline::{Pipeline, PipelineError};
@@ -22,6 +22,10 @@ const HYDRATION_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A since that has overtaken a replay is moving, so the next attempt starts this much later.
 const RETRY_MARGIN_MS: u64 = 200;
+
+/// A replay starts again once the required since is this far ahead of it. A since that moves with the clock gets there
+/// only after the replay has become unnecessary, but one jumps when the coordinator learns what an archive has.
+const MAX_UNNEEDED_REPLAY_MS: u64 = 120_000;
 
 /// Extends `partition`, whose snapshot is at `as_of`, back to the view's since as far as the inputs
 /// allow. It does not keep the partition registered.
@@ -39,7 +43,12 @@ pub(crate) async fn restore_history(view: Arc<View>, partition: Weak<HostedParti
     };
     if let Some((since, batches)) = history {
         tracing::info!(view = %view.item.name, since, as_of, "restored the history of the view");
-        partition.get_store().restore_history(since, batches);
+        let store = partition.get_store();
+        store.restore_history(since, batches.clone());
+        // The store takes nothing if the later changes have moved to disk meanwhile.
+        if store.get_since() > as_of {
+            spill_changes(&view, since, Changes { batches, upper: as_of + 1 }).await;
+        }
     }
     partition.set_restoring_history(false);
 }
@@ -57,7 +66,8 @@ async fn replay_with_retries(view: &View, as_of: Timestamp) -> Option<(Timestamp
     let mut since = view.get_required_since();
     while since < as_of {
         match replay_updates(view, since, as_of).await {
-            Ok(history) => return Some(history),
+            Ok(Some(history)) => return Some(history),
+            Ok(None) => since = view.get_required_since(),
             Err(PipelineError::Input(StreamError::Compacted { since: input_since, .. })) => {
                 tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
                 since = view.get_required_since().max(input_since.max(since) + RETRY_MARGIN_MS);
@@ -71,37 +81,40 @@ async fn replay_with_retries(view: &View, as_of: Timestamp) -> Option<(Timestamp
     None
 }
 
-/// Omits the oldest updates if the worker has no room for them. Returns the since of the others.
+/// Like [`replay_with_retries`] for one attempt. Returns `None` if it should start again at a later time.
 async fn replay_updates(
     view: &View,
     mut since: Timestamp,
     as_of: Timestamp,
-) -> Result<(Timestamp, Vec<UpdateBatch>), PipelineError> {
+) -> Result<Option<(Timestamp, Vec<UpdateBatch>)>, PipelineError> {
     let mut pipeline = Pipeline::open(view, since)?;
     let mut advance = pipeline.receive_advance().await?;
     // The inputs have their history by now, so the holder of a slot waits for no other restoration.
     let _slot = view.worker.restoration_slots.acquire().await;
     pipeline.load_snapshot(&mut advance, None).await?;
-    let (mut batches, mut byte_count, required_since) = (VecDeque::new(), 0, since);
+    let (mut batches, mut byte_count) = (Vec::new(), 0);
     loop {
         advance.updates.retain(|update| update.batch.timestamp <= as_of);
         advance.upper = advance.upper.min(as_of + 1);
-        let is_complete = advance.upper > as_of;
-        let room_bytes = view.worker.host.get_restorable_bytes();
+        let upper = advance.upper;
         pipeline.apply_advance(advance, |batch| {
             byte_count += batch.get_byte_size();
-            batches.push_back(batch);
-            while let Some(oldest) = batches.pop_front_if(|_| byte_count > room_bytes) {
-                byte_count -= oldest.get_byte_size();
-                since = oldest.timestamp;
-            }
+            batches.push(batch);
         })?;
-        if is_complete {
-            if since > required_since {
-                tracing::warn!(view = %view.item.name, required_since, since, "older history exceeds the budget");
-            }
-            return Ok((since, batches.into()));
+        if upper > as_of {
+            return Ok(Some((since, batches)));
+        } else if view.get_required_since() > upper + MAX_UNNEEDED_REPLAY_MS {
+            return Ok(None);
+        } else if byte_count >= HISTORY_FILE_BYTES {
+            spill_changes(view, since, Changes { batches: std::mem::take(&mut batches), upper }).await;
+            (since, byte_count) = (upper - 1, 0);
         }
         advance = pipeline.receive_advance().await?;
+    }
+}
+
+async fn spill_changes(view: &View, after: Timestamp, changes: Changes) {
+    if let Err(error) = view.worker.host.spill_changes(view.get_partition_id(), after, changes).await {
+        tracing::warn!(view = %view.item.name, %error, "cannot write the restored history; older times are unreadable");
     }
 }

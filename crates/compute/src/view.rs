@@ -201,7 +201,6 @@ impl View {
             view.promote_if_current(upper, &mut is_promoted);
         });
         loop {
-            partition.wait_for_history_room().await;
             let advance = run_in_later_poll(pipeline.receive_advance()).await?;
             self.promote_if_current(advance.upper, &mut is_promoted);
             step_working_set.prefetch_memory(|working_set| {

@@ -97,7 +97,7 @@ impl Placements {
 
 pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::Result<()> {
     let control = context.control.clone();
-    let host = PartitionHost::start(&context, config.host.clone())?;
+    let host = PartitionHost::start(&context, config.host.clone(), &context.data_directory)?;
     let worker = Arc::new(Worker {
         host: host.clone(),
         streams: StreamClient::new(&context),
@@ -111,7 +111,6 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         config,
     });
     report_capacity(&control, worker.config.view_memory_limit_bytes);
-    tidemark_runtime::spawn(worker.host.report_throttles(control.clone()));
     let mut placements =
         Placements { worker: worker.clone(), running_views: BTreeMap::new(), task_locks: BTreeMap::new() };
     // Without a published timestamp, every view would start from its creation.

@@ -10,6 +10,7 @@ use tidemark_timeline::{
 };
 
 use crate::Config;
+use crate::node_monitor::NodeMonitor;
 use crate::state::State;
 
 pub(crate) struct HistoryPolicy(RetentionPolicy);
@@ -39,9 +40,10 @@ impl HistoryPolicy {
         state: &State,
         published: PublishedTimestamp,
         summary: &FrontierSummary,
+        monitor: &NodeMonitor,
         now_ms: u64,
     ) -> Option<Compaction> {
-        self.0.build_compaction(&build_inputs(state, published, summary), now_ms)
+        self.0.build_compaction(&build_inputs(state, published, summary, monitor), now_ms)
     }
 
     pub(crate) fn describe_holds(
@@ -49,6 +51,7 @@ impl HistoryPolicy {
         state: &State,
         published: PublishedTimestamp,
         summary: &FrontierSummary,
+        monitor: &NodeMonitor,
     ) -> Vec<HoldDescription> {
         let describe_hold = |(frontend, Hold { collection, kind, timestamp }): (Option<NodeId>, Hold)| {
             let (owner, created_at) = match collection {
@@ -58,7 +61,11 @@ impl HistoryPolicy {
             let timestamp = timestamp.max(created_at);
             Some(HoldDescription { owner: owner.clone(), kind: kind.get_name().into(), collection, timestamp })
         };
-        self.0.list_holds(&build_inputs(state, published, summary)).into_iter().filter_map(describe_hold).collect()
+        self.0
+            .list_holds(&build_inputs(state, published, summary, monitor))
+            .into_iter()
+            .filter_map(describe_hold)
+            .collect()
     }
 }
 
@@ -66,12 +73,18 @@ fn build_inputs<'a>(
     state: &'a State,
     published: PublishedTimestamp,
     summary: &'a FrontierSummary,
+    monitor: &'a NodeMonitor,
 ) -> RetentionInputs<'a, Metadata> {
+    let list_archive_uppers = Box::new(|collection| {
+        let archives = state.metadata.catalog.get_item(collection).into_iter().flat_map(|item| item.list_archives());
+        let statuses = archives.map(|archive| monitor.list_archive_statuses(&state.metadata, archive));
+        statuses.map(|copies| copies.iter().map(|status| status.upper).collect()).collect()
+    });
     RetentionInputs {
         graph: &state.metadata,
         published,
         skipped_time: &state.skipped_time,
         summary,
-        list_archive_uppers: &|_| Vec::new(),
+        list_archive_uppers,
     }
 }

@@ -134,7 +134,7 @@ impl Leader {
             (_, None) => {}
             (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
             (Report::LogStatus(status), Some(record)) => drop(record.logs.insert(status.log, status)),
-            (Report::Throttles(collections), Some(record)) => record.throttles = Some(collections),
+            (Report::Archives(archives), Some(record)) => record.archives = archives,
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Lookups(demands), Some(_)) => self.copies.record_demands(node, demands),
@@ -198,7 +198,6 @@ impl Leader {
             self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;
             let timeout_ms = to_millis(self.config.node_timeout);
             draft.push_changes(self.monitor.update_statuses(draft.get_metadata(), timeout_ms, self.active_ms));
-            draft.push_changes(self.monitor.update_throttles(draft.get_metadata()));
             draft.push_changes(self.log_leaders.record_sample(&Observations {
                 metadata: draft.get_metadata(),
                 last_cut: state.last_cut,
@@ -306,7 +305,8 @@ impl Leader {
         events.push(FeedEvent::Published(value));
         if now_ms >= self.next_compaction_ms {
             self.next_compaction_ms = now_ms + MAINTENANCE_INTERVAL_MS;
-            let compaction = self.history.build_compaction(state, self.published, &self.summary, self.active_ms);
+            let compaction =
+                self.history.build_compaction(state, self.published, &self.summary, &self.monitor, self.active_ms);
             self.oldest_read = compaction.as_ref().map_or(self.oldest_read, Compaction::find_oldest_global_hold);
             events.extend(compaction.map(|compaction| FeedEvent::Compaction(Arc::new(compaction))));
         }
@@ -328,9 +328,10 @@ impl Leader {
                 memory_bytes: record.memory_bytes,
                 led_logs: led.filter(|_| is_alive).map(|(log, _)| *log).collect(),
                 frontiers: self.frontiers.get_report(id).cloned(),
+                archives: record.archives.clone(),
             }
         });
-        let holds = self.history.describe_holds(state, self.published, &self.summary);
+        let holds = self.history.describe_holds(state, self.published, &self.summary, &self.monitor);
         ClusterDescription { leader, term, published: self.published.get_timestamp(), nodes: nodes.collect(), holds }
     }
 }
@@ -381,6 +382,14 @@ impl WorkerHealth for ReportedHealth<'_> {
         let is_down =
             self.metadata.get_node(node).is_none_or(|node| node.status == tidemark_catalog::metadata::NodeStatus::Down);
         is_down && silence_ms >= to_millis(self.leader.config.log_replacement_timeout)
+    }
+
+    fn are_archives_complete(&self, log: LogId) -> bool {
+        let archives =
+            self.metadata.catalog.list_archives().filter(|archive| self.metadata.get_archive_log(*archive) == log);
+        let mut statuses =
+            archives.flat_map(|archive| self.leader.monitor.list_archive_statuses(self.metadata, archive));
+        statuses.all(|status| status.is_complete)
     }
 
     fn has_voters(&self, log: LogId, replicas: &[NodeId]) -> bool {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, RETAINED_CUT_BUDGET, Role};
 use tidemark_protocol::control::LogStatus;
-use tidemark_repr::{CollectionId, LogId, NodeId, Timestamp};
+use tidemark_protocol::history::ArchiveStatus;
+use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 
 use crate::state::State;
 
@@ -21,8 +22,7 @@ pub(crate) struct NodeRecord {
     heard_at_ms: u64,
     pub(crate) memory_bytes: u64,
     pub(crate) logs: BTreeMap<LogId, LogStatus>,
-    /// `None` until the node has reported them to this leader.
-    pub(crate) throttles: Option<Vec<CollectionId>>,
+    pub(crate) archives: BTreeMap<PartitionId, ArchiveStatus>,
     /// The ingest workers that answer this frontend slowly.
     pub(crate) round_trips_ms: BTreeMap<NodeId, u32>,
 }
@@ -81,16 +81,10 @@ impl NodeMonitor {
             .collect()
     }
 
-    /// Adopts the throttles that live workers report, and removes those of the other workers.
-    pub(crate) fn update_throttles(&self, metadata: &Metadata) -> Vec<MetadataChange> {
-        let is_up = |node: NodeId| metadata.get_node(node).is_some_and(|node| node.status == NodeStatus::Up);
-        let removed = metadata.throttles.keys().filter(|node| !is_up(**node)).map(|node| (*node, Vec::new()));
-        let changed = self.nodes.iter().filter_map(|(&node, record)| {
-            let reported = record.throttles.as_ref()?;
-            let current = metadata.throttles.get(&node).map_or(&[][..], Vec::as_slice);
-            (reported != current && is_up(node)).then(|| (node, reported.clone()))
-        });
-        removed.chain(changed).map(|(node, collections)| MetadataChange::SetThrottles(node, collections)).collect()
+    /// Lists the last reports of the replicas of `archive`. A copy that is not reported counts as empty.
+    pub(crate) fn list_archive_statuses(&self, metadata: &Metadata, archive: PartitionId) -> Vec<ArchiveStatus> {
+        let find_status = |node| self.nodes.get(node)?.archives.get(&archive).copied();
+        metadata.get_archive_replicas(archive).iter().map(|node| find_status(node).unwrap_or_default()).collect()
     }
 
     /// Returns whether most nodes that reported to this leader have fallen silent, which suggests that

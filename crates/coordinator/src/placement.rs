@@ -21,6 +21,8 @@ pub(crate) trait WorkerHealth {
     fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool;
     /// Returns whether `node` has been silent long enough to lose its log replicas.
     fn is_lost(&self, node: NodeId) -> bool;
+    /// Returns whether each replica of `log` has copied its archives from the former ones.
+    fn are_archives_complete(&self, log: LogId) -> bool;
     /// Returns whether the leader of `log` reports exactly `replicas` as its voters.
     fn has_voters(&self, log: LogId, replicas: &[NodeId]) -> bool;
 }
@@ -103,7 +105,7 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
         changes.push(MetadataChange::SetLog(id, log));
     }
     for (&id, log) in metadata.logs.iter() {
-        if !log.retiring.is_empty() && health.has_voters(id, &log.replicas) {
+        if !log.retiring.is_empty() && health.has_voters(id, &log.replicas) && health.are_archives_complete(id) {
             changes.push(MetadataChange::SetLog(id, LogDescriptor { retiring: Vec::new(), ..log.clone() }));
         } else if let Some(log) = replace_log_replica(log, &workers, &mut loads, health) {
             changes.push(MetadataChange::SetLog(id, log));

@@ -11,10 +11,12 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod cache;
+mod history;
 mod host;
 mod peek;
 mod stream;
 
 pub use cache::{CacheConfig, PartitionCache};
+pub use history::{ArchiveCopier, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile, upload_file};
 pub use host::{HostConfig, HostedPartition, PartitionHost};
 pub use peek::{Reducer, evaluate_peek};

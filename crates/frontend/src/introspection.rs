@@ -10,9 +10,11 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, Privilege, RoleIdentity};
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::ClusterDescription;
+use tidemark_protocol::history::ArchiveStatus;
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::sessions::{SessionDescription, SessionState};
 use tidemark_repr::{CollectionId, Column, Datum, NodeId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_runtime::timing::STATUS_TIMEOUT;
 use tidemark_timeline::InputFrontier;
 
 use crate::server::Frontend;
@@ -35,7 +37,11 @@ pub fn estimate_frontier(control: &ControlClient, item: &Item, read_timestamp: T
         let metadata = control.get_metadata();
         let partitions =
             metadata.list_partitions(item.id).map(|partition| (partition, metadata.get_replicas(partition)));
-        frontier.apply_broadcast(&control.get_compaction(), &control.get_summary(), partitions);
+        let compaction = control.get_compaction();
+        frontier.apply_broadcast(&compaction, &control.get_summary(), partitions);
+        if metadata.catalog.get_first_timestamp(item) < item.created_at {
+            frontier.since = compaction.get_since(item.id);
+        }
     }
     frontier
 }
@@ -61,6 +67,7 @@ pub async fn build_runtime_rows(
         "tidemark.frontiers" => builder.push_frontiers().await,
         "tidemark.placements" => builder.push_placements().await,
         "tidemark.view_statistics" => builder.push_view_statistics(user).await?,
+        "tidemark.archives" => builder.push_archives().await?,
         "tidemark.holds" => builder.push_holds().await?,
         "tidemark.memory" => builder.push_memory_usage().await,
         "pg_catalog.pg_stat_activity" => {
@@ -130,14 +137,19 @@ impl RelationBuilder<'_> {
     async fn push_frontiers(&mut self) {
         let control = &self.frontend.node.control;
         let published = control.get_published().timestamp;
-        let replicas = self.fetch_replicas().await;
+        let (replicas, archive_sinces) = tokio::join!(self.fetch_replicas(), self.fetch_archive_sinces());
         for item in self.catalog.list_collections() {
             let estimate = estimate_frontier(control, item, published);
-            let (mut since, mut upper, mut history_bytes) = (item.created_at, Timestamp::MAX, 0);
+            let (mut since, mut upper, mut history_bytes) = (self.catalog.get_first_timestamp(item), Timestamp::MAX, 0);
             for partition in self.metadata.list_partitions(item.id) {
                 let nodes = self.metadata.get_replicas(partition).iter();
                 let statuses = nodes.filter_map(|&node| replicas.get(&(partition, node)));
-                since = since.max(statuses.clone().map(|status| status.since).min().unwrap_or(estimate.since));
+                let archive_since =
+                    self.metadata.find_archive(partition).and_then(|archive| archive_sinces.get(&archive));
+                let archive_since = archive_since.map(|since| estimate.since.max(*since));
+                since = since.max(
+                    statuses.clone().map(|status| status.since).chain(archive_since).min().unwrap_or(estimate.since),
+                );
                 upper = upper.min(statuses.clone().map(|status| status.upper).max().unwrap_or(estimate.upper));
                 history_bytes += statuses.map(|status| status.history_bytes as u64).max().unwrap_or(0);
             }
@@ -154,6 +166,46 @@ impl RelationBuilder<'_> {
                 ]);
             }
         }
+    }
+
+    /// Returns the copies of all archives that have a readable time.
+    async fn fetch_archives(&self) -> SqlResult<Vec<(PartitionId, NodeId, ArchiveStatus)>> {
+        if self.catalog.list_archives().next().is_none() {
+            return Ok(Vec::new());
+        }
+        let nodes = self.describe_cluster().await?.nodes.into_iter();
+        let copies =
+            nodes.flat_map(|node| node.archives.into_iter().map(move |(archive, status)| (archive, node.id, status)));
+        Ok(copies.filter(|(.., status)| status.upper > 0).collect())
+    }
+
+    /// Returns the first readable time of each archive, unless the coordinator leader is slow to answer.
+    async fn fetch_archive_sinces(&self) -> HashMap<PartitionId, Timestamp> {
+        let copies = tokio::time::timeout(STATUS_TIMEOUT, self.fetch_archives()).await;
+        let mut sinces = HashMap::new();
+        for (archive, _, status) in copies.ok().and_then(Result::ok).unwrap_or_default() {
+            let since = sinces.entry(archive).or_insert(status.since);
+            *since = status.since.min(*since);
+        }
+        sinces
+    }
+
+    async fn push_archives(&mut self) -> SqlResult<()> {
+        for (archive, node, status) in self.fetch_archives().await? {
+            let Some(item) = self.catalog.get_item(archive.collection) else { continue };
+            self.push_row(&[
+                ("name", Datum::Text(&item.name.item)),
+                ("schema", Datum::Text(&item.name.schema)),
+                ("partition", Datum::Int(archive.index.into())),
+                ("node", convert_text(self.metadata.get_node(node).map(|node| node.name.as_str()))),
+                ("since", convert_integer(Some(status.since))),
+                ("upper", convert_integer(Some(status.upper))),
+                ("gap_count", convert_integer(Some(status.gap_count))),
+                ("file_bytes", convert_integer(Some(status.byte_count))),
+                ("is_truncated", Datum::Bool(status.is_truncated)),
+            ]);
+        }
+        Ok(())
     }
 
     async fn push_placements(&mut self) {

@@ -60,8 +60,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         network: node.network.clone(),
         resolve_address: Arc::new(move |id| resolver.get_metadata().get_node(id).map(|node| node.address.clone())),
     })?;
-    let host = PartitionHost::start(&node, config.host.clone())?;
-    tidemark_runtime::spawn(host.report_throttles(control.clone()));
+    let host = PartitionHost::start_with_archives(&node, config.host.clone())?;
     let (failures, mut failure) = mpsc::channel(1);
     let frontiers = FrontierReporter::new(control.clone(), host.clone());
     let retained_cut_count = AtomicU64::new(0);

@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use tidemark_catalog::copy_selection::CopyDemands;
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate, Role};
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
-use tidemark_repr::{CollectionId, LogId, NodeId, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Timestamp};
 use tidemark_timeline::{
     Compaction, Cut, CutHistory, FeedItem, FeedOrigin, FrontierReport, FrontierSummary, Hold, Lineage, LogHead,
     OracleValue, Pace,
 };
 
+use crate::history::ArchiveStatus;
 use crate::load::{PartitionLoad, ViewStatistics};
 
 /// One item of the leader's broadcast.
@@ -115,8 +116,8 @@ pub enum Report {
     LogStatus(LogStatus),
     /// A frontend's holds.
     Holds(Vec<Hold>),
-    /// The collections whose retained history exceeds a worker's budget.
-    Throttles(Vec<CollectionId>),
+    /// An ingest worker's copies of archives.
+    Archives(BTreeMap<PartitionId, ArchiveStatus>),
     /// The milliseconds in which slow ingest workers answer a frontend; `u32::MAX` for no answer.
     RoundTrips(BTreeMap<NodeId, u32>),
     /// The collections that a frontend looks up on workers.
@@ -238,6 +239,8 @@ pub struct NodeDescription {
     pub led_logs: Vec<LogId>,
     /// A worker's frontiers.
     pub frontiers: Option<FrontierReport>,
+    /// An ingest worker's copies of archives.
+    pub archives: BTreeMap<PartitionId, ArchiveStatus>,
 }
 
 /// One reason why history is kept.
@@ -245,7 +248,7 @@ pub struct NodeDescription {
 pub struct HoldDescription {
     /// The name of the node or the collection that holds.
     pub owner: String,
-    /// `standing` or `snapshot` for a frontend; `retention`, `subscription` or `view` for a range.
+    /// The name of a [`HoldKind`](tidemark_timeline::HoldKind).
     pub kind: String,
     /// The held collection; `None` for all of them.
     pub collection: Option<CollectionId>,

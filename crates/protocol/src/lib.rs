@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod control;
+pub mod history;
 pub mod load;
 pub mod node;
 pub mod oracle;

@@ -4,16 +4,19 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{NodeId, PartitionId, SqlError, Timestamp};
 
 /// Why a replica does not serve a request. Another replica may.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     /// The partition is not here, or not ready for this request.
+    #[error("the worker is unreachable or does not serve the partition at present")]
     Unavailable,
     /// The requested time is below `since`.
+    #[error("the timestamp is below the since {since}")]
     Compacted {
         /// The first readable time.
         since: Timestamp,
     },
     /// The worker cannot compute the partition until its next attempt.
+    #[error(transparent)]
     Failed(SqlError),
 }
 

@@ -84,6 +84,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     /// Adds `sign` times the selected rows and the errors of `batch` to the result, which no chunk may have been read
     /// of. This extends a scan to times whose changes are outside the partition.
     pub fn add_changes(&mut self, batch: &UpdateBatch, sign: Diff) {
+        self.needs_sort = self.selection.get_order() != ScanOrder::Any;
         for (row, diff) in &batch.rows {
             add_correction(&mut self.corrections, &self.selection, row, sign * diff);
         }

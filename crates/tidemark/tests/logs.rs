@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use common::{TIMEOUT, TestCluster, query_error, query_rows, wait_until_rows};
+use common::{TIMEOUT, TestCluster, query_error, query_rows};
 use tokio::task::JoinHandle;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -235,30 +235,6 @@ async fn a_restarted_replica_waits_for_a_lost_peer_until_the_override() {
         .await;
     workload.wait_for_commits().await;
     workload.stop_and_verify(&cluster).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn retained_history_above_the_budget_throttles_writes_until_it_is_released() {
-    let flags =
-        ["--ingest-workers=1", "--set=ingest.history-budget-bytes=100000", "--set=coordinator.default-history=0s"];
-    let cluster = start_cluster(&flags);
-    let client = cluster.connect(0).await;
-    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY, body text)").await;
-    query_rows(&client, "ALTER TABLE notes SET (RETAIN HISTORY FOR '1h')").await;
-    let empty_timestamp = query_rows(&client, "SELECT mz_now()").await.remove(0);
-    query_rows(&client, "INSERT INTO notes VALUES (1, repeat('x', 200000))").await;
-    let upsert = "INSERT INTO notes VALUES (2, 'y') ON CONFLICT (id) DO UPDATE SET body = excluded.body";
-    let start = Instant::now();
-    while client.simple_query(upsert).await.is_ok() {
-        assert!(start.elapsed() < TIMEOUT, "writes are not throttled");
-    }
-    let (state, message) = query_error(&client, "INSERT INTO notes VALUES (3, 'refused')").await;
-    assert_eq!((state.as_str(), message.contains("RETAIN HISTORY")), ("53200", true), "{message}");
-    assert_eq!(query_rows(&client, &format!("SELECT count(*) FROM notes AS OF {empty_timestamp}")).await, ["0"]);
-
-    query_rows(&client, "ALTER TABLE notes SET (RETAIN HISTORY FOR '0s')").await;
-    query_rows(&client, "INSERT INTO notes VALUES (4, 'accepted')").await;
-    wait_until_rows(&client, "SELECT id FROM notes WHERE id > 2", &["4"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,6 +19,9 @@ const LAGGING_MARGIN_MS: u64 = 1000;
 /// An input keeps this much more than its consumer, so that a view which is rebuilt at its own
 /// since finds the input still readable when its stream opens.
 const INPUT_MARGIN_MS: u64 = 500;
+/// An archive may fall this far behind the retained history. Without that, one whose snapshot takes long to copy would
+/// never get the changes that follow it.
+const ARCHIVE_DELAY_LIMIT: Duration = Duration::from_secs(600);
 /// History younger than this is never revoked, so that short transactions and healthy views work.
 const PROTECTED_HISTORY: Duration = Duration::from_secs(2);
 
@@ -58,7 +61,7 @@ pub struct RetentionInputs<'a, Graph> {
     /// The lagging replicas.
     pub summary: &'a FrontierSummary,
     /// Returns, for each partition of a collection, the upper of each copy of its archive, or 0 if that is unknown.
-    pub list_archive_uppers: &'a dyn Fn(CollectionId) -> Vec<Vec<Timestamp>>,
+    pub list_archive_uppers: Box<dyn Fn(CollectionId) -> Vec<Vec<Timestamp>> + 'a>,
 }
 
 impl<Graph> RetentionInputs<'_, Graph> {
@@ -149,7 +152,14 @@ impl RetentionPolicy {
             let partitions = (inputs.list_archive_uppers)(collection).into_iter();
             let archived = partitions.map(|uppers| self.find_archived_timestamp(uppers)).min().unwrap_or(0);
             add_hold(HoldKind::Retention, collection, since);
-            add_hold(HoldKind::Archive, collection, archived.clamp(since, inputs.published.get_timestamp()));
+            add_hold(
+                HoldKind::Archive,
+                collection,
+                archived.clamp(
+                    inputs.compute_since(history.saturating_add(ARCHIVE_DELAY_LIMIT)),
+                    inputs.published.get_timestamp(),
+                ),
+            );
         }
         for &collection in self.list_subscribed() {
             add_hold(HoldKind::Subscription, collection, resume_since);

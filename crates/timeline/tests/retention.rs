@@ -58,7 +58,7 @@ impl Fixture {
 
     fn build_compaction(&mut self, published: Timestamp) -> Compaction {
         let Self { policy, graph, summary, skipped_time, archive_uppers } = self;
-        let list_archive_uppers = &|_| vec![archive_uppers.clone()];
+        let list_archive_uppers = Box::new(|_| vec![archive_uppers.clone()]);
         let published = PublishedTimestamp::from_oracle_answer(published);
         policy
             .build_compaction(&RetentionInputs { graph, published, skipped_time, summary, list_archive_uppers }, 0)
@@ -71,6 +71,7 @@ fn retained_history_excludes_outages() {
     let mut fixture = Fixture::new();
     assert_eq!(fixture.build_compaction(100_000).get_since(VIEW), 99_000);
     fixture.graph.view_retention = Some(Duration::from_secs(30));
+    fixture.archive_uppers = vec![95_000];
     assert_eq!(fixture.build_compaction(100_000).get_since(VIEW), 70_000);
     fixture.skipped_time.record_cut(CutTime::new(100_000, 500_000, 10, true));
     assert_eq!(fixture.build_compaction(501_000).get_since(VIEW), 71_000);
@@ -79,7 +80,7 @@ fn retained_history_excludes_outages() {
 #[test]
 fn a_retained_view_holds_only_the_input_changes_that_its_archive_lacks() {
     let mut fixture = Fixture::new();
-    fixture.graph.view_retention = Some(Duration::from_secs(900));
+    fixture.graph.view_retention = Some(Duration::from_secs(300));
     for (archive_uppers, table_since) in [
         ([0, 0, 0], 99_500),
         ([995_001, 0, 0], 99_500),
@@ -88,7 +89,10 @@ fn a_retained_view_holds_only_the_input_changes_that_its_archive_lacks() {
     ] {
         fixture.archive_uppers = archive_uppers.into();
         let compaction = fixture.build_compaction(1_000_000);
-        assert_eq!((compaction.get_since(TABLE), compaction.get_since(VIEW)), (table_since, 100_000));
+        assert_eq!(
+            (compaction.get_since(TABLE), compaction.find_hold(HoldKind::Retention, VIEW)),
+            (table_since, Some(700_000))
+        );
     }
 }
 

@@ -19,9 +19,8 @@ use crate::workload::{Frontends, RECOVERY_TIMEOUT};
 
 const SHARED_HOST_PORT: u16 = 7404;
 
-/// The small history budget, in largest bulk writes. That is about half of what
-/// [`Workload::retain_bulk_history`](crate::workload::Workload::retain_bulk_history) retains.
-const SMALL_HISTORY_BUDGET_WRITE_COUNT: usize = 8;
+/// Nearly all changes move to disk as soon as they may.
+const SMALL_HISTORY_BUDGET_BYTES: usize = 64 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the links from `node` to each other node of `peers`, and those back.
@@ -162,9 +161,8 @@ impl Cluster {
         if self.topology.serving_count > 0 && node == self.topology.list_frontends().end - 1 {
             arguments.push("--cache-bytes=0".into());
         }
-        if role == "ingest" && self.options.exceeds_history_budget {
-            let budget_bytes = SMALL_HISTORY_BUDGET_WRITE_COUNT * self.options.workload.max_bulk_bytes;
-            arguments.push(format!("--history-budget-bytes={budget_bytes}"));
+        if matches!(role, "ingest" | "compute") && self.options.exceeds_history_budget {
+            arguments.push(format!("--history-budget-bytes={SMALL_HISTORY_BUDGET_BYTES}"));
         }
         arguments.extend(options.should_initialize.then(|| "--initialize".into()));
         arguments.extend(self.options.node_flags.iter().filter(|flag| flag.0 == role).map(|flag| flag.1.clone()));

@@ -14,7 +14,9 @@ const PREFETCH_HITS: &str = "prefetch hits";
 const RECOMPUTED_READS: &str = "recomputed reads";
 const RELAYED_MESSAGES: &str = "relayed feed messages";
 const SERVING_LOOKUPS: &str = "lookups on serving workers";
-const THROTTLED_COMMITS: &str = "throttled commits";
+const SPILLS: &str = "spills";
+const READS_OF_CHANGES: &str = "reads of changes on disk";
+const ARCHIVE_READS: &str = "reads of archives";
 /// Workers of all roles have it. It includes refused lookups, so only the planted bug `stale-copy-range` shows that the
 /// answers of serving workers reach clients.
 const LOOKUP_METRIC: &str = "tidemark_immediate_lookups_total";
@@ -31,7 +33,10 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     ("snapshot installs", "tidemark_raft_snapshot_installs_total", ""),
     ("stream switches", "tidemark_stream_switches_total", ""),
     ("view rebuilds", "tidemark_view_rebuilds_total", ""),
-    (THROTTLED_COMMITS, "tidemark_sql_throttled_commits_total", ""),
+    (SPILLS, "tidemark_history_spills_total", ""),
+    (READS_OF_CHANGES, "tidemark_history_reads_total", "source=\"changes\"}"),
+    (ARCHIVE_READS, "tidemark_history_reads_total", "source=\"snapshot\"}"),
+    ("corrupt history files", "tidemark_history_corrupt_files_total", ""),
 ];
 /// A shorter run can end before a frontend has cached a partition.
 const MIN_CHECKED_STEP_COUNT: usize = 10;
@@ -113,16 +118,17 @@ impl Coverage {
     }
 
     /// Fails if a long run had cache hits, or lookups on its serving workers, in at most half of its steps, if it
-    /// `should_throttle` and did not, or if one of its `feature_counts` is 0.
-    pub fn check_paths(&self, should_throttle: bool, feature_counts: &[(&str, usize)]) -> anyhow::Result<()> {
+    /// `should_spill` and did not write or read history on disk, or if one of its `feature_counts` is 0.
+    pub fn check_paths(&self, should_spill: bool, feature_counts: &[(&str, usize)]) -> anyhow::Result<()> {
         let Self { step_count, steps_with_hits, .. } = *self;
         if step_count >= MIN_CHECKED_STEP_COUNT {
             ensure!(2 * steps_with_hits > step_count, "only {steps_with_hits} of {step_count} steps had a cache hit");
             if let Some(count) = self.steps_with_serving_lookups {
                 ensure!(2 * count > step_count, "only {count} of {step_count} steps had {SERVING_LOOKUPS}");
             }
-            ensure!(!should_throttle || self.get_count(THROTTLED_COMMITS) > 0, "no commit was throttled");
-            let path_counts = [PREFETCH_HITS, RECOMPUTED_READS].map(|name| (name, self.get_count(name)));
+            let disk_paths = [SPILLS, READS_OF_CHANGES, ARCHIVE_READS].into_iter().filter(|_| should_spill);
+            let paths = [PREFETCH_HITS, RECOMPUTED_READS].into_iter().chain(disk_paths);
+            let path_counts: Vec<_> = paths.map(|name| (name, self.get_count(name))).collect();
             for (name, count) in path_counts.iter().chain(feature_counts) {
                 ensure!(*count > 0, "the run had no {name}");
             }

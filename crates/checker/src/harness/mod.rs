@@ -52,7 +52,7 @@ pub struct RunOptions {
     pub settle_time: Duration,
     /// Leaves the writes of megabytes out of the workload.
     pub omits_bulk_writes: bool,
-    /// Gives the ingest workers a history budget that retained history exceeds, so that they throttle writes.
+    /// Gives the workers a tiny history budget, so that they move history to disk and revoke snapshot holds.
     pub exceeds_history_budget: bool,
     /// Keeps the logs and data of a passing run too.
     pub should_keep_files: bool,

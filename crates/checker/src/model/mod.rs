@@ -157,6 +157,16 @@ impl Relation {
     /// The views that have an error at times. They have sessions of their own.
     pub const FALLIBLE: [Self; 2] = [Self::Quotients, Self::EvenQuotients];
 
+    /// The relations that retain their history for the whole run. No subscriber holds the inputs of the last one.
+    pub const RETAINED: [Self; 6] = [
+        Self::Table(Table::Divisors),
+        Self::TotalsCopy,
+        Self::Leaders,
+        Self::EvenQuotients,
+        Self::EvenAlarms,
+        Self::LargeTotals,
+    ];
+
     /// The relations that time alone changes.
     pub const TEMPORAL: [Self; 3] = [Self::ActiveAlarms, Self::EvenAlarms, Self::FilteredAlarms];
 

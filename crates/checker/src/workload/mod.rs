@@ -52,8 +52,6 @@ struct Recorder {
     /// Suspends the sessions that write or run DDL.
     is_idle: AtomicBool,
     is_ddl_suspended: AtomicBool,
-    /// Workers above their history budget may revoke the holds of subscriptions.
-    exceeds_history_budget: AtomicBool,
     next_id: AtomicI64,
     history: Mutex<History>,
     /// The times of each session's successes.
@@ -113,7 +111,6 @@ impl Workload {
             has_bulk_feed: AtomicBool::new(true),
             is_idle: AtomicBool::new(false),
             is_ddl_suspended: AtomicBool::new(false),
-            exceeds_history_budget: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
             history: Mutex::new(History { constants, ..History::default() }),
             successes: Mutex::new(vec![Vec::new(); activities.len()]),
@@ -146,9 +143,8 @@ impl Workload {
         self.recorder.is_ddl_suspended.store(is_suspended, Ordering::Relaxed);
     }
 
-    /// Retains 8 s of the writes of megabytes, about 50 MiB. From then on a resume may fail with 72000.
+    /// Retains 8 s of the writes of megabytes, so that archives take snapshots and expire.
     pub async fn retain_bulk_history(&self) -> Result<(), Failure> {
-        self.recorder.exceeds_history_budget.store(true, Ordering::Relaxed);
         self.connect(0, RECOVERY_TIMEOUT).await?.execute_sql("ALTER TABLE padding SET (RETAIN HISTORY FOR '8s')").await
     }
 

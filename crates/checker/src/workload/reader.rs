@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use futures::future::{join_all, join4};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::connection::{Connection, Failure, ReadScope};
 use super::session::Session;
 use crate::history::{Promise, ReadMode, Snapshot};
-use crate::model::{BUCKET_COUNT, DivisionByZero, Query, QueryResult, Relation, Row, Table};
+use crate::model::{BUCKET_COUNT, DivisionByZero, Query, QueryResult, Relation, Row, Table, Timestamp};
 
 const PIPELINES_PER_PREPARATION: usize = 20;
 pub const UNDEFINED_TABLE: &str = "42P01";
@@ -262,6 +263,25 @@ impl Session {
             snapshot.timestamp + self.random.random_range(0..20)
         };
         let query = self.choose_query(&[Relation::ALL.as_slice(), &Relation::FALLIBLE].concat());
+        self.read_as_of(connection, query, timestamp).await
+    }
+
+    /// Reads a retained relation at about the timestamp of any earlier read, which must succeed or be retryable.
+    pub async fn read_retained_history(&mut self, connection: &Connection) -> Result<(), Failure> {
+        let timestamp = {
+            let history = self.recorder.history.lock();
+            let Some(snapshot) = history.snapshots.choose(&mut self.random) else { return Ok(()) };
+            snapshot.timestamp + self.random.random_range(0..20)
+        };
+        let query = self.choose_query(&Relation::RETAINED);
+        let result = self.read_as_of(connection, query, timestamp).await;
+        if let Some(failure) = result.as_ref().err().filter(|failure| failure.code == "72000") {
+            self.report_violation(Promise::Retention, format!("retained history is lost: {failure}"));
+        }
+        result
+    }
+
+    async fn read_as_of(&self, connection: &Connection, query: Query, timestamp: Timestamp) -> Result<(), Failure> {
         let sql = format!("{} AS OF {timestamp}", query.format_sql());
         let (span, rows) = self.measure_span(query_sorted_rows(connection, &sql)).await;
         let result = match rows {

@@ -91,6 +91,10 @@ pub async fn create_schema(
             _ => format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster} AS {definition}"),
         });
     }
+    for relation in Relation::RETAINED {
+        let kind = if matches!(relation, Relation::Table(_)) { "TABLE" } else { "MATERIALIZED VIEW" };
+        statements.push(format!("ALTER {kind} {} SET (RETAIN HISTORY FOR '24h')", relation.get_name()));
+    }
     for sql in statements {
         connection.execute_sql(&sql).await.with_context(|| format!("cannot run {sql}"))?;
     }

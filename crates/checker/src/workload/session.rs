@@ -41,6 +41,8 @@ pub enum Activity {
     LongReader,
     /// `AS OF` reads on both sides of the since.
     HistoricalReader,
+    /// `AS OF` reads of retained history, at any time of the run.
+    RetainedReader,
     /// Blind writes to one bucket.
     Feed(Table, i64),
     /// Blind writes of megabytes to one log. They span log entries, and make the log discard old entries,
@@ -151,7 +153,7 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     let others = others.chain([StaleProbe("bounded staleness 1s", Relation::Pairs), OwnWriteReader, ClockWriter]);
     let dashboard =
         InteractiveReader(&[Relation::TotalsCopy, Relation::Totals, Relation::Leaders, Relation::LargeTotals]);
-    let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100)]);
+    let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100), RetainedReader]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -235,6 +237,7 @@ impl Session {
                 self.read_snapshot(connection, "strict serializable", pause).await
             }
             Activity::HistoricalReader => self.read_history(connection).await,
+            Activity::RetainedReader => self.read_retained_history(connection).await,
             Activity::Feed(table, bucket) => {
                 if table == Table::Quiet {
                     self.pause_randomly(MAX_FEED_PAUSE_MS).await;

@@ -1,6 +1,5 @@
 //! Sessions that subscribe, and resume by the documented recipe.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -54,8 +53,7 @@ impl Session {
         match &result {
             Err(failure) if failure.code == "72000" => {
                 let age = self.resume_point.take().map(|point| self.recorder.get_elapsed() - point.received_at);
-                let may_be_revoked = self.recorder.exceeds_history_budget.load(Ordering::Relaxed);
-                if let Some(age) = age.filter(|age| *age < GUARANTEED_RESUME_AGE && !may_be_revoked) {
+                if let Some(age) = age.filter(|age| *age < GUARANTEED_RESUME_AGE) {
                     let description = format!("{relation:?} lost its history {age:?} after a progress row: {failure}");
                     self.report_violation(Promise::Availability, description);
                 }

@@ -42,7 +42,7 @@ enum ReportKey {
     LogHead(LogId),
     LogStatus(LogId),
     Holds,
-    Throttles,
+    Archives,
     RoundTrips,
     Lookups,
     CopyCapacity,
@@ -60,7 +60,7 @@ impl ReportKey {
             Report::CopyCapacity(_) => Self::CopyCapacity,
             Report::Loads(_) => Self::Loads,
             Report::Holds(_) => Self::Holds,
-            Report::Throttles(_) => Self::Throttles,
+            Report::Archives(_) => Self::Archives,
             Report::RoundTrips(_) => Self::RoundTrips,
         }
     }

@@ -21,7 +21,6 @@ use tokio::time::{Instant, timeout};
 
 use super::round_trips::report_round_trips;
 use super::route::{Delivery, LogRoute, Workers};
-use super::throttle::wait_until_admitted;
 use crate::ControlClient;
 
 /// The time from the published timestamp to the deadline of a single-log transaction.
@@ -79,7 +78,6 @@ impl WriteClient {
             return Ok(request.read_timestamp);
         }
         let memory = MemoryReservation::reserve_bytes(request.get_byte_size()).map_err(CommitError::Refused)?;
-        wait_until_admitted(&self.workers.control, &request).await.map_err(CommitError::Refused)?;
         let (is_blind, deadline) = (request.reads.is_empty(), request.deadline.unwrap_or(Timestamp::MAX));
         let dependencies = std::mem::take(&mut request.dependencies);
         let metadata = self.wait_and_check_dependencies(&dependencies).await?;

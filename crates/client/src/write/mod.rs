@@ -3,6 +3,5 @@
 mod client;
 mod round_trips;
 mod route;
-mod throttle;
 
 pub use client::WriteClient;

@@ -1,146 +1,127 @@
-//! The history budget, as pure logic: the oldest holds are revoked, and retained history is throttled.
+//! Decides what leaves memory above the history budget. It does no I/O.
 //!
-//! Revocation is a floor. Holds below it are ignored, except those of `RETAIN HISTORY`. It is always
-//! safe, because the store checks its own since; the owner of a revoked hold gets error 72000.
-//!
-//! Retained history stops growing instead. Above the budget, every partition with more than an equal
-//! share of a quarter of the budget is restricted. The others together hold at most that quarter, so
-//! the total stays within 1.25 times the budget, plus what is written before a restriction takes effect.
+//! Changes can move to disk, and row versions cannot. So versions may take most of the budget before a hold is revoked,
+//! and changes are revoked only if the disk does not take them.
 
 use tidemark_repr::Timestamp;
-use tidemark_store::Retention;
+use tidemark_store::SnapshotBytes;
 
-/// Each step revokes this fraction of the revocable time span, and then memory is measured again.
-const STEP_DIVISOR: u64 = 16;
-const MIN_STEP_MS: u64 = 100;
+/// Changelogs keep this fraction of the budget whatever the versions take, so that spilled files are not tiny.
+const CHANGELOG_SHARE_DIVISOR: usize = 4;
+/// A spill frees this fraction of the budget beyond the excess, for the same reason.
+const HEADROOM_DIVISOR: usize = 16;
+/// The changes that may wait for the disk, besides a quarter of the budget. It covers the largest transaction.
+const MIN_SPILL_BACKLOG_BYTES: usize = 512 << 20;
 
-/// Partitions that are not restricted hold at most this fraction of the budget.
-const UNRESTRICTED_DIVISOR: usize = 4;
-/// At this multiple of the budget, throttling has failed to stop the growth.
-const PAUSE_FACTOR: usize = 2;
-
-/// How the growth of one partition's retained history is stopped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Restriction {
-    None,
-    /// Writes to its base tables wait.
-    Throttle,
-    /// In addition, it stops advancing if it can change without a write.
-    Pause,
+/// The history in the memory of a worker.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct HistoryUsage {
+    pub budget_bytes: usize,
+    pub changelog_bytes: usize,
+    pub version_bytes: usize,
 }
 
-/// The history of a worker that `RETAIN HISTORY` requires.
-pub(super) struct RetainedHistory {
-    budget_bytes: usize,
-    total_bytes: usize,
-    share_bytes: usize,
-}
-
-impl RetainedHistory {
-    /// Sums the retained bytes of each partition.
-    pub fn new(budget_bytes: usize, partition_bytes: &[usize]) -> Self {
-        let retaining_count = partition_bytes.iter().filter(|byte_count| **byte_count > 0).count();
-        let share_bytes = budget_bytes / UNRESTRICTED_DIVISOR / retaining_count.max(1);
-        Self { budget_bytes, total_bytes: partition_bytes.iter().sum(), share_bytes }
+impl HistoryUsage {
+    pub fn is_above_budget(self) -> bool {
+        self.changelog_bytes + self.version_bytes > self.budget_bytes
     }
 
-    pub fn get_total_bytes(&self) -> usize {
-        self.total_bytes
+    fn get_version_limit_bytes(self) -> usize {
+        self.budget_bytes - self.budget_bytes / CHANGELOG_SHARE_DIVISOR
     }
 
-    /// Returns the restriction of a partition that retains `byte_count` bytes.
-    pub fn get_restriction(&self, byte_count: usize) -> Restriction {
-        if self.total_bytes <= self.budget_bytes || byte_count <= self.share_bytes {
-            Restriction::None
-        } else if self.total_bytes <= self.budget_bytes.saturating_mul(PAUSE_FACTOR) {
-            Restriction::Throttle
-        } else {
-            Restriction::Pause
+    /// Returns how many of the `revocable_bytes` of versions must be freed.
+    pub fn count_excess_version_bytes(self, revocable_bytes: usize) -> usize {
+        let excess_bytes = (self.changelog_bytes + self.version_bytes).saturating_sub(self.budget_bytes);
+        revocable_bytes.saturating_sub(self.get_version_limit_bytes()).min(excess_bytes)
+    }
+
+    /// Returns how many bytes of changes should leave memory.
+    pub fn count_excess_change_bytes(self) -> usize {
+        let limit_bytes = self.budget_bytes - self.version_bytes.min(self.get_version_limit_bytes());
+        match self.changelog_bytes.saturating_sub(limit_bytes) {
+            0 => 0,
+            excess_bytes => excess_bytes + self.budget_bytes / HEADROOM_DIVISOR,
         }
     }
-}
 
-/// Returns the room below 1.5 times the budget. That holds what throttling admits, and pauses no view.
-pub(super) fn compute_restorable_bytes(budget_bytes: usize, retained_bytes: usize) -> usize {
-    budget_bytes.saturating_add(budget_bytes / 2).saturating_sub(retained_bytes)
-}
-
-#[derive(Debug, Default)]
-pub(super) struct HistoryBudget {
-    floor: Timestamp,
-}
-
-impl HistoryBudget {
-    /// Removes the revoked holds from `retention`. History after `contract_since` is kept.
-    pub fn apply_revocations(&self, retention: &mut Retention, contract_since: Timestamp) {
-        retention.since = retention.since.max(self.floor.min(contract_since));
-        retention.index_since = retention.index_since.max(self.floor);
-        retention.snapshots.retain(|snapshot| *snapshot >= self.floor);
+    /// Returns how many of those bytes cannot wait for the disk any longer.
+    pub fn count_overdue_change_bytes(self) -> usize {
+        self.count_excess_change_bytes().saturating_sub(MIN_SPILL_BACKLOG_BYTES.max(self.budget_bytes / 4))
     }
+}
 
-    /// Revokes the holds at and shortly after `oldest_hold`. Returns the new floor, or `None` if no
-    /// hold is below `revocable_before`.
-    pub fn revoke_oldest(&mut self, oldest_hold: Timestamp, revocable_before: Timestamp) -> Option<Timestamp> {
-        let oldest_hold = oldest_hold.max(self.floor);
-        let span_ms = revocable_before.checked_sub(oldest_hold)?;
-        self.floor = oldest_hold + (span_ms / STEP_DIVISOR).max(MIN_STEP_MS).min(span_ms);
-        (span_ms > 0).then_some(self.floor)
+/// Returns those of the ascending `snapshots` that free the most per revoked hold, up to about `required_bytes`, and
+/// the bytes that the best of them frees. Versions that several snapshots share are freed by revoking the oldest ones.
+pub(super) fn choose_snapshots(snapshots: &[SnapshotBytes], required_bytes: usize) -> (Vec<Timestamp>, usize) {
+    let (mut prefix_length, mut bytes_per_hold, mut prefix_bytes) = (0, 0, 0);
+    for (index, snapshot) in snapshots.iter().enumerate() {
+        prefix_bytes += snapshot.latest_bytes;
+        if prefix_bytes.div_ceil(index + 1) > bytes_per_hold {
+            (prefix_length, bytes_per_hold) = (index + 1, prefix_bytes.div_ceil(index + 1));
+        }
     }
+    let mut ranked = Vec::from_iter(snapshots);
+    ranked.sort_by_key(|snapshot| std::cmp::Reverse(snapshot.exclusive_bytes));
+    let best_single_bytes = ranked.first().map_or(0, |snapshot| snapshot.exclusive_bytes);
+    let is_prefix_better = bytes_per_hold > best_single_bytes;
+    let best_bytes = bytes_per_hold.max(best_single_bytes);
+    let candidates: Vec<_> = match is_prefix_better {
+        true => snapshots.iter().map(|snapshot| (snapshot.timestamp, snapshot.latest_bytes)).collect(),
+        false => ranked.iter().map(|snapshot| (snapshot.timestamp, snapshot.exclusive_bytes)).collect(),
+    };
+    let (mut chosen, mut freed_bytes) = (Vec::new(), 0);
+    for (timestamp, byte_count) in candidates {
+        let is_required = is_prefix_better && chosen.len() < prefix_length;
+        // A much smaller hold waits for the next measurement, which may find a better choice.
+        if !is_required && (freed_bytes >= required_bytes || 2 * byte_count <= best_bytes) {
+            break;
+        }
+        chosen.push(timestamp);
+        freed_bytes += byte_count;
+    }
+    (chosen, best_bytes)
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::rngs::StdRng;
-    use rand::{RngExt, SeedableRng};
-
     use super::*;
 
+    /// Each snapshot is its exclusive and its latest bytes, and its index is its timestamp.
+    fn choose_indexes(sizes: &[(usize, usize)], required_bytes: usize) -> Vec<Timestamp> {
+        let describe =
+            |(&(exclusive_bytes, latest_bytes), timestamp)| SnapshotBytes { timestamp, exclusive_bytes, latest_bytes };
+        choose_snapshots(&sizes.iter().zip(0..).map(describe).collect::<Vec<_>>(), required_bytes).0
+    }
+
     #[test]
-    fn restrictions_bound_the_total_and_spare_small_partitions() {
-        const BUDGET_BYTES: usize = 100_000;
-        const MAX_GROWTH_BYTES: usize = 500;
-        for seed in 0..50 {
-            let mut random = StdRng::seed_from_u64(seed);
-            let mut sizes = vec![1; random.random_range(2..20)];
-            // The partitions below this index grow without writes. The last one never grows.
-            let temporal_count = random.random_range(0..2) * random.random_range(0..sizes.len());
-            for step in 0..20_000 {
-                let history = RetainedHistory::new(BUDGET_BYTES, &sizes);
-                let limit_bytes = BUDGET_BYTES * if temporal_count == 0 { 5 } else { 9 } / 4;
-                assert!(history.get_total_bytes() <= limit_bytes + sizes.len() * MAX_GROWTH_BYTES, "seed {seed}");
-                assert_eq!(history.get_restriction(sizes[sizes.len() - 1]), Restriction::None);
-                let index = random.random_range(0..(step / 500 + 1).min(sizes.len() - 1));
-                match history.get_restriction(sizes[index]) {
-                    Restriction::Throttle if index >= temporal_count => {}
-                    Restriction::Pause => {}
-                    _ => sizes[index] += random.random_range(0..MAX_GROWTH_BYTES),
-                }
-            }
-            assert!(sizes.iter().sum::<usize>() > BUDGET_BYTES, "seed {seed} is restricted below the budget");
+    fn the_snapshot_that_frees_the_most_is_revoked_and_not_the_oldest() {
+        let sizes = [(10, 10), (900, 900), (10, 50), (600, 600)];
+        assert_eq!(choose_indexes(&sizes, 500), [1]);
+        assert_eq!(choose_indexes(&sizes, 5000), [1, 3]);
+        assert_eq!(choose_indexes(&[(0, 0), (0, 0)], 500), []);
+    }
+
+    #[test]
+    fn snapshots_that_share_their_versions_are_revoked_together() {
+        let mut sizes = vec![(0, 0); 1000];
+        sizes.extend([(0, 1_000_000), (30, 30)]);
+        assert_eq!(choose_indexes(&sizes, 1), Vec::from_iter(0..=1000));
+    }
+
+    #[test]
+    fn changes_leave_memory_before_a_version_is_revoked() {
+        let build_usage =
+            |changelog_bytes, version_bytes| HistoryUsage { budget_bytes: 1600, changelog_bytes, version_bytes };
+        for (usage, expected) in [
+            (build_usage(100, 1500), (0, 0)),
+            (build_usage(700, 1200), (400, 0)),
+            (build_usage(400, 1500), (0, 300)),
+            (build_usage(900, 1500), (600, 300)),
+        ] {
+            let actual = (usage.count_excess_change_bytes(), usage.count_excess_version_bytes(usage.version_bytes));
+            assert_eq!((actual, usage.count_overdue_change_bytes()), (expected, 0), "{usage:?}");
         }
-    }
-
-    fn build_retention() -> Retention {
-        Retention { since: 10_000, index_since: 99_000, snapshots: vec![11_000, 90_000] }
-    }
-
-    #[test]
-    fn the_oldest_holds_are_revoked_first() {
-        let mut budget = HistoryBudget::default();
-        assert_eq!(budget.revoke_oldest(10_000, 98_000), Some(15_500));
-        let mut retention = build_retention();
-        budget.apply_revocations(&mut retention, Timestamp::MAX);
-        assert_eq!(retention, Retention { since: 15_500, index_since: 99_000, snapshots: vec![90_000] });
-    }
-
-    #[test]
-    fn contracts_and_recent_history_survive() {
-        let mut budget = HistoryBudget::default();
-        while budget.revoke_oldest(10_000, 98_000).is_some() {}
-        for (contract_since, since) in [(40_000, 40_000), (Timestamp::MAX, 98_000)] {
-            let mut retention = build_retention();
-            budget.apply_revocations(&mut retention, contract_since);
-            assert_eq!(retention, Retention { since, index_since: 99_000, snapshots: Vec::new() });
-        }
+        assert!(build_usage(1 << 30, 0).count_overdue_change_bytes() > 0);
     }
 }

@@ -1,38 +1,67 @@
-//! The thread that compacts, builds indexes and enforces the history budget.
+//! The rounds that compact, build indexes, and keep history within its budget and its quota.
 
-use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_catalog::Catalog;
-use tidemark_repr::Timestamp;
-use tidemark_runtime::ThreadPriority;
-use tidemark_store::Retention;
-use tidemark_timeline::{Compaction, Hold, HoldKind};
+use tidemark_repr::{PartitionId, Timestamp, work};
+use tidemark_runtime::task::JoinSet;
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL};
+use tidemark_timeline::{Compaction, HoldKind};
 use tokio::time::Instant;
 
-use super::budget::{HistoryBudget, Restriction, RetainedHistory};
+use super::budget::HistoryUsage;
+use super::eviction::Eviction;
 use super::{HostState, Replica};
 
-pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Indexes are checked against the catalog at least this often, which drops those that were in use.
 const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Slow transactions and checkpoints mostly end within this time, and then pin no version.
 const PIN_DELAY_MS: u64 = 5_000;
 const INDEX_BUILD_ENTRY_COUNT: usize = 4096;
+/// Besides the checkpoint that it has, a log needs space for a second one, for as much log again, and for segments.
+const LOG_RESERVE_FACTOR: u64 = 3;
+const LOG_RESERVE_BYTES: u64 = 256 << 20;
 
-pub(super) fn start_thread(host: Weak<HostState>) -> std::io::Result<()> {
-    let run_rounds = move || {
-        ThreadPriority::Batch(0).apply_to_current_thread();
-        let mut maintenance = Maintenance::default();
-        while let Some(host) = host.upgrade() {
-            let deadline = Instant::now() + ROUND_INTERVAL;
-            maintenance.run_round(&host, deadline);
-            drop(host);
-            tidemark_runtime::thread::sleep(deadline.saturating_duration_since(Instant::now()));
-        }
-    };
-    tidemark_runtime::thread::Builder::new().name("maintenance".into()).spawn(run_rounds).map(drop)
+/// Runs until it is dropped. It belongs on the foreground of the pool, because it takes the locks of lookups.
+pub(super) async fn maintain_replicas(host: Arc<HostState>) {
+    let mut maintenance = Maintenance::default();
+    loop {
+        let deadline = Instant::now() + MAINTENANCE_INTERVAL;
+        // The holder of a store's lock cannot be suspended, so it takes no slot for which a view would have to wait.
+        work::run_blocking(|| maintenance.run_round(&host, deadline));
+        tokio::time::sleep_until(deadline).await;
+    }
+}
+
+/// Runs until it is dropped.
+pub(super) async fn maintain_files(host: Arc<HostState>) {
+    metrics::gauge!("tidemark_history_quota_bytes").set(host.history.get_quota_bytes() as f64);
+    // An alert on an increase needs a sample before it.
+    for name in ["tidemark_archive_truncations_total", "tidemark_history_write_failures_total"] {
+        metrics::counter!(name).increment(0);
+    }
+    loop {
+        let file_bytes = host.history.expire_files(|partition| find_file_since(&host, partition));
+        metrics::gauge!("tidemark_history_file_bytes").set(file_bytes as f64);
+        host.history_server.expire_cursors();
+        host.history.delete_obsolete_files().await;
+        tokio::time::sleep(BACKGROUND_INTERVAL).await;
+    }
+}
+
+/// Returns the time from which the files of `partition` are held, and whether they are an archive.
+fn find_file_since(host: &HostState, partition: PartitionId) -> (Timestamp, bool) {
+    // The metadata is read last, so it is at least as recent as the holds.
+    let compaction = host.cluster.compaction.borrow().clone();
+    let metadata = host.cluster.get_metadata();
+    if compaction.get_index_since() == 0 || metadata.is_archiver(host.cluster.node_id, partition) {
+        let is_known = compaction.find_hold(HoldKind::Retention, partition.collection).is_some();
+        return (if is_known { compaction.get_since(partition.collection) } else { 0 }, true);
+    }
+    let since = host.replicas.load().get(&partition).map(|replica| replica.get_required_since(&compaction));
+    let is_dropped = metadata.catalog.get_item(partition.collection).is_none();
+    (if is_dropped { Timestamp::MAX } else { since.unwrap_or(compaction.get_partition_since(partition)) }, false)
 }
 
 #[derive(Default)]
@@ -40,15 +69,28 @@ struct Maintenance {
     catalog: Arc<Catalog>,
     indexes_checked_at: Option<Instant>,
     /// The result of the previous round.
-    history_bytes: usize,
-    budget: HistoryBudget,
+    usage: HistoryUsage,
+    /// The running spill, if there is one.
+    spill: JoinSet<std::io::Result<()>>,
+    has_spill_failed: bool,
+    /// The changes that replicas had when they were registered, as after a long replay, while those exceed the budget.
+    /// They are no sign of a slow disk.
+    tolerated_bytes: usize,
 }
 
 impl Maintenance {
-    fn run_round(&mut self, host: &HostState, deadline: Instant) {
+    fn run_round(&mut self, host: &Arc<HostState>, deadline: Instant) {
         let replicas: Vec<_> = host.replicas.load().values().cloned().collect();
+        let compaction = host.cluster.compaction.borrow().clone();
         self.update_indexes(host, &replicas);
-        self.compact_replicas(host, &replicas);
+        // The compaction follows, so that the usage excludes what a finished spill has written.
+        let has_new_failure = self.collect_spill_result();
+        self.compact_replicas(host, &replicas, &compaction);
+        self.tolerated_bytes += replicas.iter().map(|replica| replica.take_initial_change_bytes()).sum::<usize>();
+        self.tolerated_bytes = self.tolerated_bytes.min(self.usage.count_excess_change_bytes());
+        if self.usage.is_above_budget() {
+            self.evict_history(host, Eviction::new(replicas.clone(), compaction), has_new_failure);
+        }
         let mut building: Vec<_> = replicas.iter().collect();
         loop {
             building.retain(|replica| !replica.store.build_indexes(INDEX_BUILD_ENTRY_COUNT));
@@ -75,70 +117,51 @@ impl Maintenance {
         }
     }
 
-    fn compact_replicas(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
-        let compaction = host.cluster.compaction.borrow().clone();
-        let pin_delay_ms = if self.history_bytes < host.config.history_budget_bytes { PIN_DELAY_MS } else { 0 };
-        let (mut live_bytes, mut history_bytes, mut oldest_hold) = (0, 0, Timestamp::MAX);
-        let mut retained_bytes = Vec::with_capacity(replicas.len());
+    fn compact_replicas(&mut self, host: &HostState, replicas: &[Arc<Replica>], compaction: &Compaction) {
+        let has_excess_versions = self.usage.count_excess_version_bytes(self.usage.version_bytes) > 0;
+        let pin_delay_ms = if has_excess_versions { 0 } else { PIN_DELAY_MS };
+        let mut usage = HistoryUsage { budget_bytes: host.config.history_budget_bytes, ..HistoryUsage::default() };
+        let mut live_bytes = 0;
         for replica in replicas {
             replica.remove_cancelled_waiters();
-            let retained_since =
-                compaction.find_hold(HoldKind::Archive, replica.id.collection).filter(|_| !replica.id.is_copy());
-            let contract_since = retained_since.unwrap_or(Timestamp::MAX);
-            let retention = self.build_retention(replica, &compaction, contract_since);
-            replica.store.compact_with_pin_delay(&retention, pin_delay_ms);
+            replica.store.compact_with_pin_delay(&replica.build_retention(compaction), pin_delay_ms);
             let stats = replica.store.get_stats();
             live_bytes += stats.live_bytes;
-            history_bytes += stats.get_history_bytes();
-            let oldest_version = retention.snapshots.first().copied().unwrap_or(retention.index_since);
-            let oldest_change = Some(replica.store.get_since()).filter(|since| *since < contract_since);
-            let is_retained = retained_since.is_some() && oldest_change.is_none();
-            retained_bytes.push(if is_retained { stats.get_history_bytes() } else { 0 });
-            oldest_hold = oldest_hold
-                .min(oldest_version.max(replica.store.get_as_of()))
-                .min(oldest_change.unwrap_or(Timestamp::MAX));
+            usage.changelog_bytes += stats.changelog_bytes;
+            usage.version_bytes += stats.version_bytes;
         }
         metrics::gauge!("tidemark_live_bytes").set(live_bytes as f64);
-        metrics::gauge!("tidemark_history_budget_bytes").set(host.config.history_budget_bytes as f64);
-        metrics::gauge!("tidemark_history_bytes").set(history_bytes as f64);
-        self.history_bytes = history_bytes;
-        self.revoke_holds(host, history_bytes, oldest_hold, compaction.revocable_before);
-        self.restrict_replicas(host, replicas, &retained_bytes);
+        metrics::gauge!("tidemark_history_budget_bytes").set(usage.budget_bytes as f64);
+        metrics::gauge!("tidemark_history_bytes").set((usage.changelog_bytes + usage.version_bytes) as f64);
+        host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64 + LOG_RESERVE_BYTES);
+        self.usage = usage;
     }
 
-    fn build_retention(&self, replica: &Replica, compaction: &Compaction, contract_since: Timestamp) -> Retention {
-        let stream_hold = replica.find_oldest_stream_hold().map(|since| Hold::new_global(HoldKind::Stream, since));
-        let mut retention = Retention::from_holds(compaction.list_holds(replica.id).chain(stream_hold));
-        self.budget.apply_revocations(&mut retention, contract_since);
-        retention.since = retention.since.min(replica.get_max_since());
-        retention
-    }
-
-    fn revoke_holds(&mut self, host: &HostState, history_bytes: usize, oldest_hold: Timestamp, limit: Timestamp) {
-        let budget_bytes = host.config.history_budget_bytes;
-        if history_bytes > budget_bytes
-            && let Some(floor) = self.budget.revoke_oldest(oldest_hold, limit)
-        {
-            metrics::counter!("tidemark_hold_revocations_total").increment(1);
-            tracing::debug!(history_bytes, budget_bytes, floor, "revoked the holds below the floor");
-        }
-    }
-
-    fn restrict_replicas(&self, host: &HostState, replicas: &[Arc<Replica>], retained_bytes: &[usize]) {
-        let history = RetainedHistory::new(host.config.history_budget_bytes, retained_bytes);
-        let mut throttles = Vec::new();
-        for (replica, byte_count) in replicas.iter().zip(retained_bytes) {
-            let (collection, restriction) = (replica.id.collection, history.get_restriction(*byte_count));
-            let is_paused = restriction == Restriction::Pause && self.catalog.is_temporal(collection);
-            if replica.is_paused.swap(is_paused, Ordering::Relaxed) != is_paused {
-                tracing::warn!(%collection, byte_count, is_paused, "the history budget pauses or resumes a view");
+    /// Returns whether a spill has failed since the last call.
+    fn collect_spill_result(&mut self) -> bool {
+        let Some(result) = self.spill.try_join_next() else { return false };
+        let result = result.unwrap_or_else(|error| Err(error.into()));
+        if let Err(error) = &result {
+            metrics::counter!("tidemark_history_write_failures_total").increment(1);
+            if !self.has_spill_failed {
+                tracing::warn!(%error, "cannot move history to disk; holds above --history-budget-bytes are revoked");
             }
-            throttles.extend((restriction != Restriction::None).then_some(collection));
         }
-        throttles.sort_unstable();
-        throttles.dedup();
-        metrics::gauge!("tidemark_throttled_collections").set(throttles.len() as f64);
-        host.retained_bytes.store(history.get_total_bytes(), Ordering::Relaxed);
-        host.throttles.send_if_modified(|current| std::mem::replace(current, throttles) != *current);
+        self.has_spill_failed = result.is_err();
+        self.has_spill_failed
+    }
+
+    fn evict_history(&mut self, host: &Arc<HostState>, eviction: Eviction, has_new_failure: bool) {
+        eviction.revoke_versions(self.usage);
+        let excess_bytes = self.usage.count_excess_change_bytes();
+        let required_bytes = eviction.drop_archived_changes(excess_bytes);
+        let overdue_bytes = self.usage.count_overdue_change_bytes().saturating_sub(excess_bytes - required_bytes);
+        if has_new_failure {
+            eviction.revoke_changes(required_bytes);
+        } else if self.spill.is_empty() && required_bytes > 0 {
+            self.spill.spawn(eviction.spill_changes(host.clone(), required_bytes));
+        } else if overdue_bytes > self.tolerated_bytes {
+            eviction.revoke_changes(overdue_bytes - self.tolerated_bytes);
+        }
     }
 }

@@ -1,25 +1,28 @@
 //! The worker's side: a registry of partitions, and the services that read them.
 
 mod budget;
+mod eviction;
 mod maintenance;
 mod replica;
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use anyhow::Context;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tidemark_client::ControlClient;
-use tidemark_protocol::control::Report;
+use tidemark_client::{ControlClient, HistoryClient, NodeContext};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::{CollectionId, PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
-use tidemark_runtime::pool::AdmissionQueue;
+use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_runtime::fs;
+use tidemark_runtime::pool::{self, AdmissionQueue, Priority, TaskControl};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
-use tidemark_store::{Change, Changes, Partition, Scan, Selection};
-use tokio::sync::{Notify, Semaphore, watch};
+use tidemark_store::{Change, Changes, Partition};
+use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use replica::{Replica, StreamHold};
 
@@ -27,19 +30,27 @@ use tidemark_client::ClusterView;
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::stream::StreamResponse;
 
+use crate::history::{HistoryDirectory, HistoryServer, ReadLimits, maintain_archives};
 use crate::{peek, stream};
 
 /// A request for an unknown partition waits this long for it, because a client can learn of a
 /// placement before its worker does.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// By default, history may take this fraction of its file system.
+const DEFAULT_QUOTA_DIVISOR: u64 = 4;
+
 /// The limits of a [`PartitionHost`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct HostConfig {
-    /// Bytes of history that a worker keeps in memory. Past it, the oldest holds are revoked, and
-    /// RETAIN HISTORY throttles writes.
+    /// Bytes of history that a worker keeps in memory. Past it, changes move to disk, and the transactions that
+    /// keep the most row versions lose their holds.
     #[arg(long, env = "TIDEMARK_HISTORY_BUDGET_BYTES", default_value_t = Self::default().history_budget_bytes)]
     pub history_budget_bytes: usize,
+    /// Bytes of history that a worker keeps on disk. Past it, the oldest history of the largest collection is
+    /// dropped [default: a quarter of the file system].
+    #[arg(long, env = "TIDEMARK_HISTORY_QUOTA_BYTES")]
+    pub history_quota_bytes: Option<u64>,
     /// Peeks that may wait for a timestamp or for a scan thread on a worker. Further ones fail.
     #[arg(long, default_value_t = Self::default().max_parked_peeks)]
     pub max_parked_peeks: usize,
@@ -51,11 +62,16 @@ pub struct HostConfig {
 impl Default for HostConfig {
     fn default() -> Self {
         let core_count = tidemark_runtime::thread::get_core_count();
-        Self { history_budget_bytes: 2 << 30, max_parked_peeks: 1 << 17, scan_threads: (core_count / 2).clamp(1, 4) }
+        Self {
+            history_budget_bytes: 2 << 30,
+            history_quota_bytes: None,
+            max_parked_peeks: 1 << 17,
+            scan_threads: (core_count / 2).clamp(1, 4),
+        }
     }
 }
 
-/// The state that the services and the maintenance thread share.
+/// The state that the services and the maintenance share.
 pub(crate) struct HostState {
     pub cluster: ClusterView,
     pub config: HostConfig,
@@ -68,9 +84,10 @@ pub(crate) struct HostState {
     /// Why a partition that is placed here is not registered, for as long as the error is referenced.
     failures: Mutex<HashMap<PartitionId, Weak<SqlError>>>,
     has_registered: Notify,
-    /// The history that the budget cannot revoke, as of the last maintenance round.
-    retained_bytes: AtomicUsize,
-    throttles: watch::Sender<Vec<CollectionId>>,
+    pub history: Arc<HistoryDirectory>,
+    pub history_client: HistoryClient,
+    pub history_server: HistoryServer,
+    pub read_limits: ReadLimits,
 }
 
 impl HostState {
@@ -90,28 +107,8 @@ impl HostState {
         tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    /// Starts reading `selection` of `replica` at `timestamp`, wherever its history is.
-    pub async fn open_scan(
-        self: &Arc<Self>,
-        replica: &Replica,
-        timestamp: Timestamp,
-        selection: Selection,
-    ) -> Result<Scan, Refusal> {
-        replica.start_scan(timestamp, selection)
-    }
-
-    /// Like [`Partition::get_changes`], wherever the history of `replica` is.
-    pub async fn read_changes(
-        self: &Arc<Self>,
-        replica: &Replica,
-        after: Timestamp,
-        limit_bytes: usize,
-    ) -> Result<Changes, Refusal> {
-        replica.read_store(|store| store.get_changes(after, limit_bytes))
-    }
-
     fn list_statuses(&self) -> Vec<PartitionStatus> {
-        self.replicas.load().values().map(|replica| replica.get_status(self.cluster.node_id)).collect()
+        self.replicas.load().values().map(|replica| replica.get_status(self.cluster.node_id, &self.history)).collect()
     }
 }
 
@@ -126,28 +123,60 @@ pub struct PartitionHost {
 }
 
 impl PartitionHost {
-    /// Starts the services on the current runtime.
-    pub fn start(cluster: impl Into<ClusterView>, config: HostConfig) -> anyhow::Result<Self> {
+    /// Starts the services on the current runtime. History files are under `data_directory`, until the process ends.
+    pub fn start(cluster: impl Into<ClusterView>, config: HostConfig, data_directory: &Path) -> anyhow::Result<Self> {
+        Self::start_services(cluster.into(), config, data_directory, None)
+    }
+
+    /// Like [`PartitionHost::start`] for an ingest worker, whose history files are durable and include archives.
+    pub fn start_with_archives(node: &NodeContext, config: HostConfig) -> anyhow::Result<Self> {
+        Self::start_services(node.into(), config, &node.data_directory, Some(node.control.clone()))
+    }
+
+    fn start_services(
+        cluster: ClusterView,
+        config: HostConfig,
+        data_directory: &Path,
+        archive_reporter: Option<ControlClient>,
+    ) -> anyhow::Result<Self> {
+        let path = data_directory.join("history");
+        let history = open_history_directory(&path, &config, archive_reporter.is_some());
+        let history = history.with_context(|| format!("cannot open {}", path.display()))?;
         anyhow::ensure!(config.scan_threads > 0, "--scan-threads must be at least 1");
         let state = Arc::new(HostState {
-            cluster: cluster.into(),
+            history_client: HistoryClient::new(cluster.clone()),
+            cluster,
             replicas: ArcSwap::default(),
             snapshot_admissions: AdmissionQueue::new(config.scan_threads),
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
             delayed_connections: Mutex::default(),
             failures: Mutex::default(),
             has_registered: Notify::new(),
-            retained_bytes: AtomicUsize::new(0),
-            throttles: watch::Sender::default(),
+            history,
+            history_server: HistoryServer::new(),
+            read_limits: ReadLimits::new(config.history_budget_bytes),
             config,
         });
-        maintenance::start_thread(Arc::downgrade(&state))?;
         let network = &state.cluster.network;
         let mut services = JoinSet::new();
         for service in [Service::Peek, Service::Scan] {
             services.spawn(accept_connections(network.listen(service), state.clone(), peek::serve_connection));
         }
         services.spawn(accept_connections(network.listen(Service::Stream), state.clone(), stream::serve_connection));
+        let (foreground, background) = (TaskControl::new(Priority::Foreground), TaskControl::new(Priority::Background));
+        services.spawn(pool::spawn_task(foreground, maintenance::maintain_replicas(state.clone())));
+        services.spawn(pool::spawn_task(background, maintenance::maintain_files(state.clone())));
+        if let Some(control) = archive_reporter {
+            services.spawn(state.history.clone().verify_files());
+            services.spawn(pool::spawn_task(
+                TaskControl::new(Priority::Background),
+                maintain_archives(state.clone(), control),
+            ));
+        }
+        let history_host = state.clone();
+        services.spawn(serve_requests(network, Service::History, move |request| {
+            HistoryServer::handle_request(history_host.clone(), request)
+        }));
         let introspected = state.clone();
         services.spawn(serve_requests(network, Service::Introspection, move |(): ()| {
             std::future::ready(introspected.list_statuses())
@@ -203,27 +232,10 @@ impl PartitionHost {
         self.state.has_registered.notify_waiters();
     }
 
-    /// Returns the collections whose retained history exceeds the budget.
-    pub fn list_throttles(&self) -> Vec<CollectionId> {
-        self.state.throttles.borrow().clone()
-    }
-
-    /// Reports [`PartitionHost::list_throttles`] and its changes to the coordinator, until the host stops.
-    pub fn report_throttles(&self, control: ControlClient) -> impl Future<Output = ()> + use<> {
-        let mut throttles = self.state.throttles.subscribe();
-        throttles.mark_changed();
-        async move {
-            while throttles.changed().await.is_ok() {
-                let collections = throttles.borrow_and_update().clone();
-                control.send_report(Report::Throttles(collections));
-            }
-        }
-    }
-
-    /// Returns how much history a rebuilt view may restore.
-    pub fn get_restorable_bytes(&self) -> usize {
-        let retained_bytes = self.state.retained_bytes.load(Ordering::Relaxed);
-        budget::compute_restorable_bytes(self.state.config.history_budget_bytes, retained_bytes)
+    /// Writes `changes` of the partition `id`, which follow `after`, to a file. They are readable once files or the
+    /// changelog have all later ones.
+    pub async fn spill_changes(&self, id: PartitionId, after: Timestamp, changes: Changes) -> std::io::Result<()> {
+        self.state.history.write_changes(id, after, changes).await
     }
 
     /// Ends the write delay of the streams. Call it before reporting an upper, so that their consumers have
@@ -237,6 +249,17 @@ impl PartitionHost {
     pub fn list_statuses(&self) -> Vec<PartitionStatus> {
         self.state.list_statuses()
     }
+}
+
+fn open_history_directory(
+    path: &Path,
+    config: &HostConfig,
+    is_durable: bool,
+) -> std::io::Result<Arc<HistoryDirectory>> {
+    fs::create_private_directory(path)?;
+    let default_quota_bytes =
+        fs::measure_total_bytes(path).map_or(u64::MAX, |total_bytes| total_bytes / DEFAULT_QUOTA_DIVISOR);
+    HistoryDirectory::open(path.into(), is_durable, config.history_quota_bytes.unwrap_or(default_quota_bytes))
 }
 
 async fn accept_connections<Out: Message, In: Message, Serve: Future<Output = ()> + Send + 'static>(
@@ -285,14 +308,6 @@ impl HostedPartition {
     pub fn list_working_set(&self, working_set: &mut WorkingSet) {
         working_set.add_value(self);
         self.replica.list_working_set(working_set);
-    }
-
-    /// Waits while the partition's history is so far above the budget that it must not change. That
-    /// happens only to views that change without writes.
-    pub async fn wait_for_history_room(&self) {
-        while self.replica.is_paused.load(Ordering::Relaxed) {
-            tokio::time::sleep(maintenance::ROUND_INTERVAL).await;
-        }
     }
 
     /// While set, a request below the since is retried by its client instead of failing, because

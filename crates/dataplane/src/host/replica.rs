@@ -1,7 +1,7 @@
 //! One registered partition: its store, and those who wait for it to advance.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,9 +10,11 @@ use tidemark_catalog::Catalog;
 use tidemark_protocol::replica::{PartitionStatus, Refusal};
 use tidemark_repr::{NodeId, PartitionId, Stage, Timestamp, WorkingSet};
 use tidemark_store::{Partition, ReadError, Scan, Selection};
+use tidemark_timeline::{Compaction, Hold, HoldKind, Retention};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::history::HistoryDirectory;
 use crate::stream::{CatchUpQueue, Fanout, LiveStream};
 
 /// The hold of a stream that is behind expires after this long without progress.
@@ -44,8 +46,10 @@ pub(crate) struct Replica {
     pub id: PartitionId,
     pub store: Arc<Partition>,
     pub is_restoring_history: AtomicBool,
-    /// Set while the history budget forbids further changes.
-    pub is_paused: AtomicBool,
+    /// The changes through this time leave memory whatever holds them.
+    evicted_since: AtomicU64,
+    /// The size of the changelog at the registration, until it is taken.
+    initial_change_bytes: AtomicUsize,
     pub catch_up_queue: CatchUpQueue,
     /// Set once a read would have used an ordered index on the primary key, which most never need.
     needs_key_index: AtomicBool,
@@ -63,10 +67,11 @@ impl Replica {
         Self {
             id,
             streamed_upper: AtomicU64::new(store.get_upper()),
+            initial_change_bytes: AtomicUsize::new(store.get_stats().changelog_bytes),
             store,
             is_restoring_history: AtomicBool::new(false),
             catch_up_queue: CatchUpQueue::default(),
-            is_paused: AtomicBool::new(false),
+            evicted_since: AtomicU64::new(0),
             needs_key_index: AtomicBool::new(false),
             has_key_index: AtomicBool::new(false),
             waiters: Mutex::default(),
@@ -140,17 +145,41 @@ impl Replica {
         StreamHold(hold)
     }
 
-    /// Returns the time after which the streams that are behind need the changelog.
-    pub fn find_oldest_stream_hold(&self) -> Option<Timestamp> {
+    /// Returns the oldest hold of the streams that are behind.
+    fn find_stream_hold(&self) -> Option<Hold> {
         let mut holds = self.stream_holds.lock();
         holds.retain(|hold| hold.strong_count() > 0);
         let live_holds = holds.iter().filter_map(Weak::upgrade).map(|hold| *hold.lock());
-        live_holds.filter(|(_, renewed_at)| renewed_at.elapsed() < STREAM_HOLD_TIMEOUT).map(|(since, _)| since).min()
+        let sinces = live_holds.filter(|(_, renewed_at)| renewed_at.elapsed() < STREAM_HOLD_TIMEOUT);
+        sinces.map(|(since, _)| Hold::new(HoldKind::Stream, self.id.collection, since)).min()
     }
 
-    /// Returns the greatest since that leaves the fan-out its next input.
-    pub fn get_max_since(&self) -> Timestamp {
-        self.streamed_upper.load(Ordering::Acquire).saturating_sub(1)
+    /// Returns what the store should keep under the holds of `compaction` and of the streams.
+    pub fn build_retention(&self, compaction: &Compaction) -> Retention {
+        let mut retention = Retention::from_holds(compaction.list_holds(self.id).chain(self.find_stream_hold()));
+        let last_streamed = self.streamed_upper.load(Ordering::Acquire).saturating_sub(1);
+        retention.since = retention.since.max(self.get_evicted_since()).min(last_streamed);
+        retention
+    }
+
+    /// Returns the time after which this worker must keep the changes itself, in memory or in files.
+    pub fn get_required_since(&self, compaction: &Compaction) -> Timestamp {
+        let since = compaction.get_partition_since(self.id);
+        self.find_stream_hold().map_or(since, |hold| hold.timestamp.min(since))
+    }
+
+    /// Returns the size of the changelog at the registration, and 0 from then on.
+    pub fn take_initial_change_bytes(&self) -> usize {
+        self.initial_change_bytes.swap(0, Ordering::Relaxed)
+    }
+
+    pub fn get_evicted_since(&self) -> Timestamp {
+        self.evicted_since.load(Ordering::Acquire)
+    }
+
+    /// Lets the next compaction free the changes through `since`.
+    pub fn evict_changes(&self, since: Timestamp) {
+        self.evicted_since.fetch_max(since, Ordering::AcqRel);
     }
 
     /// Forgets the timestamps and streams whose waiters were all cancelled.
@@ -202,12 +231,12 @@ impl Replica {
         self.store.set_indexes(&column_lists);
     }
 
-    pub fn get_status(&self, node: NodeId) -> PartitionStatus {
-        let stats = self.store.get_stats();
+    pub fn get_status(&self, node: NodeId, history: &HistoryDirectory) -> PartitionStatus {
+        let (stats, since) = (self.store.get_stats(), self.store.get_since());
         PartitionStatus {
             partition: self.id,
             node,
-            since: self.store.get_since(),
+            since: history.get_files(self.id).extend_since(since),
             upper: self.store.get_upper(),
             row_count: stats.row_count,
             live_bytes: stats.live_bytes,

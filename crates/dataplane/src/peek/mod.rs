@@ -5,4 +5,4 @@ mod server;
 
 pub use evaluate::Reducer;
 pub use server::evaluate_peek;
-pub(crate) use server::{read_bounded, serve_connection};
+pub(crate) use server::{read_bounded, serve_connection, wait_with_reports};

@@ -312,7 +312,7 @@ async fn finish_peek(
 }
 
 /// Waits for `future`, and meanwhile shows the client that the peek runs, so that it asks no other replica.
-async fn wait_with_reports<T>(mut future: impl Future<Output = T> + Unpin, report_progress: impl Fn()) -> T {
+pub(crate) async fn wait_with_reports<T>(mut future: impl Future<Output = T> + Unpin, report_progress: impl Fn()) -> T {
     let mut interval = tokio::time::interval_at(Instant::now() + PROGRESS_REPORT_INTERVAL, PROGRESS_REPORT_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {

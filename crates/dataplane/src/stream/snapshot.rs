@@ -29,6 +29,7 @@ use tokio::sync::oneshot;
 use super::server::StreamTask;
 use super::transformation::Transformation;
 use super::transformer::has_builtin;
+use crate::peek::wait_with_reports;
 
 /// How long a snapshot waits for others to share its scan.
 const GATHER_DELAY: Duration = Duration::from_millis(10);
@@ -77,7 +78,9 @@ impl SnapshotQueue {
         let task = if contents == SnapshotContents::RowsAndErrors || can_fail {
             Box::pin(self.send_scanned_chunks(task, as_of, contents)).await?
         } else {
-            let errors = task.host.open_scan(&task.replica, as_of, Selection::All).await?.get_errors().to_vec();
+            let no_rows =
+                Selection::Keys { columns: task.replica.store.get_key_columns().into(), keys: SmallVec::new() };
+            let errors = open_scan(&task, as_of, no_rows).await?.get_errors().to_vec();
             send_chunk(&task, contents, Ok(SmallVec::new()), as_of, errors).await?;
             task
         };
@@ -186,10 +189,20 @@ fn start_index_scan(task: &StreamTask, as_of: Timestamp) -> Option<Scan> {
     None
 }
 
+/// Starts a scan. While that reads history from disk, empty chunks show the client that the connection is alive.
+async fn open_scan(task: &StreamTask, as_of: Timestamp, selection: Selection) -> Result<Scan, Refusal> {
+    let send_empty_chunk = || {
+        let batch = UpdateBatch { timestamp: as_of, ..UpdateBatch::default() };
+        task.stream.consume_credit(measure_credit_bytes(std::slice::from_ref(&batch)));
+        task.stream.sender.send(&StreamResponse::SnapshotChunk { id: task.stream.id, batch }).ok();
+    };
+    wait_with_reports(Box::pin(task.host.open_scan(&task.replica, as_of, selection)), &send_empty_chunk).await
+}
+
 /// Sends the snapshot chunks of `members`, of which there is at least one, from one scan of all rows.
 async fn serve_members(members: Vec<Member>, as_of: Timestamp, _admission: Option<Admission>) {
     metrics::counter!("tidemark_snapshot_scans_total").increment(1);
-    match members[0].task.host.open_scan(&members[0].task.replica, as_of, Selection::All).await {
+    match open_scan(&members[0].task, as_of, Selection::All).await {
         Ok(scan) => send_scan(members, scan, as_of).await,
         Err(refusal) => members.into_iter().for_each(|member| drop(member.reply.send(Err(refusal.clone())))),
     }

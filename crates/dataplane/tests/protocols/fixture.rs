@@ -101,7 +101,10 @@ impl Deployment {
         let run_worker = async move {
             let network = bind_network().await;
             let address = network.get_address().to_owned();
-            let host = PartitionHost::start(ClusterView { node_id: NodeId(node), network, ..view }, config).unwrap();
+            let directory = tempfile::tempdir().unwrap();
+            let host =
+                PartitionHost::start(ClusterView { node_id: NodeId(node), network, ..view }, config, directory.path())
+                    .unwrap();
             report_start.send((host, address, Handle::current())).ok();
             stopped.await.ok();
         };

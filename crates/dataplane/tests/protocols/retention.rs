@@ -71,35 +71,34 @@ async fn requests_wait_for_history_that_is_being_restored() {
 }
 
 #[tokio::test]
-async fn the_budget_revokes_the_oldest_holds_but_not_retained_history() {
-    const BUDGET_BYTES: usize = 400_000;
+async fn the_budget_revokes_the_snapshot_that_frees_the_most_and_not_the_oldest() {
+    const BUDGET_BYTES: usize = 200_000;
     const END: u64 = 100_000;
     let mut deployment = Deployment::start().await;
     let compaction = tokio::sync::watch::Sender::default();
     deployment.client_view.compaction = compaction.subscribe();
     let config = HostConfig { history_budget_bytes: BUDGET_BYTES, ..HostConfig::default() };
     let worker = deployment.start_worker_with_config(1, config).await;
-    let (held, retained) = (deployment.create_view("held", &[1]), deployment.create_view("retained", &[1]));
-    let hosted = [load_partition(&worker, held, 400), load_partition(&worker, retained, 10)];
-    for timestamp in (1000..=END).step_by(1000) {
-        rewrite_rows(&hosted[0], timestamp, 400);
-        rewrite_rows(&hosted[1], timestamp, 10);
+    let partition = deployment.create_view("queue", &[1]);
+    let hosted = load_partition(&worker, partition, 10);
+    // Only a snapshot between these two times sees the further rows.
+    for (timestamp, diff) in [(3000, 1), (5000, -1)] {
+        hosted.append(build_batch(timestamp, &Vec::from_iter((10..50_000).map(|key| (key, 7, diff)))));
     }
-    let holds = vec![
-        Hold::new_global(HoldKind::Standing, END),
-        Hold::new_global(HoldKind::Snapshot, 2000),
-        Hold::new_global(HoldKind::Snapshot, END - 5000),
-        Hold::new_global(HoldKind::Default, AS_OF),
-        Hold::new(HoldKind::Archive, retained.collection, 0),
-    ];
+    hosted.advance_upper(END + 1);
+    let mut holds = Vec::from([2000, 4000, 6000].map(|timestamp| Hold::new_global(HoldKind::Snapshot, timestamp)));
+    holds.push(Hold::new_global(HoldKind::Standing, END));
     compaction.send_replace(std::sync::Arc::new(Compaction::new(holds, END - 2000)));
     deployment.publish_timestamp(END);
-    wait_until(|| worker.host.list_statuses().iter().map(|status| status.history_bytes).sum::<usize>() <= BUDGET_BYTES)
-        .await;
+    wait_until(|| hosted.get_store().get_stats().get_history_bytes() <= BUDGET_BYTES).await;
 
     let client = PeekClient::new(deployment.client_view.clone());
-    assert_eq!(read_rows(&client, 2000, build_lookup(held, 0)).await.unwrap_err().state, SqlState::SNAPSHOT_TOO_OLD);
-    assert_eq!(read_rows(&client, END - 5000, build_lookup(held, 0)).await, Ok(vec![(vec![0, 95_000], 1)]));
-    assert_eq!(read_rows(&client, 2000, build_lookup(retained, 0)).await, Ok(vec![(vec![0, 2000], 1)]));
-    assert_eq!(worker.host.list_throttles(), []);
+    let error = read_rows(&client, 4000, build_lookup(partition, 0)).await.unwrap_err();
+    assert_eq!(error.state, SqlState::SNAPSHOT_TOO_OLD);
+    for timestamp in [2000, 6000] {
+        assert_eq!(
+            read_rows(&client, timestamp, build_lookup(partition, 0)).await,
+            Ok(vec![(vec![0, AS_OF as i64], 1)])
+        );
+    }
 }

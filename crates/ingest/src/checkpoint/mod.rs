@@ -1,4 +1,4 @@
-//! The checkpoint file: a replica's state after one cut, with each table's retained history.
+//! The checkpoint file: a replica's state after one cut, with each table's history that is in no file.
 //!
 //! The file is the format version followed by length-prefixed frames: the header, each
 //! table's rows, and each table's since and history, in partition order. The consensus layer adds the
@@ -15,6 +15,7 @@ use anyhow::{Context, ensure};
 use tidemark_consensus::disk::{Format, Stored, encode_value};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp, UpdateBatch};
 use tidemark_store::{Change, Partition, Scan, Selection};
+use tidemark_timeline::Compaction;
 
 use self::stored::{HistoryHeader, StoredChanges, StoredHeader, StoredRows, TableHeader};
 use crate::protocol::LogState;
@@ -49,8 +50,9 @@ impl PinnedCheckpoint {
         Ok(Self { header, tables })
     }
 
-    /// Writes the file. Each list in it is a run of `Some` frames that ends with a `None` frame.
-    pub fn write_to(self, output: impl Write) -> anyhow::Result<()> {
+    /// Writes the file. Each list in it is a run of `Some` frames that ends with a `None` frame. It omits the
+    /// changes that `compaction` leaves to archives.
+    pub fn write_to(self, output: impl Write, compaction: &Compaction) -> anyhow::Result<()> {
         let as_of = self.header.state.get_upper() - 1;
         let mut writer = FrameWriter { output, buffer: Vec::new() };
         writer.output.write_all(&(Format::CURRENT as u32).to_le_bytes())?;
@@ -62,11 +64,11 @@ impl PinnedCheckpoint {
             writer.write_frame(&Some(TableHeader { partition: partition.into(), key_columns, last_write }))?;
             writer
                 .write_list(scan.filter(|rows| !rows.is_empty()).map(|rows| StoredRows { rows: rows.into_parts() }))?;
-            stores.push(store);
+            stores.push((store, compaction.get_partition_since(partition)));
         }
         writer.write_frame(&None::<TableHeader>)?;
-        for store in stores {
-            let (since, history) = read_history(&store, as_of);
+        for (store, required_since) in stores {
+            let (since, history) = read_history(&store, required_since, as_of);
             writer.write_frame(&HistoryHeader { since })?;
             writer.write_list(history.into_iter().map(StoredChanges::from))?;
         }
@@ -74,9 +76,9 @@ impl PinnedCheckpoint {
     }
 }
 
-/// Returns the since of `store`, at most `as_of`, and the updates after it through `as_of`.
-fn read_history(store: &Partition, as_of: Timestamp) -> (Timestamp, Vec<UpdateBatch>) {
-    let mut since = store.get_since();
+/// Returns the since of `store`, clamped to `required_since..=as_of`, and the updates after it through `as_of`.
+fn read_history(store: &Partition, required_since: Timestamp, as_of: Timestamp) -> (Timestamp, Vec<UpdateBatch>) {
+    let mut since = store.get_since().max(required_since);
     // Each retry follows a compaction, so `since` increases.
     while since < as_of {
         match store.get_changes(since, usize::MAX) {

@@ -55,7 +55,7 @@ fn rewrite_checkpoint(bytes: &[u8]) -> Vec<u8> {
     let (header, tables) = CheckpointReader::open(bytes).unwrap().load_tables().unwrap();
     assert_eq!(tables.get_current_row(PARTITION, &Key::pack([Datum::Int(7)])), Some(build_row()));
     let mut output = Vec::new();
-    PinnedCheckpoint::new(header, &tables).unwrap().write_to(&mut output).unwrap();
+    PinnedCheckpoint::new(header, &tables).unwrap().write_to(&mut output, &Default::default()).unwrap();
     output
 }
 

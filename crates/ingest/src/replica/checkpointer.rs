@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidemark_runtime::ThreadPriority;
+use tidemark_repr::work;
+use tidemark_runtime::pool::{self, Priority};
 use tidemark_runtime::task::JoinSet;
 use tidemark_timeline::Backoff;
 use tokio::time::Instant;
@@ -147,26 +148,18 @@ async fn save_checkpoint(context: &ReplicaContext, checkpoint: PinnedCheckpoint)
     let position = checkpoint.header.state.get_position().context("no cut has named the log")?;
     let mut file = context.group.create_snapshot_file()?;
     file.set_pause_ratio(PAUSE_RATIO);
+    let compaction = context.worker.control.get_compaction();
     let write_file = move || {
-        checkpoint.write_to(BufWriter::with_capacity(256 << 10, &mut file))?;
+        checkpoint.write_to(BufWriter::with_capacity(256 << 10, &mut file), &compaction)?;
         anyhow::Ok(file)
     };
-    let file = run_in_background(write_file).await??;
+    // The writer mostly waits for the disk or pauses. In the background it would stall the replica whenever it is
+    // descheduled while it holds a table's read lock.
+    let file = pool::run_job(Priority::Foreground, || work::run_blocking(write_file)).await?;
     let file_bytes = file.get_length();
     context.group.register_snapshot(position, file).await?;
     context.checkpoint_timestamp.send_modify(|latest| *latest = timestamp.max(*latest));
     tracing::info!(log = %context.log, timestamp, file_bytes, elapsed = ?start.elapsed(), "wrote a checkpoint");
     metrics::gauge!("tidemark_log_checkpoint_bytes", "log" => context.log.to_string()).set(file_bytes as f64);
     Ok(file_bytes)
-}
-
-/// Runs `task` on a new thread that never preempts another. A lower share of the processor would stall
-/// the replica whenever the thread is descheduled while it holds a table's read lock.
-async fn run_in_background<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> anyhow::Result<T> {
-    let (sender, result) = tokio::sync::oneshot::channel();
-    tidemark_runtime::thread::Builder::new().name("checkpoint".into()).spawn(move || {
-        ThreadPriority::Batch(0).apply_to_current_thread();
-        sender.send(task()).ok();
-    })?;
-    Ok(result.await?)
 }

@@ -24,11 +24,20 @@ pub(super) struct ServedTables {
     registrations: BTreeMap<PartitionId, HostedPartition>,
     /// The catalog that `registrations` follows; `None` while the tables are not served.
     catalog: Option<Arc<Catalog>>,
+    /// Whether `catalog` has tables that are created after the last applied cut.
+    has_future_tables: bool,
 }
 
 impl ServedTables {
     pub fn new(context: Arc<ReplicaContext>) -> Self {
-        Self { context, tables: Tables::default(), bulk_write: None, registrations: BTreeMap::new(), catalog: None }
+        Self {
+            context,
+            tables: Tables::default(),
+            bulk_write: None,
+            registrations: BTreeMap::new(),
+            catalog: None,
+            has_future_tables: false,
+        }
     }
 
     pub fn get_tables(&self) -> &Tables {
@@ -104,7 +113,7 @@ impl ServedTables {
     pub fn advance_upper(&mut self, upper: Timestamp, is_latest: bool) {
         // Also during a replay: a dropped table, whose writes were skipped, must not advance.
         if is_latest || self.is_served() {
-            self.follow_catalog();
+            self.follow_catalog(upper);
         }
         tidemark_runtime::batch_writes(|| {
             // A registered store must advance through its registration, which feeds the streams.
@@ -120,19 +129,26 @@ impl ServedTables {
         });
     }
 
-    fn follow_catalog(&mut self) {
+    fn follow_catalog(&mut self, upper: Timestamp) {
         let worker = &self.context.worker;
         let metadata = worker.control.get_metadata();
-        if self.catalog.as_ref().is_some_and(|catalog| Arc::ptr_eq(catalog, &metadata.catalog)) {
+        if !self.has_future_tables
+            && self.catalog.as_ref().is_some_and(|catalog| Arc::ptr_eq(catalog, &metadata.catalog))
+        {
             return;
         }
-        self.catalog = Some(metadata.catalog.clone());
+        (self.catalog, self.has_future_tables) = (Some(metadata.catalog.clone()), false);
         self.registrations.retain(|&partition, _| metadata.get_log(partition).is_some());
         self.tables.retain_tables(|partition| metadata.get_log(partition).is_some());
         for (partition, item) in list_tables(&metadata, self.context.log) {
             let store = &self.tables.ensure_table(partition, item.get_key_columns()).store;
+            if item.created_at >= upper {
+                self.has_future_tables = true;
+                continue;
+            }
             self.registrations.entry(partition).or_insert_with(|| {
-                // The history budget would otherwise take the time before the table existed for a hold.
+                // The store must not answer for earlier times, at which a restored archive can have rows.
+                store.advance_upper(upper);
                 store.compact(&Retention { since: item.created_at, index_since: item.created_at, snapshots: vec![] });
                 worker.host.register_partition(partition, store.clone())
             });

@@ -17,6 +17,14 @@ use tidemark_timeline::*;
 
 use crate::{COLLECTION, Encodings, NODE, PARTITION, POSITION, TRANSACTION, build_error};
 
+const ARCHIVE: tidemark_protocol::history::ArchiveStatus = tidemark_protocol::history::ArchiveStatus {
+    since: 1,
+    upper: 2,
+    gap_count: 3,
+    byte_count: 4,
+    is_truncated: true,
+    is_complete: false,
+};
 const VALUE: OracleValue = OracleValue { timestamp: 21, metadata_version: 22 };
 const EXCEPTION: FrontierException = FrontierException { partition: PARTITION, upper: 23, is_hydrated: true };
 
@@ -133,7 +141,7 @@ fn feed_messages_keep_their_bytes() {
         Report::LogHead(LogHead { log: LogId(1), position: POSITION, tables: vec![(COLLECTION, 2)] }),
         Report::LogStatus(LogStatus { log: LogId(1), checkpoint: 2, leader_voters: Some(vec![NODE]) }),
         Report::Holds(holds),
-        Report::Throttles(vec![COLLECTION]),
+        Report::Archives([(PARTITION, ARCHIVE)].into()),
         Report::RoundTrips([(NODE, 1)].into()),
         Report::Lookups(
             [(
@@ -192,6 +200,7 @@ fn control_messages_keep_their_bytes() {
         id: NODE,
         memory_bytes: 2,
         led_logs: vec![LogId(3)],
+        archives: [(PARTITION, ARCHIVE)].into(),
         frontiers: Some(build_frontiers()),
     }];
     let holds =

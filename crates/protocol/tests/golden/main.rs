@@ -5,6 +5,7 @@
 
 mod control;
 mod data;
+mod history;
 
 use std::fmt::Write;
 

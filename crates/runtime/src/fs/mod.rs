@@ -74,3 +74,10 @@ pub fn measure_free_bytes(directory: &Path) -> Option<u64> {
     let status = rustix::fs::statvfs(directory).ok().filter(|status| status.f_blocks > 0)?;
     Some(status.f_bavail.saturating_mul(status.f_frsize))
 }
+
+/// Returns the size of the file system of `directory`, if that reports one.
+pub fn measure_total_bytes(directory: &Path) -> Option<u64> {
+    return_if_simulated!(None);
+    let status = rustix::fs::statvfs(directory).ok().filter(|status| status.f_blocks > 0)?;
+    Some(status.f_blocks.saturating_mul(status.f_frsize))
+}

@@ -67,6 +67,8 @@ pub enum Service {
     Health,
     /// Tells a starting node a coordinator's [`DeploymentIdentity`](crate::DeploymentIdentity).
     Identity,
+    /// Reads and copies of history.
+    History,
     /// The usage of a node's memory accounts.
     Memory,
 }

@@ -37,4 +37,9 @@ pub(super) const DEFINITIONS: &[Definition] = &[
          client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, \
          state_change timestamptz, wait_event_type text, wait_event text, state text, query text, backend_type text, node text",
     ),
+    declare_relation(
+        "tidemark.archives",
+        "name text, schema text, partition int4, node text, since int8, upper int8, gap_count int8, file_bytes int8, \
+         is_truncated bool",
+    ),
 ];

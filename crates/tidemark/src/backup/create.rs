@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_catalog::Item;
-use tidemark_client::{PeekClient, ReadCoordinator};
+use tidemark_client::{HistoryClient, PeekClient, ReadCoordinator};
 use tidemark_expr::{Mfp, RelationExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{Key, PartitionId, RowBatch, RowBatchBuilder, SqlError, SqlState, Timestamp};
@@ -44,7 +44,7 @@ pub struct BackupOptions {
     target: TargetOptions,
 }
 
-/// Copies the catalog and all tables at the current read timestamp.
+/// Copies the catalog and all tables at the current read timestamp, and the retained history until then.
 pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     let directory = &std::path::absolute(&options.directory)?;
     let _lock = files::lock_directory(directory)?;
@@ -52,7 +52,7 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     let node = options.target.register_tool(&format!("backup-{:08x}", rand::random::<u32>())).await?;
     let reads = ReadCoordinator::start(&node.network, &node.control);
     let snapshot = tokio::time::timeout(options.timeout, reads.acquire_read_snapshot()).await;
-    let snapshot = snapshot.context("no majority of the coordinators answered")?;
+    let mut snapshot = snapshot.context("no majority of the coordinators answered")?;
     snapshot.catalog.check_no_restore()?;
 
     let mut manifest = Manifest::new(snapshot.timestamp);
@@ -69,6 +69,11 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
         manifest.files.insert(name, summary);
         manifest.row_count += row_count;
     }
+    drop(copies);
+    snapshot.hold.release();
+    let client = HistoryClient::new((&node).into());
+    super::history::copy_archives(&client, &snapshot.catalog, snapshot.timestamp, directory).await?;
+    manifest.add_other_files(directory)?;
     manifest.save(directory)?;
     println!(
         "Backed up {} rows ({} bytes) at timestamp {} to {}",

@@ -1,8 +1,8 @@
 //! The files of a backup.
 //!
 //! `catalog.bin` and one `ID-PARTITION.rows` for each table partition are sequences of records: a
-//! 32-bit little-endian length and a MessagePack value. `manifest.json` lists their lengths and
-//! checksums. It is written last, so a directory with a manifest is a complete backup.
+//! 32-bit little-endian length and a MessagePack value. The `.history` files are those of archives.
+//! `manifest.json` lists the lengths and checksums of all. It is written last, so a directory with a manifest is a complete backup.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -76,6 +76,17 @@ impl Manifest {
     /// Describes a backup without files.
     pub fn new(timestamp: Timestamp) -> Self {
         Self { format_version: FORMAT_VERSION, timestamp, row_count: 0, files: BTreeMap::new() }
+    }
+
+    /// Lists the files of `directory` that are not listed yet.
+    pub fn add_other_files(&mut self, directory: &Path) -> anyhow::Result<()> {
+        for path in tidemark_runtime::fs::list_directory(directory)? {
+            let name = path.file_name().context("a file has no name")?.to_string_lossy().into_owned();
+            if let std::collections::btree_map::Entry::Vacant(entry) = self.files.entry(name) {
+                entry.insert(FileSummary::compute(&path).with_context(|| format!("cannot read {}", path.display()))?);
+            }
+        }
+        Ok(())
     }
 
     /// Completes the backup in `directory`.

@@ -1,11 +1,12 @@
 //! `tidemark backup` and `tidemark restore`.
 //!
-//! A backup is the catalog and the rows of every table at one strict read timestamp. Views are not
-//! copied: a restore recomputes them. Both commands act as nodes do, so they need the deployment's
-//! certificates and no SQL role.
+//! A backup is the catalog and the rows of every table at one strict read timestamp, with the history that
+//! `RETAIN HISTORY` keeps until then. A restore recomputes the current rows of views. Both commands act as nodes do, so
+//! they need the deployment's certificates and no SQL role.
 
 mod create;
 mod format;
+mod history;
 mod restore;
 
 pub use create::{BackupOptions, create_backup};

@@ -3,6 +3,7 @@
 //! The timeline is advanced past the backup before anything is created, so every timestamp at which a
 //! restored object can be read is greater than the backup's, whatever the clocks say.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,12 +11,13 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_catalog::metadata::Role;
 use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, Item, ItemKind, RestoreStep};
-use tidemark_client::{ControlClient, WriteClient};
+use tidemark_client::{ClusterView, ControlClient, HistoryClient, WriteClient};
 use tidemark_protocol::write::{CommitError, CommitRequest, PartitionWrites};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
 use tidemark_runtime::{Frame, Network};
 
 use super::format::{self, CATALOG_FILE, Manifest, RecordReader};
+use super::history;
 use crate::deployment::TargetOptions;
 
 /// The number of partitions that are loaded at once, and of transactions in flight for each.
@@ -56,7 +58,7 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     // A deployment that will refuse the restore must keep its timeline.
     Catalog::clone(&control.get_metadata().catalog).apply(&start, timestamp)?;
     control.advance_timeline(timestamp.max(options.min_timestamp)).await.context("cannot advance the timeline")?;
-    let restorer = Restorer { network, control, directory, source: &catalog, backup_timestamp: timestamp };
+    let restorer = Restorer { network, control, directory, source: &catalog, manifest: &manifest };
     let restored_at = restorer.run_steps(start).await.context("the restore is incomplete; run this command again")?;
     println!("Restored {row_count} rows of timestamp {timestamp} at timestamp {restored_at}; views are hydrating");
     report_clusters_without_workers(control, &catalog);
@@ -68,7 +70,7 @@ struct Restorer<'a> {
     control: &'a ControlClient,
     directory: &'a Path,
     source: &'a Catalog,
-    backup_timestamp: Timestamp,
+    manifest: &'a Manifest,
 }
 
 impl Restorer<'_> {
@@ -80,12 +82,13 @@ impl Restorer<'_> {
         self.add_items(tables).await.context("cannot create the tables")?;
         self.load_tables().await?;
         self.add_items(others).await.context("cannot create the views and indexes")?;
+        self.load_history().await?;
         // This cut follows those of all rows, so its publication covers them.
         Ok(control.execute_ddl(vec![self.build_operation(RestoreStep::Finish)]).await?)
     }
 
     fn build_operation(&self, step: RestoreStep) -> CatalogOp {
-        CatalogOp::Restore { backup_timestamp: self.backup_timestamp, step }
+        CatalogOp::Restore { backup_timestamp: self.manifest.timestamp, step }
     }
 
     async fn add_items(&self, items: Vec<&Item>) -> anyhow::Result<()> {
@@ -109,6 +112,20 @@ impl Restorer<'_> {
         Ok(())
     }
 
+    async fn load_history(&self) -> anyhow::Result<()> {
+        let client = HistoryClient::new(ClusterView::new(self.network, self.control));
+        let target = self.control.get_metadata().catalog.clone();
+        let loads = history::list_files(self.manifest, self.directory)?.into_iter().map(async |file| {
+            let name = &self.source.get_item(file.partition.collection).context("a history file has no relation")?.name;
+            let restored = target.find_item(&name.schema, &name.item).context("a relation was not created")?;
+            let archive = PartitionId { collection: restored.id, ..file.partition };
+            history::restore_file(&client, archive, file)
+                .await
+                .with_context(|| format!("cannot load the history of {name}"))
+        });
+        stream::iter(loads).buffer_unordered(CONCURRENT_PARTITION_COUNT).try_collect().await
+    }
+
     async fn load_tables(&self) -> anyhow::Result<()> {
         let writes = WriteClient::new(self.network.clone(), self.control.clone());
         let target = self.control.get_metadata().catalog.clone();
@@ -126,8 +143,10 @@ fn verify_backup(directory: &Path) -> anyhow::Result<(Manifest, Catalog)> {
     let manifest = Manifest::load(directory)?;
     manifest.verify_file(directory, CATALOG_FILE)?;
     let catalog = RecordReader::open(directory.join(CATALOG_FILE))?.read_record()?.context("the catalog is empty")?;
-    for (_, partition) in format::list_table_partitions(&catalog) {
-        manifest.verify_file(directory, &format::format_partition_file(partition))?;
+    let row_files =
+        format::list_table_partitions(&catalog).map(|(_, partition)| format::format_partition_file(partition));
+    for name in BTreeSet::from_iter(row_files.chain(manifest.files.keys().cloned())) {
+        manifest.verify_file(directory, &name)?;
     }
     Ok((manifest, catalog))
 }

@@ -364,10 +364,12 @@ impl Injector<'_> {
             .iter()
             .try_for_each(|path| self.cluster.platform.remove_path(path))?;
         let changed_count = self.cluster.platform.corrupt_files(&directory, extension, &mut self.random)?;
+        self.cluster.platform.corrupt_files(&directory, "history", &mut self.random)?;
         // A worker that is down for longer loses its replicas, and deletes them unread.
         self.cluster.start_node(self.node)?;
         self.wait_until_ready(0).await?;
-        if changed_count > 0 && self.cluster.platform.list_files_with_extension(&directory, "corrupt")?.is_empty() {
+        let copies = self.cluster.platform.list_files_with_extension(&directory, "corrupt")?;
+        if changed_count > 0 && copies.iter().all(|path| path.ends_with("history.corrupt")) {
             let description = format!("{directory:?} has no copy of its {changed_count} corrupt .{extension} files");
             self.workload.report_violation(Promise::Retention, description);
         }

@@ -1,0 +1,64 @@
+//! The placement of archives, which keep the history that `RETAIN HISTORY` requires on disk.
+//!
+//! Each partition of a table has an archive on the replicas of its log. A view has one archive, whatever its
+//! generations, on the replicas of the default log. An archive is named by its partition in generation 0.
+
+use tidemark_repr::{LogId, NodeId, PartitionId, Stage};
+
+use crate::metadata::Metadata;
+use crate::{Catalog, Item};
+
+impl Item {
+    /// Lists the archives of this collection.
+    pub fn list_archives(&self) -> impl Iterator<Item = PartitionId> {
+        let archive_count = if self.get_retain_history_ms() > 0 { self.get_partition_count() } else { 0 };
+        (0..archive_count).map(|index| PartitionId::new(self.id, index))
+    }
+}
+
+impl Catalog {
+    /// Lists the archives of all collections.
+    pub fn list_archives(&self) -> impl Iterator<Item = PartitionId> {
+        self.list_collections().flat_map(|item| item.list_archives())
+    }
+}
+
+impl Metadata {
+    /// Returns the archive with the same rows as `partition`.
+    pub fn find_archive(&self, partition: PartitionId) -> Option<PartitionId> {
+        let is_split = self.get_generation(partition).is_some_and(|view| view.count_partitions(Stage::Output) > 1);
+        let item = self.catalog.get_item(partition.collection).filter(|_| partition.stage == Stage::Output)?;
+        let is_known = partition.generation == 0 || self.get_generation(partition).is_some();
+        item.list_archives().nth(partition.index as usize).filter(|_| is_known && !is_split)
+    }
+
+    /// Returns the log whose replicas keep `archive`.
+    pub fn get_archive_log(&self, archive: PartitionId) -> LogId {
+        self.get_log(archive).unwrap_or(Self::DEFAULT_LOG)
+    }
+
+    /// Returns the workers that must have a copy of `archive`.
+    pub fn get_archive_replicas(&self, archive: PartitionId) -> &[NodeId] {
+        self.logs.get(&self.get_archive_log(archive)).map_or(&[], |log| &log.replicas)
+    }
+
+    /// Lists the workers that keep a copy of `archive`: its replicas, and the former ones from which they still copy.
+    pub fn list_archivers(&self, archive: PartitionId) -> impl Iterator<Item = NodeId> {
+        let log = self.logs.get(&self.get_archive_log(archive));
+        log.into_iter().flat_map(|log| log.replicas.iter().chain(&log.retiring)).copied()
+    }
+
+    /// Returns whether `partition` names an archive of which `node` keeps a copy.
+    pub fn is_archiver(&self, node: NodeId, partition: PartitionId) -> bool {
+        self.find_archive(partition) == Some(partition) && self.list_archivers(partition).any(|other| other == node)
+    }
+
+    /// Lists the replicas that compute the changes of `archive`.
+    pub fn list_archive_producers(&self, archive: PartitionId) -> Vec<(PartitionId, NodeId)> {
+        let partitions = self.list_partitions(archive.collection);
+        let partitions = partitions.filter(|partition| self.find_archive(*partition) == Some(archive));
+        partitions
+            .flat_map(|partition| self.get_replicas(partition).iter().map(move |node| (partition, *node)))
+            .collect()
+    }
+}

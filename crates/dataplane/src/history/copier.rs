@@ -1,0 +1,166 @@
+//! Copies the times that a directory lacks of one archive from whichever node has them.
+//!
+//! The same procedure follows a view, fills a new or damaged copy, and writes a backup.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::Context;
+use tidemark_client::{HistoryClient, HistorySource};
+use tidemark_protocol::history::{Extent, HistorySpan};
+use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_store::{Changes, Selection};
+
+use super::directory::{PartReader, count_batch_bytes};
+use super::{HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
+
+/// What the nodes that are up have from some time onwards.
+#[derive(Default)]
+struct SearchResult {
+    /// The span that starts first.
+    best: Option<(HistorySource, HistorySpan)>,
+    /// Whether a replica that did not answer may have an earlier span.
+    has_silent_replica: bool,
+    /// Whether a copy of the archive that did not answer may have an earlier span.
+    has_silent_archiver: bool,
+}
+
+/// Extends the copy of one archive in one directory.
+pub struct ArchiveCopier {
+    client: HistoryClient,
+    directory: Arc<HistoryDirectory>,
+    archive: PartitionId,
+    /// The source of the last copied changes, and their last time.
+    last_copy: Option<(HistorySource, Timestamp)>,
+}
+
+impl ArchiveCopier {
+    /// Creates a copier that writes `archive` to `directory`.
+    pub fn new(client: HistoryClient, directory: Arc<HistoryDirectory>, archive: PartitionId) -> Self {
+        Self { client, directory, archive, last_copy: None }
+    }
+
+    /// Returns the time after the last one that the directory can read, or 0.
+    pub fn get_upper(&self) -> Timestamp {
+        self.directory.get_files(self.archive).list_intervals().last().map_or(0, |interval| interval.end)
+    }
+
+    /// Returns the first time that the archive should have.
+    pub fn get_required_since(&self) -> Timestamp {
+        let (cluster, collection) = (self.client.get_cluster(), self.archive.collection);
+        let catalog = &cluster.get_metadata().catalog;
+        let first_timestamp = catalog.get_item(collection).map_or(0, |item| catalog.get_first_timestamp(item));
+        let hold = cluster.compaction.borrow().find_hold(tidemark_timeline::HoldKind::Retention, collection);
+        hold.unwrap_or(0).max(first_timestamp)
+    }
+
+    /// Copies what other nodes have of `times`. Returns false if another copy of the archive may have more of them.
+    pub async fn copy_missing_times(&mut self, times: Range<Timestamp>) -> anyhow::Result<bool> {
+        let (mut cursor, mut is_complete) = (times.start, true);
+        loop {
+            let files = self.directory.get_files(self.archive);
+            cursor = cursor.max(files.truncated_since);
+            let intervals = files.list_intervals();
+            drop(files);
+            let current_interval = intervals.iter().find(|interval| interval.contains(&cursor));
+            cursor = current_interval.map_or(cursor, |interval| interval.end - 1);
+            if cursor + 1 >= times.end {
+                return Ok(is_complete);
+            }
+            let next_since = intervals.iter().map(|interval| interval.start).find(|since| *since > cursor);
+            let gap_upper = next_since.map_or(times.end, |since| times.end.min(since + 1));
+            let SearchResult { best, has_silent_replica, has_silent_archiver } = self.search_sources(cursor).await;
+            is_complete &= !has_silent_archiver;
+            // Extending the archive releases the hold on the skipped times, so it needs proof that they are gone.
+            let may_skip = next_since.is_some() || !(has_silent_replica || has_silent_archiver);
+            let best = best.filter(|(_, span)| span.since < gap_upper && (may_skip || !span.is_live));
+            cursor = match (best, next_since) {
+                (Some((source, span)), _) => self.copy_span(source, span, gap_upper).await?,
+                (None, Some(since)) => since,
+                (None, None) => return Ok(is_complete),
+            };
+        }
+    }
+
+    async fn search_sources(&self, from: Timestamp) -> SearchResult {
+        let cluster = self.client.get_cluster();
+        let metadata = cluster.get_metadata();
+        let archivers: Vec<NodeId> = metadata.list_archivers(self.archive).collect();
+        let mut candidates = metadata.list_archive_producers(self.archive);
+        for node in &archivers {
+            if !candidates.contains(&(self.archive, *node)) {
+                candidates.push((self.archive, *node));
+            }
+        }
+        // The local replica of a table costs no network, and the previous source of a view no snapshot.
+        let last_node = self.last_copy.map(|(source, _)| source.node);
+        candidates.sort_by_key(|(_, node)| (*node != cluster.node_id, Some(*node) != last_node));
+        let mut result = SearchResult::default();
+        for (partition, node) in candidates {
+            match self.client.fetch_span(HistorySource::new(node, partition), from).await {
+                Ok(Some(span)) if result.best.is_none_or(|(_, best)| span.since < best.since) => {
+                    let best = Some((HistorySource { node, partition, process_nonce: Some(span.process_nonce) }, span));
+                    if span.since == from {
+                        return SearchResult { best, ..SearchResult::default() };
+                    }
+                    result.best = best;
+                }
+                Ok(_) => {}
+                Err(_) if self.client.is_node_down(node) => {}
+                Err(_) if archivers.contains(&node) => result.has_silent_archiver = true,
+                Err(_) => result.has_silent_replica = true,
+            }
+        }
+        result
+    }
+
+    /// Copies one file of the changes of `span` below `upper`, after a snapshot if one is due. Returns their last time.
+    async fn copy_span(
+        &mut self,
+        source: HistorySource,
+        span: HistorySpan,
+        upper: Timestamp,
+    ) -> anyhow::Result<Timestamp> {
+        let (since, upper) = (span.since, upper.min(span.upper));
+        let is_view = self.client.get_cluster().get_metadata().get_log(self.archive).is_none();
+        let may_be_other_build = is_view && (span.has_snapshot || self.last_copy != Some((source, since)));
+        if may_be_other_build
+            || self.directory.get_files(self.archive).is_snapshot_due(since, self.get_required_since())
+        {
+            self.copy_snapshot(source, since).await?;
+        }
+        self.last_copy = Some((source, since));
+        let (mut changes, mut byte_count) = (Changes { batches: Vec::new(), upper: since + 1 }, 0);
+        while changes.upper < upper && byte_count < HISTORY_FILE_BYTES as u64 {
+            let next = self.client.fetch_changes(source, changes.upper - 1).await?;
+            byte_count += count_batch_bytes(&next.batches);
+            changes.batches.extend(next.batches.into_iter().filter(|batch| batch.timestamp < upper));
+            changes.upper = next.upper.min(upper);
+        }
+        let last_timestamp = changes.upper - 1;
+        if last_timestamp > since {
+            self.directory.write_changes(self.archive, since, changes).await?;
+        }
+        self.last_copy = Some((source, last_timestamp));
+        Ok(last_timestamp)
+    }
+
+    async fn copy_snapshot(&self, source: HistorySource, timestamp: Timestamp) -> anyhow::Result<()> {
+        let (mut scan, mut writer) = (self.client.create_scan(source, timestamp, Selection::All), None);
+        while let Some(batch) = scan.fetch_batch().await? {
+            writer = Some(self.directory.write_batches(writer, vec![batch]).await?);
+        }
+        let writer = writer.context("a scan has no reply")?;
+        Ok(self.directory.finish_file(writer, self.archive, Extent::new_snapshot(timestamp)).await?)
+    }
+}
+
+/// Adds the updates of `file` to the archive `target`.
+pub async fn upload_file(client: &HistoryClient, target: HistorySource, file: Arc<HistoryFile>) -> anyhow::Result<()> {
+    let (extent, mut reader, mut cursor) = (file.extent, PartReader::from_file(file), None);
+    while let Some(changes) = reader.read_block().await? {
+        cursor = client.write_file(target, cursor, changes.batches, None).await?;
+    }
+    client.write_file(target, cursor, Vec::new(), Some(extent)).await?;
+    Ok(())
+}

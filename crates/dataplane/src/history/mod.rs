@@ -1,0 +1,42 @@
+//! History on disk: immutable, checksummed files with the updates of one partition at the times `[lower, upper)`.
+//!
+//! - A worker *spills* the oldest changes of a replica when it is above its memory budget. A read undoes them, as it
+//!   does the changelog.
+//! - An *archive* keeps what `RETAIN HISTORY` requires, on each replica of a log. It has snapshots as well, so it
+//!   depends on no replica, no input and no later file. The cost of a read does not grow with its age, and a gap
+//!   makes only its own times unreadable.
+//!
+//! # Invariant
+//!
+//! A read at `t` sums a snapshot or a replica's contents with the changes of every time between that one and `t`, or
+//! is refused. Files only state what a replica has computed, so they may overlap and may come from any node. Two builds
+//! of the server can evaluate a view differently, so in the archive of a view each snapshot and the changes up to the
+//! next one come from one process.
+
+mod archiver;
+mod copier;
+mod directory;
+mod file;
+mod file_set;
+mod reader;
+mod server;
+
+use tidemark_repr::work;
+use tidemark_runtime::pool::{self, Priority};
+
+pub(crate) use archiver::maintain_archives;
+pub use copier::{ArchiveCopier, upload_file};
+pub use directory::HistoryDirectory;
+pub(crate) use directory::count_batch_bytes;
+pub use file::HistoryFile;
+pub(crate) use reader::ReadLimits;
+pub(crate) use server::HistoryServer;
+
+/// The size at which a file of changes ends. It is also the unit in which history expires, and the least between two
+/// snapshots. Larger files would make reads of a small view slower, and smaller ones more numerous.
+pub const HISTORY_FILE_BYTES: usize = 4 << 20;
+
+/// Runs `access_files`, which mostly waits for the disk.
+async fn run_file_job<T: Send + 'static>(access_files: impl FnOnce() -> T + Send + 'static) -> T {
+    pool::run_job(Priority::Background, || work::run_blocking(access_files)).await
+}

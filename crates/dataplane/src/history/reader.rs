@@ -1,0 +1,199 @@
+//! Reads at any time: from memory, else from the worker's own files, else from the archive on other workers.
+
+use std::sync::Arc;
+
+use tidemark_client::HistorySource;
+use tidemark_protocol::replica::Refusal;
+use tidemark_repr::memory::{MemoryAccount, MemoryKind};
+use tidemark_repr::{Diff, PartitionId, SqlError, SqlState, Timestamp, UpdateBatch, work};
+use tidemark_runtime::pool::{self, Priority};
+use tidemark_store::{Changes, Partition, Scan, Selection};
+use tokio::sync::Semaphore;
+
+use super::file_set::{FilePart, FileSet, count_part_bytes};
+use crate::host::{HostState, Replica};
+
+/// The scans of a worker that read files at the same time. More would only divide the disk among them.
+const MAX_LOADING_SCAN_COUNT: usize = 8;
+/// Scans may use this much memory also under a smaller history budget.
+const MIN_SCAN_MEMORY_BYTES: usize = 1 << 30;
+
+/// Bounds the scans of a worker at times that are not in memory.
+pub(crate) struct ReadLimits {
+    loading_slots: Semaphore,
+    /// The rows that those scans have read and not returned.
+    account: Arc<MemoryAccount>,
+    limit_bytes: usize,
+}
+
+impl ReadLimits {
+    pub fn new(history_budget_bytes: usize) -> Self {
+        Self {
+            loading_slots: Semaphore::new(MAX_LOADING_SCAN_COUNT),
+            account: Arc::new(MemoryAccount::new(MemoryKind::History)),
+            limit_bytes: history_budget_bytes.max(MIN_SCAN_MEMORY_BYTES),
+        }
+    }
+
+    async fn add_changes(&self, mut scan: Scan, batches: Vec<UpdateBatch>, sign: Diff) -> Result<Scan, Refusal> {
+        if self.account.get_bytes() > self.limit_bytes {
+            let message = format!("the reads of history on disk exceed a worker's limit of {} bytes", self.limit_bytes);
+            let error = SqlError::new(SqlState::OUT_OF_MEMORY, message);
+            return Err(Refusal::Failed(error.with_hint("Select rows by key, or raise --history-budget-bytes.")));
+        }
+        let account = self.account.clone();
+        let add_batches = move || {
+            for batch in &batches {
+                work::charge_rows(batch.rows.len());
+                let _scope = account.enter();
+                scan.add_changes(batch, sign);
+            }
+            scan
+        };
+        Ok(pool::run_job(Priority::Background, add_batches).await)
+    }
+}
+
+/// Returns a scan whose result is what is added to it.
+fn create_empty_scan(timestamp: Timestamp, selection: Selection) -> Scan {
+    let partition = Arc::new(Partition::new(Vec::new(), timestamp));
+    partition.advance_upper(timestamp + 1);
+    partition.scan(timestamp, selection).expect("a new partition is readable at its first time")
+}
+
+/// Returns the result of `read` on `replica`, or the since in its memory if the time is compacted there.
+fn read_memory<T>(
+    replica: Option<&Replica>,
+    read: impl FnOnce(&Replica) -> Result<T, Refusal>,
+) -> Result<Result<T, Timestamp>, Refusal> {
+    match replica.map(read) {
+        None => Ok(Err(Timestamp::MAX)),
+        Some(Err(Refusal::Compacted { since })) => Ok(Err(since)),
+        Some(result) => result.map(Ok),
+    }
+}
+
+/// Returns the refusal of `timestamp`, with the next time that is readable.
+fn build_refusal(files: &FileSet, timestamp: Timestamp, memory_since: Timestamp) -> Refusal {
+    let next_snapshot = files.find_next_snapshot(timestamp).unwrap_or(Timestamp::MAX);
+    Refusal::Compacted { since: files.extend_since(memory_since).min(next_snapshot) }
+}
+
+impl HostState {
+    /// Starts reading `selection` of `replica` at `timestamp`, wherever its history is.
+    pub async fn open_scan(
+        &self,
+        replica: &Replica,
+        timestamp: Timestamp,
+        selection: Selection,
+    ) -> Result<Scan, Refusal> {
+        let local_result = self.open_local_scan(replica.id, Some(replica), timestamp, &selection).await;
+        let Err(Refusal::Compacted { since }) = local_result else { return local_result };
+        let selection = &selection;
+        let fetch_scan = |source| async move {
+            let mut remote_scan = self.history_client.create_scan(source, timestamp, selection.clone());
+            let mut scan = create_empty_scan(timestamp, selection.clone());
+            while let Some(batch) = remote_scan.fetch_batch().await? {
+                scan = self.read_limits.add_changes(scan, vec![batch], 1).await?;
+            }
+            Ok(scan)
+        };
+        self.ask_archivers(replica.id, since, fetch_scan).await
+    }
+
+    /// Like [`Partition::get_changes`], wherever the history of `replica` is.
+    pub async fn read_changes(
+        &self,
+        replica: &Replica,
+        after: Timestamp,
+        limit_bytes: usize,
+    ) -> Result<Changes, Refusal> {
+        let local_result = self.read_local_changes(replica.id, Some(replica), after, limit_bytes).await;
+        let Err(Refusal::Compacted { since }) = local_result else { return local_result };
+        Box::pin(self.ask_archivers(replica.id, since, |source| self.history_client.fetch_changes(source, after))).await
+    }
+
+    /// Returns the first success of `fetch` on the other copies of the archive of `partition`. This worker can read
+    /// from `since`.
+    async fn ask_archivers<T, Fetch: Future<Output = Result<T, Refusal>>>(
+        &self,
+        partition: PartitionId,
+        mut since: Timestamp,
+        fetch: impl Fn(HistorySource) -> Fetch,
+    ) -> Result<T, Refusal> {
+        let metadata = self.cluster.get_metadata();
+        let Some(archive) = metadata.find_archive(partition) else { return Err(Refusal::Compacted { since }) };
+        let (mut failure, mut down_count) = (None, 0);
+        for node in Vec::from_iter(metadata.list_archivers(archive).filter(|node| *node != self.cluster.node_id)) {
+            match fetch(HistorySource::new(node, archive)).await {
+                Ok(result) => {
+                    metrics::counter!("tidemark_history_reads_total", "source" => "peer").increment(1);
+                    return Ok(result);
+                }
+                Err(Refusal::Compacted { since: next_since }) => since = since.min(next_since),
+                Err(Refusal::Unavailable) if self.history_client.is_node_down(node) => down_count += 1,
+                Err(refusal) => failure = failure.max(Some(refusal)),
+            }
+        }
+        // A majority has each archived time, so the others cannot show that it is gone.
+        let may_have_time = down_count > metadata.get_archive_replicas(archive).len() / 2;
+        Err(failure.unwrap_or(if may_have_time { Refusal::Unavailable } else { Refusal::Compacted { since } }))
+    }
+
+    /// Like [`Self::open_scan`], from what this worker has of `partition`.
+    pub(super) async fn open_local_scan(
+        &self,
+        partition: PartitionId,
+        replica: Option<&Replica>,
+        timestamp: Timestamp,
+        selection: &Selection,
+    ) -> Result<Scan, Refusal> {
+        let memory_since = match read_memory(replica, |replica| replica.start_scan(timestamp, selection.clone()))? {
+            Ok(scan) => return Ok(scan),
+            Err(since) => since,
+        };
+        let files = self.history.get_files(partition);
+        let undo = replica.and_then(|replica| Some((replica, files.find_changes(timestamp + 1..memory_since + 1)?)));
+        let undo_bytes = undo.as_ref().map_or(u64::MAX, |(_, parts)| count_part_bytes(parts));
+        if let Some(parts) = files.find_contents(timestamp).filter(|parts| count_part_bytes(parts) < undo_bytes) {
+            drop(files);
+            metrics::counter!("tidemark_history_reads_total", "source" => "snapshot").increment(1);
+            return self.load_parts(create_empty_scan(timestamp, selection.clone()), parts, 1).await;
+        }
+        let (replica, parts) = undo.ok_or_else(|| build_refusal(&files, timestamp, memory_since))?;
+        drop(files);
+        // If a compaction has intervened, a retry finds the files that replace its changes.
+        let scan = replica.start_scan(memory_since, selection.clone()).map_err(|_| Refusal::Unavailable)?;
+        metrics::counter!("tidemark_history_reads_total", "source" => "changes").increment(1);
+        self.load_parts(scan, parts, -1).await
+    }
+
+    async fn load_parts(&self, mut scan: Scan, parts: Vec<FilePart>, sign: Diff) -> Result<Scan, Refusal> {
+        let _slot = self.read_limits.loading_slots.acquire().await;
+        let mut reader = self.history.create_reader(parts);
+        while let Some(changes) = reader.read_block().await.map_err(|_| Refusal::Unavailable)? {
+            scan = self.read_limits.add_changes(scan, changes.batches, sign).await?;
+        }
+        Ok(scan)
+    }
+
+    /// Like [`Self::read_changes`], from what this worker has of `partition`.
+    pub(super) async fn read_local_changes(
+        &self,
+        partition: PartitionId,
+        replica: Option<&Replica>,
+        after: Timestamp,
+        limit_bytes: usize,
+    ) -> Result<Changes, Refusal> {
+        let read_changelog = |replica: &Replica| replica.read_store(|store| store.get_changes(after, limit_bytes));
+        let memory_since = match read_memory(replica, read_changelog)? {
+            Ok(changes) => return Ok(changes),
+            Err(since) => since,
+        };
+        let files = self.history.get_files(partition);
+        let part =
+            files.list_changes_from(after + 1).next().ok_or_else(|| build_refusal(&files, after, memory_since))?;
+        metrics::counter!("tidemark_history_reads_total", "source" => "changes").increment(1);
+        self.history.create_reader(vec![part]).read_block().await.ok().flatten().ok_or(Refusal::Unavailable)
+    }
+}

@@ -1,0 +1,185 @@
+//! The worker's side of [history requests](tidemark_protocol::history).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_protocol::history::{
+    Extent, HistoryOperation, HistoryReply, HistoryRequest, HistoryResponse, HistorySpan,
+};
+use tidemark_protocol::replica::Refusal;
+use tidemark_repr::{Diff, PartitionId, RowBatchBuilder, SqlError, SqlState, Timestamp, UpdateBatch, work};
+use tidemark_runtime::pool::{self, Priority};
+use tidemark_runtime::timing::OPERATION_TIMEOUT;
+use tidemark_store::Scan;
+use tokio::time::Instant;
+
+use super::file::FileWriter;
+use super::file_set::FileSet;
+use crate::host::{HostState, Replica};
+
+/// The size of the rows or changes in one reply.
+const REPLY_BYTES: usize = 1 << 20;
+const MAX_CURSOR_COUNT: usize = 1024;
+
+/// An operation that takes several requests.
+enum Cursor {
+    Scan(Box<Scan>, Timestamp),
+    File(Box<FileWriter>),
+}
+
+pub(crate) struct HistoryServer {
+    process_nonce: u64,
+    /// Each cursor with the time of its last request.
+    cursors: Mutex<BTreeMap<u64, (Cursor, Instant)>>,
+}
+
+impl HistoryServer {
+    pub fn new() -> Self {
+        Self { process_nonce: rand::random(), cursors: Mutex::default() }
+    }
+
+    pub fn expire_cursors(&self) {
+        self.cursors.lock().retain(|_, (_, used_at)| used_at.elapsed() < OPERATION_TIMEOUT);
+    }
+
+    fn insert_cursor(&self, cursor: Cursor) -> Result<u64, Refusal> {
+        let (mut cursors, id) = (self.cursors.lock(), rand::random());
+        if cursors.len() >= MAX_CURSOR_COUNT {
+            return Err(Refusal::Unavailable);
+        }
+        cursors.insert(id, (cursor, Instant::now()));
+        Ok(id)
+    }
+
+    fn remove_cursor(&self, id: u64) -> Result<Cursor, Refusal> {
+        self.cursors.lock().remove(&id).map(|(cursor, _)| cursor).ok_or(Refusal::Unavailable)
+    }
+
+    pub async fn handle_request(host: Arc<HostState>, request: HistoryRequest) -> HistoryResponse {
+        let (server, HistoryRequest { partition, process_nonce, operation }) = (&host.history_server, request);
+        if process_nonce.is_some_and(|nonce| nonce != server.process_nonce) {
+            return Err(Refusal::Unavailable);
+        }
+        let replica = host.replicas.load().get(&partition).cloned();
+        let replica = replica.as_deref();
+        match operation {
+            HistoryOperation::FindSpan(from) => {
+                server.find_span(&host, partition, replica, from).map(HistoryReply::Span)
+            }
+            HistoryOperation::ReadChanges(after) => {
+                let changes = host.read_local_changes(partition, replica, after, REPLY_BYTES).await?;
+                Ok(HistoryReply::Changes(changes.batches, changes.upper))
+            }
+            HistoryOperation::OpenScan(timestamp, selection) => {
+                let scan = host.open_local_scan(partition, replica, timestamp, &selection).await?;
+                let errors = scan.get_errors().to_vec();
+                server.continue_scan(Box::new(scan), timestamp, errors).await
+            }
+            HistoryOperation::ContinueScan(cursor) => match server.remove_cursor(cursor)? {
+                Cursor::Scan(scan, timestamp) => server.continue_scan(scan, timestamp, Vec::new()).await,
+                Cursor::File(_) => Err(Refusal::Unavailable),
+            },
+            HistoryOperation::WriteFile { cursor, batches, extent } => {
+                server.write_file(&host, partition, cursor, batches, extent).await.map(HistoryReply::Written)
+            }
+        }
+    }
+
+    fn find_span(
+        &self,
+        host: &HostState,
+        partition: PartitionId,
+        replica: Option<&Replica>,
+        from: Timestamp,
+    ) -> Result<Option<HistorySpan>, Refusal> {
+        let metadata = host.cluster.get_metadata();
+        let live_span = match replica {
+            Some(replica) => self.find_live_span(host, replica, from),
+            // The replica may have the time once it is registered.
+            None if metadata.get_replicas(partition).contains(&host.cluster.node_id) => Err(Refusal::Unavailable),
+            None if metadata.is_archiver(host.cluster.node_id, partition) => Ok(None),
+            None => Err(Refusal::Unavailable),
+        };
+        let archived_span = self.find_archived_span(&host.history.get_files(partition), from);
+        if live_span.is_err() && archived_span.is_some_and(|span| span.since == from) {
+            return Ok(archived_span);
+        }
+        Ok(live_span?.into_iter().chain(archived_span).min_by_key(|span| span.since))
+    }
+
+    fn find_live_span(
+        &self,
+        host: &HostState,
+        replica: &Replica,
+        from: Timestamp,
+    ) -> Result<Option<HistorySpan>, Refusal> {
+        let since = match replica.read_store(|store| store.get_changes(from, 0)) {
+            _ if !replica.store.is_hydrated() => return Err(Refusal::Unavailable),
+            Ok(_) => from,
+            Err(Refusal::Compacted { since }) => host.history.get_files(replica.id).extend_since(since).max(from),
+            Err(refusal) => return Err(refusal),
+        };
+        let upper = replica.store.get_upper();
+        let span = HistorySpan { since, upper, is_live: true, has_snapshot: false, process_nonce: self.process_nonce };
+        Ok((upper > from + 1).then_some(span))
+    }
+
+    fn find_archived_span(&self, files: &FileSet, from: Timestamp) -> Option<HistorySpan> {
+        let interval = files.list_intervals().into_iter().find(|interval| interval.end > from + 1)?;
+        let since = interval.start.max(from);
+        let upper = files.find_next_snapshot(since).map_or(interval.end, |timestamp| interval.end.min(timestamp + 1));
+        let has_snapshot = files.find_contents(since).is_some_and(|parts| parts.len() == 1);
+        Some(HistorySpan { since, upper, is_live: false, has_snapshot, process_nonce: self.process_nonce })
+    }
+
+    async fn continue_scan(
+        &self,
+        mut scan: Box<Scan>,
+        timestamp: Timestamp,
+        errors: Vec<(SqlError, Diff)>,
+    ) -> HistoryResponse {
+        let read_rows = move || {
+            let mut rows = RowBatchBuilder::new();
+            while rows.get_byte_size() < REPLY_BYTES
+                && let Some(chunk) = scan.next()
+            {
+                work::charge_rows(chunk.len().max(1));
+                rows.push_batch(&chunk);
+            }
+            (scan, rows.finish())
+        };
+        let (scan, rows) = pool::run_job(Priority::Background, read_rows).await;
+        let cursor = if scan.is_exhausted() { None } else { Some(self.insert_cursor(Cursor::Scan(scan, timestamp))?) };
+        Ok(HistoryReply::Rows(UpdateBatch { timestamp, rows, errors }, cursor))
+    }
+
+    async fn write_file(
+        &self,
+        host: &HostState,
+        archive: PartitionId,
+        cursor: Option<u64>,
+        batches: Vec<UpdateBatch>,
+        extent: Option<Extent>,
+    ) -> Result<Option<u64>, Refusal> {
+        // With older metadata, the worker would delete the file.
+        if !host.cluster.get_metadata().is_archiver(host.cluster.node_id, archive) {
+            return Err(Refusal::Unavailable);
+        }
+        let writer = match cursor.map(|cursor| self.remove_cursor(cursor)).transpose()? {
+            Some(Cursor::File(writer)) => Some(*writer),
+            Some(Cursor::Scan(..)) => return Err(Refusal::Unavailable),
+            None => None,
+        };
+        let describe_error = |error| {
+            Refusal::Failed(SqlError::new(SqlState::DISK_FULL, format!("cannot write a history file: {error}")))
+        };
+        let writer = host.history.write_batches(writer, batches).await.map_err(describe_error)?;
+        match extent {
+            Some(extent) => {
+                host.history.finish_file(writer, archive, extent).await.map(|()| None).map_err(describe_error)
+            }
+            None => self.insert_cursor(Cursor::File(Box::new(writer))).map(Some),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Requests for the history that one node has of a partition, in its memory or in its files.
+
+use serde::{Deserialize, Serialize};
+use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
+use tidemark_store::Selection;
+
+use crate::replica::Refusal;
+
+/// The updates of a partition at the times `[lower, upper)`. With a `lower` of 0 they are a snapshot: the contents
+/// at `upper - 1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The first time.
+    pub lower: Timestamp,
+    /// The first time after the extent.
+    pub upper: Timestamp,
+}
+
+impl Extent {
+    /// Returns the extent of the snapshot at `timestamp`.
+    pub fn new_snapshot(timestamp: Timestamp) -> Self {
+        Self { lower: 0, upper: timestamp + 1 }
+    }
+
+    /// Returns whether the extent is a snapshot.
+    pub fn is_snapshot(self) -> bool {
+        self.lower == 0
+    }
+
+    /// Returns the last time of the extent.
+    pub fn get_last_timestamp(self) -> Timestamp {
+        self.upper - 1
+    }
+}
+
+/// A request on `Service::History`. The receiver asks no other node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HistoryRequest {
+    /// A replica or an archive of the receiver.
+    pub partition: PartitionId,
+    /// If set, only the process that returned it in a [`HistorySpan`] answers.
+    pub process_nonce: Option<u64>,
+    /// What the receiver is asked to do.
+    pub operation: HistoryOperation,
+}
+
+/// The operations of a [`HistoryRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HistoryOperation {
+    /// Returns the first `Span` that starts at or after this time and has a later one.
+    FindSpan(Timestamp),
+    /// Returns the next `Changes` after this time.
+    ReadChanges(Timestamp),
+    /// Returns the first `Rows` of a selection at a time.
+    OpenScan(Timestamp, Selection),
+    /// Returns the next `Rows` of the scan with this cursor.
+    ContinueScan(u64),
+    /// Appends to a file of an archive during a restore. The response is `Written`.
+    WriteFile {
+        /// The result of the previous request for the file.
+        cursor: Option<u64>,
+        /// The next updates.
+        batches: Vec<UpdateBatch>,
+        /// Completes the file.
+        extent: Option<Extent>,
+    },
+}
+
+/// The successful answers to a [`HistoryRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HistoryReply {
+    /// `None` if the node has nothing after the requested time.
+    Span(Option<HistorySpan>),
+    /// All updates after the requested time and below this upper.
+    Changes(Vec<UpdateBatch>, Timestamp),
+    /// A part of a scan, with the cursor of the next one.
+    Rows(UpdateBatch, Option<u64>),
+    /// The cursor of an incomplete file.
+    Written(Option<u64>),
+}
+
+/// The answer to a [`HistoryRequest`].
+pub type HistoryResponse = Result<HistoryReply, Refusal>;
+
+/// Times at which a node has the contents of a partition, and between which it has all changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistorySpan {
+    /// The first time.
+    pub since: Timestamp,
+    /// The first time after the span.
+    pub upper: Timestamp,
+    /// Whether the span ends at the upper of a replica, and not in an archive.
+    pub is_live: bool,
+    /// Whether the archive has a snapshot at `since`. The later changes may not fit any earlier snapshot.
+    pub has_snapshot: bool,
+    /// A random number of the node's process.
+    pub process_nonce: u64,
+}
+
+/// The state of one worker's copy of an archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// The first readable time.
+    pub since: Timestamp,
+    /// The time after the last readable one, or 0 if there is none.
+    pub upper: Timestamp,
+    /// The number of unreadable intervals between `since` and `upper`.
+    pub gap_count: u64,
+    /// The size of the files.
+    pub byte_count: u64,
+    /// Whether the quota has removed history that `RETAIN HISTORY` still covers.
+    pub is_truncated: bool,
+    /// Whether it had everything that the other copies had at its last comparison with them.
+    pub is_complete: bool,
+}

@@ -1,0 +1,106 @@
+//! The retained history in a backup: the files of each archive, up to the backup's timestamp.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tidemark_catalog::Catalog;
+use tidemark_client::{HistoryClient, HistorySource};
+use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, upload_file};
+use tidemark_protocol::replica::Refusal;
+use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_timeline::Backoff;
+
+use super::format::Manifest;
+
+/// The attempts without progress take about 25 s in all, in which a view is rebuilt or a worker is declared down.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(20));
+
+/// Copies every archive of `catalog` through `timestamp` into `directory`.
+pub(super) async fn copy_archives(
+    client: &HistoryClient,
+    catalog: &Catalog,
+    timestamp: Timestamp,
+    directory: &Path,
+) -> anyhow::Result<()> {
+    let files = HistoryDirectory::open(directory.into(), true, u64::MAX)?;
+    for item in catalog.list_collections() {
+        for archive in item.list_archives() {
+            let mut copier = ArchiveCopier::new(client.clone(), files.clone(), archive);
+            let is_complete = copy_archive(&mut copier, timestamp).await;
+            if !is_complete.with_context(|| format!("cannot copy the history of {}", item.name))? {
+                // A view that lags or has failed must not prevent a backup of the tables.
+                ensure!(item.as_table().is_none(), "no replica serves the history of {}", item.name);
+                let upper = copier.get_upper();
+                eprintln!(
+                    "warning: {} lags or has stopped; its history is included below timestamp {upper}",
+                    item.name
+                );
+            }
+        }
+    }
+    files.delete_obsolete_files().await;
+    Ok(())
+}
+
+/// Returns whether the copy has reached `timestamp`.
+async fn copy_archive(copier: &mut ArchiveCopier, timestamp: Timestamp) -> anyhow::Result<bool> {
+    let mut backoff = RETRY_BACKOFF;
+    loop {
+        let (since, previous_upper) = (copier.get_required_since(), copier.get_upper());
+        let result = copier.copy_missing_times(since..timestamp + 1).await;
+        let has_reached_end = since >= timestamp || copier.get_upper() > timestamp;
+        if copier.get_upper() > previous_upper {
+            backoff = RETRY_BACKOFF;
+        }
+        let is_last_attempt = backoff.get_delay() == backoff.get_max_delay();
+        match result {
+            Ok(true) if has_reached_end || is_last_attempt => return Ok(has_reached_end),
+            Ok(_) => ensure!(!is_last_attempt, "an ingest worker that is up does not answer"),
+            Err(error) if is_last_attempt || !error.is::<Refusal>() => return Err(error),
+            Err(_) => {}
+        }
+        tokio::time::sleep(backoff.record_failure()).await;
+    }
+}
+
+/// Lists the history files that `manifest` names.
+pub(super) fn list_files(manifest: &Manifest, directory: &Path) -> anyhow::Result<Vec<Arc<HistoryFile>>> {
+    let mut files = Vec::new();
+    for name in manifest.files.keys() {
+        files.extend(HistoryFile::load_description(directory.join(name))?.map(Arc::new));
+    }
+    Ok(files)
+}
+
+/// Adds `file` to every copy of `archive` whose worker is up. The others copy it from those.
+pub(super) async fn restore_file(
+    client: &HistoryClient,
+    archive: PartitionId,
+    file: Arc<HistoryFile>,
+) -> anyhow::Result<()> {
+    let mut backoff = RETRY_BACKOFF;
+    loop {
+        match upload_to_replicas(client, archive, &file).await {
+            Err(_) if backoff.get_delay() < backoff.get_max_delay() => {
+                tokio::time::sleep(backoff.record_failure()).await
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn upload_to_replicas(
+    client: &HistoryClient,
+    archive: PartitionId,
+    file: &Arc<HistoryFile>,
+) -> anyhow::Result<()> {
+    let metadata = client.get_cluster().get_metadata();
+    let replicas = metadata.get_archive_replicas(archive);
+    let targets = replicas.iter().filter(|node| !client.is_node_down(**node));
+    let uploads = targets.map(|node| upload_file(client, HistorySource::new(*node, archive), file.clone()));
+    let upload_count = futures::future::try_join_all(uploads).await?.len();
+    ensure!(upload_count > replicas.len() / 2, "only {upload_count} of its {} ingest workers are up", replicas.len());
+    Ok(())
+}
