@@ -106,10 +106,6 @@ impl NodeDescriptor {
     }
 }
 
-/// The cuts of all logs that the coordinators should keep at most. They copy them into each snapshot, which delays the
-/// next cut. Ingest workers take checkpoints early to stay near this number.
-pub const RETAINED_CUT_BUDGET: u64 = 250_000;
-
 /// The placement of a log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LogDescriptor {

@@ -1,5 +1,7 @@
 //! Purges the log below the snapshot and deletes its segments.
 
+use std::sync::atomic::Ordering;
+
 use openraft::async_runtime::WatchReceiver;
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tokio::time::sleep;
@@ -44,7 +46,8 @@ async fn find_purge_index(replica: &Replica, snapshot_index: u64) -> Option<u64>
     let share_bytes = disk_space.compute_share_bytes(replica.wal.measure_spare_bytes().await);
     let retained_bytes = replica.options.retained_bytes.min(share_bytes);
     let by_count = snapshot_index.checked_sub(RETAINED_ENTRY_COUNT / disk_space.get_log_count());
-    replica.wal.lock_index().find_purge_index(snapshot_index, retained_bytes).max(by_count)
+    let discarded = replica.first_retained_index.load(Ordering::Relaxed).checked_sub(1);
+    replica.wal.lock_index().find_purge_index(snapshot_index, retained_bytes).max(by_count).max(discarded)
 }
 
 /// Deletes purged segments, and purges all entries below the snapshot while the log cannot be written.

@@ -200,6 +200,13 @@ impl Group {
         Ok(())
     }
 
+    /// Frees the disk space of the entries through `position`, which a snapshot must cover. A follower that lacks one of
+    /// them gets the snapshot.
+    pub async fn discard_entries(&self, position: LogPosition) -> Result<()> {
+        self.replica.first_retained_index.fetch_max(position.index + 1, Ordering::Relaxed);
+        Ok(self.replica.wal.close_segment().await?)
+    }
+
     /// Returns whether the current snapshot was found to be corrupt. Peers that need it wait until the user registers
     /// another one.
     pub fn is_snapshot_corrupt(&self) -> bool {

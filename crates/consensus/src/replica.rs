@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use openraft::ReadPolicy;
 use openraft::raft::{SnapshotResponse, VoteRequest};
@@ -32,6 +32,8 @@ pub struct Replica {
     pub snapshots: SnapshotStore,
     /// Set while the host needs the memory or the disk space that a snapshot would free.
     pub is_snapshot_requested: AtomicBool,
+    /// No entry below this index is kept for lagging followers.
+    pub first_retained_index: AtomicU64,
     /// The target membership.
     pub members: Mutex<Vec<NodeId>>,
     /// Set from the end of the rejoin until the replica is closed.
@@ -94,6 +96,7 @@ impl Replica {
             wal: Wal::open(wal_config, snapshot)?,
             snapshots,
             is_snapshot_requested: AtomicBool::new(false),
+            first_retained_index: AtomicU64::new(0),
             members: Mutex::new(members),
             raft: watch::Sender::new(None),
             floor: Mutex::default(),

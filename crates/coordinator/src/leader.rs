@@ -205,6 +205,8 @@ impl Leader {
                 monitor: &self.monitor,
                 now_ms: self.active_ms,
             }));
+            metrics::gauge!("tidemark_retained_cuts")
+                .set(state.logs.values().map(|log| log.advances.len()).sum::<usize>() as f64);
             command.truncations = self.monitor.find_truncations(state);
             command.subscribed = self.history.find_subscription_change(state);
         }

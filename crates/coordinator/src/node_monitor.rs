@@ -2,18 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, RETAINED_CUT_BUDGET, Role};
+use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
 use tidemark_protocol::control::LogStatus;
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 
 use crate::state::State;
 
-/// Past this many retained cuts of a log, a live replica with an old checkpoint no longer keeps them, provided
-/// that all logs together have more than [`MAX_TOTAL_RETAINED_CUTS`].
-const MAX_RETAINED_CUTS: usize = 100_000;
-/// Healthy replicas exceed the budget by their random factor, which is below 2.
-const MAX_TOTAL_RETAINED_CUTS: usize = 2 * RETAINED_CUT_BUDGET as usize;
+/// Past this many retained cuts of a log, a live replica that has not stored them no longer keeps them. It finds them in
+/// the log once it has caught up.
+const MAX_RETAINED_CUTS: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct NodeRecord {
@@ -103,18 +101,18 @@ impl NodeMonitor {
         self.nodes.get(&node)?.logs.get(&log)
     }
 
-    /// Returns, for each log, the cuts that the checkpoints of a majority and of all live replicas cover.
+    /// Returns, for each log, the cuts that a majority and all live replicas have stored.
     pub(crate) fn find_truncations(&self, state: &State) -> Vec<(LogId, Timestamp)> {
-        let total_count: usize = state.logs.values().map(|cuts| cuts.advances.len()).sum();
         let truncations = state.logs.iter().filter_map(|(&id, cuts)| {
             let log = state.metadata.logs.get(&id)?;
             let is_up = |node: &&NodeId| state.metadata.get_node(**node).is_some_and(|n| n.status == NodeStatus::Up);
-            let get_checkpoint = |node: &NodeId| self.get_log_status(*node, id).map_or(0, |status| status.checkpoint);
-            let mut checkpoints: Vec<Timestamp> = log.replicas.iter().filter(is_up).map(get_checkpoint).collect();
-            checkpoints.sort_unstable_by(|left, right| right.cmp(left));
-            let of_majority = *checkpoints.get(log.replicas.len() / 2)?;
-            let is_over_limit = cuts.advances.len() > MAX_RETAINED_CUTS && total_count > MAX_TOTAL_RETAINED_CUTS;
-            let through = if is_over_limit { of_majority } else { *checkpoints.last()? };
+            let get_timestamp =
+                |node: &NodeId| self.get_log_status(*node, id).map_or(0, |status| status.recoverable_timestamp);
+            let mut timestamps: Vec<Timestamp> = log.replicas.iter().filter(is_up).map(get_timestamp).collect();
+            timestamps.sort_unstable_by(|left, right| right.cmp(left));
+            let of_majority = *timestamps.get(log.replicas.len() / 2)?;
+            let is_over_limit = cuts.advances.len() > MAX_RETAINED_CUTS;
+            let through = if is_over_limit { of_majority } else { *timestamps.last()? };
             (cuts.advances.front()?.0 <= through).then_some((id, through))
         });
         truncations.collect()

@@ -146,7 +146,7 @@ fn a_lost_log_replica_retires_once_the_new_voters_are_reported() {
     harness.run_for(7000);
     let log = harness.state.metadata.logs[&LogId(0)].clone();
     assert_eq!((log.replicas, log.retiring), (vec![a, c, spare], vec![b]));
-    let status = LogStatus { log: LogId(0), checkpoint: 0, leader_voters: Some(vec![spare, c, a]) };
+    let status = LogStatus { log: LogId(0), recoverable_timestamp: 0, leader_voters: Some(vec![spare, c, a]) };
     harness.send_report(a, Report::LogStatus(status));
     harness.run_for(600);
     assert_eq!(harness.count_replicas([b]), [0]);
@@ -181,7 +181,7 @@ fn preferred_leaders_spread_again_after_replacements() {
         harness.silent.clear();
         for (log, descriptor) in harness.state.metadata.logs.clone().iter() {
             let (log, leader) = (*log, descriptor.replicas[0]);
-            let status = LogStatus { log, checkpoint: 0, leader_voters: Some(descriptor.replicas.clone()) };
+            let status = LogStatus { log, recoverable_timestamp: 0, leader_voters: Some(descriptor.replicas.clone()) };
             harness
                 .send_report(leader, Report::LogHead(LogHead { log, position: build_position(1), tables: Vec::new() }));
             harness.send_report(leader, Report::LogStatus(status));
@@ -238,7 +238,7 @@ fn a_decision_waits_for_its_prepares_commits_once_and_expires_at_its_deadline() 
 }
 
 #[test]
-fn cuts_are_discarded_only_behind_every_live_checkpoint() {
+fn cuts_are_discarded_only_once_every_live_replica_has_stored_them() {
     let (mut harness, workers) = start_with_log();
     harness.report_head(workers[0], 5, &[]);
     let through = harness.commit_cut().timestamp;
@@ -248,7 +248,7 @@ fn cuts_are_discarded_only_behind_every_live_checkpoint() {
         );
         harness.send_report(
             node,
-            Report::LogStatus(LogStatus { log: LogId(0), checkpoint: through, leader_voters: None }),
+            Report::LogStatus(LogStatus { log: LogId(0), recoverable_timestamp: through, leader_voters: None }),
         );
         harness.run_for(200);
     }

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use anyhow::Context;
 use parking_lot::RwLock;
@@ -32,8 +31,6 @@ pub struct WorkerContext {
     pub host: PartitionHost,
     /// Reports the tables' uppers.
     pub frontiers: FrontierReporter,
-    /// The sum over the replicas of the cuts that named their log since their last checkpoint.
-    pub retained_cut_count: AtomicU64,
     /// Receives the errors that stop the worker.
     pub failures: mpsc::Sender<anyhow::Error>,
 }
@@ -63,8 +60,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
     let host = PartitionHost::start_with_archives(&node, config.host.clone())?;
     let (failures, mut failure) = mpsc::channel(1);
     let frontiers = FrontierReporter::new(control.clone(), host.clone());
-    let retained_cut_count = AtomicU64::new(0);
-    let context = Arc::new(WorkerContext { config, control, host, frontiers, retained_cut_count, failures });
+    let context = Arc::new(WorkerContext { config, control, host, frontiers, failures });
     let log_directory = node.data_directory.join("logs");
     let worker = Arc::new(Worker { context: context.clone(), raft, log_directory, replicas: RwLock::default() });
     let (router, administered) = (worker.clone(), worker.clone());

@@ -261,8 +261,8 @@ pub struct HoldDescription {
 pub struct LogStatus {
     /// The log.
     pub log: LogId,
-    /// The cut timestamp of its latest durable checkpoint, or 0.
-    pub checkpoint: Timestamp,
+    /// Its checkpoint and its log hold every cut through this time.
+    pub recoverable_timestamp: Timestamp,
     /// The voters, if this replica leads.
     pub leader_voters: Option<Vec<NodeId>>,
 }

@@ -61,6 +61,7 @@ struct Batch {
     records: Vec<Record>,
     callbacks: Vec<Callback>,
     byte_count: u64,
+    starts_segment: bool,
 }
 
 #[derive(Default)]
@@ -144,6 +145,12 @@ impl Wal {
             fs::hard_link(&path, &copy_path).or_else(|_| fs::copy(&path, &copy_path).map(drop))?;
         }
         fs::sync_directory(&self.config.directory)
+    }
+
+    /// Makes the writer begin a new segment, so that the current one can be deleted.
+    pub async fn close_segment(&self) -> io::Result<()> {
+        self.enqueue(|batch| batch.starts_segment = true);
+        self.flush_records().await
     }
 
     pub fn lock_index(&self) -> MutexGuard<'_, LogIndex> {

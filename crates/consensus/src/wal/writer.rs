@@ -61,6 +61,9 @@ impl Writer {
     /// Writes batches until the log is closed. The callbacks of unwritten records are dropped.
     pub fn write_batches(mut self) {
         while let Some(batch) = self.wal.take_batch() {
+            if batch.starts_segment {
+                let Some(_) = self.retry_until_closed(Self::create_segment) else { return };
+            }
             if !batch.records.is_empty() {
                 // A failed write can leave valid frames, so it must be repeated in the same segment.
                 let Some(output) = self.retry_until_closed(|writer| writer.prepare_output(&batch)) else { return };

@@ -17,6 +17,7 @@
 //!   the log, and the cut that commits a prepare covers that prepare.
 //! - If `W` follows a prepared `T`, the leader appends it only once `T` is decided.
 
+mod cut_entries;
 mod fragment;
 mod log_state;
 mod pending;
@@ -29,6 +30,7 @@ mod stored;
 mod tests;
 mod validation;
 
+pub use cut_entries::{CutEntry, CutRecorder, LogCut};
 pub use fragment::{BatchDecoder, encode_batch};
 pub use log_state::{LogState, Outcome};
 pub use record::Record;

@@ -32,6 +32,8 @@ pub(super) struct Checkpointer {
     policy: CheckpointPolicy,
     /// Whether the state on disk is missing or too old, whatever the thresholds say.
     is_overdue: bool,
+    /// Whether the last checkpoint followed a drop.
+    has_discarded_entries: bool,
     last_started_at: Instant,
     /// On a full disk, a checkpoint of an unchanged log is rewritten after this delay, because its history may have
     /// expired. Each rewrite doubles it.
@@ -52,6 +54,7 @@ impl Checkpointer {
             growth: LogGrowth::default(),
             policy,
             is_overdue: false,
+            has_discarded_entries: false,
             last_started_at: Instant::now(),
             rewrite_backoff: REWRITE_BACKOFF,
             running: JoinSet::new(),
@@ -62,48 +65,55 @@ impl Checkpointer {
     pub fn record_advance(&mut self, byte_size: u64) {
         self.growth.byte_count += byte_size;
         self.growth.cut_count += 1;
-        self.context.worker.retained_cut_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    fn reset_growth(&mut self) {
-        self.context.worker.retained_cut_count.fetch_sub(self.growth.cut_count, Ordering::Relaxed);
-        self.growth = LogGrowth::default();
+    /// Counts tables of `byte_count` bytes that were dropped.
+    pub fn record_drops(&mut self, byte_count: u64) {
+        self.growth.dropped_bytes += byte_count;
     }
 
     /// Restarts the counts from `checkpoint`.
     pub fn record_restore(&mut self, checkpoint: &LoadedCheckpoint) {
-        self.reset_growth();
+        self.growth = LogGrowth::default();
         self.policy.last_file_bytes = checkpoint.file_bytes;
         self.is_overdue = !checkpoint.is_local;
         if checkpoint.is_local {
-            self.context.checkpoint_timestamp.send_replace(checkpoint.header.state.get_timestamp());
+            self.context.checkpoint_timestamp.store(checkpoint.header.state.get_timestamp(), Ordering::Relaxed);
         }
     }
 
-    /// Starts a checkpoint of `state` and `tables` if one is due and none is running.
-    pub fn start_if_due(&mut self, state: &LogState, tables: &Tables) {
+    /// Starts a checkpoint of `state` and `tables` if one is due or `is_required`, and none is running.
+    pub fn start_if_due(&mut self, state: &LogState, tables: &Tables, is_required: bool) {
         match self.running.try_join_next() {
             Some(Ok(Some(file_bytes))) => self.policy.last_file_bytes = file_bytes,
             Some(_) => self.is_overdue = true,
             None => {}
         }
-        if !self.running.is_empty() || state.get_position().is_none() || !self.is_due() {
+        // One later entry, such as a new leader's, keeps a whole segment. Another checkpoint without tables costs nothing.
+        let has_late_entries =
+            self.has_discarded_entries && self.growth.cut_count > 0 && tables.iter().next().is_none();
+        let discards_entries = has_late_entries || self.policy.is_mostly_dropped(self.growth);
+        if !self.running.is_empty()
+            || state.get_position().is_none()
+            || !(is_required || discards_entries || self.is_due())
+        {
             return;
         }
         self.last_started_at = Instant::now();
+        self.has_discarded_entries = discards_entries;
         if self.growth.cut_count > 0 {
             self.rewrite_backoff = REWRITE_BACKOFF;
         } else {
             self.rewrite_backoff.record_failure();
         }
-        self.reset_growth();
+        self.growth = LogGrowth::default();
         self.is_overdue = false;
         self.policy.threshold_factor = draw_threshold_factor();
         let context = self.context.clone();
         let metadata_version = context.worker.control.get_metadata().version;
         let checkpoint = PinnedCheckpoint::new(CheckpointHeader { metadata_version, state: state.clone() }, tables);
         self.running.spawn(async move {
-            let result = async { save_checkpoint(&context, checkpoint?).await }.await;
+            let result = async { save_checkpoint(&context, checkpoint?, discards_entries).await }.await;
             if let Err(error) = &result {
                 tracing::warn!(log = %context.log, "cannot write a checkpoint: {error:#}");
                 metrics::counter!("tidemark_log_checkpoint_failures_total").increment(1);
@@ -119,21 +129,7 @@ impl Checkpointer {
         self.is_overdue
             || self.context.group.is_snapshot_corrupt()
             || (may_free_space && self.context.group.is_snapshot_requested())
-            || self.policy.is_due(self.growth, || self.estimate_retained_cuts())
-    }
-
-    /// Extrapolates the cuts that the coordinators keep from the logs of this worker.
-    fn estimate_retained_cuts(&self) -> u64 {
-        let worker = &self.context.worker;
-        let (metadata, node) = (worker.control.get_metadata(), worker.control.get_node_id());
-        let local_log_count = metadata.logs.values().filter(|log| log.replicas.contains(&node)).count().max(1);
-        worker.retained_cut_count.load(Ordering::Relaxed) * metadata.logs.len() as u64 / local_log_count as u64
-    }
-}
-
-impl Drop for Checkpointer {
-    fn drop(&mut self) {
-        self.reset_growth();
+            || self.policy.is_due(self.growth)
     }
 }
 
@@ -142,7 +138,11 @@ fn draw_threshold_factor() -> f64 {
 }
 
 /// Writes `checkpoint`, makes it the log's snapshot and returns its size.
-async fn save_checkpoint(context: &ReplicaContext, checkpoint: PinnedCheckpoint) -> anyhow::Result<u64> {
+async fn save_checkpoint(
+    context: &ReplicaContext,
+    checkpoint: PinnedCheckpoint,
+    discards_entries: bool,
+) -> anyhow::Result<u64> {
     let start = Instant::now();
     let timestamp = checkpoint.header.state.get_timestamp();
     let position = checkpoint.header.state.get_position().context("no cut has named the log")?;
@@ -158,7 +158,10 @@ async fn save_checkpoint(context: &ReplicaContext, checkpoint: PinnedCheckpoint)
     let file = pool::run_job(Priority::Foreground, || work::run_blocking(write_file)).await?;
     let file_bytes = file.get_length();
     context.group.register_snapshot(position, file).await?;
-    context.checkpoint_timestamp.send_modify(|latest| *latest = timestamp.max(*latest));
+    if discards_entries {
+        context.group.discard_entries(position).await?;
+    }
+    context.checkpoint_timestamp.fetch_max(timestamp, Ordering::Relaxed);
     tracing::info!(log = %context.log, timestamp, file_bytes, elapsed = ?start.elapsed(), "wrote a checkpoint");
     metrics::gauge!("tidemark_log_checkpoint_bytes", "log" => context.log.to_string()).set(file_bytes as f64);
     Ok(file_bytes)

@@ -3,40 +3,35 @@
 //! # Invariant
 //!
 //! Each cut step follows the previous input without omitting a cut that names this log, and the local
-//! metadata covers it. When cuts or entries are no longer available, the next input is a checkpoint
-//! with a later timestamp.
+//! metadata covers it. Cuts that the coordinators have discarded come from the log. When cuts or entries
+//! are no longer available, the next input is a checkpoint with a later timestamp.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Context;
 use futures::Stream;
-use tidemark_consensus::{Error as ConsensusError, Group, Snapshot};
+use tidemark_consensus::{Entry, Error as ConsensusError, Group, Snapshot};
 use tidemark_repr::{LogPosition, Timestamp};
 use tidemark_runtime::task::spawn_blocking;
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
-use tidemark_timeline::{Cut, CutHistory, LogAdvance, LostCuts, TransactionId};
+use tidemark_timeline::{Cut, CutHistory, LostCuts};
 use tokio::sync::broadcast;
 
 use super::ReplicaContext;
 use crate::checkpoint::{CheckpointHeader, CheckpointReader};
-use crate::protocol::{BatchDecoder, Record};
+use crate::protocol::{BatchDecoder, CutEntry, LogCut, Record};
 use crate::tables::Tables;
 
 /// One cut, as far as it concerns one log.
 pub(super) struct CutStep {
     pub timestamp: Timestamp,
-    /// The last entry of the cut, if the cut names the log.
-    pub head: Option<LogPosition>,
-    /// The records of the newly covered entries.
-    pub records: Vec<Record>,
-    /// The cross-log transactions that commit, in order.
-    pub commits: Vec<TransactionId>,
-    /// See [`LogAdvance::min_catalog_version`].
-    pub min_catalog_version: u64,
-    /// The size of the newly covered entries.
-    pub byte_size: u64,
-    /// False while cuts are replayed from the coordinator's history.
+    /// `None` unless the cut names the log.
+    pub cut: Option<LogCut>,
+    /// The newly covered entries.
+    pub entries: DecodedEntries,
+    /// False while earlier cuts are replayed.
     pub is_latest: bool,
 }
 
@@ -54,8 +49,15 @@ pub(super) enum ReplicaInput {
     Checkpoint(LoadedCheckpoint),
 }
 
-/// The records of a range of entries, with the size of their payloads.
-pub(super) type DecodedEntries = (Vec<Record>, u64);
+/// A range of entries.
+#[derive(Default)]
+pub(super) struct DecodedEntries {
+    pub records: Vec<Record>,
+    /// The [times](CutEntry::get_times) of the entries that hold cuts.
+    pub cut_times: Vec<Range<Timestamp>>,
+    /// The size of the payloads.
+    pub byte_size: u64,
+}
 
 /// Reads the entries from `first_index` through the committed position `through`. Returns `None` if
 /// some have been replaced by a snapshot.
@@ -64,23 +66,49 @@ pub(super) async fn read_records(
     mut first_index: u64,
     through: LogPosition,
 ) -> anyhow::Result<Option<DecodedEntries>> {
-    let (mut records, mut byte_size) = (Vec::new(), 0);
+    let mut decoded = DecodedEntries::default();
     let mut decoder = BatchDecoder::default();
     while first_index <= through.index {
-        let entries = match group.read_entries(first_index, through).await {
-            Err(ConsensusError::Compacted { .. }) => return Ok(None),
-            result => result.with_context(|| format!("cannot read the entries from index {first_index}"))?,
-        };
+        let Some(entries) = read_entries(group, first_index, through).await? else { return Ok(None) };
         for entry in entries {
             if let Some(payload) = entry.payload {
-                let index = entry.position.index;
-                records.extend(decoder.decode_entry(&payload).with_context(|| format!("entry {index} is malformed"))?);
-                byte_size += payload.len() as u64;
+                let describe_error = || format!("entry {} is malformed", entry.position.index);
+                decoded.records.extend(decoder.decode_entry(&payload).with_context(describe_error)?);
+                let cut_entry = CutEntry::decode_payload(&payload).with_context(describe_error)?;
+                decoded.cut_times.extend(cut_entry.as_ref().map(CutEntry::get_times));
+                decoded.byte_size += payload.len() as u64;
             }
             first_index = entry.position.index + 1;
         }
     }
-    Ok(Some((records, byte_size)))
+    Ok(Some(decoded))
+}
+
+/// Returns the first few entries from `first_index` through `through` that have a cut after `timestamp`.
+async fn find_cut_entries(
+    group: &Group,
+    mut first_index: u64,
+    through: LogPosition,
+    timestamp: Timestamp,
+) -> anyhow::Result<Vec<CutEntry>> {
+    let mut found = Vec::new();
+    while first_index <= through.index && found.is_empty() {
+        let Some(entries) = read_entries(group, first_index, through).await? else { break };
+        for entry in entries {
+            let cut_entry = CutEntry::decode_payload(&entry.payload.unwrap_or_default())?;
+            found.extend(cut_entry.filter(|entry| entry.get_times().end > timestamp));
+            first_index = entry.position.index + 1;
+        }
+    }
+    Ok(found)
+}
+
+/// Like [`Group::read_entries`], but returns `None` if a snapshot has replaced the first entry.
+async fn read_entries(group: &Group, first_index: u64, through: LogPosition) -> anyhow::Result<Option<Vec<Entry>>> {
+    match group.read_entries(first_index, through).await {
+        Err(ConsensusError::Compacted { .. }) => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot read the entries from index {first_index}")),
+    }
 }
 
 pub(super) struct CutReader {
@@ -90,8 +118,8 @@ pub(super) struct CutReader {
     timestamp: Timestamp,
     /// The first entry that the inputs have not covered.
     next_index: u64,
-    /// The cuts to deliver next. The last one is the latest known cut.
-    backlog: VecDeque<(Timestamp, Option<LogAdvance>)>,
+    /// The cuts to deliver next. Without a gap, the last one is the latest known cut.
+    backlog: VecDeque<(Timestamp, Option<LogCut>)>,
     /// Whether cuts may be missing between `timestamp` and those in `cuts`.
     has_gap: bool,
 }
@@ -135,7 +163,7 @@ impl CutReader {
         match self.cuts.recv().await {
             Ok(cut) if cut.timestamp <= self.timestamp => {}
             Ok(cut) if cut.previous == self.timestamp => {
-                self.backlog.push_back((cut.timestamp, cut.find_advance(self.context.log).cloned()));
+                self.backlog.push_back((cut.timestamp, cut.find_advance(self.context.log).cloned().map(Into::into)));
             }
             Ok(_) | Err(broadcast::error::RecvError::Lagged(_)) => self.has_gap = true,
             Err(error) => return Err(error).context("the coordinator's feed has ended"),
@@ -151,14 +179,14 @@ impl CutReader {
                 if through >= self.timestamp && covered_count < self.next_index {
                     return Err(LostCuts { seen: self.timestamp }.into());
                 }
-                self.backlog.extend(advances.into_iter().map(|(timestamp, advance)| (timestamp, Some(advance))));
+                self.backlog.extend(advances.into_iter().map(|(timestamp, advance)| (timestamp, Some(advance.into()))));
                 // A step that repeats the current timestamp changes nothing, but starts the service.
                 if self.backlog.back().is_none_or(|(timestamp, _)| *timestamp < through) {
                     self.backlog.push_back((through.max(self.timestamp), None));
                 }
                 self.has_gap = false;
             }
-            Ok(CutHistory::Compacted { through }) => return self.find_checkpoint(through).await,
+            Ok(CutHistory::Compacted { .. }) => return self.read_discarded_cuts().await,
             Err(error) => {
                 tracing::warn!(%log, %error, "cannot fetch missed cuts");
                 tokio::time::sleep(MAINTENANCE_INTERVAL).await;
@@ -167,34 +195,40 @@ impl CutReader {
         Ok(None)
     }
 
-    async fn read_cut(
-        &mut self,
-        timestamp: Timestamp,
-        advance: Option<LogAdvance>,
-    ) -> anyhow::Result<Option<ReplicaInput>> {
-        let min_catalog_version = advance.as_ref().map_or(0, |advance| advance.min_catalog_version);
-        let (head, commits) = advance.map(|advance| (advance.position, advance.commits)).unzip();
-        let entries = match head {
-            Some(head) => read_records(&self.context.group, self.next_index, head).await?,
+    /// Continues with the next cuts in the log, or else with a later checkpoint.
+    async fn read_discarded_cuts(&mut self) -> anyhow::Result<Option<ReplicaInput>> {
+        let history = self.context.worker.control.fetch_cuts(self.context.log, Timestamp::MAX).await;
+        let Ok(CutHistory::Cuts { position: Some(position), .. }) = history else {
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+            return Ok(None);
+        };
+        let mut last_timestamp = self.timestamp;
+        for entry in find_cut_entries(&self.context.group, self.next_index, position, self.timestamp).await? {
+            let times = entry.get_times();
+            if times.contains(&last_timestamp) {
+                let later_cuts = entry.cuts.into_iter().filter(|(timestamp, _)| *timestamp > last_timestamp);
+                self.backlog.extend(later_cuts.map(|(timestamp, cut)| (timestamp, Some(cut))));
+                last_timestamp = times.end;
+            }
+        }
+        metrics::counter!("tidemark_log_recovered_cuts_total").increment(self.backlog.len() as u64);
+        if self.backlog.is_empty() { self.find_checkpoint(self.timestamp + 1).await } else { Ok(None) }
+    }
+
+    async fn read_cut(&mut self, timestamp: Timestamp, cut: Option<LogCut>) -> anyhow::Result<Option<ReplicaInput>> {
+        let entries = match &cut {
+            Some(cut) => read_records(&self.context.group, self.next_index, cut.position).await?,
             None => Some(DecodedEntries::default()),
         };
-        let Some((records, byte_size)) = entries else {
+        let Some(entries) = entries else {
             self.backlog.clear();
             self.has_gap = true;
             return self.find_checkpoint(timestamp).await;
         };
         self.timestamp = timestamp;
-        self.next_index = head.map_or(self.next_index, |head| head.index + 1);
-        let (commits, is_latest) = (commits.unwrap_or_default(), self.backlog.is_empty());
-        Ok(Some(ReplicaInput::Cut(CutStep {
-            timestamp,
-            head,
-            records,
-            commits,
-            min_catalog_version,
-            byte_size,
-            is_latest,
-        })))
+        self.next_index = cut.as_ref().map_or(self.next_index, |cut| cut.position.index + 1);
+        let is_latest = self.backlog.is_empty() && !self.has_gap;
+        Ok(Some(ReplicaInput::Cut(CutStep { timestamp, cut, entries, is_latest })))
     }
 
     async fn load_local_checkpoint(&mut self) -> anyhow::Result<Option<ReplicaInput>> {

@@ -14,9 +14,9 @@ use tidemark_runtime::task::JoinSet;
 use tidemark_timeline::{LogHead, TransactionId};
 use tokio::sync::mpsc;
 
-use super::cut_reader::read_records;
+use super::cut_reader::{DecodedEntries, read_records};
 use super::{ReplicaContext, Responder};
-use crate::protocol::{AdmissionLimits, LogState, Outcome, Record, Sequencer, encode_batch};
+use crate::protocol::{AdmissionLimits, CutRecorder, LogState, Outcome, Record, Sequencer, encode_batch};
 use crate::tables::Tables;
 
 /// The most batches that await their commit. Submissions that arrive meanwhile share the next batch.
@@ -142,7 +142,9 @@ impl Leadership {
     async fn start_sequencer(&mut self, term: Term, barrier: LogPosition, state: &LogState) -> anyhow::Result<()> {
         self.phase = Phase::Following;
         let context = &self.context;
-        let Some((records, _)) = read_records(&context.group, state.get_next_index(), barrier).await? else {
+        let Some(DecodedEntries { records, .. }) =
+            read_records(&context.group, state.get_next_index(), barrier).await?
+        else {
             return Ok(());
         };
         let limits = AdmissionLimits {
@@ -179,6 +181,16 @@ impl Leadership {
         if let Phase::Leading(active) = &mut self.phase {
             active.sequencer.record_cut(outcomes);
         }
+    }
+
+    /// Appends the cuts that the log lacks, if that is due. The head of the next batch covers the entry.
+    pub fn append_cuts(&self, recorder: &mut CutRecorder) -> std::io::Result<()> {
+        let Phase::Leading(active) = &self.phase else { return Ok(()) };
+        let entry = recorder.take_entry();
+        if let Some(entry) = entry {
+            drop(self.context.group.append(active.term, entry.encode_payload()?));
+        }
+        Ok(())
     }
 
     /// Appends the submissions that are admitted and valid, and sends the responses that are ready.

@@ -26,7 +26,7 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
     let control = &context.worker.control;
     let mut metadata_updates = control.watch_metadata();
     let mut status_updates = context.group.watch_status();
-    let mut checkpoints = context.checkpoint_timestamp.subscribe();
+    let mut recoverable_updates = context.recoverable_timestamp.subscribe();
     let mut handover = Handover { candidate: None, backoff: HANDOVER_BACKOFF, attempted_at: Instant::now() };
     let (mut members, mut reported) = (Vec::new(), None);
     let (mut takeover, mut applied_timestamp) = (Takeover::default(), 0);
@@ -41,7 +41,11 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
             context.group.set_members(members.clone());
         }
         let leader_voters = status.leading_term.map(|_| status.voters.clone());
-        let report = LogStatus { log: context.log, checkpoint: *checkpoints.borrow_and_update(), leader_voters };
+        let report = LogStatus {
+            log: context.log,
+            recoverable_timestamp: *recoverable_updates.borrow_and_update(),
+            leader_voters,
+        };
         if reported.as_ref() != Some(&report) {
             control.report_log_status(reported.insert(report).clone());
         }
@@ -52,7 +56,7 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
         tokio::select! {
             Ok(()) = metadata_updates.changed() => {}
             Ok(()) = status_updates.changed() => {}
-            Ok(()) = checkpoints.changed() => {}
+            Ok(()) = recoverable_updates.changed() => {}
             _ = checks.tick() => {
                 let previous = std::mem::replace(&mut applied_timestamp, context.applied_timestamp.load(Ordering::Relaxed));
                 // Without new cuts, the metadata of this replica may be the stale one.

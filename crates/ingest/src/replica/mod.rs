@@ -27,7 +27,7 @@ use self::checkpointer::Checkpointer;
 use self::cut_reader::{CutReader, CutStep, ReplicaInput};
 use self::leadership::Leadership;
 use self::served_tables::ServedTables;
-use crate::protocol::LogState;
+use crate::protocol::{CutRecorder, LogState};
 use crate::worker::WorkerContext;
 
 /// The most requests that are taken in before the next log entry is assembled.
@@ -45,7 +45,9 @@ struct ReplicaContext {
     /// The timestamp of the last applied cut.
     applied_timestamp: AtomicU64,
     /// The cut timestamp of the latest durable checkpoint.
-    checkpoint_timestamp: watch::Sender<Timestamp>,
+    checkpoint_timestamp: AtomicU64,
+    /// The replica needs no cut through this time from the coordinators, even after a restart.
+    recoverable_timestamp: watch::Sender<Timestamp>,
 }
 
 /// The worker's handle to a running replica. Dropping it stops the replica's task.
@@ -65,7 +67,8 @@ impl ReplicaHandle {
             group,
             serving_term: Mutex::default(),
             applied_timestamp: AtomicU64::new(0),
-            checkpoint_timestamp: watch::Sender::new(0),
+            checkpoint_timestamp: AtomicU64::new(0),
+            recoverable_timestamp: watch::Sender::new(0),
         });
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let (replica, failures) = (Replica::new(context.clone(), created_at), context.worker.failures.clone());
@@ -101,7 +104,7 @@ impl ReplicaHandle {
             is_voter: status.voters.contains(&context.worker.control.get_node_id()),
             awaited_peers: status.awaited_peers,
             applied_timestamp: context.applied_timestamp.load(Ordering::Relaxed),
-            checkpoint_timestamp: *context.checkpoint_timestamp.borrow(),
+            checkpoint_timestamp: context.checkpoint_timestamp.load(Ordering::Relaxed),
             storage_error: status.storage_error,
         }
     }
@@ -130,6 +133,8 @@ struct Replica {
     tables: ServedTables,
     leadership: Leadership,
     checkpointer: Checkpointer,
+    cuts: CutRecorder,
+    created_at: Timestamp,
     applied_changes: metrics::Counter,
     apply_seconds: metrics::Histogram,
 }
@@ -142,6 +147,8 @@ impl Replica {
             tables: ServedTables::new(context.clone()),
             leadership: Leadership::new(context.clone()),
             checkpointer: Checkpointer::new(context.clone()),
+            cuts: CutRecorder::new(created_at),
+            created_at,
             applied_changes: metrics::counter!("tidemark_log_applied_changes_total", &labels),
             apply_seconds: metrics::histogram!("tidemark_log_cut_apply_seconds", &labels),
             context,
@@ -167,10 +174,10 @@ impl Replica {
                     self.tables.finish_bulk_write(applied);
                     // This releases the submissions that have waited for the partitions.
                     self.leadership.record_cut(&[]);
-                    self.start_checkpoint_if_due();
+                    self.review_checkpoint();
                 }
                 Ok(()) = status.changed() => self.follow_term(),
-                _ = checkpoint_timer.tick() => self.start_checkpoint_if_due(),
+                _ = checkpoint_timer.tick() => self.review_checkpoint(),
                 () = &mut closed => {
                     let cause = group.get_status().storage_error.unwrap_or_default();
                     anyhow::bail!("its Raft group has stopped: {cause}");
@@ -192,9 +199,17 @@ impl Replica {
         }
     }
 
-    fn start_checkpoint_if_due(&mut self) {
+    /// Reports what the replica can recover by itself, and starts a checkpoint if one is due.
+    fn review_checkpoint(&mut self) {
+        let checkpoint_timestamp = self.context.checkpoint_timestamp.load(Ordering::Relaxed).max(self.created_at);
+        let recoverable = self.cuts.find_recoverable_timestamp(checkpoint_timestamp);
+        let timestamp = recoverable.unwrap_or(checkpoint_timestamp);
+        if timestamp > *self.context.recoverable_timestamp.borrow() {
+            self.context.recoverable_timestamp.send_replace(timestamp);
+        }
         if self.tables.can_checkpoint() {
-            self.checkpointer.start_if_due(&self.state, self.tables.get_tables());
+            self.checkpointer.record_drops(self.tables.take_dropped_bytes());
+            self.checkpointer.start_if_due(&self.state, self.tables.get_tables(), recoverable.is_none());
         }
     }
 
@@ -212,6 +227,7 @@ impl Replica {
                 self.leadership.set_term(None);
                 self.checkpointer.record_restore(&checkpoint);
                 self.state = checkpoint.header.state;
+                self.cuts = CutRecorder::new(self.state.get_timestamp());
                 self.tables.replace_tables(checkpoint.tables);
                 Ok(())
             }
@@ -220,20 +236,25 @@ impl Replica {
 
     async fn apply_cut(&mut self, step: CutStep) -> anyhow::Result<()> {
         let start = Instant::now();
-        let CutStep { timestamp, head, records, commits, min_catalog_version, byte_size, is_latest } = step;
-        let effects = self.state.apply_cut(timestamp, head, records, commits, min_catalog_version)?;
+        let CutStep { timestamp, cut, entries, is_latest } = step;
+        let head = cut.as_ref().map(|cut| cut.position);
+        let commits = cut.iter().flat_map(|cut| &cut.commits).copied();
+        let min_catalog_version = cut.as_ref().map_or(0, |cut| cut.min_catalog_version);
+        let effects = self.state.apply_cut(timestamp, head, entries.records, commits, min_catalog_version)?;
         let change_count = effects.writes.values().flatten().map(|writes| writes.changes.len() as u64).sum();
         self.tables.apply_writes(timestamp, effects.writes).await;
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);
         self.context.applied_timestamp.store(timestamp, Ordering::Relaxed);
-        if head.is_some() {
+        if let Some(cut) = cut {
             self.applied_changes.increment(change_count);
             self.apply_seconds.record(start.elapsed());
-            self.checkpointer.record_advance(byte_size);
+            self.checkpointer.record_advance(entries.byte_size);
+            self.cuts.record_cut(timestamp, cut, entries.cut_times);
+            self.leadership.append_cuts(&mut self.cuts)?;
         }
         if is_latest {
-            self.start_checkpoint_if_due();
+            self.review_checkpoint();
         }
         Ok(())
     }

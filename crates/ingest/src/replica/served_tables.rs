@@ -26,6 +26,7 @@ pub(super) struct ServedTables {
     catalog: Option<Arc<Catalog>>,
     /// Whether `catalog` has tables that are created after the last applied cut.
     has_future_tables: bool,
+    dropped_bytes: u64,
 }
 
 impl ServedTables {
@@ -37,6 +38,7 @@ impl ServedTables {
             registrations: BTreeMap::new(),
             catalog: None,
             has_future_tables: false,
+            dropped_bytes: 0,
         }
     }
 
@@ -51,6 +53,11 @@ impl ServedTables {
     /// Returns whether the tables are served, and all have the last applied cut.
     pub fn can_checkpoint(&self) -> bool {
         self.is_served() && !self.tables.has_detached_partitions()
+    }
+
+    /// Returns the size of the tables that were dropped since the last call.
+    pub fn take_dropped_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.dropped_bytes)
     }
 
     /// Switches to the `tables` of a checkpoint.
@@ -72,7 +79,9 @@ impl ServedTables {
         }
         let (metadata, uncut_bytes) =
             (self.context.worker.control.get_metadata(), self.context.worker.config.max_uncut_bytes);
-        writes.retain(|partition, _| metadata.get_log(*partition).is_some());
+        let skipped =
+            writes.extract_if(.., |partition, _| metadata.get_log(*partition).is_none()).flat_map(|(_, writes)| writes);
+        self.dropped_bytes += skipped.map(|writes| writes.changes.get_byte_size() as u64).sum::<u64>();
         if self.bulk_write.is_none() {
             // Registering a partition may advance it, so only a registered one is detached.
             let is_bulk = |partition: &_, writes: &mut Vec<_>| {
@@ -139,6 +148,9 @@ impl ServedTables {
         }
         (self.catalog, self.has_future_tables) = (Some(metadata.catalog.clone()), false);
         self.registrations.retain(|&partition, _| metadata.get_log(partition).is_some());
+        let dropped = self.tables.iter().filter(|(partition, _)| metadata.get_log(*partition).is_none());
+        let dropped = dropped.map(|(_, table)| table.store.get_stats());
+        self.dropped_bytes += dropped.map(|stats| (stats.live_bytes + stats.changelog_bytes) as u64).sum::<u64>();
         self.tables.retain_tables(|partition| metadata.get_log(partition).is_some());
         for (partition, item) in list_tables(&metadata, self.context.log) {
             let store = &self.tables.ensure_table(partition, item.get_key_columns()).store;

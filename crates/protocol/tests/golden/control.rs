@@ -139,7 +139,7 @@ fn feed_messages_keep_their_bytes() {
         Report::Frontiers(build_frontiers()),
         Report::Upper(1),
         Report::LogHead(LogHead { log: LogId(1), position: POSITION, tables: vec![(COLLECTION, 2)] }),
-        Report::LogStatus(LogStatus { log: LogId(1), checkpoint: 2, leader_voters: Some(vec![NODE]) }),
+        Report::LogStatus(LogStatus { log: LogId(1), recoverable_timestamp: 2, leader_voters: Some(vec![NODE]) }),
         Report::Holds(holds),
         Report::Archives([(PARTITION, ARCHIVE)].into()),
         Report::RoundTrips([(NODE, 1)].into()),

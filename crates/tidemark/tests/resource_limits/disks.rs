@@ -1,4 +1,4 @@
-//! Checkpoints on small and full disks, and their frequency.
+//! Checkpoints on small and full disks.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -122,21 +122,4 @@ async fn a_replica_on_a_full_disk_deletes_the_segments_below_its_checkpoint() {
         wait_until_stored(&client, &mount_point, "after the disk was full").await;
         unmount_disk(&mount_point);
     }
-}
-
-#[tokio::test]
-#[ignore = "31,000 cuts take several minutes"]
-async fn updates_of_one_row_do_not_rewrite_a_large_table() {
-    let flags = ["--ingest-workers=1", "--set=coordinator.tick=2ms", "--set=ingest.checkpoint-bytes=30000000"];
-    let cluster = TestCluster::start(&build_flags(&flags));
-    let client = cluster.connect(0).await;
-    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY, body text)").await;
-    query_rows(&client, "INSERT INTO pages SELECT id, repeat('x', 100000) FROM generate_series(1, 600) id").await;
-    let manifest_path = cluster.get_node("ingest-0").data_dir.join("logs/0/snapshot.manifest");
-    let manifest = wait_until(async || std::fs::read(&manifest_path).map_err(|error| error.to_string())).await;
-    // Each write waits for its cut.
-    for index in 0..31_000 {
-        replace_row(&client, &format!("'{index}'")).await;
-    }
-    assert!(std::fs::read(&manifest_path).unwrap() == manifest, "4 MB of log rewrote a checkpoint of 60 MB");
 }
