@@ -54,9 +54,15 @@ groups:
       - alert: OldSnapshot
         expr: max(tidemark_oldest_hold_age_seconds{kind="snapshot"}) > 600
         labels: { severity: ticket }
-      - alert: HistoryNearBudget
-        expr: tidemark_history_bytes / tidemark_history_budget_bytes > 0.8
+      - alert: HistoryNearQuota
+        expr: tidemark_history_file_bytes / tidemark_history_quota_bytes > 0.8
         for: 5m
+        labels: { severity: ticket }
+      - alert: HistoryNotSaved
+        expr: increase(tidemark_archive_truncations_total[5m]) + increase(tidemark_history_write_failures_total[5m]) > 0
+        labels: { severity: page }
+      - alert: HoldsRevoked
+        expr: increase(tidemark_hold_revocations_total[5m]) > 0
         labels: { severity: ticket }
       - alert: FrequentElections
         expr: increase(tidemark_coordinator_terms_led_total[15m]) > 3
