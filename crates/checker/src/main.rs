@@ -13,7 +13,7 @@ use tidemark_checker::gaps::{Gaps, Probe, format_gap_table};
 use tidemark_checker::harness::planted::PLANTED_BUGS;
 use tidemark_checker::harness::saturation::run_saturated;
 use tidemark_checker::harness::schedule::{
-    Fault, FaultKind, Step, Target, generate_complete_schedule, generate_schedule, list_fault_types,
+    Fault, FaultKind, Step, Target, add_repartitioning, generate_complete_schedule, generate_schedule, list_fault_types,
 };
 use tidemark_checker::harness::{RunOptions, run_schedule};
 use tidemark_checker::history::Promise;
@@ -90,6 +90,9 @@ struct SuiteOptions {
     /// Give the workers a tiny history budget, so that they move history to disk and revoke snapshot holds.
     #[arg(long)]
     exceed_history_budget: bool,
+    /// Partition the views, and change their numbers of partitions during every second step.
+    #[arg(long)]
+    repartition: bool,
     /// The number of clusters that run at once. Each needs about four cores.
     #[arg(long, default_value = "5")]
     parallel: NonZeroUsize,
@@ -193,6 +196,7 @@ fn format_longest_gaps(steps: &[(Step, Gaps)]) -> String {
 async fn run_suite(options: SuiteOptions) -> anyhow::Result<bool> {
     let runs = futures::stream::iter(options.seed..options.seed + options.seed_count).map(|seed| {
         let (exceeds_history_budget, schedule) = (options.exceed_history_budget, options.build_schedule(seed));
+        let schedule = if options.repartition { add_repartitioning(schedule) } else { schedule };
         let run_options = RunOptions { exceeds_history_budget, ..options.server.build_run_options(seed) };
         async move { (seed, run_schedule(&run_options, &schedule).await) }
     });

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tidemark_checker::harness::RunOptions;
-use tidemark_checker::harness::schedule::{Step, Target};
+use tidemark_checker::harness::schedule::{Step, Target, add_repartitioning};
 use tidemark_checker::harness::topology::Topology;
 use tidemark_checker::workload::WorkloadOptions;
 use tidemark_runtime::simulation::{Config, Stalls};
@@ -113,7 +113,8 @@ impl Scenario {
         let backlog_row_count = choose_value(&[100, 100, 5000]);
         let workload = WorkloadOptions { session_probability, pause_factor, backlog_row_count, ..defaults.workload };
         let exceeds_history_budget = rand::random_bool(0.2);
-        Self { environment, topology, node_flags, exceeds_history_budget, workload, ..defaults }
+        let schedule = if rand::random_bool(0.3) { add_repartitioning(defaults.schedule) } else { defaults.schedule };
+        Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }
 
     pub fn build_run_options(&self, platform: SimulatedPlatform) -> RunOptions {

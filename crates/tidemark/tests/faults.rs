@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidemark_checker::harness::schedule::FaultKind::{self, *};
 use tidemark_checker::harness::schedule::Target::{self, *};
-use tidemark_checker::harness::schedule::{Fault, Step, generate_schedule};
+use tidemark_checker::harness::schedule::{Fault, Step, add_repartitioning, generate_schedule};
 use tidemark_checker::harness::{RunOptions, run_schedule};
 
 const SEED: u64 = 1;
@@ -20,9 +20,12 @@ async fn check_schedule(schedule: &[Step]) {
     assert_eq!(result.steps.len(), schedule.len());
 }
 
+fn build_schedule(faults: &[(FaultKind, Target)]) -> Vec<Step> {
+    faults.iter().map(|&(kind, target)| vec![Fault { kind, target, duration: FAULT_DURATION }]).collect()
+}
+
 async fn check_faults(faults: &[(FaultKind, Target)]) {
-    let steps = faults.iter().map(|&(kind, target)| vec![Fault { kind, target, duration: FAULT_DURATION }]);
-    check_schedule(&steps.collect::<Vec<_>>()).await;
+    check_schedule(&build_schedule(faults)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -73,4 +76,11 @@ async fn promises_hold_while_serving_ranges_move() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_under_a_seeded_schedule() {
     check_schedule(&generate_schedule(SEED, 6)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_while_views_are_repartitioned() {
+    let faults =
+        [UnreplicatedCompute, CoordinatorLeader, ReplicatedCompute, UnreplicatedCompute].map(|target| (Kill, target));
+    check_schedule(&add_repartitioning(build_schedule(&faults))).await;
 }

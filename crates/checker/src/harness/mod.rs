@@ -34,7 +34,7 @@ use coverage::Coverage;
 use injector::{Injector, choose_node};
 use local::LocalPlatform;
 use platform::Platform;
-use schedule::{Step, Target};
+use schedule::{FaultKind, Step, Target};
 use topology::Topology;
 
 /// The parameters of one run.
@@ -141,7 +141,8 @@ impl Run {
     async fn run_step(&mut self, step: &Step, settle_time: Duration) -> anyhow::Result<()> {
         let (mut injections, mut nodes) = (Vec::new(), Vec::new());
         for fault in step {
-            let node = choose_node(&self.cluster, fault.target, &nodes, &mut self.random).await?;
+            let excluded = if fault.kind == FaultKind::Repartition { &[] } else { nodes.as_slice() };
+            let node = choose_node(&self.cluster, fault.target, excluded, &mut self.random).await?;
             nodes.push(node);
             self.log_event(format_args!("{fault:?} on {}", self.cluster.topology.get_node_name(node)))?;
             let random = StdRng::from_rng(&mut self.random);

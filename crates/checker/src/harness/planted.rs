@@ -22,7 +22,7 @@ pub struct PlantedBug {
 }
 
 /// All planted bugs.
-pub const PLANTED_BUGS: [PlantedBug; 19] = [
+pub const PLANTED_BUGS: [PlantedBug; 21] = [
     PlantedBug {
         name: "ack-before-publication",
         faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
@@ -43,6 +43,11 @@ pub const PLANTED_BUGS: [PlantedBug; 19] = [
     // Six steps yield as few as two violations, so a short schedule can miss it.
     PlantedBug { name: "skipped-error-check", faults: &[(DelayedInputs, UnreplicatedCompute); 24] },
     PlantedBug { name: "staleness-from-oracle", faults: &[(QuorumPartition, CoordinatorLeader); 3] },
+    PlantedBug {
+        name: "partition-local-errors",
+        faults: &[(Repartition, Frontend), (NoFault, Frontend), (NoFault, Frontend)],
+    },
+    PlantedBug { name: "snapshot-after-switch", faults: &[(Repartition, Frontend)] },
     PlantedBug { name: "stale-copy-range", faults: &[(KillOtherServingWorkers, Serving)] },
     PlantedBug { name: "route-change-at-publication", faults: &[(KillAllServingWorkers, Serving)] },
     PlantedBug { name: "skipped-plan-version-check", faults: &[(DelayedFeed, Frontend); 2] },

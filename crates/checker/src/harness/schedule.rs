@@ -113,6 +113,9 @@ pub enum FaultKind {
     KillOtherServingWorkers,
     /// All serving workers are killed, and restarted once every session has succeeded without them.
     KillAllServingWorkers,
+    /// Every view gets another number of partitions. It acts on no node, and only [`add_repartitioning`] schedules it.
+    #[value(skip)]
+    Repartition,
     /// Every machine loses power at once. Only the simulator has this fault and the next two.
     #[value(skip)]
     ClusterPowerLoss,
@@ -266,6 +269,14 @@ pub fn generate_complete_schedule(seed: u64) -> Vec<Step> {
     let types = list_fault_types();
     let mut steps = generate_steps(&types, seed, 2 * types.len());
     steps.truncate(types.len());
+    steps
+}
+
+/// Returns `steps` after a step that partitions the views, with a repartitioning during every second one.
+pub fn add_repartitioning(mut steps: Vec<Step>) -> Vec<Step> {
+    let fault = Fault { kind: FaultKind::Repartition, target: Target::Frontend, duration: Duration::ZERO };
+    steps.insert(0, Vec::new());
+    steps.iter_mut().step_by(2).for_each(|step| step.push(fault));
     steps
 }
 

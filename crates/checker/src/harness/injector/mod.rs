@@ -2,6 +2,7 @@
 
 mod identity;
 mod operations;
+mod partitions;
 mod quorum;
 mod serving;
 
@@ -145,6 +146,7 @@ impl Injector<'_> {
                 sleep(self.duration).await;
                 cluster.shift_clock(node, HOUR_MS)?;
             }
+            FaultKind::Repartition => self.repartition_views().await?,
             FaultKind::RegainedLeadership => self.rotate_leadership().await?,
             FaultKind::OracleSkew => self.skew_oracle().await,
             FaultKind::StaleRegister => {
