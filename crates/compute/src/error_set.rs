@@ -30,4 +30,9 @@ impl ErrorSet {
             *diff != 0
         });
     }
+
+    /// Returns one of the current errors.
+    pub fn get_first_error(&self) -> Option<&SqlError> {
+        self.counts.keys().next()
+    }
 }

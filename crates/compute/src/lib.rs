@@ -16,6 +16,7 @@ mod frontiers;
 mod history;
 mod hydration;
 mod input_sinces;
+mod load;
 mod pipeline;
 mod stage;
 mod view;

@@ -12,6 +12,7 @@ use tidemark_store::Partition;
 
 use crate::error_set::ErrorSet;
 use crate::hydration::{PoolExecutor, SnapshotWriter, append_batch};
+use crate::load::{LoadMeter, RoutedKey, find_routed_key};
 use crate::view::View;
 use crate::worker::Worker;
 
@@ -36,7 +37,9 @@ pub(crate) struct Pipeline {
     stream: UpdateStream,
     /// The sources of the stream.
     pub inputs: Vec<PartitionId>,
-    pub errors: ErrorSet,
+    errors: ErrorSet,
+    /// The key of each source of the dataflow that is sampled for hot keys.
+    routed_keys: Vec<Option<RoutedKey>>,
     /// For each source of the stream, which is one partition, the source of the dataflow.
     source_indexes: Vec<usize>,
     /// The time of the snapshot.
@@ -62,6 +65,7 @@ impl Pipeline {
         let inputs = sources.iter().map(|source| source.partition).collect();
         let stream = view.worker.streams.open(sources, StreamStart::Snapshot { as_of });
         Ok(Self {
+            routed_keys: dataflow.get_sources().iter().map(|source| find_routed_key(&source.mfp)).collect(),
             dataflow,
             stream,
             inputs,
@@ -158,6 +162,18 @@ impl Pipeline {
         let rest = self.step_snapshot(inputs);
         writer.wait_until_written();
         rest
+    }
+
+    /// Counts the updates of `advance` in `meter`.
+    pub fn record_inputs(&self, advance: &StreamAdvance, meter: &mut LoadMeter) {
+        for update in &advance.updates {
+            meter.record_input(&update.batch.rows, self.routed_keys[self.source_indexes[update.source]].as_ref());
+        }
+    }
+
+    /// Gives `meter` the size of the state and the current error.
+    pub fn record_state(&self, meter: &mut LoadMeter) {
+        meter.record_state(self.dataflow.get_state_bytes(), self.errors.get_first_error());
     }
 
     /// Steps through `advance`, which has no snapshot, and calls `emit` with each output, which

@@ -12,18 +12,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_catalog::metadata::{Generation, Metadata};
 use tidemark_catalog::{Catalog, Item};
 use tidemark_client::{StreamAdvance, StreamError};
 use tidemark_dataplane::HostedPartition;
+use tidemark_protocol::load::PartitionLoad;
+use tidemark_protocol::replica::PartitionStatus;
 use tidemark_repr::work::{QUOTA, Work};
-use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_repr::{PartitionId, SqlError, SqlState, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_timeline::{Backoff, WorkerFrontiers, get_cut_upper};
 use tokio::time::Instant;
 
 use crate::history::restore_history;
 use crate::hydration::append_batch;
+use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::worker::Worker;
 
@@ -51,6 +55,7 @@ pub(crate) struct View {
     /// Set, under the lock of the frontiers, when the placement is removed.
     pub is_cancelled: Arc<AtomicBool>,
     pub task_control: TaskControl,
+    meter: Mutex<LoadMeter>,
 }
 
 impl View {
@@ -63,6 +68,7 @@ impl View {
             catalog,
             generation,
             is_cancelled: Arc::default(),
+            meter: Mutex::default(),
             task_control: TaskControl::new_batched(Priority::Background),
         }
     }
@@ -133,6 +139,9 @@ impl View {
                 return;
             }
             metrics::counter!("tidemark_view_rebuilds_total").increment(1);
+            let is_too_large =
+                matches!(&error, PipelineError::Evaluation(cause) if cause.state == SqlState::OUT_OF_MEMORY);
+            let required_bytes = if is_too_large { self.worker.config.view_memory_limit_bytes } else { 0 };
             let (delay, failure) = match error {
                 PipelineError::Input(StreamError::Compacted { since, .. }) => {
                     tracing::info!(view = %name, %error, "rebuilding the view from a newer snapshot");
@@ -152,6 +161,7 @@ impl View {
             };
             if let Some(failure) = &failure {
                 self.worker.host.record_failure(self.get_partition_id(), failure);
+                self.meter.lock().record_state(required_bytes, Some(failure));
             }
             self.report_hydrating(self.select_as_of(min_as_of));
             self.task_control.set_priority(Priority::Background);
@@ -234,6 +244,7 @@ impl View {
     ) -> Result<(), SqlError> {
         let (upper, has_input) = (advance.upper, !advance.updates.is_empty());
         let started_at = Instant::now();
+        pipeline.record_inputs(&advance, &mut self.meter.lock());
         let mut reported_work = self.task_control.get_used_work();
         pipeline.apply_advance(advance, |batch| {
             let timestamp = batch.timestamp;
@@ -245,13 +256,25 @@ impl View {
             }
         })?;
         self.assert_upper_advances(partition, upper);
+        let is_paced = self.worker.control.get_published().timestamp + 1 < upper;
         // The views that one cut wakes share their system calls.
         pool::defer_writes(|| partition.advance_upper(upper));
         self.report_upper(upper);
+        let (duration, mut meter) = (started_at.elapsed(), self.meter.lock());
+        pipeline.record_state(&mut meter);
         if has_input {
-            self.worker.step_histogram.record(started_at.elapsed());
+            self.worker.step_histogram.record(duration);
+            meter.record_paced_step(if is_paced { duration } else { Duration::ZERO });
         }
         Ok(())
+    }
+
+    /// Ends an interval of the measurements. `status` is that of the view's partition, if it is registered.
+    pub fn sample_load(&self, status: Option<&PartitionStatus>) -> PartitionLoad {
+        let upper = status.filter(|status| status.since < status.upper).map(|status| status.upper);
+        let mut load = self.meter.lock().take_sample(self.partition, self.task_control.get_cpu_time(), upper);
+        load.statistics.state_bytes += status.map_or(0, |status| status.live_bytes as u64);
+        load
     }
 
     /// Makes `error`, which every replica gets from the same definition, the view's contents.

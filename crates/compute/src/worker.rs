@@ -8,6 +8,7 @@ use anyhow::Context;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_client::{ControlClient, IntrospectionClient, NodeContext, StreamClient};
 use tidemark_dataplane::PartitionHost;
+use tidemark_protocol::control::Report;
 use tidemark_repr::PartitionId;
 use tidemark_runtime::pool::{self, Task};
 use tidemark_timeline::WorkerFrontiers;
@@ -18,6 +19,7 @@ use crate::copies::{define_copy, list_copies, report_capacity};
 use crate::frontiers::FrontierReporter;
 use crate::hydration::HydrationQueue;
 use crate::input_sinces::InputSinces;
+use crate::load::SAMPLE_INTERVAL;
 use crate::view::View;
 
 /// The number of views that replay their history at the same time.
@@ -72,6 +74,14 @@ impl Placements {
         metrics::gauge!("tidemark_compute_views").set(self.running_views.len() as f64);
     }
 
+    fn report_loads(&self) {
+        let statuses = self.worker.host.list_statuses().into_iter().map(|status| (status.partition, status));
+        let statuses: BTreeMap<_, _> = statuses.collect();
+        let views = self.running_views.iter().filter(|(id, _)| !id.is_copy());
+        let loads = views.map(|(id, running)| running.view.sample_load(statuses.get(id))).collect();
+        self.worker.control.send_report(Report::Loads(loads));
+    }
+
     fn start_view(&mut self, id: PartitionId, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
         let item = match id.is_copy() {
             true => define_copy(metadata, self.worker.control.get_node_id(), id),
@@ -117,6 +127,8 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     control.wait_until_published(1).await;
     let (mut metadata_watch, mut published_watch) = (control.watch_metadata(), control.watch_published());
     metadata_watch.mark_changed();
+    let mut sample_timer = tokio::time::interval(SAMPLE_INTERVAL);
+    sample_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             biased;
@@ -125,6 +137,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
                 let metadata = metadata_watch.borrow_and_update().clone();
                 worker.reporter.update_frontiers(|frontiers| placements.apply_metadata(&metadata, frontiers));
             }
+            _ = sample_timer.tick() => placements.report_loads(),
             changed = published_watch.changed() => {
                 changed.context("the feed of published timestamps has ended")?;
                 let pace = control.get_pace();

@@ -10,7 +10,7 @@ use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, Met
 use tidemark_catalog::{Catalog, HotKeys, Item, MAX_PARTITION_COUNT, PhysicalPlan};
 use tidemark_repr::{CollectionId, Stage, Timestamp};
 
-use crate::loads::ViewLoads;
+use crate::loads::{Period, ViewLoads};
 use crate::partition_count::{CountPolicy, is_skewed};
 use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::view_placement::ClusterWorkers;
@@ -127,7 +127,7 @@ impl GenerationPolicy {
         let newest = layout.get_pending().unwrap_or(layout.get_current());
         let mut shape = Shape::from_generation(newest);
         // More ranges do not relieve a stage that has one partition.
-        let costs = review.loads.find_range_costs(item.id, newest, |partition| {
+        let costs = review.loads.find_range_costs(item.id, newest, Period::Recent, |partition| {
             newest.count_partitions(partition.stage) == newest.get_range_count()
         });
         if let Some(costs) = costs.filter(|_| newest.valid_from.is_some()) {
@@ -146,8 +146,7 @@ impl GenerationPolicy {
 
 impl<Health: WorkerHealth> Review<'_, Health> {
     fn add_hot_keys(&self, view: CollectionId, generation: &Generation, hot_keys: &mut HotKeys) {
-        let loads = self.loads.list_loads(view, generation).filter_map(|(_, load)| load);
-        for (route, hash) in loads.flat_map(|load| &load.hot_keys) {
+        for (route, hash) in self.loads.list_hot_keys(view, generation) {
             let hashes = hot_keys.entry(*route).or_default();
             if hashes.len() < MAX_HOT_KEY_COUNT {
                 hashes.insert(*hash);

@@ -3,8 +3,22 @@
 use std::collections::BTreeMap;
 
 use tidemark_catalog::metadata::{Generation, Metadata};
+use tidemark_expr::RouteId;
 use tidemark_protocol::load::{PartitionLoad, ViewStatistics};
 use tidemark_repr::{CollectionId, NodeId, PartitionId};
+
+/// The weight of each report in the sustained load. Workers report the start of a burst up to a second apart, which
+/// must not look like an uneven load.
+const REPORT_WEIGHT: f64 = 1.0 / 16.0;
+
+/// The time over which a cost is measured.
+#[derive(Clone, Copy)]
+pub(crate) enum Period {
+    /// The last few seconds.
+    Recent,
+    /// A moving average of those.
+    Sustained,
+}
 
 /// What a partition, or a set of them, needs from a worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,48 +43,72 @@ impl std::iter::Sum for Cost {
     }
 }
 
+struct ReplicaLoad {
+    latest: PartitionLoad,
+    sustained_millicores: Option<f64>,
+}
+
+impl ReplicaLoad {
+    fn find_cost(&self, period: Period) -> Option<Cost> {
+        let millicores = match period {
+            Period::Recent => self.latest.millicores?.into(),
+            Period::Sustained => self.sustained_millicores?.round() as u64,
+        };
+        Some(Cost { millicores, state_bytes: self.latest.statistics.state_bytes })
+    }
+}
+
 /// A new leader starts without any, and has all within a second.
 #[derive(Default)]
-pub(crate) struct ViewLoads(BTreeMap<NodeId, BTreeMap<PartitionId, PartitionLoad>>);
+pub(crate) struct ViewLoads(BTreeMap<NodeId, BTreeMap<PartitionId, ReplicaLoad>>);
 
 impl ViewLoads {
     /// Replaces the measurements of `node`.
     pub(crate) fn record_loads(&mut self, node: NodeId, loads: Vec<PartitionLoad>) {
-        self.0.insert(node, loads.into_iter().map(|load| (load.partition, load)).collect());
+        let previous = self.0.remove(&node).unwrap_or_default();
+        let update_replica = |latest: PartitionLoad| {
+            let average = previous.get(&latest.partition).and_then(|replica| replica.sustained_millicores);
+            let update_average =
+                |recent: f64| average.map_or(recent, |average| average + REPORT_WEIGHT * (recent - average));
+            let sustained_millicores = latest.millicores.map(f64::from).map(update_average);
+            (latest.partition, ReplicaLoad { latest, sustained_millicores })
+        };
+        self.0.insert(node, loads.into_iter().map(update_replica).collect());
     }
 
     pub(crate) fn remove_node(&mut self, node: NodeId) {
         self.0.remove(&node);
     }
 
-    /// Lists the partitions of `generation`, each with the measurements of one replica. That is the one with the least
-    /// load, so that a slow machine does not make a view look expensive.
-    pub(crate) fn list_loads(
-        &self,
-        view: CollectionId,
-        generation: &Generation,
-    ) -> impl Iterator<Item = (PartitionId, Option<&PartitionLoad>)> {
-        generation.list_partitions(view).map(|(partition, nodes)| {
-            (partition, self.list_replicas(partition, nodes).min_by_key(|load| load.millicores.unwrap_or(u32::MAX)))
-        })
-    }
-
-    fn list_replicas(&self, partition: PartitionId, nodes: &[NodeId]) -> impl Iterator<Item = &PartitionLoad> {
+    fn list_replicas(&self, partition: PartitionId, nodes: &[NodeId]) -> impl Iterator<Item = &ReplicaLoad> {
         nodes.iter().filter_map(move |node| self.0.get(node)?.get(&partition))
     }
 
+    /// Lists the hot keys that any replica of `generation` has reported.
+    pub(crate) fn list_hot_keys(
+        &self,
+        view: CollectionId,
+        generation: &Generation,
+    ) -> impl Iterator<Item = &(RouteId, u16)> {
+        let replicas =
+            generation.list_partitions(view).flat_map(|(partition, nodes)| self.list_replicas(partition, nodes));
+        replicas.flat_map(|replica| &replica.latest.hot_keys)
+    }
+
     /// Returns the cost of each range of `generation` in the partitions that satisfy `is_counted`, if all are measured.
+    /// The cheapest replica of each counts, so that a slow machine does not make a view look expensive.
     pub(crate) fn find_range_costs(
         &self,
         view: CollectionId,
         generation: &Generation,
+        period: Period,
         is_counted: impl Fn(PartitionId) -> bool,
     ) -> Option<Vec<Cost>> {
         let mut costs = vec![Cost::default(); generation.replicas.len()];
-        for (partition, load) in self.list_loads(view, generation).filter(|(partition, _)| is_counted(*partition)) {
-            let cost = &mut costs[partition.index as usize];
-            cost.millicores += u64::from(load?.millicores?);
-            cost.state_bytes += load?.statistics.state_bytes;
+        for (partition, nodes) in generation.list_partitions(view).filter(|(partition, _)| is_counted(*partition)) {
+            let replicas = self.list_replicas(partition, nodes).filter_map(|replica| replica.find_cost(period));
+            let range_cost = &mut costs[partition.index as usize];
+            *range_cost = [*range_cost, replicas.min_by_key(|cost| cost.millicores)?].into_iter().sum();
         }
         Some(costs)
     }
@@ -81,9 +119,8 @@ impl ViewLoads {
         for (view, layout) in metadata.layouts.iter() {
             let total = totals.entry(*view).or_default();
             for (partition, nodes) in layout.get_current().list_partitions(*view) {
-                let Some(PartitionLoad { statistics, .. }) = self.list_replicas(partition, nodes).next() else {
-                    continue;
-                };
+                let Some(replica) = self.list_replicas(partition, nodes).next() else { continue };
+                let statistics = &replica.latest.statistics;
                 total.state_bytes += statistics.state_bytes;
                 total.cpu_us += statistics.cpu_us;
                 total.input_change_count += statistics.input_change_count;

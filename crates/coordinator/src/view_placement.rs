@@ -8,25 +8,29 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange, NodeDescriptor, Role};
 use tidemark_catalog::{Cluster, Item};
-use tidemark_repr::{ClusterId, NodeId};
+use tidemark_repr::{ClusterId, CollectionId, NodeId};
 use tidemark_timeline::Lane;
 
-use crate::loads::{Cost, ViewLoads};
+use crate::loads::{Cost, Period, ViewLoads};
 use crate::placement::{WorkerHealth, choose_worker, is_eligible, is_up, shares_lane};
 
-/// The unit of load. Every range counts as at least one, so the noise in the measurements of small views moves nothing.
-const SMALL_VIEW_COST: Cost = Cost { millicores: 50, state_bytes: 256 << 20 };
-/// A view joins one of its inputs on a worker that has up to this much more load, which saves a hop per cut.
-const MAX_CHAIN_IMBALANCE: usize = 1;
-/// The number of ranges that move at once to even out one cluster.
-const MAX_CONCURRENT_MOVES: usize = 4;
+/// The unit of weights and loads. Machines have about 4 GiB per core.
+const UNIT_COST: Cost = Cost { millicores: 1, state_bytes: 4 << 20 };
+/// What every range weighs beyond its measured cost: its streams, and the advance of its upper at each cut.
+const BASE_WEIGHT: usize = 4;
+/// Two loads are uneven if they differ by this fraction of the higher one, which exceeds the noise of the measurements.
+const UNEVEN_DIVISOR: usize = 5;
+/// A move costs a snapshot of the inputs, so a smaller difference is left alone unless the numbers of ranges explain it.
+const MIN_UNEVEN_LOAD: usize = 60;
+/// At least this many ranges move at once to even out one cluster, and up to one for each pair of workers.
+const MIN_CONCURRENT_MOVES: usize = 4;
 
 /// One hash range of one generation of a view. Its partitions, one per stage, have the same workers.
 struct Range<'a> {
     item: &'a Item,
     generation: &'a Generation,
     index: usize,
-    /// The load of one replica, in units of a small view. It is 0 if the generation is about to be replaced.
+    /// The load of one replica. It is 0 if the generation is about to be replaced.
     weight: usize,
 }
 
@@ -38,14 +42,6 @@ impl Range<'_> {
     fn has_caught_up(&self, node: NodeId, health: &impl WorkerHealth) -> bool {
         let partitions = self.generation.list_partitions(self.item.id).map(|(partition, _)| partition);
         partitions.filter(|id| id.index as usize == self.index).all(|id| health.has_caught_up(id, node))
-    }
-
-    /// Lists the workers of the same range of the views that this one reads.
-    fn list_input_nodes(&self, metadata: &Metadata) -> Vec<NodeId> {
-        let inputs = self.item.dependencies.iter().filter_map(|input| metadata.layouts.get(input));
-        let inputs = inputs.map(Layout::get_current);
-        let aligned = inputs.filter(|input| input.get_range_count() == self.generation.get_range_count());
-        aligned.flat_map(|input| &input.replicas[self.index]).copied().collect()
     }
 
     fn build_change(&self, nodes: Vec<NodeId>) -> MetadataChange {
@@ -101,8 +97,11 @@ struct Placer<'a> {
     metadata: &'a Metadata,
     /// The sum of the weights of each worker's replicas.
     loads: BTreeMap<NodeId, usize>,
+    range_counts: BTreeMap<NodeId, usize>,
     /// The number of ranges that a worker has of each generation with several.
     sibling_counts: BTreeMap<(u32, NodeId), usize>,
+    /// The workers of the ranges that have been placed, by view, generation and index.
+    new_replicas: BTreeMap<(CollectionId, u32, usize), Vec<NodeId>>,
 }
 
 /// Returns the weight of each range of `generation`. Until it is measured, its ranges share the cost of a predecessor.
@@ -111,18 +110,24 @@ fn list_weights(item: &Item, layout: &Layout, generation: &Generation, loads: &V
     if generation.id != layout.get_pending().unwrap_or(layout.get_current()).id {
         return vec![0; range_count];
     }
-    let find_costs = |generation| loads.find_range_costs(item.id, generation, |_| true);
-    let count_units = |cost: Cost| cost.divide_by(SMALL_VIEW_COST) as usize;
-    if let Some(costs) = find_costs(generation) {
-        return costs.into_iter().map(|cost| count_units(cost).max(1)).collect();
+    let count_units = |cost: Cost| cost.divide_by(UNIT_COST) as usize;
+    if let Some(costs) = loads.find_range_costs(item.id, generation, Period::Sustained, |_| true) {
+        return costs.into_iter().map(|cost| BASE_WEIGHT + count_units(cost)).collect();
     }
+    let find_costs = |generation| loads.find_range_costs(item.id, generation, Period::Recent, |_| true);
     let total = layout.list_generations().iter().rev().find_map(find_costs).into_iter().flatten().sum();
-    vec![(count_units(total) / range_count).max(1); range_count]
+    vec![BASE_WEIGHT + count_units(total) / range_count; range_count]
 }
 
 /// Returns the changes that bring every view closer to its cluster's replication factor, and even out the load.
 pub(crate) fn place_views(metadata: &Metadata, loads: &ViewLoads, health: &impl WorkerHealth) -> Vec<MetadataChange> {
-    let mut placer = Placer { metadata, loads: BTreeMap::new(), sibling_counts: BTreeMap::new() };
+    let mut placer = Placer {
+        metadata,
+        loads: BTreeMap::new(),
+        range_counts: BTreeMap::new(),
+        sibling_counts: BTreeMap::new(),
+        new_replicas: BTreeMap::new(),
+    };
     let mut ranges_by_cluster = BTreeMap::<ClusterId, Vec<Range>>::new();
     for item in metadata.catalog.list_items() {
         let (Some(view), Some(layout)) = (item.as_materialized_view(), metadata.layouts.get(&item.id)) else {
@@ -153,8 +158,20 @@ impl Placer<'_> {
         self.sibling_counts.get(&(range.generation.id, node)).copied().unwrap_or(0)
     }
 
+    /// Lists the workers of the same range of the views that `range` reads.
+    fn list_input_nodes(&self, range: &Range) -> Vec<NodeId> {
+        let find_nodes = |view: &CollectionId| {
+            let input = self.metadata.layouts.get(view)?.get_current();
+            let is_aligned = input.get_range_count() == range.generation.get_range_count();
+            is_aligned
+                .then(|| self.new_replicas.get(&(*view, input.id, range.index)).unwrap_or(&input.replicas[range.index]))
+        };
+        range.item.dependencies.iter().filter_map(find_nodes).flatten().copied().collect()
+    }
+
     fn count_replica(&mut self, range: &Range, node: NodeId) {
         *self.loads.entry(node).or_default() += range.weight;
+        *self.range_counts.entry(node).or_default() += usize::from(range.weight > 0);
         if range.generation.get_range_count() > 1 {
             *self.sibling_counts.entry((range.generation.id, node)).or_default() += 1;
         }
@@ -162,6 +179,7 @@ impl Placer<'_> {
 
     fn uncount_replica(&mut self, range: &Range, node: NodeId) {
         self.loads.entry(node).and_modify(|load| *load -= range.weight);
+        self.range_counts.entry(node).and_modify(|count| *count -= usize::from(range.weight > 0));
         self.sibling_counts.entry((range.generation.id, node)).and_modify(|count| *count -= 1);
     }
 
@@ -183,6 +201,7 @@ impl Placer<'_> {
             is_settled = false;
             let replicas = self.place_range(range, workers, health);
             if replicas != current {
+                self.new_replicas.insert((range.item.id, range.generation.id, range.index), replicas.clone());
                 changes.push(range.build_change(replicas));
             }
         }
@@ -199,11 +218,12 @@ impl Placer<'_> {
         let (metadata, current) = (self.metadata, range.get_replicas());
         let (mut kept, mut leaving): (Vec<NodeId>, Vec<NodeId>) =
             current.iter().partition(|node| workers.nodes.contains(node));
-        let input_nodes = range.list_input_nodes(metadata);
+        let input_nodes = self.list_input_nodes(range);
         while !workers.is_satisfied_by(metadata, &kept) {
             let rank_node = |node: NodeId| {
-                let is_remote = !input_nodes.contains(&node);
-                let load = self.get_load(node) + usize::from(is_remote) * MAX_CHAIN_IMBALANCE;
+                // A view joins an input on a somewhat busier worker, which saves a hop per cut.
+                let (is_remote, load) = (!input_nodes.contains(&node), self.get_load(node));
+                let load = load + usize::from(is_remote) * range.weight.max(load / UNEVEN_DIVISOR);
                 (self.count_siblings(range, node), load, is_remote)
             };
             let Some(node) = choose_worker(metadata, &workers.nodes, &kept, rank_node) else { return current.to_vec() };
@@ -229,26 +249,21 @@ impl Placer<'_> {
     fn rebalance_ranges(&mut self, ranges: &[Range], workers: &[NodeId]) -> Vec<MetadataChange> {
         let mut movable: Vec<_> =
             ranges.iter().rev().filter(|range| range.weight > 0 && range.generation.valid_from.is_some()).collect();
-        let is_uneven = self.find_extremes(workers).is_some_and(|(target, source)| {
-            self.get_load(source) - self.get_load(target) >= 2 + MAX_CHAIN_IMBALANCE.max(self.get_load(source) / 8)
-        });
-        let mut changes = Vec::new();
-        while changes.len() < MAX_CONCURRENT_MOVES {
-            let next_move = self.find_separating_move(&movable, workers);
-            let next_move = next_move.or_else(|| is_uneven.then(|| self.find_balancing_move(&movable, workers))?);
+        let (mut changes, mut last_pair) = (Vec::new(), None);
+        while changes.len() < MIN_CONCURRENT_MOVES.max(workers.len() / 2) {
+            // A pair is evened out well below the threshold, so that noise does not start its next move.
+            let next_move = last_pair
+                .and_then(|(source, target)| Some((self.choose_range(&movable, source, target)?, source, target)))
+                .or_else(|| self.find_separating_move(&movable, workers))
+                .or_else(|| self.find_balancing_move(&movable, workers));
             let Some((position, source, target)) = next_move else { break };
+            last_pair = Some((source, target));
             let range = movable.remove(position);
             self.uncount_replica(range, source);
             self.count_replica(range, target);
             changes.push(range.build_change([range.get_replicas(), &[target]].concat()));
         }
         changes
-    }
-
-    /// Returns the least and the most loaded of `workers`.
-    fn find_extremes(&self, workers: &[NodeId]) -> Option<(NodeId, NodeId)> {
-        let by_load = workers.iter().map(|node| (self.get_load(*node), *node));
-        Some((by_load.clone().min()?.1, by_load.max()?.1))
     }
 
     /// Finds a range whose worker has two more ranges of its generation than another, as after a failure. Returns its
@@ -263,22 +278,37 @@ impl Placer<'_> {
         })
     }
 
-    /// Like [`Self::find_separating_move`], for the heaviest range that narrows the gap between the most and the least
-    /// loaded worker. One that is next to an input or a consumer moves only if no other can.
+    /// Like [`Self::find_separating_move`], for a range of the busiest worker that can give one to a less busy worker.
     fn find_balancing_move(&self, ranges: &[&Range], workers: &[NodeId]) -> Option<(usize, NodeId, NodeId)> {
-        let (target, source) = self.find_extremes(workers)?;
+        let mut workers = workers.to_vec();
+        workers.sort_by_key(|node| self.get_load(*node));
+        let (&target, sources) = workers.split_first()?;
+        let mut sources = sources.iter().rev().filter(|source| self.is_uneven(**source, target));
+        sources.find_map(|&source| Some((self.choose_range(ranges, source, target)?, source, target)))
+    }
+
+    fn is_uneven(&self, source: NodeId, target: NodeId) -> bool {
+        let count_ranges = |node| self.range_counts.get(&node).copied().unwrap_or(0);
+        let gap = self.get_load(source) - self.get_load(target);
+        // A chain can leave a worker with two ranges more than another.
+        count_ranges(source) >= usize::max(2 * count_ranges(target), count_ranges(target) + 3)
+            || gap >= MIN_UNEVEN_LOAD.max(self.get_load(source) / UNEVEN_DIVISOR)
+    }
+
+    /// Returns the position of the heaviest of `ranges` whose move narrows the gap between `source` and `target`. One that
+    /// is next to an input or a consumer moves only if no other can, and the gap is wide.
+    fn choose_range(&self, ranges: &[&Range], source: NodeId, target: NodeId) -> Option<usize> {
         let local = ranges.iter().enumerate().filter(|(_, range)| range.get_replicas().contains(&source));
         let local_inputs: BTreeSet<_> = local.clone().flat_map(|(_, range)| &range.item.dependencies).collect();
+        let is_chained =
+            |range: &Range| local_inputs.contains(&range.item.id) || self.list_input_nodes(range).contains(&source);
+        let gap = self.get_load(source).checked_sub(self.get_load(target))?;
         let candidates = local.filter(|(_, range)| {
-            2 * range.weight <= self.get_load(source) - self.get_load(target)
+            2 * range.weight <= gap
                 && !range.get_replicas().contains(&target)
                 && self.count_siblings(range, target) < self.count_siblings(range, source).max(1)
+                && (gap >= self.get_load(target) || !is_chained(range))
         });
-        let (position, _) = candidates.min_by_key(|(_, range)| {
-            let is_chained =
-                local_inputs.contains(&range.item.id) || range.list_input_nodes(self.metadata).contains(&source);
-            (is_chained, Reverse(range.weight))
-        })?;
-        Some((position, source, target))
+        candidates.min_by_key(|(_, range)| (is_chained(range), Reverse(range.weight))).map(|(position, _)| position)
     }
 }

@@ -148,3 +148,28 @@ async fn a_dead_worker_rebuilds_only_its_partitions() {
     cluster.crash_and_restart();
     check_totals(&cluster.connect(0).await, "SELECT * FROM totals ORDER BY 1").await;
 }
+
+#[tokio::test]
+async fn the_coordinator_splits_an_expensive_view_and_shows_its_measurements() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    for sql in [
+        "CREATE MATERIALIZED VIEW cheap AS SELECT 1 / (count(*) - 100) AS rate FROM shipments",
+        "CREATE MATERIALIZED VIEW expensive AS SELECT id, sum(n) FROM scans, generate_series(weight, weight + 99) n GROUP BY id",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    let measurements =
+        "partitions > 1, row_count, state_bytes > 0, cpu_seconds > 1, input_changes > 0, paced_ms > 0, error";
+    let sql = format!("SELECT {measurements} FROM tidemark.view_statistics WHERE name = 'expensive'");
+    // The writes run ahead of the view, so that it has a backlog however slow the machine is.
+    wait_until(async || {
+        query_rows(&client, "UPDATE scans SET weight = weight + 1").await;
+        let rows = query_rows(&client, &sql).await;
+        if rows == ["t|1000|t|t|t|t|NULL"] { Ok(()) } else { Err(format!("the statistics are {rows:?}")) }
+    })
+    .await;
+    let expected = query_rows(&client, "SELECT sum(100 * weight + 4950) FROM scans").await;
+    assert_eq!(query_rows(&client, "SELECT sum(sum) FROM expensive").await, expected);
+    let sql = "SELECT partitions, input_changes, error FROM tidemark.view_statistics WHERE name = 'cheap'";
+    assert_eq!(query_rows(&client, sql).await, ["1|0|division by zero"]);
+}

@@ -2,6 +2,8 @@
 
 mod copies;
 
+mod generations;
+
 use std::collections::BTreeSet;
 
 use clap::Parser;
