@@ -46,6 +46,7 @@ pub(crate) struct Pipeline {
     as_of: Timestamp,
     /// The later part of an advance that was split.
     remainder: Option<StreamAdvance>,
+    is_copy: bool,
     plan: RelationExpr,
     limits: Limits,
     worker: Arc<Worker>,
@@ -73,6 +74,7 @@ impl Pipeline {
             source_indexes,
             as_of,
             remainder: None,
+            is_copy: view.get_partition_id().is_copy(),
             plan,
             limits,
             worker: view.worker.clone(),
@@ -136,6 +138,10 @@ impl Pipeline {
         };
         if let Some(store) = store {
             append_batch(store, rest);
+        }
+        if self.is_copy {
+            // The changes of a view stay consolidated, and no consumer expects that of a table's.
+            self.dataflow.skip_consolidation_of_single_batches();
         }
         Ok(())
     }

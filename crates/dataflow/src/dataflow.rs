@@ -29,6 +29,8 @@ pub struct Dataflow {
     nodes: Vec<Node>,
     step: Step,
     is_result_consolidated: bool,
+    /// Whether the only input batch of a timestamp is also its output.
+    passes_batches: bool,
     working_set: WorkingSet,
 }
 
@@ -59,6 +61,7 @@ impl Dataflow {
             nodes: builder.nodes,
             step: Step::default(),
             is_result_consolidated: builder.is_result_consolidated,
+            passes_batches: false,
             working_set: WorkingSet::default(),
         }
     }
@@ -68,6 +71,13 @@ impl Dataflow {
     pub fn with_limits(mut self, limits: Limits) -> Self {
         self.step.limits = limits;
         self
+    }
+
+    /// Declares that each input batch is consolidated, or that the output need not be. If the plan is nothing but its
+    /// source, [`Dataflow::advance_to`] then passes on the only batch of a timestamp without reading its rows.
+    pub fn skip_consolidation_of_single_batches(&mut self) {
+        self.passes_batches =
+            self.nodes.is_empty() && matches!(&self.inputs[..], [edges] if matches!(edges[..], [Edge::Result]));
     }
 
     /// Passes the output rows of the next step to `emit` in chunks while they are computed; the step
@@ -148,10 +158,16 @@ impl Dataflow {
             let Some(timestamp) = next_input.into_iter().chain(next_wakeup).min() else {
                 return Ok(());
             };
-            while let Some((source_index, batch)) = updates.next_if(|(_, batch)| batch.timestamp == timestamp) {
-                self.push(source_index, batch)?;
-            }
-            let output = self.step(timestamp)?;
+            let mut inputs = std::iter::from_fn(|| updates.next_if(|(_, batch)| batch.timestamp == timestamp));
+            let output = match [inputs.next(), inputs.next()] {
+                [Some((_, batch)), None] if self.passes_batches && batch.errors.is_empty() => batch.clone(),
+                first_inputs => {
+                    for (source_index, batch) in first_inputs.into_iter().flatten().chain(inputs) {
+                        self.push(source_index, batch)?;
+                    }
+                    self.step(timestamp)?
+                }
+            };
             if !output.is_empty() {
                 emit(output);
             }

@@ -42,8 +42,12 @@ impl Evaluation {
         };
         let upsert_state = plan.upsert_key_count.filter(|key_count| !is_unique(*key_count)).map(UpsertState::new);
         let limits = Limits { memory_limit_bytes: limit_bytes };
+        let mut dataflow = Dataflow::new(relation)?.with_limits(limits);
+        if dataflow.get_sources().iter().all(|source| has_consolidated_batches(source, catalog)) {
+            dataflow.skip_consolidation_of_single_batches();
+        }
         Ok(Self {
-            dataflow: Dataflow::new(relation)?.with_limits(limits),
+            dataflow,
             failures: FailureTracker::new(as_of, first_live_time),
             needs_input_rows: plan.with_snapshot || upsert_state.is_some() || depends_on_old_rows(relation, catalog),
             upsert_state,
@@ -131,6 +135,14 @@ impl Evaluation {
         };
         Err(SqlError::new(SqlState::OUT_OF_MEMORY, message).with_hint(hint))
     }
+}
+
+/// Returns whether no batch of `source` has a row twice. That holds for whole rows of a view, whose dataflow consolidates them.
+fn has_consolidated_batches(Source { collection, mfp }: &Source, catalog: &Catalog) -> bool {
+    let view = catalog.get_item(*collection).and_then(|item| item.as_materialized_view());
+    view.is_some_and(|view| {
+        (0..view.columns.len()).all(|column| column < mfp.input_arity && mfp.projection.contains(&column))
+    })
 }
 
 /// Returns whether the frontend needs the earlier rows of the inputs of `relation`, to compute its changes or to

@@ -60,3 +60,28 @@ async fn a_snapshot_of_listed_keys_reads_an_index() {
         assert_eq!(count_snapshot_scans(&client, &ingest, query, as_of).await, 1.0, "{query}");
     }
 }
+
+#[tokio::test]
+async fn the_changes_of_a_key_are_consolidated_with_and_without_a_projection() {
+    let cluster = start_without_cache(&[]);
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE scans (id int PRIMARY KEY, dock int) PARTITION BY HASH (id) PARTITIONS 3",
+        "CREATE MATERIALIZED VIEW docks WITH (RETAIN HISTORY FOR '1h') AS SELECT dock, id % 2 AS side FROM scans",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    query_rows(&client, "INSERT INTO scans SELECT n, 1 FROM generate_series(1, 10) n").await;
+    let time = query_integer(&client, "SHOW last_commit_timestamp").await;
+    for (query, expected) in [
+        ("SELECT * FROM docks WHERE dock = 1", &["5|1|0", "5|1|1"][..]),
+        ("SELECT dock FROM docks WHERE dock = 1", &["10|1"]),
+        ("SELECT id % 2 FROM scans WHERE dock = 1", &["5|0", "5|1"]),
+        ("SELECT * FROM scans WHERE id = 4", &["1|4|1"]),
+        ("SELECT * FROM scans WHERE id IN (4, 5, 6)", &["1|4|1", "1|5|1", "1|6|1"]),
+    ] {
+        let mut rows = query_rows(&client, &format!("SUBSCRIBE ({query}) AS OF {time} - 1 UP TO {time} + 1")).await;
+        rows.sort();
+        assert_eq!(rows, Vec::from_iter(expected.iter().map(|change| format!("{time}|{change}"))), "{query}");
+    }
+}
