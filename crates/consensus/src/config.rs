@@ -49,8 +49,8 @@ pub struct GroupConfig {
 /// The timeouts and size limits of a replica.
 #[derive(Clone, Debug)]
 pub struct GroupOptions {
-    /// The shortest time without leader contact after which a follower campaigns. The longest is
-    /// a third more. Heartbeats are sent nine times per timeout.
+    /// The shortest time without leader contact after which a follower campaigns. Measured delays
+    /// raise it to at most twice that. Heartbeats are sent nine times per shortest timeout.
     pub election_timeout: Duration,
     /// The size at which a write-ahead log segment is closed.
     pub segment_bytes: u64,

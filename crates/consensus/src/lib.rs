@@ -21,6 +21,7 @@ mod error;
 mod group;
 mod host;
 mod incarnation;
+mod liveness;
 mod machine;
 mod proposal;
 mod raft;

@@ -12,9 +12,11 @@ use parking_lot::Mutex;
 use tidemark_repr::{LogPosition, NodeId, planted};
 use tidemark_runtime::fs::{File, create_private_directory, restrict_permissions};
 use tokio::sync::{SetOnce, watch};
+use tokio::time::Instant;
 
 use crate::disk_space::DiskSpace;
-use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot};
+use crate::liveness::Liveness;
+use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot, to_term};
 use crate::rejoin::Report;
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
 use crate::succession::Advice;
@@ -42,6 +44,7 @@ pub struct Replica {
     pub floor: Mutex<Option<LogPosition>>,
     pub committed: watch::Sender<Option<LogPosition>>,
     pub status: watch::Sender<GroupStatus>,
+    pub liveness: Mutex<Liveness>,
     /// The leader that the next response to an append asks for the leadership.
     pub leadership_request: Mutex<Option<NodeId>>,
     /// The advice that followers have given since this replica last considered handing over.
@@ -90,6 +93,7 @@ impl Replica {
         Ok(Self {
             id,
             node_id,
+            liveness: Mutex::new(Liveness::new(options.election_timeout)),
             options,
             may_initialize,
             known_committed,
@@ -207,6 +211,7 @@ impl Replica {
     pub async fn handle_request(self: Arc<Self>, sender: NodeId, request: Request) -> anyhow::Result<Response> {
         Ok(match request {
             Request::Append(request) | Request::AppendNext(request) => {
+                self.liveness.lock().record_received_append(to_term(request.vote.leader_id), Instant::now());
                 let result = self.get_raft().await?.append_entries(request).await?;
                 Response::Append(result.map_err(Into::into), self.take_advice(sender))
             }
@@ -228,7 +233,10 @@ impl Replica {
             Request::ReadChunk { id, offset } => {
                 Response::Chunk(run_blocking(move || self.snapshots.transfers.read_chunk(id, offset)).await?)
             }
-            Request::Announce | Request::GetReport => Response::Report(self.build_report()),
+            Request::Announce | Request::GetReport => {
+                self.liveness.lock().record_answer(sender);
+                Response::Report(self.build_report())
+            }
             Request::ConfirmCommitted => Response::Committed(self.confirm_as_leader().await?),
         })
     }

@@ -72,7 +72,7 @@ pub async fn start_raft(replica: &Arc<Replica>) -> anyhow::Result<Raft> {
 
 fn build_config(cluster_name: String, options: &GroupOptions) -> openraft::Config {
     // A follower waits for the leader's lease, which equals `election_timeout_max`, and then for a
-    // random time between the minimum and the maximum.
+    // random time between the minimum and the maximum. `Liveness` extends that.
     let unit_ms = options.election_timeout.as_millis() as u64 / 3;
     openraft::Config {
         cluster_name,
@@ -81,8 +81,6 @@ fn build_config(cluster_name: String, options: &GroupOptions) -> openraft::Confi
         heartbeat_interval: unit_ms / 3,
         // A follower that has just acknowledged entries needs no heartbeat.
         heartbeat_min_interval: Some(unit_ms / 3),
-        // Without it, a leader that can send but not receive blocks elections indefinitely.
-        quorum_loss_probe_interval: Some(5 * unit_ms),
         enable_pre_vote: Some(true),
         allow_log_reversion: Some(true),
         // A rolled-back disk must not resume its old leadership.

@@ -15,9 +15,10 @@ use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use tidemark_repr::NodeId;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use super::commit_merging::merge_empty_requests;
-use super::{SnapshotData, Types};
+use super::{SnapshotData, Types, to_term};
 use crate::GroupId;
 use crate::replica::Replica;
 use crate::transport::{Request, Response};
@@ -51,6 +52,16 @@ impl Peer {
         result.map_err(|error| Unreachable::new(&error))
     }
 
+    /// Fails while this leader must let its followers campaign.
+    fn admit_append(&self, request: &AppendEntriesRequest<Types>) -> Result<(), Unreachable<Types>> {
+        let (mut liveness, now) = (self.replica.liveness.lock(), Instant::now());
+        liveness.record_sent_append(to_term(request.vote.leader_id), self.target, now);
+        if !liveness.may_send_appends(&self.replica.status.borrow().voters, now) {
+            return Err(Unreachable::from_string("no majority has answered within the election timeout"));
+        }
+        Ok(())
+    }
+
     async fn send_append(
         &self,
         request: AppendEntriesRequest<Types>,
@@ -62,9 +73,11 @@ impl Peer {
         });
         // An entry above the limit is sent alone.
         let _permits = self.window.acquire_many(sizes.sum::<usize>().min(MAX_PIPELINED_BYTES) as u32).await;
+        self.admit_append(&request)?;
         let request = if is_first { Request::Append(request) } else { Request::AppendNext(request) };
         match self.send_request(request).await? {
             Response::Append(result, advice) => {
+                self.replica.liveness.lock().record_answer(self.target);
                 if let Some(advice) = advice {
                     self.replica.advice.lock().insert(self.target, advice);
                 }
@@ -79,6 +92,9 @@ impl Peer {
         request: VoteRequest<Types>,
         is_pre_vote: bool,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if is_pre_vote && !self.replica.liveness.lock().may_campaign(Instant::now()) {
+            return Err(Unreachable::from_string("the leader was heard within the election timeout").into());
+        }
         self.replica.check_floor(&request).map_err(|error| Unreachable::new(&error))?;
         match self.send_request(Request::Vote { request, is_pre_vote }).await? {
             Response::Vote(response) => Ok(response),
