@@ -280,15 +280,16 @@ impl Metadata {
 
     /// Returns the node that relays the feed and the reports of `node`, if it has a relay.
     ///
-    /// Above 64 nodes, the workers form groups by identifier, and the first live worker of a group
-    /// serves the others.
+    /// Above 64 nodes, the workers form groups by identifier and lane, and the first live worker of a group
+    /// serves the others. A slow relay therefore delays only its own lane.
     pub fn find_relay(&self, node: NodeId) -> Option<&NodeDescriptor> {
         const MAX_DIRECT_NODES: usize = 64;
-        const GROUP_SIZE: u32 = 32;
+        // About 32 workers in each lane.
+        const GROUP_SIZE: u32 = 64;
         let is_worker = |node: &&NodeDescriptor| matches!(node.role, Role::Ingest | Role::Compute);
-        self.get_node(node).filter(is_worker).filter(|_| self.nodes.len() > MAX_DIRECT_NODES)?;
+        let lane = self.get_node(node).filter(is_worker).filter(|_| self.nodes.len() > MAX_DIRECT_NODES)?.lane;
         let predecessors = self.nodes.range(NodeId(node.0 - node.0 % GROUP_SIZE)..node);
         let mut workers = predecessors.map(|(_, node)| node.as_ref()).filter(is_worker);
-        workers.find(|node| node.status == NodeStatus::Up)
+        workers.find(|node| node.status == NodeStatus::Up && node.lane == lane)
     }
 }

@@ -12,7 +12,7 @@ use tidemark_protocol::control::{ClusterDescription, CommitDecision, FeedEvent, 
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{
     Compaction, Cut, CutBuilder, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance,
-    OracleValue, Pacer, PublishedTimestamp, compute_cut_interval_ms,
+    OracleValue, Pacer, PublishedTimestamp,
 };
 
 use crate::config::{Config, to_millis};
@@ -203,6 +203,7 @@ impl Leader {
                 last_cut: state.last_cut,
                 frontiers: &self.frontiers,
                 monitor: &self.monitor,
+                pace: self.pacer.get_pace(now_ms),
                 now_ms: self.active_ms,
             }));
             metrics::gauge!("tidemark_retained_cuts")
@@ -277,7 +278,7 @@ impl Leader {
     /// Adapts the interval between cuts to the median round trip between the coordinators.
     pub(crate) fn record_round_trip(&mut self, round_trip_us: u64) {
         let worker_count = self.frontiers.get_paced_worker_count();
-        self.schedule.set_timing(compute_cut_interval_ms(to_millis(self.config.tick), worker_count), round_trip_us);
+        self.schedule.set_timing(worker_count, round_trip_us);
     }
 
     /// Returns the latest cut that pacing allows to be published now.

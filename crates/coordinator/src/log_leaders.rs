@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeStatus};
 use tidemark_repr::{LogId, NodeId, Timestamp};
-use tidemark_timeline::FrontierMerger;
+use tidemark_timeline::{FrontierMerger, Pace};
 
 use crate::node_monitor::NodeMonitor;
 use crate::slow_replicas::SlowReplicas;
@@ -19,6 +19,7 @@ pub(crate) struct Observations<'a> {
     pub(crate) last_cut: Timestamp,
     pub(crate) frontiers: &'a FrontierMerger,
     pub(crate) monitor: &'a NodeMonitor,
+    pub(crate) pace: Pace,
     pub(crate) now_ms: u64,
 }
 
@@ -66,7 +67,8 @@ impl LogLeaders {
             let estimate = |node| observations.estimate_delay_ms((id, log), node, &round_trips);
             let delays_ms = log.replicas.iter().map(|&node| (node, observations.is_up(node).then(|| estimate(node))));
             let delays_ms: Vec<_> = delays_ms.collect();
-            let avoided_leaders = self.logs.entry(id).or_default().record_sample(&delays_ms, &log.avoided_leaders);
+            let avoided_leaders =
+                self.logs.entry(id).or_default().record_sample(&delays_ms, &log.avoided_leaders, &observations.pace);
             (avoided_leaders != log.avoided_leaders).then(|| {
                 tracing::warn!(log = %id, ?avoided_leaders, ?delays_ms, "the avoided leaders changed");
                 MetadataChange::SetLog(id, LogDescriptor { avoided_leaders, ..log.clone() })

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_repr::NodeId;
+use tidemark_timeline::Pace;
 
 /// Samples are 100 ms apart.
 const AVOIDANCE_SAMPLES: u32 = 15;
@@ -21,20 +22,8 @@ const MAX_PROBATION_SAMPLES: u32 = 3200;
 const PROBATION_DECAY_SAMPLES: u32 = 600;
 const EARLY_RETURN_SAMPLES: u32 = 100;
 
-/// A replica is slow at a multiple of the best delay plus a margin.
-struct Threshold {
-    factor: u64,
-    margin_ms: u64,
-}
-
-const AVOIDANCE_THRESHOLD: Threshold = Threshold { factor: 3, margin_ms: 100 };
-const RETURN_THRESHOLD: Threshold = Threshold { factor: 2, margin_ms: 50 };
-
-impl Threshold {
-    fn is_reached(&self, delay_ms: u64, best_delay_ms: u64) -> bool {
-        delay_ms >= best_delay_ms.saturating_mul(self.factor).saturating_add(self.margin_ms)
-    }
-}
+/// A replica is slow at this multiple of the best delay plus the stall timeout. Healthy replicas differ by less.
+const AVOIDANCE_FACTOR: u64 = 3;
 
 #[derive(Debug)]
 struct ReplicaRecord {
@@ -52,9 +41,10 @@ impl ReplicaRecord {
         Self { is_avoided, score, probation_samples: MIN_PROBATION_SAMPLES, decay_samples: 0 }
     }
 
-    fn record_sample(&mut self, delay_ms: u64, best_delay_ms: u64) {
-        let threshold = if self.is_avoided { RETURN_THRESHOLD } else { AVOIDANCE_THRESHOLD };
-        self.score = match threshold.is_reached(delay_ms, best_delay_ms) {
+    fn record_sample(&mut self, delay_ms: u64, slow_delay_ms: u64) {
+        // The lower threshold for a return keeps a replica near the first from alternating.
+        let threshold_ms = if self.is_avoided { slow_delay_ms / 3 * 2 } else { slow_delay_ms };
+        self.score = match delay_ms >= threshold_ms {
             true => self.probation_samples.min(self.score + SLOW_SAMPLE_WEIGHT),
             false => self.score.saturating_sub(1),
         };
@@ -88,7 +78,12 @@ pub(crate) struct SlowReplicas {
 impl SlowReplicas {
     /// Takes the delay of each replica, which is `None` if it is down, and returns the replicas to avoid.
     /// `avoided` is the previous result, possibly that of an earlier coordinator leader.
-    pub(crate) fn record_sample(&mut self, delays_ms: &[(NodeId, Option<u64>)], avoided: &[NodeId]) -> Vec<NodeId> {
+    pub(crate) fn record_sample(
+        &mut self,
+        delays_ms: &[(NodeId, Option<u64>)],
+        avoided: &[NodeId],
+        pace: &Pace,
+    ) -> Vec<NodeId> {
         self.replicas.retain(|node, _| delays_ms.iter().any(|(replica, _)| replica == node));
         self.early_return_samples = self.early_return_samples.saturating_sub(1);
         let live = delays_ms.iter().filter_map(|(node, delay_ms)| Some(((*delay_ms)?, *node)));
@@ -96,7 +91,9 @@ impl SlowReplicas {
         for (node, delay_ms) in delays_ms {
             let record = self.replicas.entry(*node).or_insert_with(|| ReplicaRecord::new(avoided.contains(node)));
             if let Some((delay_ms, (best_delay_ms, _))) = delay_ms.zip(best) {
-                record.record_sample(delay_ms, best_delay_ms);
+                let slow_delay_ms =
+                    best_delay_ms.saturating_mul(AVOIDANCE_FACTOR).saturating_add(pace.get_stall_timeout_ms());
+                record.record_sample(delay_ms, slow_delay_ms);
             }
         }
         if self.early_return_samples == 0
@@ -132,7 +129,7 @@ mod tests {
         fn run_samples(&mut self, sample_count: u32, delays_ms: [u64; 3]) {
             let delays_ms: Vec<_> = (0..).map(NodeId).zip(delays_ms.map(Some)).collect();
             for _ in 0..sample_count {
-                self.avoided = self.machine.record_sample(&delays_ms, &self.avoided);
+                self.avoided = self.machine.record_sample(&delays_ms, &self.avoided, &Pace::default());
                 let leader = (0..3).find(|node| !self.avoided.contains(&NodeId(*node))).unwrap_or(self.leader);
                 self.transfer_count += u32::from(std::mem::replace(&mut self.leader, leader) != leader);
             }

@@ -107,7 +107,7 @@ pub use lane::Lane;
 pub use leases::{LeaseTable, LocalHolds, SnapshotHold, SubscriptionHold};
 pub use lineage::{Lineage, LostCuts};
 pub use oracle::{OracleValue, PublishedTimestamp, QuorumRound, QuorumStep, Register};
-pub use pacing::{CutSchedule, Pacer, compute_cut_interval_ms};
+pub use pacing::{CutSchedule, Pacer};
 pub use register_agreement::{RegisterAgreement, RegisterDescription};
 pub use retention::{CollectionGraph, RetentionConfig, RetentionInputs, RetentionPolicy};
 pub use rounds::{OracleRounds, RoundAction};

@@ -108,13 +108,6 @@ impl Pacer {
     }
 }
 
-/// Returns the least interval between cuts under load, for `worker_count` workers with views.
-///
-/// It does not depend on how long cuts take to complete. A step's time grows with its size, so that would diverge.
-pub fn compute_cut_interval_ms(min_interval_ms: u64, worker_count: usize) -> u64 {
-    (worker_count as u64 * INTERVAL_PER_WORKER_US / 1000).min(MAX_INTERVAL_MS).max(min_interval_ms)
-}
-
 /// Cuts once per tick, and earlier for a write that waits on an otherwise idle system.
 ///
 /// Every cut costs work on every worker, so concurrent writes share one tick. They are recognized by
@@ -125,9 +118,12 @@ pub fn compute_cut_interval_ms(min_interval_ms: u64, worker_count: usize) -> u64
 /// directly, and the others leave a round trip between them in which a write is cut at once.
 #[derive(Debug)]
 pub struct CutSchedule {
+    min_tick_ms: u64,
+    /// The least interval between cuts under load.
     tick_ms: u64,
+    /// The longest one.
+    interval_ms: u64,
     idle_tick_ms: u64,
-    round_trip_us: u64,
     last_work_ms: u64,
     last_cut_ms: u64,
     busy_until_ms: u64,
@@ -139,9 +135,10 @@ impl CutSchedule {
     /// Creates a schedule whose first cut is due at once.
     pub fn new(tick_ms: u64, idle_tick_ms: u64) -> Self {
         Self {
+            min_tick_ms: tick_ms,
             tick_ms,
+            interval_ms: tick_ms,
             idle_tick_ms,
-            round_trip_us: 0,
             last_work_ms: 0,
             last_cut_ms: 0,
             busy_until_ms: 0,
@@ -152,12 +149,16 @@ impl CutSchedule {
 
     /// Returns the longest interval between cuts under load.
     pub fn get_interval_ms(&self) -> u64 {
-        (2 * self.round_trip_us / 1000).min(MAX_INTERVAL_MS).max(self.tick_ms)
+        self.interval_ms
     }
 
-    /// Changes the least interval between cuts under load, and the median round trip between the coordinators.
-    pub fn set_timing(&mut self, tick_ms: u64, round_trip_us: u64) {
-        (self.tick_ms, self.round_trip_us) = (tick_ms, round_trip_us);
+    /// Adapts the intervals to `worker_count` workers with views, and to the median round trip between the coordinators.
+    ///
+    /// They do not depend on how long cuts take to complete. A step's time grows with its size, so that would diverge.
+    pub fn set_timing(&mut self, worker_count: usize, round_trip_us: u64) {
+        let tick_us = worker_count as u64 * INTERVAL_PER_WORKER_US;
+        [self.tick_ms, self.interval_ms] = [tick_us, tick_us.max(2 * round_trip_us)]
+            .map(|interval_us| (interval_us / 1000).min(MAX_INTERVAL_MS).max(self.min_tick_ms));
     }
 
     /// Notes that a write or a metadata change waits for the next cut.
@@ -235,7 +236,7 @@ mod tests {
         let cases = [(200, 12), (3_000, 80), (30_000, 12), (200, 5_000)];
         let deadlines_ms = cases.map(|(round_trip_us, worker_count)| {
             let mut schedule = CutSchedule::new(10, 40);
-            schedule.set_timing(compute_cut_interval_ms(10, worker_count), round_trip_us);
+            schedule.set_timing(worker_count, round_trip_us);
             schedule.record_cut(1000, 0);
             let without_work_ms = schedule.get_deadline_ms();
             schedule.record_work(1);

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::{FeedMessage, FeedRequest, NodeReport, Report};
 use tidemark_repr::{LogId, NodeId};
-use tidemark_runtime::timing::{BACKGROUND_INTERVAL, HEARTBEAT_INTERVAL, RETRY_INTERVAL};
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, HEARTBEAT_INTERVAL, RETRY_INTERVAL, STATUS_TIMEOUT};
 use tidemark_runtime::{Network, Sender, Service};
 use tidemark_timeline::Lineage;
 use tokio::sync::Notify;
@@ -20,10 +20,6 @@ use tokio::time::Instant;
 
 use super::feed::Feed;
 
-/// A node that hears nothing from its relay for this long returns to the coordinators.
-const RELAY_TIMEOUT: Duration = Duration::from_millis(80);
-/// A relay that has heard nothing for this long lets its group go, in case only it is cut off.
-const MAX_BRIDGED_SILENCE: Duration = Duration::from_millis(750);
 /// A relay collects frontier reports for this long before it forwards them in one message.
 const RELAY_BATCH_WINDOW: Duration = Duration::from_micros(500);
 /// Each exception in a frontier report delays the next full report by this much.
@@ -199,14 +195,21 @@ impl FeedLink {
         }
     }
 
+    /// Returns how long a node hears nothing from its relay before it returns to the coordinators. That is half the
+    /// stall timeout, so that its own consumers do not leave it first.
+    fn get_relay_timeout(&self) -> Duration {
+        Duration::from_millis(self.feed.pace.borrow().get_stall_timeout_ms() / 2)
+    }
+
     /// Tells the group that a silence is the leader's and not the relay's. Otherwise every worker would
     /// turn to a leader that is slow already, and keep it so.
     async fn send_relay_keepalives(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(RELAY_TIMEOUT / 4).await;
+            let interval = self.get_relay_timeout() / 4;
+            tokio::time::sleep(interval).await;
             let state = self.state.lock();
-            let is_bridged =
-                |heard_at: &Instant| (RELAY_TIMEOUT / 4..MAX_BRIDGED_SILENCE).contains(&heard_at.elapsed());
+            // A relay that has heard nothing for longer releases its group, in case only it is cut off.
+            let is_bridged = |heard_at: &Instant| (interval..STATUS_TIMEOUT).contains(&heard_at.elapsed());
             if let Some((term, leader)) = state.feed_heard_at.filter(is_bridged).and(state.leader) {
                 drop(state);
                 self.feed.repeat_published(term, leader);
@@ -268,9 +271,9 @@ impl FeedLink {
 
     async fn watch_relay(&self) {
         loop {
-            tokio::time::sleep(RELAY_TIMEOUT / 2).await;
+            tokio::time::sleep(self.get_relay_timeout() / 4).await;
             let mut state = self.state.lock();
-            if state.relay_heard_at.is_some_and(|heard_at| heard_at.elapsed() > RELAY_TIMEOUT) {
+            if state.relay_heard_at.is_some_and(|heard_at| heard_at.elapsed() > self.get_relay_timeout()) {
                 self.bypass_relay(&mut state);
             }
         }

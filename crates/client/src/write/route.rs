@@ -16,13 +16,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::ControlClient;
 
-/// A submission without a response for this long starts a search for a newer leader.
-const SUSPICION_DELAY: Duration = Duration::from_millis(100);
-/// The longest wait for the replicas' answers in one search.
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(100);
-/// The pause between two searches.
-const SEARCH_INTERVAL: Duration = Duration::from_millis(10);
-
 /// The connections to all ingest workers.
 pub(super) struct Workers {
     pub control: ControlClient,
@@ -116,7 +109,7 @@ impl LogRoute {
         while Instant::now() < expiry {
             let Some(leader) = *state.leader.borrow() else {
                 state.search_request.notify_one();
-                timeout(SEARCH_INTERVAL, state.leader.subscribe().wait_for(Option::is_some)).await.ok();
+                timeout(state.get_search_interval(), state.leader.subscribe().wait_for(Option::is_some)).await.ok();
                 continue;
             };
             let result = tokio::select! {
@@ -149,6 +142,16 @@ impl RouteState {
         self.workers.call_node(node, WriteRequest { log: self.log, operation }).await
     }
 
+    /// Returns how long a submission or a probe stays unanswered before the next search for a leader starts.
+    fn get_stall_timeout(&self) -> Duration {
+        Duration::from_millis(self.workers.control.get_pace().get_stall_timeout_ms())
+    }
+
+    /// Returns the pause between two searches.
+    fn get_search_interval(&self) -> Duration {
+        Duration::from_millis(self.workers.control.get_pace().interval_ms)
+    }
+
     fn forget_leader(&self, leader: Leader) {
         self.leader.send_if_modified(|current| current.take_if(|current| *current == leader).is_some());
     }
@@ -158,7 +161,7 @@ impl RouteState {
         let mut leaders = self.leader.subscribe();
         while Instant::now() < expiry {
             let successor = leaders.wait_for(|current| current.is_some_and(|current| current != leader));
-            if timeout(SUSPICION_DELAY, successor).await.is_ok() {
+            if timeout(self.get_stall_timeout(), successor).await.is_ok() {
                 return;
             }
             self.search_request.notify_one();
@@ -175,8 +178,8 @@ impl RouteState {
             let nodes = logs.flat_map(|log| log.replicas.iter().chain(&log.retiring));
             let probes =
                 nodes.map(|&node| tidemark_runtime::spawn(timeout(CALL_TIMEOUT, self.clone().probe_node(node))));
-            timeout(SEARCH_TIMEOUT, probes.collect::<FuturesUnordered<_>>().count()).await.ok();
-            sleep(SEARCH_INTERVAL).await;
+            timeout(self.get_stall_timeout(), probes.collect::<FuturesUnordered<_>>().count()).await.ok();
+            sleep(self.get_search_interval()).await;
         }
     }
 
