@@ -117,6 +117,8 @@ impl TestCluster {
     /// Kills the supervisor and every node with SIGKILL, and runs `tidemark up` again.
     pub fn crash_and_restart(&mut self) {
         self.kill_processes();
+        // A killed process holds the lock on its directory until its last thread has exited.
+        self.list_nodes().iter().for_each(|node| std::fs::File::open(&node.data_dir).unwrap().lock().unwrap());
         std::fs::remove_file(self.get_directory().join("cluster.json")).unwrap();
         self.supervisor = spawn_supervisor(self.directory.path(), &self.flags);
         self.wait_until_serving();
