@@ -7,11 +7,15 @@ use tidemark_catalog::Catalog;
 use tidemark_expr::{Finishing, RelationExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
 use tidemark_sql::gate_subqueries;
-use tidemark_sql::optimizer::{optimize, prune_columns};
+use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT, optimize, prune_columns};
 
 use crate::clock_plan::ClockPlan;
-use crate::executor::{LoweringMode, Program, is_produced_in_order, lower_query};
+use crate::executor::{LoweringMode, PrefixJoin, Program, is_produced_in_order, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
+
+/// The input rows of a [`PrefixJoin`] for each result row. The first attempt suffices if most rows have a match, and
+/// the second if a few percent do. Both together cost little beside the whole join, which follows them.
+const PREFIX_FACTORS: [i64; 2] = [2, 64];
 
 /// An optimized and lowered query. It is valid while the collections that it reads and their indexes do not change.
 #[derive(Debug)]
@@ -28,26 +32,33 @@ pub struct PreparedQuery {
     /// Present if the result can change through the passing of time alone.
     pub(crate) clock_plan: Option<Arc<ClockPlan>>,
     /// A slower plan, which does not evaluate a subquery that no row needs.
-    gated_plan: Option<Box<FallbackPlan>>,
+    pub(crate) gated_plan: Option<Arc<FallbackPlan>>,
+    /// The plan to execute if this one has joined too short a prefix.
+    pub(crate) next_attempt: Option<Arc<FallbackPlan>>,
 }
 
-/// Another unoptimized plan for the same rows, which is optimized on first use.
+/// Another plan for the same rows, which is lowered on first use.
 #[derive(Debug)]
-struct FallbackPlan {
-    relation: RelationExpr,
+pub(crate) struct FallbackPlan {
+    plan: RelationExpr,
+    is_optimized: bool,
     finishing: Finishing,
+    next_attempt: Option<Arc<Self>>,
     query: OnceLock<SqlResult<PreparedQuery>>,
 }
 
 impl FallbackPlan {
-    fn new(relation: RelationExpr, finishing: &Finishing) -> Box<Self> {
-        Box::new(Self { relation, finishing: finishing.clone(), query: OnceLock::new() })
+    fn new(plan: RelationExpr, finishing: &Finishing, next_attempt: Option<Arc<Self>>) -> Self {
+        Self { plan, is_optimized: true, finishing: finishing.clone(), next_attempt, query: OnceLock::new() }
     }
 
-    fn get_query(&self, catalog: &Catalog) -> Option<&PreparedQuery> {
-        let plan_query =
-            || PreparedQuery::from_optimized(optimize(self.relation.clone(), catalog), self.finishing.clone(), catalog);
-        self.query.get_or_init(plan_query).as_ref().ok()
+    pub(crate) fn get_query(&self, catalog: &Catalog) -> SqlResult<&PreparedQuery> {
+        let prepare_query = || {
+            let plan = if self.is_optimized { self.plan.clone() } else { optimize(self.plan.clone(), catalog) };
+            let query = PreparedQuery::from_optimized(plan, self.finishing.clone(), catalog)?;
+            Ok(PreparedQuery { next_attempt: self.next_attempt.clone(), ..query })
+        };
+        self.query.get_or_init(prepare_query).as_ref().map_err(Clone::clone)
     }
 }
 
@@ -65,8 +76,29 @@ impl PreparedQuery {
         }
         let relation = relation.project(columns);
         let clock_plan = ClockPlan::new(&relation, &finishing.order, catalog);
-        let gated_plan = gate_subqueries(&relation).map(|gated| FallbackPlan::new(gated, &finishing));
-        Ok(Self { clock_plan, gated_plan, ..Self::from_optimized(optimize(relation, catalog), finishing, catalog)? })
+        let gated_plan = gate_subqueries(&relation)
+            .map(|plan| Arc::new(FallbackPlan { is_optimized: false, ..FallbackPlan::new(plan, &finishing, None) }));
+        let query = Self::from_optimized(optimize(relation, catalog), finishing, catalog)?;
+        Ok(Self { clock_plan, gated_plan, ..query.add_prefix_attempts(catalog)? })
+    }
+
+    /// Returns a query that first tries to join only a prefix of its sorted input, if that promises to be cheaper.
+    fn add_prefix_attempts(self, catalog: &Catalog) -> SqlResult<Self> {
+        let Some(join) = PrefixJoin::new(&self.plan, &self.finishing) else { return Ok(self) };
+        let row_count = Analyzer::new(catalog).estimate_rows(&self.plan);
+        let is_keyed = self.program.list_fetches().all(|(_, fetch)| fetch.access.is_keyed());
+        if row_count <= 1.0 || (is_keyed && join.is_reordered) {
+            return Ok(self);
+        }
+        let [first_plan, second_plan] = PREFIX_FACTORS.map(|factor| join.build_plan(factor));
+        let first = Self::from_optimized(first_plan, self.finishing.clone(), catalog)?;
+        // Without an index each attempt is a scan, which pays only if the whole join would transfer many rows.
+        let is_indexed = first.program.list_fetches().any(|(_, fetch)| fetch.access.is_ordered());
+        if !is_indexed && row_count < COLLECTION_ROW_COUNT / 100.0 {
+            return Ok(self);
+        }
+        let last = Arc::new(FallbackPlan::new(self.plan, &self.finishing, None));
+        Ok(Self { next_attempt: Some(Arc::new(FallbackPlan::new(second_plan, &self.finishing, Some(last)))), ..first })
     }
 
     /// Lowers the optimized `plan`, followed by `finishing`, whose result columns must come first.
@@ -93,6 +125,7 @@ impl PreparedQuery {
             inlined_relations: Vec::new(),
             clock_plan: None,
             gated_plan: None,
+            next_attempt: None,
             plan,
             finishing,
         })
@@ -125,11 +158,6 @@ impl PreparedQuery {
         lines.extend(explain_plan(&self.plan, catalog));
         lines.extend(explain_fetches(&self.program));
         lines
-    }
-
-    /// Returns the query to execute instead of this one, which has failed with `error`.
-    pub(crate) fn find_fallback(&self, error: &SqlError, catalog: &Catalog) -> Option<&Self> {
-        self.gated_plan.as_ref().filter(|_| is_data_error(error))?.get_query(catalog)
     }
 
     pub(crate) fn get_program(&self, has_own_writes: bool, catalog: &Catalog) -> SqlResult<&Arc<Program>> {

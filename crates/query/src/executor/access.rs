@@ -7,12 +7,14 @@ use tidemark_expr::{ColumnOrder, Comparison, ScalarExpr};
 use tidemark_sql::optimizer::scalar::Constraint;
 use tidemark_store::{Columns, ScanOrder};
 
+use super::text_prefix::TextPrefix;
+
 /// How a fetch selects rows.
 #[derive(Debug)]
 pub(crate) enum Access {
     Scan,
     Keys(KeyLookup),
-    Range(RangeLookup),
+    Range(Box<RangeLookup>),
 }
 
 /// Lookups of the rows whose `columns` equal `parts`.
@@ -46,7 +48,13 @@ pub(crate) struct RangeLookup {
     pub(super) prefix: Vec<ScalarExpr>,
     pub(super) lower: Bound<ScalarExpr>,
     pub(super) upper: Bound<ScalarExpr>,
+    /// Supplies the bounds, if there are no others.
+    pub(super) text_prefix: Option<TextPrefix>,
+    /// Whether no row with NULL in the bounded column is needed.
+    pub(super) excludes_null: bool,
     pub(super) order: ScanOrder,
+    /// Whether `order` gives all requested sort columns, and not just the first ones.
+    pub(super) is_sorted: bool,
 }
 
 /// A stored column that a join compares with its left input.
@@ -63,6 +71,9 @@ pub(super) struct AccessRequest<'a> {
     pub(super) item: &'a Item,
     /// The constraints on stored columns.
     pub(super) constraints: Vec<(usize, Constraint)>,
+    pub(super) text_prefixes: Vec<(usize, TextPrefix)>,
+    /// The columns with `IS NOT NULL`.
+    pub(super) non_null_columns: Vec<usize>,
     pub(super) joined: &'a [JoinedColumn],
     /// Whether the join's left input is expected to be much smaller than a collection.
     pub(super) is_join_selective: bool,
@@ -72,17 +83,20 @@ pub(super) struct AccessRequest<'a> {
 
 /// The merits of an access path, most important first.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    is_unique: bool,
+pub(super) struct Rank {
+    pub(super) is_unique: bool,
     has_constant_unique_key: bool,
     equality_count: usize,
     has_bound: bool,
+    is_sorted: bool,
     is_ordered: bool,
+    /// It ranks last, because a pattern in a parameter may start with a wildcard.
+    has_text_prefix: bool,
 }
 
 impl AccessRequest<'_> {
     /// Returns the best access path. In its joined parts, `column` is the index of the join key.
-    pub(super) fn choose_access(&self, catalog: &Catalog) -> Access {
+    pub(super) fn choose_access(&self, catalog: &Catalog) -> (Rank, Access) {
         let secondary = catalog.list_indexes(self.item.id).map(|(_, index)| index.columns.as_slice());
         let indexes: Vec<&[usize]> = std::iter::once(self.item.get_key_columns())
             .chain(secondary)
@@ -92,10 +106,10 @@ impl AccessRequest<'_> {
             let candidates =
                 indexes.iter().flat_map(|index| [self.match_keys(index, uses_join), self.match_range(index)]);
             // Among equals, `max_by` returns the last, and the primary index should win.
-            candidates.flatten().rev().max_by(|left, right| left.0.cmp(&right.0)).map(|(_, access)| access)
+            candidates.flatten().rev().max_by(|left, right| left.0.cmp(&right.0))
         };
         let best = find_best(self.is_join_selective).or_else(|| find_best(true));
-        best.or_else(|| self.match_unindexed_keys()).unwrap_or(Access::Scan)
+        best.unwrap_or_else(|| (Rank::default(), self.match_unindexed_keys().unwrap_or(Access::Scan)))
     }
 
     /// Returns whether an index sees the value of `column`. It sees NULL in rows that predate the column.
@@ -161,7 +175,8 @@ impl AccessRequest<'_> {
     fn match_range(&self, index: &[usize]) -> Option<(Rank, Access)> {
         let prefix: Vec<ScalarExpr> = index.iter().map_while(|column| self.find_value(*column).cloned()).collect();
         let (mut lower, mut upper) = (Bound::Unbounded, Bound::Unbounded);
-        for constraint in self.list_constraints(*index.get(prefix.len())?) {
+        let column = *index.get(prefix.len())?;
+        for constraint in self.list_constraints(column) {
             match constraint.clone() {
                 Constraint::Compare(Comparison::Gt, value) => lower = Bound::Excluded(value),
                 Constraint::Compare(Comparison::GtEq, value) => lower = Bound::Included(value),
@@ -171,35 +186,57 @@ impl AccessRequest<'_> {
             }
         }
         let has_bound = lower != Bound::Unbounded || upper != Bound::Unbounded;
-        let order = self.match_order(&index[prefix.len()..]);
-        let is_ordered = order != ScanOrder::Any;
-        let rank = Rank { equality_count: prefix.len(), has_bound, is_ordered, ..Rank::default() };
-        let lookup = RangeLookup { columns: Columns::from_slice(index), prefix, lower, upper, order };
-        (has_bound || is_ordered).then_some((rank, Access::Range(lookup)))
+        let text_prefix = self.text_prefixes.iter().find(|(subject, _)| *subject == column && !has_bound);
+        let text_prefix = text_prefix.map(|(_, text_prefix)| text_prefix.clone());
+        let (order, is_sorted) = self.match_order(&index[prefix.len()..]);
+        let rank = Rank {
+            equality_count: prefix.len(),
+            has_bound: has_bound || text_prefix.as_ref().is_some_and(TextPrefix::is_literal),
+            is_sorted,
+            is_ordered: order != ScanOrder::Any,
+            has_text_prefix: text_prefix.is_some(),
+            ..Rank::default()
+        };
+        let (columns, excludes_null) = (Columns::from_slice(index), self.rejects_null(column));
+        let lookup = RangeLookup { columns, prefix, lower, upper, text_prefix, excludes_null, order, is_sorted };
+        (rank.has_bound || rank.is_ordered || rank.has_text_prefix).then_some((rank, Access::Range(Box::new(lookup))))
     }
 
-    /// Returns the direction in which an index on `columns` yields the requested order.
-    fn match_order(&self, columns: &[usize]) -> ScanOrder {
+    fn rejects_null(&self, column: usize) -> bool {
+        self.list_constraints(column).next().is_some() || self.non_null_columns.contains(&column)
+    }
+
+    /// Returns the direction in which an index on `columns` yields the first requested sort columns, and whether it yields all.
+    fn match_order(&self, columns: &[usize]) -> (ScanOrder, bool) {
         let items: Vec<&ColumnOrder> =
             self.order.iter().filter(|item| self.find_value(item.column).is_none()).collect();
-        let Some(first) = items.first() else { return ScanOrder::Any };
-        let matches_column = |(item, column): (&&ColumnOrder, &usize)| {
-            let is_non_null = self.list_constraints(*column).next().is_some()
-                || self.item.as_table().is_some_and(|table| !table.columns[*column].nullable);
+        let matches_column = |(item, column): &(&&ColumnOrder, &usize)| {
+            let is_non_null = self.rejects_null(**column)
+                || self.item.as_table().is_some_and(|table| !table.columns[**column].nullable);
             // An index has NULL after all values.
-            item.column == *column
-                && item.descending == first.descending
+            item.column == **column
+                && item.descending == items[0].descending
                 && (item.nulls_first == item.descending || is_non_null)
         };
-        match items.len() <= columns.len() && items.iter().zip(columns).all(matches_column) {
-            true if first.descending => ScanOrder::Descending,
-            true => ScanOrder::Ascending,
-            false => ScanOrder::Any,
+        match items.iter().zip(columns).take_while(matches_column).count() {
+            match_count if match_count < items.len().max(1) => (ScanOrder::Any, false),
+            match_count if items[0].descending => (ScanOrder::Descending, match_count == items.len()),
+            match_count => (ScanOrder::Ascending, match_count == items.len()),
         }
     }
 }
 
 impl Access {
+    /// Returns whether the access reads an index in order.
+    pub(crate) fn is_ordered(&self) -> bool {
+        matches!(self, Self::Range(lookup) if lookup.order != ScanOrder::Any)
+    }
+
+    /// Returns whether the rows arrive in the requested order.
+    pub(super) fn is_sorted(&self) -> bool {
+        matches!(self, Self::Range(lookup) if lookup.is_sorted)
+    }
+
     /// Returns whether the access reads only the rows of some values of an index.
     pub(crate) fn is_keyed(&self) -> bool {
         match self {

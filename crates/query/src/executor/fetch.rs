@@ -101,7 +101,7 @@ impl Fetch {
         let selection = match &self.access {
             Access::Scan => Selection::All,
             Access::Range(lookup) => match build_range(lookup, parameters, &arena)? {
-                Some(range) => Selection::Range(Box::new(range)),
+                Some(selection) => selection,
                 None => return Ok(()),
             },
             Access::Keys(lookup) => {
@@ -249,8 +249,7 @@ impl Fetch {
         let mut plan = plan.clone();
         list_plan_scalars(&mut plan).into_iter().for_each(|expression| bind_parameters(expression, parameters));
         if let Some(limit) = &self.limit {
-            let is_sorted = matches!(&self.access, Access::Range(lookup) if lookup.order != ScanOrder::Any);
-            plan.reduction = limit.build_reduction(parameters, is_sorted)?;
+            plan.reduction = limit.build_reduction(parameters, self.access.is_sorted())?;
         }
         Ok(Some(Arc::new(plan)))
     }
@@ -268,7 +267,13 @@ pub(super) fn list_plan_scalars(plan: &mut PeekPlan) -> Vec<&mut ScalarExpr> {
 }
 
 /// Returns the range of one execution, or `None` if it compares with NULL.
-fn build_range(lookup: &RangeLookup, parameters: &[Datum<'_>], arena: &Arena) -> SqlResult<Option<KeyRange>> {
+fn build_range(lookup: &RangeLookup, parameters: &[Datum<'_>], arena: &Arena) -> SqlResult<Option<Selection>> {
+    let text_bounds = lookup.text_prefix.as_ref().map(|prefix| prefix.compute_bounds(parameters, arena)).transpose()?;
+    let (lower, upper) = match &text_bounds {
+        Some(Some([lower, upper])) => (lower, upper),
+        Some(None) if lookup.prefix.is_empty() && lookup.order == ScanOrder::Any => return Ok(Some(Selection::All)),
+        _ => (&lookup.lower, &lookup.upper),
+    };
     let mut has_null = false;
     let mut build_key = |bound: Option<&ScalarExpr>| -> SqlResult<KeyPacker> {
         let mut packer = KeyPacker::new();
@@ -292,7 +297,8 @@ fn build_range(lookup: &RangeLookup, parameters: &[Datum<'_>], arena: &Arena) ->
             Bound::Unbounded => Bound::Included(build_key(None)?.finish()),
         })
     };
-    let lower = build_bound(&lookup.lower, false)?;
-    let upper = build_bound(&lookup.upper, lookup.lower != Bound::Unbounded)?;
-    Ok((!has_null).then(|| KeyRange { columns: lookup.columns.clone(), lower, upper, order: lookup.order }))
+    let lower = build_bound(lower, false)?;
+    let upper = build_bound(upper, lookup.excludes_null)?;
+    let range = KeyRange { columns: lookup.columns.clone(), lower, upper, order: lookup.order };
+    Ok((!has_null).then(|| Selection::Range(Box::new(range))))
 }

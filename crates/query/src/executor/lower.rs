@@ -84,7 +84,7 @@ pub(super) struct Lowering<'a> {
     system_slots: Vec<(Slot, String)>,
     bindings: HashMap<LocalId, Slot>,
     /// Fetches run once, so none may depend on an iteration.
-    is_in_recursion: bool,
+    pub(super) is_in_recursion: bool,
 }
 
 /// Lowers `plan`, which `optimize` returned.
@@ -158,10 +158,18 @@ impl Lowering<'_> {
         self.slot_rounds.len() - 1
     }
 
-    fn add_step(&mut self, inputs: &[Slot], operation: Operation) -> Slot {
+    pub(super) fn add_step(&mut self, inputs: &[Slot], operation: Operation) -> Slot {
         let output = self.allocate_slot(inputs, 0);
         self.steps.push(Step { output, operation });
         output
+    }
+
+    /// Returns a slot with the rows of all `inputs`, none of which has a negation.
+    pub(super) fn concatenate_slots(&mut self, inputs: Vec<Slot>) -> Slot {
+        match inputs[..] {
+            [slot] => slot,
+            _ => self.add_step(&inputs.clone(), Operation::Union { inputs, has_negation: false }),
+        }
     }
 
     /// Adds `fetch` and assigns its output slot.
@@ -291,7 +299,7 @@ impl Lowering<'_> {
         let unmatched = unmatched.map(&vec![ScalarExpr::new_null(); left_arity]).project(positions);
         let inputs =
             [left.join(JoinKind::Left, right, keys, residual), unmatched].map(|stream| self.materialize_stream(stream));
-        let slot = self.add_step(&inputs, Operation::Union { inputs: inputs.to_vec(), has_negation: false });
+        let slot = self.concatenate_slots(inputs.to_vec());
         Ok(Stream::new(slot, left_arity + right_arity))
     }
 

@@ -9,23 +9,28 @@
 
 mod access;
 mod budget;
+mod disjunction;
 mod execution;
+mod extrema;
 mod fetch;
 mod finishing;
 mod join_table;
 mod lower;
 mod order;
 mod pipeline;
+mod prefix_join;
 mod program;
 mod pushdown;
 mod rounds;
 mod scratch;
 mod stream;
+mod text_prefix;
 
 pub(crate) use access::Access;
 pub(crate) use budget::run_dataflow_on_pool;
 pub(crate) use fetch::{Fetch, MAX_KEYS_PER_PEEK};
 pub(crate) use lower::{LoweringMode, lower_query};
 pub(crate) use order::is_produced_in_order;
+pub(crate) use prefix_join::{PREFIX_TOO_SHORT, PrefixJoin};
 pub(crate) use program::Program;
 pub(crate) use rounds::{Batch, execute_program};

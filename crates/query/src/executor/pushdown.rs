@@ -5,19 +5,22 @@
 
 use std::sync::Arc;
 
-use tidemark_expr::{AggregateExpr, AggregateKind, Mfp, RelationExpr, ScalarExpr};
+use tidemark_catalog::Item;
+use tidemark_expr::{AggregateExpr, AggregateKind, Function, Mfp, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::{PeekPlan, Reduction};
 use tidemark_repr::{CollectionId, SqlError, SqlResult};
 use tidemark_sql::optimizer::scalar::{Constraint, is_unbound, reads_only, remap_columns};
 
-use super::access::{Access, AccessRequest, KeyPart};
+use super::access::{Access, AccessRequest, KeyPart, Rank};
+use super::disjunction::{KeyList, list_splits};
 use super::fetch::{Fetch, list_plan_scalars};
 use super::lower::{Hints, Lowering, LoweringMode, Restriction};
-use super::program::Slot;
+use super::program::{Operation, Slot};
 use super::stream::Stream;
+use super::text_prefix::TextPrefix;
 
 /// Returns `plan` as one transformation of a collection, if it is one and is repeatable.
-fn extract_mfp(plan: &RelationExpr) -> Option<(CollectionId, Mfp)> {
+pub(super) fn extract_mfp(plan: &RelationExpr) -> Option<(CollectionId, Mfp)> {
     let input = match plan {
         RelationExpr::Get { collection, arity, padding } => {
             return Some((*collection, Mfp::new(*arity).with_padding(padding.clone())));
@@ -44,9 +47,24 @@ fn extract_filter(mfp: &Mfp) -> Mfp {
     Mfp::new(mfp.input_arity).with_padding(mfp.padding.clone()).filter(predicates.cloned())
 }
 
-fn find_constraint(predicate: &ScalarExpr, input_arity: usize) -> Option<(usize, Constraint)> {
+pub(super) fn find_constraint(predicate: &ScalarExpr, input_arity: usize) -> Option<(usize, Constraint)> {
     let (subject, constraint) = Constraint::from_predicate(predicate)?;
     Some((subject.as_column().filter(|column| *column < input_arity)?, constraint))
+}
+
+fn find_non_null_column(predicate: &ScalarExpr) -> Option<usize> {
+    let ScalarExpr::Call { function: Function::Not, arguments } = predicate else { return None };
+    let [ScalarExpr::Call { function: Function::IsNull, arguments }] = &arguments[..] else { return None };
+    arguments.first()?.as_column()
+}
+
+/// The best way to read some rows of a collection.
+pub(super) struct AccessChoice {
+    rank: Rank,
+    pub(super) access: Access,
+    /// The rows that supply the joined parts of the keys, if no join does.
+    key_rows: Option<Vec<Vec<ScalarExpr>>>,
+    partition_values: Option<Vec<ScalarExpr>>,
 }
 
 /// Applies `mfp` on the frontend to the stored rows in `slot`.
@@ -92,34 +110,55 @@ impl Fetch {
     }
 }
 
-impl Lowering<'_> {
+impl<'a> Lowering<'a> {
     /// Lowers `plan` to a fetch if it only maps, filters and projects one collection.
     pub(super) fn lower_fetch(&mut self, plan: &RelationExpr, hints: &Hints<'_>) -> SqlResult<Option<Stream>> {
-        let Some((collection, mut mfp)) = extract_mfp(plan) else { return Ok(None) };
-        let has_own_writes = self.has_own_writes(collection);
+        let Some((collection, mfp)) = extract_mfp(plan) else { return Ok(None) };
         let mut hints = hints.clone();
-        hints.limit.take_if(|_| has_own_writes || self.mode.is_deterministic());
-        let mut fetch = self.build_fetch(collection, &mfp, &hints)?;
+        hints.limit.take_if(|_| self.has_own_writes(collection) || self.mode.is_deterministic());
+        let Some(parts) = self.find_split(self.get_item(collection)?, &mfp, &hints) else {
+            return self.lower_mfp(collection, mfp, &hints).map(Some);
+        };
+        let mut slots = Vec::new();
+        for part in parts {
+            let stream = self.lower_mfp(collection, part, &hints)?;
+            slots.push(self.materialize_stream(stream));
+        }
+        Ok(Some(Stream::new(self.concatenate_slots(slots), mfp.get_output_arity())))
+    }
+
+    /// Returns the parts of `mfp` for the branches of an `OR`, if each of them has a better access path than the whole.
+    fn find_split(&self, item: &Item, mfp: &Mfp, hints: &Hints<'_>) -> Option<Vec<Mfp>> {
+        // A part can raise an error that a later branch suppresses in a dataflow.
+        list_splits(mfp).take_while(|_| !self.mode.is_deterministic()).find(|parts| {
+            let rank = self.choose_access(item, mfp, hints).rank;
+            !rank.is_unique && parts.iter().all(|part| self.choose_access(item, part, hints).rank > rank)
+        })
+    }
+
+    pub(super) fn lower_mfp(&mut self, collection: CollectionId, mut mfp: Mfp, hints: &Hints<'_>) -> SqlResult<Stream> {
+        let has_own_writes = self.has_own_writes(collection);
+        let mut fetch = self.build_fetch(collection, &mfp, hints)?;
         if has_own_writes {
             let filter = extract_filter(&mfp);
             if !filter.is_identity() {
                 fetch.set_plan(filter, Reduction::None);
             }
-            return Ok(Some(apply_locally(self.add_fetch(fetch), mfp, false)));
+            return Ok(apply_locally(self.add_fetch(fetch), mfp, false));
         }
         fetch.remove_implied_predicates(&mut mfp);
         if fetch.is_unique_lookup() && mfp.padding.iter().all(|datum| datum.is_null()) {
             let is_view = fetch.item.as_table().is_none();
-            return Ok(Some(apply_locally(self.add_fetch(fetch), mfp, is_view)));
+            return Ok(apply_locally(self.add_fetch(fetch), mfp, is_view));
         }
         let arity = mfp.get_output_arity();
         // A view's stored plan has the arity that the table had before any later `ADD COLUMN`.
         let has_extra_columns = mfp.input_arity != fetch.item.get_columns().len();
         if !mfp.is_identity() || has_extra_columns || hints.limit.is_some() {
             fetch.set_plan(mfp, Reduction::None);
-            fetch.limit = hints.limit;
+            fetch.limit = hints.limit.clone();
         }
-        Ok(Some(Stream::new(self.add_fetch(fetch), arity)))
+        Ok(Stream::new(self.add_fetch(fetch), arity))
     }
 
     /// Lowers a `Reduce` of `input` to a fetch that aggregates on the workers, if that is possible.
@@ -138,15 +177,31 @@ impl Lowering<'_> {
         if self.has_own_writes(collection) || (is_partitioned && combiners.is_none()) {
             return Ok(None);
         }
-        let fetch = self.build_fetch(collection, &mfp, hints)?;
+        if group_key.is_empty()
+            && let Some(slot) = self.lower_extrema(collection, &mfp, aggregates)?
+        {
+            return Ok(Some(slot));
+        }
+        let reduction = Reduction::Aggregate { group_key: group_key.to_vec(), aggregates: aggregates.to_vec() };
+        if let Some(parts) = self.find_split(self.get_item(collection)?, &mfp, hints) {
+            let Some(combiners) = combiners else { return Ok(None) };
+            let mut slots = Vec::new();
+            for part in parts {
+                let mut fetch = self.build_fetch(collection, &part, hints)?;
+                fetch.set_plan(part, reduction.clone());
+                slots.push(self.add_fetch(fetch));
+            }
+            let slot = self.concatenate_slots(slots);
+            return Ok(Some(self.combine_aggregates(slot, group_key.len(), aggregates, combiners)));
+        }
+        let mut fetch = self.build_fetch(collection, &mfp, hints)?;
         fetch.remove_implied_predicates(&mut mfp);
         // A scan is one peek per partition. A lookup can be any number of peeks, including none.
         let needs_combining = is_partitioned || !matches!(fetch.access, Access::Scan);
         if fetch.is_unique_lookup() || (needs_combining && combiners.is_none()) {
             return Ok(None);
         }
-        let mut fetch = fetch;
-        fetch.set_plan(mfp, Reduction::Aggregate { group_key: group_key.to_vec(), aggregates: aggregates.to_vec() });
+        fetch.set_plan(mfp, reduction);
         let slot = self.add_fetch(fetch);
         Ok(Some(match combiners.filter(|_| needs_combining) {
             Some(combiners) => self.combine_aggregates(slot, group_key.len(), aggregates, combiners),
@@ -181,10 +236,14 @@ impl Lowering<'_> {
             && self.catalog.get_item(collection).is_some_and(|item| item.as_table().is_some())
     }
 
-    /// Chooses the access path for the rows that `mfp` and `hints` need. The fetch has no plan yet.
-    fn build_fetch(&mut self, collection: CollectionId, mfp: &Mfp, hints: &Hints<'_>) -> SqlResult<Fetch> {
+    pub(super) fn get_item(&self, collection: CollectionId) -> SqlResult<&'a Arc<Item>> {
         let item = self.catalog.get_item(collection);
-        let item = item.ok_or_else(|| SqlError::internal(format!("collection {collection} is not in the catalog")))?;
+        item.ok_or_else(|| SqlError::internal(format!("collection {collection} is not in the catalog")))
+    }
+
+    /// Chooses the access path for the rows of `item` that `mfp` and `hints` need.
+    pub(super) fn choose_access(&self, item: &Item, mfp: &Mfp, hints: &Hints<'_>) -> AccessChoice {
+        let find_text_prefix = |predicate| TextPrefix::from_predicate(predicate, item, mfp.input_arity);
         let stored =
             hints.map_columns(true, |column| Some(mfp.projection[column]).filter(|column| *column < mfp.input_arity));
         let request = AccessRequest {
@@ -194,15 +253,32 @@ impl Lowering<'_> {
                 .iter()
                 .filter_map(|predicate| find_constraint(predicate, mfp.input_arity))
                 .collect(),
+            text_prefixes: mfp.predicates.iter().filter_map(find_text_prefix).collect(),
+            non_null_columns: mfp.predicates.iter().filter_map(find_non_null_column).collect(),
             joined: stored.restriction.as_ref().map_or(&[], |restriction| &restriction.columns),
             is_join_selective: stored.restriction.as_ref().is_some_and(|restriction| restriction.is_selective),
             order: stored.limit.as_ref().map_or(&[], |limit| &limit.order),
         };
-        let mut access = request.choose_access(self.catalog);
+        let (rank, access) = request.choose_access(self.catalog);
         let partition_columns = item.as_table().map_or(&[][..], |table| &table.partition_columns);
         let partition_values = partition_columns.iter().map(|column| request.find_value(*column).cloned()).collect();
-        let key_slot = match (&mut access, &stored.restriction) {
-            (Access::Keys(lookup), Some(restriction)) => self.resolve_joined_parts(&mut lookup.parts, restriction),
+        if let Some(KeyList { columns, rows }) = KeyList::from_filter(mfp).filter(|_| !self.is_in_recursion) {
+            let (list_rank, access) =
+                AccessRequest { joined: &columns, is_join_selective: true, ..request }.choose_access(self.catalog);
+            if list_rank > rank {
+                return AccessChoice { rank: list_rank, access, key_rows: Some(rows), partition_values };
+            }
+        }
+        AccessChoice { rank, access, key_rows: None, partition_values }
+    }
+
+    /// Returns the fetch of the rows that `mfp` and `hints` need. It has no plan yet.
+    fn build_fetch(&mut self, collection: CollectionId, mfp: &Mfp, hints: &Hints<'_>) -> SqlResult<Fetch> {
+        let item = self.get_item(collection)?;
+        let AccessChoice { mut access, key_rows, partition_values, .. } = self.choose_access(item, mfp, hints);
+        let key_slot = match (&mut access, key_rows, &hints.restriction) {
+            (_, Some(rows), _) => Some(self.add_step(&[], Operation::Values(rows))),
+            (Access::Keys(lookup), _, Some(restriction)) => self.resolve_joined_parts(&mut lookup.parts, restriction),
             _ => None,
         };
         Ok(Fetch {

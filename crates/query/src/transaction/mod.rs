@@ -28,7 +28,7 @@ use self::buffer::WriteBuffer;
 use self::clock_reads::ClockReads;
 pub use self::mutation::{MutationResult, PreparedMutation};
 use self::read_set::ReadSet;
-use crate::executor::{Batch, Fetch, Program, execute_program};
+use crate::executor::{Batch, Fetch, PREFIX_TOO_SHORT, Program, execute_program};
 use crate::prepared::is_data_error;
 use crate::written_views::WrittenViewSource;
 use crate::{PreparedQuery, ReadSource, StatementContext};
@@ -108,23 +108,29 @@ impl Transaction {
         }
     }
 
-    /// Executes the fallbacks of `query`, which has failed with `error`, until one succeeds.
+    /// Executes those fallbacks of `query` that apply after it has failed with `error`.
     async fn run_fallbacks(
         &self,
-        mut query: &PreparedQuery,
+        query: &PreparedQuery,
         mut error: SqlError,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
-        while let Some(fallback) = query.find_fallback(&error, context.catalog) {
-            match execute_program(self.start_query(fallback, context.catalog)?, self, context, source).await {
+        let (mut next_attempt, mut gated_plan) = (query.next_attempt.as_ref(), query.gated_plan.as_ref());
+        loop {
+            let fallback = match error.state {
+                PREFIX_TOO_SHORT => next_attempt,
+                _ => gated_plan.take_if(|_| is_data_error(&error)),
+            };
+            let Some(fallback) = fallback else { return Err(error) };
+            let query = fallback.get_query(context.catalog)?;
+            match execute_program(self.start_query(query, context.catalog)?, self, context, source).await {
                 // A gate needs more memory, and the error of the data is the more useful one.
-                Err(next) if next.state == SqlState::OUT_OF_MEMORY && is_data_error(&error) => break,
-                Err(next) => (query, error) = (fallback, next),
+                Err(next) if next.state == SqlState::OUT_OF_MEMORY && is_data_error(&error) => return Err(error),
+                Err(next) => (next_attempt, error) = (query.next_attempt.as_ref(), next),
                 rows => return rows,
             }
         }
-        Err(error)
     }
 
     /// Executes `queries`, each with its own parameters instead of those of `context`, and sends their peeks

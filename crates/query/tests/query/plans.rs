@@ -31,6 +31,21 @@ const CASES: &[Case] = &[
     ("SELECT count(*), sum(weight), max(id) FROM shipments WHERE carrier = $1", &["100|100400|997"], &[(4, 4)]),
     ("SELECT count(*), min(dock) FROM scans WHERE shipment = nullif($1, 7)", &["0|null"], &[]),
     ("SELECT EXISTS (SELECT FROM scans)", &["t"], &[(1, 1)]),
+    ("SELECT max(id) FROM shipments", &["1000"], &[(4, 4)]),
+    ("SELECT min(dock), max(dock), max(shipment) FROM scans", &["3|302|100"], &[(3, 3)]),
+    ("SELECT dock FROM scans WHERE (shipment, position) > ($1, 1) ORDER BY shipment, position LIMIT 2", &["23", "24"], &[(2, 3)]),
+    ("SELECT dock FROM scans WHERE shipment = $1 OR dock IN (22, 50) ORDER BY 1", &["21", "22", "23", "50"], &[(2, 4)]),
+    // A join reads a prefix of its sorted input, and a longer one if too few rows have a match.
+    (
+        "SELECT dock, weight FROM shipments JOIN scans ON shipment = id ORDER BY dock LIMIT 2",
+        &["3|2", "4|2"],
+        &[(1, 4), (2, 2)],
+    ),
+    (
+        "SELECT dock FROM scans JOIN carriers ON id = shipment - 20 ORDER BY dock LIMIT 1",
+        &["60"],
+        &[(1, 2), (1, 0), (1, 64), (1, 3)],
+    ),
     // The parameter reaches every input, also through outer joins, so one round trip suffices.
     (
         "SELECT s.weight, c.name, x.dock FROM shipments s LEFT JOIN carriers c ON c.id = s.id

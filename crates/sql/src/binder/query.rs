@@ -205,6 +205,13 @@ impl Binder<'_> {
             let key = (rows.len() == 1).then(Vec::new);
             return Node::new_leaf(RelationExpr::Values { rows, arity: columns.len() }, columns, key);
         }
+        // Unlike a union, a map lets a condition on its columns become a join key of the inputs that it reads.
+        let rows = match <[_; 1]>::try_from(rows) {
+            Ok([(row, steps)]) => {
+                return attach_steps(Node::new_unit(), steps).map(columns.into_iter().zip(row).collect());
+            }
+            Err(rows) => rows,
+        };
         let inputs = rows.into_iter().map(|(row, steps)| {
             let ids: Vec<_> = row.iter().map(|_| self.allocate_column(true)).collect();
             (attach_steps(Node::new_unit(), steps).map(ids.iter().copied().zip(row).collect()), ids)

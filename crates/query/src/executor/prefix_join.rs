@@ -1,0 +1,173 @@
+//! `ORDER BY ... LIMIT` over joins that can remove rows.
+//!
+//! If all sort columns come from one collection, the first result rows come from a prefix of it in that order. How long
+//! the prefix must be depends on the data. So the plan joins a prefix of some multiple of the limit, and fails with
+//! [`PREFIX_TOO_SHORT`] if that gives too few rows and the collection has more.
+
+use tidemark_expr::{
+    AggregateExpr, AggregateKind, ColumnOrder, Comparison, Finishing, Function, JoinKind, LocalId, RelationExpr,
+    ScalarExpr, resolve_operator,
+};
+use tidemark_repr::{ScalarType, SqlError, SqlState, TimeZone};
+use tidemark_sql::optimizer::scalar::remap_columns;
+use tidemark_sql::optimizer::swap_key;
+
+use super::pushdown::extract_mfp;
+
+/// No client sees it, because the last attempt of a query reads no prefix.
+pub(crate) const PREFIX_TOO_SHORT: SqlState = SqlState(*b"XXP01");
+/// More rows than any collection has, and far from an overflow.
+const MAX_ROW_COUNT: i64 = 1 << 40;
+
+/// An optimized plan whose first input supplies the sort columns.
+#[derive(Clone, Debug)]
+pub(crate) struct PrefixJoin {
+    /// It reads the binding `prefix_id` instead of `input`.
+    join: RelationExpr,
+    prefix_id: LocalId,
+    input: RelationExpr,
+    order: Vec<ColumnOrder>,
+    /// The limit plus the offset.
+    row_count: ScalarExpr,
+    /// Whether the optimizer had chosen another input as the first.
+    pub is_reordered: bool,
+}
+
+impl PrefixJoin {
+    /// Returns `None` unless the optimized `plan` and `finishing` have that form.
+    pub fn new(plan: &RelationExpr, finishing: &Finishing) -> Option<Self> {
+        let (limit, first_item) = (finishing.limit.as_ref()?, finishing.order.first()?);
+        let (mut next_id, mut has_join) = (0, false);
+        let mut is_volatile = finishing.offset.iter().chain([limit]).any(ScalarExpr::is_volatile);
+        plan.visit(&mut |operator| {
+            is_volatile |= operator.list_scalars().into_iter().any(ScalarExpr::is_volatile);
+            has_join |= matches!(operator, RelationExpr::BinaryJoin { .. });
+            if let RelationExpr::Let { id, .. } | RelationExpr::Recursive { id, .. } = operator {
+                next_id = next_id.max(id.0 + 1);
+            }
+        });
+        if is_volatile || !has_join {
+            return None;
+        }
+        let (mut join, mut order, prefix_id) = (plan.clone(), finishing.order.clone(), LocalId(next_id));
+        let is_reordered = move_source_first(&mut join, first_item.column);
+        let leaf = find_sorted_input(&mut join, &mut order, false)?;
+        let input = std::mem::replace(leaf, RelationExpr::LocalGet { id: prefix_id, arity: leaf.get_arity() });
+        // `least` and `greatest` ignore NULL, which is no limit or no offset.
+        let limit = call_with_constant(Function::Least, limit.clone(), MAX_ROW_COUNT);
+        let offset =
+            call_with_constant(Function::Greatest, finishing.offset.clone().unwrap_or_else(ScalarExpr::new_null), 0);
+        let offset = call_with_constant(Function::Least, offset, MAX_ROW_COUNT);
+        let row_count = ScalarExpr::new_call(resolve_integer_operator("+"), vec![limit, offset]);
+        Some(Self { join, prefix_id, input, order, row_count, is_reordered })
+    }
+
+    /// Returns the optimized plan that joins `factor` times as many input rows as the result needs.
+    pub fn build_plan(&self, factor: i64) -> RelationExpr {
+        let Self { join, prefix_id, input, order, mut row_count, .. } = self.clone();
+        let mut prefix_length = call_with_constant(resolve_integer_operator("*"), row_count.clone(), factor);
+        [&mut row_count, &mut prefix_length].into_iter().for_each(ScalarExpr::fold);
+        let (result_id, arity) = (LocalId(prefix_id.0 + 1), join.get_arity());
+        let result = RelationExpr::LocalGet { id: result_id, arity };
+        let counts = RelationExpr::BinaryJoin {
+            kind: JoinKind::Inner,
+            left: count_rows(result.clone()),
+            right: count_rows(RelationExpr::LocalGet { id: prefix_id, arity: input.get_arity() }),
+            keys: Vec::new(),
+            residual: Vec::new(),
+        };
+        let is_too_short = ScalarExpr::And(vec![
+            ScalarExpr::new_comparison(Comparison::Lt, ScalarExpr::Column(0), row_count),
+            ScalarExpr::new_equality(ScalarExpr::Column(1), prefix_length.clone()),
+        ]);
+        let error = ScalarExpr::Error(SqlError::new(PREFIX_TOO_SHORT, "the prefix is too short"));
+        let check = counts.filter(vec![ScalarExpr::new_if(is_too_short, error, ScalarExpr::new_literal(false))]);
+        let body = Box::new(RelationExpr::Union { inputs: vec![result, check.project(vec![0; arity])] });
+        let body = Box::new(RelationExpr::Let { id: result_id, value: Box::new(join), body });
+        let prefix = RelationExpr::TopK {
+            input: Box::new(input),
+            group_key: Vec::new(),
+            order,
+            limit: Some(prefix_length),
+            offset: None,
+        };
+        RelationExpr::Let { id: prefix_id, value: Box::new(prefix), body }
+    }
+}
+
+fn call_with_constant(function: Function, operand: ScalarExpr, constant: i64) -> ScalarExpr {
+    ScalarExpr::new_call(function, vec![operand, ScalarExpr::new_literal(constant)])
+}
+
+fn resolve_integer_operator(symbol: &str) -> Function {
+    resolve_operator(symbol, &[ScalarType::Int8; 2], TimeZone::UTC).expect("bigint has arithmetic operators").function
+}
+
+fn count_rows(input: RelationExpr) -> Box<RelationExpr> {
+    let count = AggregateExpr {
+        function: AggregateKind::Count.into(),
+        arguments: Vec::new(),
+        is_distinct: false,
+        filter: None,
+    };
+    Box::new(RelationExpr::Reduce { input: Box::new(input), group_key: Vec::new(), aggregates: vec![count] })
+}
+
+/// Swaps the inputs of inner joins until the one that supplies `column` is the first. Returns whether it swapped any.
+fn move_source_first(plan: &mut RelationExpr, column: usize) -> bool {
+    match plan {
+        RelationExpr::Project { input, columns } => move_source_first(input, columns[column]),
+        RelationExpr::BinaryJoin { kind: JoinKind::Inner, left, right, keys, residual }
+            if column >= left.get_arity() =>
+        {
+            let (left_arity, right_arity) = (left.get_arity(), right.get_arity());
+            move_source_first(right, column - left_arity);
+            // Only the first input of the other side can be looked up by the keys.
+            if let Some(key_column) = keys.first().and_then(|key| key.left.as_column()) {
+                move_source_first(left, key_column);
+            }
+            let indexes: Vec<usize> = (right_arity..right_arity + left_arity).chain(0..right_arity).collect();
+            std::mem::swap(left, right);
+            *keys = keys.drain(..).map(swap_key).collect();
+            *residual =
+                residual.drain(..).map(|predicate| remap_columns(predicate, |column| indexes[column])).collect();
+            *plan = plan.take().project(indexes);
+            true
+        }
+        RelationExpr::BinaryJoin { left: input, .. }
+        | RelationExpr::Let { body: input, .. }
+        | RelationExpr::Filter { input, .. }
+        | RelationExpr::Map { input, .. }
+            if column < input.get_arity() =>
+        {
+            move_source_first(input, column)
+        }
+        _ => false,
+    }
+}
+
+/// Returns the first input of `plan` if it is one collection, has all columns of `order` and can lose rows on its way
+/// to the result. It rewrites `order` to the columns of that input.
+fn find_sorted_input<'a>(
+    plan: &'a mut RelationExpr,
+    order: &mut [ColumnOrder],
+    loses_rows: bool,
+) -> Option<&'a mut RelationExpr> {
+    if extract_mfp(plan).is_some() {
+        return loses_rows.then_some(plan);
+    }
+    let (input, removes_rows) = match plan {
+        RelationExpr::Project { input, columns } => {
+            order.iter_mut().for_each(|item| item.column = columns[item.column]);
+            (input, false)
+        }
+        RelationExpr::BinaryJoin { kind, left, .. } if *kind != JoinKind::Full => (left, *kind != JoinKind::Left),
+        RelationExpr::Filter { input, .. } => (input, true),
+        RelationExpr::Let { body: input, .. } | RelationExpr::Map { input, .. } => (input, false),
+        _ => return None,
+    };
+    if order.iter().any(|item| item.column >= input.get_arity()) {
+        return None;
+    }
+    find_sorted_input(input, order, loses_rows || removes_rows)
+}
