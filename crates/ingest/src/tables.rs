@@ -9,7 +9,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::write::{DELETE, PartitionWrites};
+use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites};
+use tidemark_repr::hash::HashSet;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
 use tidemark_store::{Change, Partition, Selection};
@@ -17,8 +18,12 @@ use tidemark_store::{Change, Partition, Selection};
 use crate::protocol::TableReader;
 
 /// When the changelog no longer reaches a transaction's read timestamp, a partition with at most
-/// this many rows is compared with its held snapshot. A larger one reports a conflict.
+/// this many rows is compared with its held snapshot. A larger one needs an index for every filter.
 const MAX_COMPARED_ROW_COUNT: usize = 50_000;
+/// More read keys than this are first reduced to those in the changelog, if it has at most
+/// [`CHANGELOG_BYTES_PER_KEY`] for each. That many bytes cost less than the two lookups of a key.
+const MAX_LOOKUP_KEY_COUNT: usize = 1024;
+const CHANGELOG_BYTES_PER_KEY: usize = 64;
 
 /// The changes that are applied between two charges, a few quotas of work.
 const SLICE_CHANGE_COUNT: usize = 8192;
@@ -42,13 +47,6 @@ pub struct Table {
 }
 
 impl Table {
-    fn select_keys(&self, keys: &[Key]) -> Selection {
-        let mut keys = keys.to_vec();
-        keys.sort_unstable();
-        keys.dedup();
-        Selection::Keys { columns: self.key_columns.as_slice().into(), keys: keys.into() }
-    }
-
     fn read_current_row(&self, key: &Key) -> Option<Row> {
         let selection = Selection::for_key(&self.key_columns, key.clone());
         // Compaction always keeps `upper - 1` readable.
@@ -63,15 +61,45 @@ impl Table {
         result.ok().map(|_| rows)
     }
 
-    /// Returns the difference between the rows at the times `from` and `to`.
-    fn compare_snapshots(&self, from: Timestamp, to: Timestamp) -> Option<UpdateBatch> {
+    /// Returns those of `keys` that may have changed after `timestamp`.
+    fn list_changed_keys(&self, keys: &[Key], timestamp: Timestamp) -> Vec<Key> {
+        let changes = (keys.len() > MAX_LOOKUP_KEY_COUNT)
+            .then(|| self.store.get_changes(timestamp, keys.len() * CHANGELOG_BYTES_PER_KEY));
+        let Some(changes) = changes.and_then(Result::ok).filter(|changes| changes.upper == self.store.get_upper())
+        else {
+            return keys.to_vec();
+        };
+        let rows = changes.batches.iter().flat_map(|batch| &batch.rows);
+        let changed_keys: HashSet<Key> = rows.map(|(row, _)| Key::from_columns(row, &self.key_columns)).collect();
+        keys.iter().filter(|key| changed_keys.contains(*key)).cloned().collect()
+    }
+
+    /// Returns the difference between the rows of `selection` at the times `from` and `to`.
+    fn compare_snapshots(&self, selection: &Selection, from: Timestamp, to: Timestamp) -> Option<UpdateBatch> {
         let mut rows = RowBatchBuilder::new();
         for (timestamp, sign) in [(from, -1), (to, 1)] {
             let visit = |row: &RowRef, count| rows.push(row, sign * count);
-            self.store.read(timestamp, &Selection::All, visit).ok()?;
+            self.store.read(timestamp, selection, visit).ok()?;
         }
         Some(UpdateBatch::new(to, rows.finish_consolidated()))
     }
+}
+
+fn select_keys(columns: &[usize], mut keys: Vec<Key>) -> Selection {
+    keys.sort_unstable();
+    keys.dedup();
+    Selection::Keys { columns: columns.into(), keys: keys.into() }
+}
+
+/// Returns index lookups that select every row that passes a filter of `reads`, if each filter has one.
+fn list_filter_lookups(reads: &PartitionReads) -> Option<Vec<Selection>> {
+    let mut lookups = BTreeMap::<&[usize], Vec<Key>>::new();
+    for filter in &reads.filters {
+        let candidates = reads.indexes.iter().filter_map(|columns| filter.find_required_keys(columns));
+        let (columns, keys) = candidates.max_by_key(|(columns, _)| columns.len())?;
+        lookups.entry(columns).or_default().extend(keys);
+    }
+    Some(lookups.into_iter().map(|(columns, keys)| select_keys(columns, keys)).collect())
 }
 
 /// The table partitions of one log replica.
@@ -224,18 +252,19 @@ impl TableReader for Tables {
         let Some(table) = self.tables.get(&partition).filter(|_| !keys.is_empty()) else {
             return keys.is_empty();
         };
-        let selection = table.select_keys(keys);
+        let selection = select_keys(&table.key_columns, table.list_changed_keys(keys, timestamp));
         let old_rows = table.read_rows(timestamp, &selection);
         old_rows.is_some() && old_rows == table.read_rows(self.upper - 1, &selection)
     }
 
-    fn get_changes(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<UpdateBatch>> {
-        let table = self.tables.get(&partition)?;
-        match table.store.get_changes(timestamp, usize::MAX) {
-            Ok(changes) => Some(changes.batches),
-            Err(_) if table.store.get_stats().row_count > MAX_COMPARED_ROW_COUNT => None,
-            Err(_) => Some(vec![table.compare_snapshots(timestamp, self.upper - 1)?]),
+    fn get_changes(&self, reads: &PartitionReads, timestamp: Timestamp) -> Option<Vec<UpdateBatch>> {
+        let table = self.tables.get(&reads.partition)?;
+        if let Ok(changes) = table.store.get_changes(timestamp, usize::MAX) {
+            return Some(changes.batches);
         }
+        let is_small = table.store.get_stats().row_count <= MAX_COMPARED_ROW_COUNT;
+        let selections = list_filter_lookups(reads).or_else(|| is_small.then(|| vec![Selection::All]))?;
+        selections.iter().map(|selection| table.compare_snapshots(selection, timestamp, self.upper - 1)).collect()
     }
 }
 
@@ -279,7 +308,9 @@ mod tests {
         let mut tables = Tables::default();
         apply_rows(&mut tables, 10, &[&[1, 10]]);
         tables.retain_tables(|_| false);
-        assert!(tables.get_last_write(PARTITION) > 11 && tables.get_changes(PARTITION, 11).is_none());
+        assert!(
+            tables.get_last_write(PARTITION) > 11 && tables.get_changes(&PartitionReads::new(PARTITION), 11).is_none()
+        );
         assert!(!tables.are_keys_unchanged(PARTITION, &[Key::pack([Datum::Int(1)])], 11));
     }
 }

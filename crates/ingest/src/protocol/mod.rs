@@ -18,6 +18,7 @@
 //! - If `W` follows a prepared `T`, the leader appends it only once `T` is decided.
 
 mod cut_entries;
+mod filter_index;
 mod fragment;
 mod log_state;
 mod pending;

@@ -6,6 +6,7 @@ use tidemark_repr::{Key, PartitionId};
 use tidemark_timeline::TransactionId;
 
 use super::TableReader;
+use super::filter_index::FilterIndex;
 use super::validation::{ProtectedReads, extract_keys, has_filter_conflict};
 
 /// The pending writes and the protected reads of one partition.
@@ -102,7 +103,8 @@ impl PendingIndex {
             return true;
         }
         let mut writes = pending.indexed_writes.values().flatten();
-        !reads.filters.is_empty() && writes.any(|writes| has_filter_conflict(&reads.filters, writes, tables))
+        let filters = FilterIndex::new(&reads.filters);
+        !filters.is_empty() && writes.any(|writes| has_filter_conflict(&filters, writes, tables))
     }
 
     /// Returns whether `writes` may change a read set that a prepared transaction protects.

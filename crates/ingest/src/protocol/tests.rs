@@ -138,7 +138,8 @@ fn an_upsert_conflicts_with_a_filter_on_a_column_that_it_keeps() {
     let writes = PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: vec![2] };
     let has_conflict = |column| {
         let predicate = ScalarExpr::new_equality(ScalarExpr::Column(column), ScalarExpr::new_literal(Datum::Int(5)));
-        has_filter_conflict(&[Mfp::new(3).filter([predicate]).project([])], &writes, &Leader::new().tables)
+        let filters = super::filter_index::FilterIndex::new(&[Mfp::new(3).filter([predicate]).project([])]);
+        has_filter_conflict(&filters, &writes, &Leader::new().tables)
     };
     assert_eq!([1, 2].map(has_conflict), [false, true]);
 }

@@ -1,16 +1,10 @@
 //! Conflict tests between a read set and changes to its partition.
 
-use tidemark_expr::{Mfp, MfpEvaluator};
 use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites};
 use tidemark_repr::hash::HashSet;
-use tidemark_repr::work::{QUOTA, ROW_WORK, Work, measure_work, try_within_quota};
-use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowRef, Timestamp, UpdateBatch};
+use tidemark_repr::{Key, KeyPacker, PartitionId, Row, Timestamp, UpdateBatch};
 
-/// The work that the filters of one test may use, enough to compile a regular expression. The whole log waits for them,
-/// so beyond their quota every row counts as a match.
-const FILTER_QUOTA: Work = 10 * QUOTA;
-/// Each evaluation adds this much to the quota, so that cheap filters never exhaust it.
-const FILTER_QUOTA_PER_ROW: Work = 32 * ROW_WORK;
+use super::filter_index::FilterIndex;
 
 /// Read access to the tables of a replica, as of its last applied cut. A partition that is absent
 /// has been dropped, so nothing is known about its changes.
@@ -32,8 +26,8 @@ pub trait TableReader {
     fn are_keys_unchanged(&self, partition: PartitionId, keys: &[Key], timestamp: Timestamp) -> bool;
 
     /// Returns batches whose sum is the difference between the rows at `timestamp` and now, or
-    /// `None` if that is no longer known.
-    fn get_changes(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<UpdateBatch>>;
+    /// `None` if that is no longer known. They may omit rows that pass no filter of `reads`.
+    fn get_changes(&self, reads: &PartitionReads, timestamp: Timestamp) -> Option<Vec<UpdateBatch>>;
 }
 
 /// Returns whether an applied cut after `read_timestamp` may have changed what `reads` covers.
@@ -48,10 +42,11 @@ pub fn has_applied_conflict(reads: &PartitionReads, read_timestamp: Timestamp, t
     if reads.filters.is_empty() {
         return false;
     }
-    let mut matcher = RowMatcher::new(&reads.filters);
-    tables.get_changes(partition, read_timestamp).is_none_or(|batches| {
+    let filters = FilterIndex::new(&reads.filters);
+    let mut is_match = filters.create_matcher();
+    tables.get_changes(reads, read_timestamp).is_none_or(|batches| {
         let mut rows = batches.iter().flat_map(|batch| &batch.rows);
-        rows.any(|(row, _)| matcher.is_match(row))
+        rows.any(|(row, _)| is_match(row))
     })
 }
 
@@ -59,20 +54,19 @@ pub fn has_applied_conflict(reads: &PartitionReads, read_timestamp: Timestamp, t
 ///
 /// The old row is taken from the tables. If another pending write replaces it first, that write is
 /// tested against the same filters, so no matching row is missed.
-pub fn has_filter_conflict(filters: &[Mfp], writes: &PartitionWrites, tables: &impl TableReader) -> bool {
+pub fn has_filter_conflict(filters: &FilterIndex, writes: &PartitionWrites, tables: &impl TableReader) -> bool {
     if filters.is_empty() {
         return false;
     }
-    let mut matcher = RowMatcher::new(filters);
+    let mut is_match = filters.create_matcher();
     // A row from before an `ADD COLUMN` gets its last columns only when it is applied.
-    let column_count = filters.iter().map(|filter| filter.input_arity).max().unwrap_or(0);
+    let column_count = filters.column_count;
     // So does an upsert get its kept columns.
-    let reads_kept_column = !writes.kept_columns.is_empty()
-        && filters.iter().flat_map(Mfp::list_input_columns).any(|column| writes.kept_columns.contains(&column));
+    let reads_kept_column = writes.kept_columns.iter().any(|column| filters.read_columns.contains(column));
     let mut changes = writes.changes.iter().zip(extract_keys(writes));
     changes.any(|((row, diff), key)| {
-        (diff != DELETE && (reads_kept_column || row.count_columns() < column_count || matcher.is_match(row)))
-            || tables.get_current_row(writes.partition, &key).is_some_and(|old_row| matcher.is_match(&old_row))
+        (diff != DELETE && (reads_kept_column || row.count_columns() < column_count || is_match(row)))
+            || tables.get_current_row(writes.partition, &key).is_some_and(|old_row| is_match(&old_row))
     })
 }
 
@@ -87,14 +81,18 @@ pub fn extract_keys(writes: &PartitionWrites) -> impl Iterator<Item = Key> {
 /// A read set that must not change until its transaction is decided.
 pub struct ProtectedReads {
     keys: HashSet<Key>,
-    filters: Vec<Mfp>,
+    filters: FilterIndex,
     is_whole: bool,
 }
 
 impl ProtectedReads {
     /// Indexes `reads`.
     pub fn new(reads: &PartitionReads) -> Self {
-        Self { keys: reads.keys.iter().cloned().collect(), filters: reads.filters.clone(), is_whole: reads.is_whole }
+        Self {
+            keys: reads.keys.iter().cloned().collect(),
+            filters: FilterIndex::new(&reads.filters),
+            is_whole: reads.is_whole,
+        }
     }
 
     /// Returns whether `writes`, whose keys are `keys`, may change the read set.
@@ -102,27 +100,5 @@ impl ProtectedReads {
         self.is_whole
             || keys.iter().any(|key| self.keys.contains(key))
             || has_filter_conflict(&self.filters, writes, tables)
-    }
-}
-
-/// Tests rows against the filters of a read set.
-struct RowMatcher {
-    evaluators: Vec<MfpEvaluator>,
-    remaining_work: Work,
-}
-
-impl RowMatcher {
-    fn new(filters: &[Mfp]) -> Self {
-        let compile = |filter: &Mfp| MfpEvaluator::new(filter.clone());
-        Self { evaluators: filters.iter().map(compile).collect(), remaining_work: FILTER_QUOTA }
-    }
-
-    /// Returns whether `row` passes a filter, makes one fail or exhausts the quota.
-    fn is_match(&mut self, row: &RowRef) -> bool {
-        self.remaining_work += FILTER_QUOTA_PER_ROW * self.evaluators.len() as Work;
-        let test_row = || self.evaluators.iter_mut().any(|evaluator| !matches!(evaluator.evaluate(row), Ok(None)));
-        let (is_match, work) = measure_work(|| try_within_quota(self.remaining_work, test_row));
-        self.remaining_work -= work;
-        is_match.unwrap_or(true)
     }
 }

@@ -52,6 +52,8 @@ pub struct PartitionReads {
     /// Predicates over the table's rows, with parameters bound. A change conflicts when its old or
     /// its new row passes one of them, or makes it fail with an error.
     pub filters: Vec<Mfp>,
+    /// The columns of the table's indexes, by which the rows of `filters` can be read again.
+    pub indexes: Vec<Vec<usize>>,
     /// Whether any change to the partition conflicts.
     pub is_whole: bool,
 }
@@ -59,7 +61,7 @@ pub struct PartitionReads {
 impl PartitionReads {
     /// Creates a read set that covers nothing of `partition`.
     pub fn new(partition: PartitionId) -> Self {
-        Self { partition, keys: Vec::new(), filters: Vec::new(), is_whole: false }
+        Self { partition, keys: Vec::new(), filters: Vec::new(), indexes: Vec::new(), is_whole: false }
     }
 }
 

@@ -119,6 +119,7 @@ fn stream_messages_keep_their_bytes() {
 #[test]
 fn write_messages_keep_their_bytes() {
     let reads = vec![PartitionReads {
+        indexes: vec![vec![1]],
         partition: PARTITION,
         keys: vec![build_key()],
         filters: vec![build_mfp()],

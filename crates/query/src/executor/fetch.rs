@@ -10,6 +10,7 @@ use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, SqlResult, compute_partition};
+use tidemark_sql::optimizer::scalar::Constraint;
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use super::access::{Access, KeyLookup, KeyPart, RangeLookup};
@@ -45,10 +46,22 @@ pub(crate) struct Fetch {
 
 impl Fetch {
     /// Returns the filter that describes the rows read, or `None` if they can be any.
-    pub(crate) fn bind_read_filter(&self, parameters: &[Datum<'_>]) -> Option<Mfp> {
-        let mut filter = (!self.read_filter.predicates.is_empty()).then(|| self.read_filter.clone())?;
+    pub(crate) fn bind_read_filter(&self, parameters: &[Datum<'_>], slots: &[RowBatch]) -> Option<Mfp> {
+        let mut filter = self.read_filter.clone();
         filter.list_scalars_mut().for_each(|expression| bind_parameters(expression, parameters));
-        Some(filter)
+        if let (Access::Keys(lookup), Some(slot)) = (&self.access, self.key_slot) {
+            for (stored_column, part) in lookup.columns.iter().zip(&lookup.parts) {
+                let KeyPart::Joined { column, nulls_equal: false } = part else { continue };
+                let values: Row = slots[slot]
+                    .iter()
+                    .map(|(row, _)| row.get_datum(*column))
+                    .filter(|value| !value.is_null())
+                    .collect();
+                let constraint = Constraint::InArray(ScalarExpr::new_literal(Datum::Array(&values)));
+                filter.predicates.push(constraint.to_predicate(ScalarExpr::Column(*stored_column)));
+            }
+        }
+        (!filter.predicates.is_empty()).then_some(filter)
     }
 
     /// Describes the work of the worker for `EXPLAIN`.

@@ -184,7 +184,7 @@ async fn run_fetches(
             peek_counts.push((peeks.len() - start) as u32);
             if is_recording {
                 transaction.resolve_kept_columns(&fetch.item, context, source).await?;
-                transaction.record_fetch(fetch, &parameters, &peeks[start..], context.timestamp);
+                transaction.record_fetch(fetch, &parameters, &job.execution.slots, &peeks[start..], context.timestamp);
                 overlays
                     .extend(writes.list_own_rows(&fetch.item, &peeks[start..]).map(|rows| (job_index, fetch, rows)));
             }

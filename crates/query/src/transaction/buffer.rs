@@ -3,7 +3,7 @@
 //! The buffer is a log in the format that a commit sends. An index by key is built only when the
 //! transaction reads a table that it wrote, so a feed's blind writes never pay for one.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_catalog::Item;
@@ -16,6 +16,8 @@ use tidemark_repr::{
 };
 use tidemark_store::Selection;
 
+use super::own_index::OwnIndex;
+
 /// The largest size of the encoded writes of one transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 200 << 20;
 
@@ -27,6 +29,8 @@ struct KeyIndex {
     /// The number of log entries that `rows` reflects.
     length: usize,
     rows: TableIndex,
+    /// An index for each list of columns by which the transaction has read the table.
+    secondary_indexes: HashMap<Vec<usize>, OwnIndex>,
 }
 
 #[derive(Default)]
@@ -116,21 +120,22 @@ impl WriteBuffer {
     }
 
     fn lock_index(&self, table: CollectionId) -> MappedMutexGuard<'_, TableIndex> {
-        self.extend_index(table, None)
+        MappedMutexGuard::map(self.extend_index(table, None), |index| &mut index.rows)
     }
 
     fn extend_index(
         &self,
         table: CollectionId,
         stored_rows: Option<&HashMap<Key, Row>>,
-    ) -> MappedMutexGuard<'_, TableIndex> {
+    ) -> MappedMutexGuard<'_, KeyIndex> {
         MutexGuard::map(self.index.lock(), |indexes| {
-            let KeyIndex { length, rows } = indexes.entry(table).or_default();
+            let index = indexes.entry(table).or_default();
+            let KeyIndex { length, rows, secondary_indexes } = index;
             for writes in self.log[*length..].iter().filter(|writes| writes.partition.collection == table) {
-                index_writes(rows, writes, stored_rows);
+                index_writes(rows, writes, stored_rows, secondary_indexes);
             }
             *length = self.log.len();
-            rows
+            index
         })
     }
 
@@ -146,17 +151,33 @@ impl WriteBuffer {
 
     /// Returns a superset of the own rows that `peeks` select, or `None` if `item` was not written.
     pub(crate) fn list_own_rows(&self, item: &Item, peeks: &[Peek]) -> Option<Vec<Row>> {
-        let index = self.has_table(item.id).then(|| self.lock_index(item.id))?;
-        let mut rows = Vec::new();
-        for peek in peeks {
-            match &peek.selection {
-                Selection::Keys { columns, keys } if **columns == *item.get_key_columns() => {
-                    rows.extend(keys.iter().filter_map(|key| index.get(key)?.clone()));
-                }
-                _ => return Some(index.values().flatten().cloned().collect()),
+        let mut index = self.has_table(item.id).then(|| self.extend_index(item.id, None))?;
+        let KeyIndex { rows, secondary_indexes, .. } = &mut *index;
+        let selections = || peeks.iter().map(|peek| &peek.selection);
+        let find_row = |key: &Key| rows.get(key)?.clone();
+        // The peeks of one fetch select by the same columns.
+        let columns = match selections().next() {
+            None => return Some(Vec::new()),
+            Some(Selection::All) => return Some(rows.values().flatten().cloned().collect()),
+            Some(Selection::Keys { columns, .. }) if **columns == *item.get_key_columns() => {
+                let keys = selections().flat_map(|selection| match selection {
+                    Selection::Keys { keys, .. } => &keys[..],
+                    _ => unreachable!("a fetch mixes lookups with other selections"),
+                });
+                return Some(keys.filter_map(find_row).collect());
             }
-        }
-        Some(rows)
+            Some(selection) => selection.get_columns(),
+        };
+        let secondary = secondary_indexes.entry(columns.to_vec()).or_insert_with(|| {
+            let mut secondary = OwnIndex::default();
+            for (key, row) in rows.iter() {
+                row.iter().for_each(|row| secondary.insert_row(row, columns, key.clone()));
+            }
+            secondary
+        });
+        let mut keys = BTreeSet::new();
+        selections().for_each(|selection| secondary.collect_primary_keys(selection, &mut keys));
+        Some(keys.into_iter().filter_map(find_row).collect())
     }
 
     /// Returns the `stored` rows whose key was not written, and `own_rows`.
@@ -171,7 +192,12 @@ impl WriteBuffer {
     }
 }
 
-fn index_writes(index: &mut TableIndex, writes: &PartitionWrites, stored_rows: Option<&HashMap<Key, Row>>) {
+fn index_writes(
+    index: &mut TableIndex,
+    writes: &PartitionWrites,
+    stored_rows: Option<&HashMap<Key, Row>>,
+    secondary_indexes: &mut HashMap<Vec<usize>, OwnIndex>,
+) {
     let mut packer = RowPacker::new();
     for (row, diff) in &writes.changes {
         if diff == DELETE {
@@ -186,6 +212,9 @@ fn index_writes(index: &mut TableIndex, writes: &PartitionWrites, stored_rows: O
         };
         let new_row = old_row
             .map_or_else(|| row.to_row(), |old_row| packer.merge_upsert(row, old_row, &writes.kept_columns).to_row());
+        secondary_indexes
+            .iter_mut()
+            .for_each(|(columns, secondary)| secondary.insert_row(&new_row, columns, key.clone()));
         index.insert(key, Some(new_row));
     }
 }

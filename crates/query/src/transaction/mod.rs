@@ -11,6 +11,7 @@ mod clock_reads;
 mod copy;
 mod ddl;
 mod mutation;
+mod own_index;
 mod read_set;
 mod table_writer;
 
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 use tidemark_catalog::{Catalog, CatalogDependencies};
 use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::CommitRequest;
-use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
+use tidemark_repr::{Datum, Row, RowBatch, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
 
 pub use self::buffer::MAX_TRANSACTION_BYTES;
 use self::buffer::WriteBuffer;
@@ -256,8 +257,15 @@ impl Transaction {
     }
 
     /// Adds what `peeks` read to the read set.
-    pub(crate) fn record_fetch(&self, fetch: &Fetch, parameters: &[Datum<'_>], peeks: &[Peek], timestamp: Timestamp) {
-        self.reads.lock().add_peeks(&fetch.item, peeks, timestamp, || fetch.bind_read_filter(parameters));
+    pub(crate) fn record_fetch(
+        &self,
+        fetch: &Fetch,
+        parameters: &[Datum<'_>],
+        slots: &[RowBatch],
+        peeks: &[Peek],
+        timestamp: Timestamp,
+    ) {
+        self.reads.lock().add_peeks(&fetch.item, peeks, timestamp, || fetch.bind_read_filter(parameters, slots));
     }
 
     /// Returns whether the reads that follow must be recorded and merged with own writes.

@@ -1,23 +1,30 @@
 //! The read set of a transaction: a superset of the table rows that its results depend on.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::{Catalog, Item};
-use tidemark_expr::Mfp;
+use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::PartitionReads;
+use tidemark_repr::hash::HashSet;
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{CollectionId, PartitionId, Timestamp};
 use tidemark_store::Selection;
 
-/// Beyond these sizes, the whole partition counts as read.
-const MAX_KEY_COUNT: usize = 100_000;
-const MAX_FILTER_COUNT: usize = 64;
+/// Beyond this much memory, a further read counts as one of its whole partition. It is about ten million integer keys,
+/// and with the largest writes it still fits one frame.
+const MAX_READ_SET_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct ReadSet {
     /// The oldest timestamp of a read.
     timestamp: Option<Timestamp>,
     tables: BTreeMap<PartitionId, PartitionReads>,
+    /// The filters in `tables`.
+    known_filters: HashSet<(PartitionId, Mfp)>,
+    byte_size: usize,
+    memory: MemoryReservation,
     /// The views read. They count as their base tables, which are resolved only at commit.
     views: BTreeSet<CollectionId>,
     /// The relations of which only the definition was read.
@@ -38,20 +45,28 @@ impl ReadSet {
             self.views.insert(item.id);
             return;
         };
+        let filter = LazyCell::new(build_filter);
         for peek in peeks {
-            let reads = self.get_partition_mut(peek.partition);
+            let reads = self.tables.entry(peek.partition).or_insert_with(|| PartitionReads::new(peek.partition));
             match &peek.selection {
                 _ if reads.is_whole => {}
                 Selection::Keys { columns, keys } if **columns == *table.key_columns => {
+                    self.byte_size += keys.iter().map(|key| size_of_val(key) + key.get_heap_size()).sum::<usize>();
                     reads.keys.extend_from_slice(keys)
                 }
-                _ => match build_filter() {
-                    Some(filter) if reads.filters.contains(&filter) => {}
-                    Some(filter) => reads.filters.push(filter),
+                _ => match &*filter {
+                    Some(filter) => {
+                        let is_new = self.known_filters.insert((peek.partition, filter.clone()));
+                        if is_new {
+                            self.byte_size += 2 * measure_filter(filter);
+                            reads.filters.push(filter.clone());
+                        }
+                    }
                     None => mark_whole(reads),
                 },
             }
-            if reads.keys.len() > MAX_KEY_COUNT || reads.filters.len() > MAX_FILTER_COUNT {
+            let is_reserved = self.byte_size <= MAX_READ_SET_BYTES && self.memory.grow_to(self.byte_size).is_ok();
+            if !is_reserved {
                 mark_whole(reads);
             }
         }
@@ -83,9 +98,26 @@ impl ReadSet {
         for reads in self.tables.values_mut() {
             reads.keys.sort_unstable();
             reads.keys.dedup();
+            if let Some(item) = catalog.get_item(reads.partition.collection).filter(|_| !reads.filters.is_empty()) {
+                reads.indexes = catalog.list_indexes(item.id).map(|(_, index)| index.columns.clone()).collect();
+                reads.indexes.push(item.get_key_columns().to_vec());
+            }
         }
         (self.timestamp.unwrap_or_default(), self.tables.into_values().collect())
     }
+}
+
+fn measure_filter(filter: &Mfp) -> usize {
+    let mut byte_size = size_of::<Mfp>();
+    for scalar in filter.list_scalars() {
+        scalar.visit(&mut |node| {
+            byte_size += size_of::<ScalarExpr>();
+            if let ScalarExpr::Literal(row) = node {
+                byte_size += row.get_heap_size();
+            }
+        });
+    }
+    byte_size
 }
 
 fn mark_whole(reads: &mut PartitionReads) {

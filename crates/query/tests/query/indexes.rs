@@ -105,3 +105,30 @@ async fn random_queries_have_the_rows_of_a_plan_without_indexes() {
     }
     assert!(nonempty_count > 1000, "{nonempty_count}");
 }
+
+#[tokio::test]
+async fn own_writes_are_found_by_every_index() {
+    let mut database = Database::new(SCHEMA).await;
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..20 {
+        let queries = Vec::from_iter((0..10).map(|_| generate_query(&mut random).replace("$1", "'b%'")));
+        let mut transaction = Transaction::new(false);
+        let mut own_results = Vec::new();
+        // The first round builds the indexes, and the second changes them.
+        for _ in 0..2 {
+            let condition = generate_condition(&mut random, 1).replace("$1", "'a%'");
+            let update = format!("UPDATE t SET a = b, b = c, c = a, code = reverse(code) WHERE {condition}");
+            database.execute_statement(&mut transaction, &update, &[]).await.unwrap();
+            own_results.clear();
+            for sql in &queries {
+                own_results.push(database.execute_statement(&mut transaction, sql, &[]).await.unwrap());
+            }
+        }
+        if let Some(request) = transaction.into_commit_request(&database.catalog, &database.catalog) {
+            database.apply_commit(request);
+        }
+        for (sql, own_rows) in queries.iter().zip(own_results) {
+            assert_eq!(own_rows, database.run_statement(sql).await, "{sql}");
+        }
+    }
+}

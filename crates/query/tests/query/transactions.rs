@@ -102,7 +102,8 @@ async fn the_read_set_covers_what_was_read() {
         ("INSERT INTO accounts VALUES (8, 1), (9, 1)", (2, 0, 0)),
         ("SELECT * FROM accounts WHERE id = 99", (1, 0, 0)),
         ("DELETE FROM accounts WHERE balance > 100", (0, 2, 0)),
-        ("SELECT max(id) FROM accounts", (0, 0, 2)),
+        ("SELECT max(balance) FROM accounts", (0, 0, 2)),
+        ("SELECT * FROM accounts JOIN (VALUES (1), (2)) AS amounts (balance) USING (balance)", (0, 2, 0)),
         ("SELECT * FROM total", (0, 0, 2)),
     ] {
         let mut transaction = Transaction::new(false);
