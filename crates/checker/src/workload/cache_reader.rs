@@ -58,7 +58,7 @@ impl Session {
     fn choose_cacheable_query(&mut self) -> Query {
         let index = self.random.random_range(0..Relation::ALL.len());
         let period_index = self.recorder.get_elapsed().div_duration_f64(LOOKUP_PERIOD) as usize;
-        // Only lookups keep a partition cached, so the other reads continue across its eviction.
+        // Only lookups keep a collection in a full cache, so the other reads continue across its eviction.
         if (period_index + index).is_multiple_of(3) || self.random.random_bool(0.4) {
             Query { limit: Some(self.choose_limit()), ..Query::for_relation(Relation::ALL[index]) }
         } else {
