@@ -206,11 +206,19 @@ impl ClientState {
 }
 
 /// The peeks that a transaction is expected to make, with the replies so far.
+#[derive(Clone)]
 pub struct Prefetch {
     calls: SmallVec<[Arc<Call>; 1]>,
 }
 
 impl Prefetch {
+    /// Returns a prefetch with the peeks of both.
+    #[must_use]
+    pub fn merge_with(mut self, other: Self) -> Self {
+        self.calls.extend(other.calls);
+        self
+    }
+
     /// Fills the missing `answers` to `peeks` that a reply has at `timestamp`, whose catalog is `catalog`. It waits for
     /// replies that are on their way. Equal lookups in all partitions of a table may get all their rows in the first answer.
     pub async fn wait_for_answers(

@@ -16,6 +16,7 @@
 mod error_check;
 mod prefetch;
 mod recompute;
+mod sequences;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};

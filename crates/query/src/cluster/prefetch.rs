@@ -1,39 +1,26 @@
 //! The peeks that a session sends together with its request for a timestamp.
 //!
 //! They are the first round of its first statements, found by starting those at the published timestamp, and the lookups
-//! that followed the same first lookup in an earlier transaction. A wrong guess costs a round trip, never an answer.
-
-use std::collections::VecDeque;
+//! that are [expected](super::sequences) to follow. A wrong guess costs a round trip, never an answer.
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidemark_client::{MAX_PREFETCH_PEEK_COUNT, Prefetch};
+use tidemark_client::Prefetch;
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::{PartitionId, RowBatch, RowRef, SqlResult};
-use tidemark_store::Selection;
 
 use super::ClusterSource;
+use super::sequences::LookupSequences;
 use crate::{PreparedQuery, ReadSource, RebuildPeeks, StatementContext, Transaction};
-
-/// The number of different dashboards that are remembered of a session.
-const MAX_SEQUENCE_COUNT: usize = 4;
 
 /// One session's prefetch, and what its earlier transactions have looked up.
 #[derive(Default)]
 pub struct SessionPrefetch {
-    current: Option<Prefetch>,
+    current: Mutex<Option<Prefetch>>,
     is_fully_cached: bool,
-    /// The first lookup of the current transaction, and the later ones with the same keys.
-    sequence: Mutex<Vec<Peek>>,
-    /// The same of earlier transactions, newest first.
-    sequences: VecDeque<Vec<Peek>>,
-}
-
-fn get_keys(peek: &Peek) -> Option<&[tidemark_repr::Key]> {
-    match &peek.selection {
-        Selection::Keys { keys, .. } => Some(keys),
-        _ => None,
-    }
+    /// Whether the current transaction may have further statements.
+    is_interactive: bool,
+    sequences: Mutex<LookupSequences>,
 }
 
 /// Takes the peeks of a first round, and never answers.
@@ -63,6 +50,7 @@ impl SessionPrefetch {
         is_final: bool,
     ) {
         self.finish_transaction();
+        self.is_interactive = !is_final;
         let is_cached = source.state.cache.build_readable_test(context.timestamp);
         let needs_worker = |query: &PreparedQuery| {
             !query.get_collections().iter().all(|collection| is_cached(PartitionId::new(*collection, 0)))
@@ -76,12 +64,11 @@ impl SessionPrefetch {
         let recorder = PeekRecorder::default();
         Transaction::new(true).execute_queries(&remote_queries, context, &recorder).now_or_never();
         let mut peeks = recorder.0.into_inner();
-        if let ([first], false) = (peeks.as_slice(), is_final) {
-            self.sequence.get_mut().push(first.clone());
-            peeks.extend(self.predict_lookups(first));
+        if self.is_interactive {
+            peeks.extend(self.sequences.get_mut().record_and_predict(&peeks));
         }
         peeks.retain(|peek| !is_cached(peek.partition));
-        self.current = source.peeks.prefetch_peeks(context.timestamp, peeks);
+        *self.current.get_mut() = source.peeks.prefetch_peeks(context.timestamp, peeks);
     }
 
     /// Returns whether the cache holds every collection of the current transaction's first statements.
@@ -89,40 +76,21 @@ impl SessionPrefetch {
         self.is_fully_cached
     }
 
-    fn predict_lookups(&self, first: &Peek) -> Vec<Peek> {
-        let sequence = self.sequences.iter().find(|sequence| sequence[0].partition == first.partition);
-        let Some((sequence, first_keys)) = sequence.zip(get_keys(first)) else { return Vec::new() };
-        let mut peeks = sequence[1..].to_vec();
-        for peek in &mut peeks {
-            if let Selection::Keys { keys, .. } = &mut peek.selection {
-                *keys = first_keys.into();
-            }
-        }
-        peeks
-    }
-
-    fn record_lookups(&self, peeks: &[Peek]) {
-        let mut sequence = self.sequence.lock();
-        for peek in peeks {
-            let Some(first_keys) = sequence.first().and_then(get_keys) else { return };
-            let is_related = first_keys.len() == 1 && get_keys(peek) == Some(first_keys);
-            if is_related && sequence.len() < MAX_PREFETCH_PEEK_COUNT && !sequence.contains(peek) {
-                sequence.push(peek.clone());
-            }
+    /// Records the `peeks` of a later round, and prefetches the lookups that are expected to follow them.
+    fn prefetch_following_lookups(&self, source: &ClusterSource, peeks: &[Peek], context: &StatementContext<'_>) {
+        let expected_peeks = self.sequences.lock().record_and_predict(peeks);
+        if !expected_peeks.is_empty() {
+            let prefetch = source.peeks.prefetch_peeks(context.timestamp, expected_peeks);
+            let mut current = self.current.lock();
+            *current = current.take().into_iter().chain(prefetch).reduce(Prefetch::merge_with);
         }
     }
 
     /// Discards the replies, and remembers the transaction's lookups.
     pub fn finish_transaction(&mut self) {
-        self.current = None;
-        self.is_fully_cached = false;
-        let sequence = std::mem::take(self.sequence.get_mut());
-        let Some(first) = sequence.first() else { return };
-        self.sequences.retain(|known| known[0].partition != first.partition);
-        if sequence.len() > 1 {
-            self.sequences.push_front(sequence);
-            self.sequences.truncate(MAX_SEQUENCE_COUNT);
-        }
+        *self.current.get_mut() = None;
+        (self.is_fully_cached, self.is_interactive) = (false, false);
+        self.sequences.get_mut().finish_transaction();
     }
 
     /// Returns `source` with the replies in front of its workers.
@@ -146,8 +114,11 @@ impl ReadSource for PrefetchedSource<'_> {
         let state = &self.source.state;
         let mut answers = state.cache.answer_peeks(context.timestamp, &peeks);
         state.lookups.record_peeks(&peeks);
-        if let Some(prefetch) = &self.prefetch.current {
-            self.prefetch.record_lookups(&peeks);
+        let prefetch = self.prefetch.current.lock().clone();
+        if self.prefetch.is_interactive && answers.iter().any(Option::is_none) {
+            self.prefetch.prefetch_following_lookups(self.source, &peeks, context);
+        }
+        if let Some(prefetch) = prefetch {
             Box::pin(prefetch.wait_for_answers(context.catalog, context.timestamp, &peeks, &mut answers)).await;
             state.prefetch_counts[usize::from(answers.iter().all(Option::is_some))].increment(1);
         }

@@ -43,15 +43,17 @@ async fn run_unprepared(connection: &mut Connection, statements: &[&str]) -> any
     finish_pipeline(connection).await
 }
 
+async fn count_rounds(frontend: &Node, outcome: &str) -> f64 {
+    frontend.fetch_metric(&format!("tidemark_prefetched_reads_total{{outcome=\"{outcome}\"}}")).await
+}
+
 /// Repeats `run_request` until a prefetch answers all of its peeks.
 async fn wait_until_prefetched(frontend: &Node, mut run_request: impl AsyncFnMut()) {
-    let count_rounds = async |outcome: &str| {
-        frontend.fetch_metric(&format!("tidemark_prefetched_reads_total{{outcome=\"{outcome}\"}}")).await
-    };
     wait_until(async || {
-        let (hit_count, miss_count) = (count_rounds("hit").await, count_rounds("miss").await);
+        let (hit_count, miss_count) = (count_rounds(frontend, "hit").await, count_rounds(frontend, "miss").await);
         run_request().await;
-        let counts = (count_rounds("hit").await - hit_count, count_rounds("miss").await - miss_count);
+        let counts =
+            (count_rounds(frontend, "hit").await - hit_count, count_rounds(frontend, "miss").await - miss_count);
         (counts == (1.0, 0.0)).then_some(()).ok_or(format!("hits and misses: {counts:?}"))
     })
     .await;
@@ -118,4 +120,24 @@ async fn a_guess_from_an_outdated_catalog_changes_no_answer() {
     };
     let (rows, ()) = tokio::join!(run_unprepared(&mut connection, &sql), unblock_after_prefetch);
     assert_eq!(rows.unwrap(), ["3|3|scan 3|7"]);
+}
+
+#[tokio::test]
+async fn an_interactive_transaction_waits_for_workers_once_per_key() {
+    let cluster = start_cluster().await;
+    let (frontend, client) = (cluster.get_node("frontend-0"), cluster.connect(0).await);
+    query_rows(&client, "CREATE MATERIALIZED VIEW docks AS SELECT dock, max(id) FROM scans GROUP BY dock").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW squares AS SELECT id, id * id AS square FROM scans").await;
+    let (dock_sql, square_sql) = ("SELECT max FROM docks WHERE dock = 1", "SELECT square FROM squares WHERE id = 3");
+    wait_until(async || {
+        let (earlier_hit_count, mut rows) = (count_rounds(&frontend, "hit").await, Vec::new());
+        for sql in ["BEGIN", dock_sql, LOOKUP_SQL, LIST_SQL, square_sql, "COMMIT"] {
+            rows.extend(query_rows(&client, sql).await);
+        }
+        assert_eq!(rows, ["9", "scan 3", "9", "5", "9"]);
+        // Only the first lookup of the second key is not prefetched.
+        let hit_count = count_rounds(&frontend, "hit").await - earlier_hit_count;
+        (hit_count == 3.0).then_some(()).ok_or(format!("{hit_count} statements were prefetched"))
+    })
+    .await;
 }
