@@ -3,8 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use openraft::async_runtime::WatchReceiver;
-use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
-use tokio::time::sleep;
+use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, sleep_until_tick};
 
 use crate::raft::{Raft, to_position};
 use crate::replica::{Replica, run_blocking};
@@ -18,7 +17,7 @@ const MEASUREMENT_PERIOD: u64 = 10;
 pub async fn compact_log(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
     let (mut compacted_snapshot, mut requested_index) = (None, None);
     for iteration in 0u64.. {
-        sleep(MAINTENANCE_INTERVAL).await;
+        sleep_until_tick(MAINTENANCE_INTERVAL).await;
         replica.snapshots.transfers.expire_transfers();
         let Some(snapshot) = replica.snapshots.get_position() else { continue };
         if raft.metrics().borrow_watched().snapshot.map(to_position) < Some(snapshot) {
@@ -56,7 +55,7 @@ async fn find_purge_index(replica: &Replica, snapshot_index: u64) -> Option<u64>
 /// those entries. A leader has written its vote, so [`compact_log`] works for it.
 pub async fn reclaim_disk_space(replica: &Replica) -> std::convert::Infallible {
     loop {
-        sleep(MAINTENANCE_INTERVAL).await;
+        sleep_until_tick(MAINTENANCE_INTERVAL).await;
         if let Some(snapshot) = replica.snapshots.get_position().filter(|_| replica.wal.get_error().is_some()) {
             let is_running = replica.raft.borrow().is_some();
             let mut index = replica.wal.lock_index();

@@ -8,8 +8,7 @@ use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, LogIdOptionExt};
 use tidemark_repr::NodeId;
-use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
-use tokio::time::sleep;
+use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, sleep_until_tick};
 
 use crate::Term;
 use crate::compaction::{compact_log, reclaim_disk_space};
@@ -64,8 +63,6 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
     let mut server_metrics = raft.server_metrics();
     let mut committed = replica.committed.subscribe();
     let mut snapshots = replica.snapshots.watch_current();
-    let mut interval = tokio::time::interval(MAINTENANCE_INTERVAL);
-    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         raft.metrics().borrow_watched().running_state.clone()?;
         let metrics = server_metrics.borrow_watched().clone();
@@ -105,7 +102,7 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
             },
             _ = committed.changed(), if is_leader && leading_term.is_none() => {}
             _ = snapshots.changed() => {}
-            _ = interval.tick() => {}
+            () = sleep_until_tick(MAINTENANCE_INTERVAL) => {}
         }
     }
 }
@@ -114,7 +111,7 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
 async fn maintain_membership(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
     let mut previous_applied = None;
     loop {
-        sleep(MAINTENANCE_INTERVAL).await;
+        sleep_until_tick(MAINTENANCE_INTERVAL).await;
         if replica.status.borrow().leading_term.is_none() {
             continue;
         }
@@ -138,7 +135,7 @@ async fn maintain_membership(replica: &Replica, raft: &Raft) -> anyhow::Result<(
 /// On the leader, hands over when the followers' advice calls for it.
 async fn follow_advice(replica: &Replica) -> anyhow::Result<()> {
     loop {
-        sleep(MAINTENANCE_INTERVAL).await;
+        sleep_until_tick(MAINTENANCE_INTERVAL).await;
         let advice = std::mem::take(&mut *replica.advice.lock());
         let successor = choose_successor(&replica.status.borrow().voters, &advice);
         if let Some(successor) = successor {

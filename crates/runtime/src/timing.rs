@@ -5,6 +5,10 @@
 
 use std::time::Duration;
 
+use tokio::time::{Instant, Sleep};
+
+use crate::ProcessLocal;
+
 /// The pause before a failed operation is repeated. Twenty attempts per second cost nothing, and add little to a failover.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -34,3 +38,16 @@ pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The longest wait to send the last bytes to a client, which blocks only while the client does not read.
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns the first tick after `time` of this process's clock with `period`. Timers that expire at the same tick share
+/// one wake-up, and their messages to one peer share a packet.
+pub fn find_next_tick(time: Instant, period: Duration) -> Instant {
+    static FIRST_TICK: ProcessLocal<Instant> = ProcessLocal::new(Instant::now);
+    let elapsed_ns = time.duration_since(*FIRST_TICK).as_nanos() % period.as_nanos();
+    time + (period - Duration::from_nanos(elapsed_ns as u64))
+}
+
+/// Sleeps until the [next tick](find_next_tick), for at most `period`. It suits a loop that a node runs once per log.
+pub fn sleep_until_tick(period: Duration) -> Sleep {
+    tokio::time::sleep_until(find_next_tick(Instant::now(), period))
+}

@@ -1,8 +1,14 @@
-//! `openraft`'s Tokio runtime, except that `tidemark_runtime` starts its tasks.
+//! `openraft`'s Tokio runtime, except that `tidemark_runtime` starts its tasks and that the groups of a node share wake-ups.
 
 use std::time::Duration;
 
-use openraft::{AsyncRuntime, TokioRuntime};
+use openraft::{AsyncRuntime, Instant as _, TokioRuntime};
+use tidemark_runtime::timing::find_next_tick;
+use tokio::time::Instant;
+
+/// Longer timers expire at a multiple of this. It is a fifth of the heartbeat interval, and leaves a follower 15 different
+/// election timeouts to draw from.
+const TIMER_PERIOD: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct RaftRuntime(TokioRuntime);
@@ -29,7 +35,11 @@ impl AsyncRuntime for RaftRuntime {
     }
 
     fn sleep_until(deadline: Self::Instant) -> Self::Sleep {
-        TokioRuntime::sleep_until(deadline)
+        let duration = deadline.saturating_duration_since(Self::Instant::now());
+        if duration <= TIMER_PERIOD {
+            return TokioRuntime::sleep_until(deadline);
+        }
+        tokio::time::sleep_until(find_next_tick(Instant::now() + duration, TIMER_PERIOD))
     }
 
     fn timeout<R, F: Future<Output = R> + Send>(duration: Duration, future: F) -> Self::Timeout<R, F> {
