@@ -12,6 +12,7 @@
 
 mod admission;
 mod slots;
+mod stopwatch;
 mod task;
 #[cfg(test)]
 mod tests;

@@ -13,6 +13,7 @@ use std::time::Duration;
 use tidemark_repr::work::{self, QUOTA, Supervisor, Work};
 
 use super::slots::{Assignment, SlotSet};
+use super::stopwatch::CpuStopwatch;
 use super::task::Runnable;
 use super::{Pool, Priority, TaskControl};
 use crate::thread;
@@ -62,8 +63,9 @@ struct Worker {
     priority: Cell<Priority>,
     /// The task that is being polled.
     task: RefCell<Option<TaskControl>>,
-    /// The work of the current poll, and the thread's CPU time, when usage was last recorded.
-    recorded_usage: Cell<(Work, Duration)>,
+    /// The work of the current poll when usage was last recorded.
+    recorded_work: Cell<Work>,
+    stopwatch: CpuStopwatch,
     unflushed_work: Cell<Work>,
 }
 
@@ -73,7 +75,8 @@ impl Worker {
             pool,
             priority: Cell::new(priority),
             task: RefCell::default(),
-            recorded_usage: Cell::default(),
+            recorded_work: Cell::default(),
+            stopwatch: CpuStopwatch::new(),
             unflushed_work: Cell::default(),
         })
     }
@@ -99,19 +102,18 @@ impl Worker {
 
     fn run_poll(self: &Rc<Self>, runnable: Runnable) {
         self.task.replace(Some(runnable.metadata().clone()));
+        self.stopwatch.restart();
         // A task catches its own unwinding.
         let (_, used_work) = work::run_supervised(self.clone(), || runnable.run());
         self.record_usage(used_work + POLL_WORK);
-        self.recorded_usage.update(|(_, cpu_time)| (0, cpu_time));
+        self.recorded_work.set(0);
         self.task.take();
     }
 
     /// Adds to the task's usage what it has used since the last call. `used_work` is that of the whole poll.
     fn record_usage(&self, used_work: Work) {
-        let cpu_time = thread::get_cpu_time();
-        let (recorded_work, recorded_cpu_time) = self.recorded_usage.replace((used_work, cpu_time));
-        let work = used_work - recorded_work;
-        self.task.borrow().iter().for_each(|task| task.record_usage(work, cpu_time - recorded_cpu_time));
+        let work = used_work - self.recorded_work.replace(used_work);
+        self.task.borrow().iter().for_each(|task| task.record_usage(work, self.stopwatch.take_cpu_time()));
         self.unflushed_work.update(|unflushed_work| unflushed_work + work);
         thread::simulate_cpu_time(Duration::from_nanos(work));
     }
@@ -150,6 +152,7 @@ impl Supervisor for Worker {
         } else {
             self.get_slots().yield_slot();
         }
+        self.stopwatch.restart();
         !self.is_cancelled()
     }
 
