@@ -24,6 +24,9 @@ pub struct WorkerFrontiers {
     healthy_counts: BTreeMap<Timestamp, usize>,
     metadata_version: u64,
     reported_upper: Option<Timestamp>,
+    median_upper: Timestamp,
+    /// How often `median_upper` has advanced since the last report.
+    median_advance_count: u32,
     have_exceptions_changed: bool,
 }
 
@@ -77,12 +80,20 @@ impl WorkerFrontiers {
     }
 
     /// Returns a report if the healthy upper or the exceptions have changed since the last one.
+    ///
+    /// A report is also due when the median has passed two cuts without the slowest partition. The leader would
+    /// otherwise take all partitions for slow, and raise the lag bound instead of letting that one lag.
     pub fn take_report(&mut self) -> Option<FrontierReport> {
         let upper = self.healthy_counts.keys().next().copied().unwrap_or(Timestamp::MAX);
         let has_upper_changed = self.reported_upper.replace(upper) != Some(upper);
-        if !std::mem::take(&mut self.have_exceptions_changed) && !has_upper_changed {
+        let have_exceptions_changed = std::mem::take(&mut self.have_exceptions_changed);
+        let median_upper = self.find_median_upper();
+        self.median_advance_count += u32::from(median_upper > self.median_upper);
+        self.median_upper = median_upper;
+        if !have_exceptions_changed && !has_upper_changed && self.median_advance_count < 2 {
             return None;
         }
+        self.median_advance_count = 0;
         let exceptions = self.partitions.iter().filter(|(_, state)| !state.is_healthy());
         let exceptions = exceptions.map(|(&partition, state)| FrontierException {
             partition,
@@ -92,7 +103,7 @@ impl WorkerFrontiers {
         Some(FrontierReport {
             metadata_version: self.metadata_version,
             upper,
-            median_upper: self.find_median_upper(),
+            median_upper,
             exceptions: exceptions.collect(),
         })
     }
@@ -159,7 +170,7 @@ mod tests {
         };
         assert_eq!(run_cut(100, &[fast, slow]), Some((102, 0)));
         assert_eq!(run_cut(110, &[fast]), None);
-        assert_eq!(run_cut(140, &[fast]), None);
+        assert_eq!(run_cut(140, &[fast]), Some((102, 0)), "the median has passed two cuts");
         assert_eq!(run_cut(150, &[fast]), Some((152, 1)));
         for cut in (160..350).step_by(10) {
             assert_eq!(run_cut(cut, &[fast, slow]), Some((cut + 2, 1)));
