@@ -1,6 +1,6 @@
 //! Views whose snapshots and steps are practically endless.
 
-use crate::common::{query_integer, query_rows};
+use crate::common::{TestCluster, query_integer, query_rows};
 use crate::{check_other_work, run_with_timeout, start_cluster, wait_until_computing, wait_until_idle};
 
 #[tokio::test]
@@ -26,4 +26,18 @@ async fn more_endless_views_than_cores_stop_no_other_view_and_end_when_dropped()
 
     query_rows(&client, "DROP TABLE points CASCADE").await;
     wait_until_idle(&worker, "the dropped views").await;
+}
+
+/// The source needs seconds for its first chunk, far longer than a worker may be silent.
+#[tokio::test]
+async fn a_slow_snapshot_is_not_abandoned_for_another_replica() {
+    let cluster = TestCluster::start(&["--coordinators=1", "--frontends=1", "--clusters=1", "--workers-per-cluster=1"]);
+    let client = cluster.connect(0).await;
+    let schema = "SET statement_timeout = 0;
+        CREATE TABLE sizes (id int PRIMARY KEY, size int);
+        INSERT INTO sizes SELECT generate_series(1, 200), 5000000";
+    query_rows(&client, schema).await;
+    let definition = "SELECT count(*) FROM sizes WHERE md5(repeat('a', size + id)) <> ''";
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW hashed AS {definition}")).await;
+    assert_eq!(run_with_timeout("the snapshot", query_integer(&client, "SELECT * FROM hashed")).await, 200);
 }
