@@ -388,11 +388,9 @@ impl WorkerHealth for ReportedHealth<'_> {
     }
 
     fn are_archives_complete(&self, log: LogId) -> bool {
-        let archives =
+        let mut archives =
             self.metadata.catalog.list_archives().filter(|archive| self.metadata.get_archive_log(*archive) == log);
-        let mut statuses =
-            archives.flat_map(|archive| self.leader.monitor.list_archive_statuses(self.metadata, archive));
-        statuses.all(|status| status.is_complete)
+        !archives.any(|archive| self.leader.monitor.is_archive_moving(self.metadata, archive))
     }
 
     fn has_voters(&self, log: LogId, replicas: &[NodeId]) -> bool {

@@ -85,6 +85,18 @@ impl NodeMonitor {
         metadata.get_archive_replicas(archive).iter().map(|node| find_status(node).unwrap_or_default()).collect()
     }
 
+    /// Returns whether a former replica of `archive` may have times that a current one has yet to copy.
+    pub(crate) fn is_archive_moving(&self, metadata: &Metadata, archive: PartitionId) -> bool {
+        let is_empty = |node| {
+            self.nodes
+                .get(&node)
+                .and_then(|record| record.archives.get(&archive))
+                .is_some_and(|status| status.upper == 0)
+        };
+        !metadata.list_archivers(archive).all(is_empty)
+            && self.list_archive_statuses(metadata, archive).iter().any(|status| !status.is_complete)
+    }
+
     /// Returns whether most nodes that reported to this leader have fallen silent, which suggests that
     /// the leader, not they, lost its links.
     pub(crate) fn is_isolated(&self, metadata: &Metadata, timeout_ms: u64, now_ms: u64) -> bool {

@@ -114,6 +114,14 @@ impl Scenario {
         let workload = WorkloadOptions { session_probability, pause_factor, backlog_row_count, ..defaults.workload };
         let exceeds_history_budget = rand::random_bool(0.2);
         let schedule = if rand::random_bool(0.3) { add_repartitioning(defaults.schedule) } else { defaults.schedule };
+        // A restore fails if the disk has no space for the backup's history.
+        let has_restore = schedule
+            .iter()
+            .flatten()
+            .any(|fault| fault.kind == tidemark_checker::harness::schedule::FaultKind::Restore);
+        let free_disk_bytes =
+            if has_restore { defaults.environment.free_disk_bytes } else { environment.free_disk_bytes };
+        let environment = Config { free_disk_bytes, ..environment };
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }
 

@@ -10,7 +10,8 @@ use tidemark_store::SnapshotBytes;
 const CHANGELOG_SHARE_DIVISOR: usize = 4;
 /// A spill frees this fraction of the budget beyond the excess, for the same reason.
 const HEADROOM_DIVISOR: usize = 16;
-/// The changes that may wait for the disk, besides a quarter of the budget. It covers the largest transaction.
+/// The changes that may wait for a slow or full disk, unless a quarter of the budget is more. It covers the largest
+/// transaction.
 const MIN_SPILL_BACKLOG_BYTES: usize = 512 << 20;
 
 /// The history in the memory of a worker.

@@ -21,7 +21,9 @@ const PIN_DELAY_MS: u64 = 5_000;
 const INDEX_BUILD_ENTRY_COUNT: usize = 4096;
 /// Besides the checkpoint that it has, a log needs space for a second one, for as much log again, and for segments.
 const LOG_RESERVE_FACTOR: u64 = 3;
-const LOG_RESERVE_BYTES: u64 = 256 << 20;
+/// Segments shrink with the disk, so their part of the reserve follows the quota within these bounds.
+const MIN_SEGMENT_RESERVE_BYTES: u64 = 16 << 20;
+const MAX_SEGMENT_RESERVE_BYTES: u64 = 256 << 20;
 
 /// Runs until it is dropped. It belongs on the foreground of the pool, because it takes the locks of lookups.
 pub(super) async fn maintain_replicas(host: Arc<HostState>) {
@@ -84,12 +86,12 @@ impl Maintenance {
         let compaction = host.cluster.compaction.borrow().clone();
         self.update_indexes(host, &replicas);
         // The compaction follows, so that the usage excludes what a finished spill has written.
-        let has_new_failure = self.collect_spill_result();
+        self.collect_spill_result();
         self.compact_replicas(host, &replicas, &compaction);
         self.tolerated_bytes += replicas.iter().map(|replica| replica.take_initial_change_bytes()).sum::<usize>();
         self.tolerated_bytes = self.tolerated_bytes.min(self.usage.count_excess_change_bytes());
         if self.usage.is_above_budget() {
-            self.evict_history(host, Eviction::new(replicas.clone(), compaction), has_new_failure);
+            self.evict_history(host, Eviction::new(replicas.clone(), compaction));
         }
         let mut building: Vec<_> = replicas.iter().collect();
         loop {
@@ -133,32 +135,29 @@ impl Maintenance {
         metrics::gauge!("tidemark_live_bytes").set(live_bytes as f64);
         metrics::gauge!("tidemark_history_budget_bytes").set(usage.budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set((usage.changelog_bytes + usage.version_bytes) as f64);
-        host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64 + LOG_RESERVE_BYTES);
+        let segment_bytes = host.history.get_quota_bytes().clamp(MIN_SEGMENT_RESERVE_BYTES, MAX_SEGMENT_RESERVE_BYTES);
+        host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64 + segment_bytes);
         self.usage = usage;
     }
 
-    /// Returns whether a spill has failed since the last call.
-    fn collect_spill_result(&mut self) -> bool {
-        let Some(result) = self.spill.try_join_next() else { return false };
+    fn collect_spill_result(&mut self) {
+        let Some(result) = self.spill.try_join_next() else { return };
         let result = result.unwrap_or_else(|error| Err(error.into()));
         if let Err(error) = &result {
             metrics::counter!("tidemark_history_write_failures_total").increment(1);
             if !self.has_spill_failed {
-                tracing::warn!(%error, "cannot move history to disk; holds above --history-budget-bytes are revoked");
+                tracing::warn!(%error, "cannot move history to disk; holds are revoked if it keeps growing");
             }
         }
         self.has_spill_failed = result.is_err();
-        self.has_spill_failed
     }
 
-    fn evict_history(&mut self, host: &Arc<HostState>, eviction: Eviction, has_new_failure: bool) {
+    fn evict_history(&mut self, host: &Arc<HostState>, eviction: Eviction) {
         eviction.revoke_versions(self.usage);
         let excess_bytes = self.usage.count_excess_change_bytes();
         let required_bytes = eviction.drop_archived_changes(excess_bytes);
         let overdue_bytes = self.usage.count_overdue_change_bytes().saturating_sub(excess_bytes - required_bytes);
-        if has_new_failure {
-            eviction.revoke_changes(required_bytes);
-        } else if self.spill.is_empty() && required_bytes > 0 {
+        if self.spill.is_empty() && required_bytes > 0 {
             self.spill.spawn(eviction.spill_changes(host.clone(), required_bytes));
         } else if overdue_bytes > self.tolerated_bytes {
             eviction.revoke_changes(overdue_bytes - self.tolerated_bytes);

@@ -85,7 +85,7 @@ async fn a_full_quota_drops_the_oldest_history_of_the_largest_collection_and_sto
 
 #[tokio::test]
 async fn an_outage_that_exceeds_the_quota_loses_only_its_own_times() {
-    let flags = ["--set=ingest.history-quota-bytes=100000", "--set=coordinator.resume-history=2s"];
+    let flags = ["--set=ingest.history-quota-bytes=10000000", "--set=coordinator.resume-history=2s"];
     let (mut cluster, client) = start_cluster(1, &[BUDGET_FLAGS, flags].concat()).await;
     let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text);
         CREATE MATERIALIZED VIEW summary WITH (RETAIN HISTORY FOR '1h') AS SELECT sum(id) FROM notes";
@@ -97,11 +97,11 @@ async fn an_outage_that_exceeds_the_quota_loses_only_its_own_times() {
     let worker = cluster.list_nodes().into_iter().find(|node| node.role == "compute").unwrap();
     worker.send_signal(libc::SIGSTOP);
     let mut lost_reads = RecordedReads::new(&[]);
-    write_versions(&client, 1..20, &mut lost_reads).await;
+    write_versions(&client, 1..50, &mut lost_reads).await;
     let lost_timestamp = lost_reads.results[5].0;
     wait_until_compacted(&client, "notes", lost_timestamp).await;
     worker.send_signal(libc::SIGKILL);
-    write_versions(&client, 20..21, &mut reads).await;
+    write_versions(&client, 50..51, &mut reads).await;
     wait_until_archived(&client, "summary", reads.results[1].0, 1).await;
 
     assert_eq!(query_rows(&client, "SELECT gap_count FROM tidemark.archives").await, ["1"]);
