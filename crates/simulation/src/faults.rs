@@ -8,14 +8,12 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tidemark_checker::harness::schedule::FaultKind::{self, *};
 use tidemark_checker::harness::schedule::Target::{self, *};
 use tidemark_checker::harness::schedule::{self, Fault, Step};
-use tidemark_checker::harness::topology::{LANE_COUNT, Topology};
+use tidemark_checker::harness::topology::{LANE_COUNT, MIN_REDUNDANT_COUNT, Topology};
 
 const STEP_COUNTS: RangeInclusive<usize> = 2..=5;
 /// The kinds of faults in one schedule. With few of them, a kind repeats and overlaps itself.
 const KIND_COUNTS: RangeInclusive<usize> = 1..=6;
 const MAX_OVERLAPPING_FAULTS: usize = 3;
-/// A smaller Raft group cannot lose a member or a disk.
-pub const MIN_REDUNDANT_COUNT: usize = 3;
 
 /// Lists every kind of fault with each target to which it applies, in some topology.
 pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
@@ -25,6 +23,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     );
     types.extend([Ingest, ReplicatedCompute, UnreplicatedCompute, Serving].map(|target| (Replacement, target)));
     types.extend([ClusterPowerLoss, Restore, DelayedOracleRequests].map(|kind| (kind, CoordinatorLeader)));
+    types.extend([CoordinatorLeader, Ingest, ReplicatedCompute, Frontend, Serving].map(|target| (Burst, target)));
     types
 }
 
@@ -74,7 +73,9 @@ pub fn generate_schedule(topology: Topology) -> Vec<Step> {
     let (mut random, mut types) = (rand::rng(), list_fault_types());
     types.retain(|&(kind, target)| count_required_nodes(kind, target) <= count_nodes(topology, target));
     let kinds: BTreeSet<FaultKind> = types.iter().map(|(kind, _)| *kind).collect();
-    let first_kinds = kinds.iter().copied().sample(&mut random, rand::random_range(KIND_COUNTS));
+    let mut first_kinds = kinds.iter().copied().sample(&mut random, rand::random_range(KIND_COUNTS));
+    // A burst tries the most interleavings per CPU second.
+    first_kinds.extend(rand::random_bool(0.5).then_some(Burst));
     let local_kinds = kinds.into_iter().filter(|kind| kind.is_local());
     let overlapping_kinds = local_kinds.sample(&mut random, rand::random_range(KIND_COUNTS));
     let mut choose_fault =

@@ -8,15 +8,15 @@ use crate::suite::run_child;
 
 /// Any change of the server changes what a seed does, so a bug that most seeds expose gets several.
 const MAX_SEED: u64 = 8;
-/// The only bug that gives no wrong answer.
-const AVAILABILITY_BUG: &str = "unreachable-leader-stays";
+/// The bugs that cause a lasting outage. For all others, only a wrong answer counts as a detection.
+const OUTAGE_BUGS: [&str; 2] = ["unchecked-incarnation", "unreachable-leader-stays"];
 
 /// Each of these disables the fix of a fault that a release had.
 const DISABLED_FIXES: [PlantedBug; 4] = [
     PlantedBug { name: "unchecked-incarnation", faults: &[(DuplicateOfPausedProcess, Ingest)] },
     PlantedBug { name: "missed-existing-error", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "outage-as-running-time", faults: &[(QuorumLoss, CoordinatorLeader)] },
-    PlantedBug { name: AVAILABILITY_BUG, faults: &[(UnacceptedConnections, Ingest)] },
+    PlantedBug { name: "unreachable-leader-stays", faults: &[(UnacceptedConnections, Ingest)] },
 ];
 
 pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
@@ -34,7 +34,7 @@ pub async fn detect_bug(bug: PlantedBug) -> anyhow::Result<bool> {
         let arguments = format!("seed {seed} --planted-bug {}", bug.name);
         let violations = run_child(&arguments).await?.violations;
         let mut evidence =
-            violations.iter().filter(|violation| violation.is_wrong_answer || bug.name == AVAILABILITY_BUG);
+            violations.iter().filter(|violation| violation.is_wrong_answer || OUTAGE_BUGS.contains(&bug.name));
         let Some(violation) = evidence.next() else { continue };
         println!("{}: seed {seed}: {:.200}", bug.name, violation.description);
         let control_arguments = format!("{arguments} --inactive");

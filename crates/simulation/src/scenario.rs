@@ -8,11 +8,11 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use tidemark_checker::harness::RunOptions;
 use tidemark_checker::harness::schedule::{Step, Target, add_repartitioning};
-use tidemark_checker::harness::topology::Topology;
+use tidemark_checker::harness::topology::{MIN_REDUNDANT_COUNT, Topology};
 use tidemark_checker::workload::WorkloadOptions;
 use tidemark_runtime::simulation::{Config, Stalls};
 
-use crate::faults::{MIN_REDUNDANT_COUNT, generate_schedule};
+use crate::faults::generate_schedule;
 use crate::platform::SimulatedPlatform;
 
 /// A deployment of more than 64 nodes uses relays.

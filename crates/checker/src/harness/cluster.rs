@@ -223,6 +223,10 @@ impl Cluster {
         anyhow::bail!("{name} exited by itself with {status:?}: {}", log.lines().last().unwrap_or_default())
     }
 
+    pub fn log_event(&self, event: &str) -> anyhow::Result<()> {
+        Ok(self.platform.log_event(&self.directory, event)?)
+    }
+
     pub fn read_log(&self, node: usize) -> String {
         String::from_utf8_lossy(&self.platform.read_file(&self.get_log_path(node)).unwrap_or_default()).into()
     }

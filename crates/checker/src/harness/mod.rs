@@ -135,7 +135,7 @@ impl Run {
 
     /// Logs `event` with the time on the history's clock.
     fn log_event(&self, event: impl std::fmt::Display) -> anyhow::Result<()> {
-        Ok(self.cluster.platform.log_event(&self.directory, &format!("{:.3?} {event}", self.workload.get_elapsed()))?)
+        self.cluster.log_event(&format!("{:.3?} {event}", self.workload.get_elapsed()))
     }
 
     async fn run_step(&mut self, step: &Step, settle_time: Duration) -> anyhow::Result<()> {

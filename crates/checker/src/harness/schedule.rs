@@ -116,9 +116,12 @@ pub enum FaultKind {
     /// Every view gets another number of partitions. It acts on no node, and only [`add_repartitioning`] schedules it.
     #[value(skip)]
     Repartition,
-    /// Every machine loses power at once. Only the simulator has this fault and the next two.
+    /// Every machine loses power at once. Only the simulator has this fault and those below.
     #[value(skip)]
     ClusterPowerLoss,
+    /// Many short faults on the nodes of the node's role and on a few others, which also hit their recoveries.
+    #[value(skip)]
+    Burst,
     /// The node is drained, leaves the deployment, and joins it again.
     #[value(skip)]
     Replacement,

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 /// The workers of the replicated cluster and the serving workers alternate between this many lanes.
 pub const LANE_COUNT: usize = 2;
+/// A smaller Raft group cannot lose a member or a disk.
+pub const MIN_REDUNDANT_COUNT: usize = 3;
 
 /// The number of nodes of each kind.
 #[derive(Clone, Copy, Debug)]

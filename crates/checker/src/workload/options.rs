@@ -5,6 +5,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::session::{Activity, list_activities};
 use crate::gaps::Probe;
+use crate::model::Relation;
 
 /// The parameters of a [`Workload`](super::Workload).
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +44,9 @@ impl WorkloadOptions {
 
     pub(super) fn choose_activities(self) -> Vec<(Activity, Option<Probe>)> {
         let mut random = StdRng::seed_from_u64(self.seed);
-        list_activities().into_iter().filter(|_| random.random_bool(self.session_probability)).collect()
+        // Historical reads need the timestamps of other reads, and the faults of serving workers wait for lookups.
+        let is_required = |activity| matches!(activity, Activity::PipelineReader([Relation::Totals, ..]));
+        let activities = list_activities().into_iter().map(|item| (item, random.random_bool(self.session_probability)));
+        activities.filter(|(item, is_chosen)| *is_chosen || is_required(item.0)).map(|(item, _)| item).collect()
     }
 }

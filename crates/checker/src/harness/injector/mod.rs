@@ -1,5 +1,6 @@
 //! Applies a fault to a cluster and undoes it.
 
+mod burst;
 mod identity;
 mod operations;
 mod partitions;
@@ -234,6 +235,7 @@ impl Injector<'_> {
                 sleep(self.duration).await;
                 cluster.get_process(node)?.set_overloaded(false)?;
             }
+            FaultKind::Burst => self.inject_burst().await?,
             FaultKind::Replacement => self.replace_node().await?,
             FaultKind::Restore => self.restore_backup().await?,
             FaultKind::DuplicateProcess => self.duplicate_process(false).await?,
