@@ -405,7 +405,12 @@ impl Injector<'_> {
     fn restore_disk(&self, node: usize) -> anyhow::Result<()> {
         let directory = self.cluster.get_data_directory(node);
         self.cluster.platform.remove_path(&directory)?;
-        Ok(self.cluster.platform.rename_path(&directory.with_extension("saved"), &directory)?)
+        let saved_directory = directory.with_extension("saved");
+        // A node that had just started with an empty disk had no file to copy.
+        if !self.cluster.platform.list_files(&saved_directory)?.is_empty() {
+            self.cluster.platform.rename_path(&saved_directory, &directory)?;
+        }
+        Ok(())
     }
 
     async fn rotate_leadership(&mut self) -> anyhow::Result<()> {
