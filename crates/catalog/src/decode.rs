@@ -64,6 +64,13 @@ fn replace_unloadable_parts(value: &mut Value, errors: &mut Vec<SqlError>) -> Sq
         set_field(value, "order", None);
         errors.push(error);
     }
+    // A `StagePlan`. It has no rows, so its arity does not matter.
+    if value["is_split"].is_bool()
+        && let Some(error) = find_load_error::<RelationExpr>(&value["relation"])
+    {
+        set_field(value, "relation", Some(convert_value(&build_failing_plan(0, error.clone()))?));
+        errors.push(error);
+    }
     Ok(())
 }
 

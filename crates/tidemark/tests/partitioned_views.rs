@@ -173,3 +173,56 @@ async fn the_coordinator_splits_an_expensive_view_and_shows_its_measurements() {
     let sql = "SELECT partitions, input_changes, error FROM tidemark.view_statistics WHERE name = 'cheap'";
     assert_eq!(query_rows(&client, sql).await, ["1|0|division by zero"]);
 }
+
+#[tokio::test]
+async fn lookups_by_any_index_are_prefetched_with_and_without_serving_copies() {
+    for serving_flag in ["--serving-workers=0", "--serving-workers=2"] {
+        let (cluster, client) = start_cluster(&["--set=frontend.cache-bytes=0", serving_flag]).await;
+        query_rows(&client, "CREATE MATERIALIZED VIEW copied WITH (PARTITIONS = 3) AS TABLE scans").await;
+        query_rows(&client, "CREATE INDEX ON copied (shipment)").await;
+        let mut counters = vec![(cluster.get_node("frontend-0"), "tidemark_prefetched_reads_total{outcome=\"hit\"}")];
+        let serving_worker = cluster.list_nodes().into_iter().find(|node| node.role == "serving");
+        counters.extend(serving_worker.map(|node| (node, "tidemark_immediate_lookups_total")));
+        for (column, expected_count) in [("shipment", 10), ("id", 1)] {
+            let statement = client.prepare(&format!("SELECT * FROM copied WHERE {column} = $1")).await.unwrap();
+            for (node, metric) in &counters {
+                let first_count = node.fetch_metric(metric).await;
+                wait_until(async || {
+                    for key in 0..20 {
+                        assert_eq!(client.query(&statement, &[&key]).await.unwrap().len(), expected_count);
+                    }
+                    let added_count = node.fetch_metric(metric).await - first_count;
+                    if added_count >= 20.0 {
+                        Ok(())
+                    } else {
+                        Err(format!("{metric} rose by {added_count} for {column}"))
+                    }
+                })
+                .await;
+            }
+            // A collection has one copy, by the first column.
+            counters.truncate(1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn retained_history_spans_generations() {
+    let (mut cluster, client) = start_cluster(&["--set=coordinator.default-history=1s"]).await;
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW totals WITH (PARTITIONS = 3) AS {TOTALS}")).await;
+    query_rows(&client, "ALTER MATERIALIZED VIEW totals SET (RETAIN HISTORY FOR '1h')").await;
+    wait_for_partitions(&client, "totals", 1).await;
+    let mut states = Vec::new();
+    for count in ["2", "1", "3"] {
+        let rows = query_rows(&client, "BEGIN; SELECT * FROM totals ORDER BY 1").await;
+        states.push((query_integer(&client, "SELECT mz_now(); COMMIT").await, rows));
+        query_rows(&client, "UPDATE scans SET weight = weight + id").await;
+        query_rows(&client, &format!("ALTER MATERIALIZED VIEW totals SET (PARTITIONS = {count})")).await;
+        wait_until_rows(&client, "SELECT partitions FROM tidemark.view_statistics", &[count]).await;
+    }
+    cluster.crash_and_restart();
+    let client = cluster.connect(0).await;
+    for (timestamp, expected) in states {
+        assert_eq!(query_rows(&client, &format!("SELECT * FROM totals ORDER BY 1 AS OF {timestamp}")).await, expected);
+    }
+}

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::copies::count_spanning_peeks;
 use super::replies::{Interest, MAX_PREFETCH_PEEK_COUNT, Replies};
 use super::requests::{Assignment, ClientState, Request, assign_copies, assign_peek};
-use super::splitting::find_only_partition;
+use super::splitting::{SplitPeeks, find_only_partition};
 use crate::cluster::Routing;
 
 /// A lookup that is in flight this often is not sent again. An earlier request is more likely to end before the
@@ -151,7 +151,9 @@ impl CallPlan {
     ) -> usize {
         let (peek, index) = (&peeks[position], self.positions.len() as u32);
         let copies = client.find_reachable_copies(routing, peek);
-        let span = copies.first().and_then(|_| count_spanning_peeks(&routing.metadata.catalog, &peeks[position..]));
+        // A copy has the rows of all partitions of a view, so it cannot answer one part of a lookup.
+        let first_copy = copies.first().filter(|_| peek.partition == peek.partition.get_logical_id());
+        let span = first_copy.and_then(|_| count_spanning_peeks(&routing.metadata.catalog, &peeks[position..]));
         if span.is_some() {
             assign_copies(&mut self.assignments, &copies, index);
         } else if let Some(partition) = find_only_partition(&routing.metadata, lower, peek) {
@@ -168,11 +170,27 @@ impl CallPlan {
     }
 }
 
+/// A lookup that needs several partitions of a view, with its parts.
+type SplitLookup = Arc<(SplitPeeks, Vec<Peek>)>;
+
 impl ClientState {
+    /// Replaces each of `peeks` that neither one partition nor a serving copy can answer with its parts.
+    fn split_lookups(&self, routing: &Routing, lower: Timestamp, peeks: &mut Vec<Peek>) -> Vec<SplitLookup> {
+        let needs_split = |peek: &mut Peek| {
+            find_only_partition(&routing.metadata, lower, peek).is_none()
+                && self.find_reachable_copies(routing, peek).is_empty()
+        };
+        let split_lookup = |peek| SplitPeeks::split_call(&routing.metadata, lower, &Arc::new(vec![peek]));
+        let lookups: Vec<_> = peeks.extract_if(.., needs_split).filter_map(split_lookup).map(Arc::new).collect();
+        peeks.extend(lookups.iter().flat_map(|lookup| &lookup.1).cloned());
+        lookups
+    }
+
     /// See [`PeekClient::prefetch_peeks`](super::PeekClient::prefetch_peeks).
     pub(super) fn send_prefetch(&self, lower: Timestamp, mut peeks: Vec<Peek>) -> Option<Prefetch> {
         let (routing, now) = (self.cluster.load_routing(), Instant::now());
         peeks.retain(|peek| !peek.is_scan() && !routing.are_all_replicas_lagging(peek.partition));
+        let split_lookups = self.split_lookups(&routing, lower, &mut peeks);
         let (slot, catalog_version) = (self.recent_calls.get_slot(&peeks), routing.metadata.catalog.get_version());
         let in_flight = slot.list_in_flight(catalog_version, now);
         let (mut plan, mut position) = (CallPlan::default(), 0);
@@ -201,7 +219,7 @@ impl ClientState {
             calls.insert(0, Arc::new(Call { peeks, spans, catalog_version, replies, requests, deadline }));
             slot.add_call(&calls[0]);
         }
-        (!calls.is_empty()).then_some(Prefetch { calls })
+        (!calls.is_empty()).then_some(Prefetch { calls, split_lookups })
     }
 }
 
@@ -209,6 +227,7 @@ impl ClientState {
 #[derive(Clone)]
 pub struct Prefetch {
     calls: SmallVec<[Arc<Call>; 1]>,
+    split_lookups: Vec<SplitLookup>,
 }
 
 impl Prefetch {
@@ -216,12 +235,34 @@ impl Prefetch {
     #[must_use]
     pub fn merge_with(mut self, other: Self) -> Self {
         self.calls.extend(other.calls);
+        self.split_lookups.extend(other.split_lookups);
         self
     }
 
     /// Fills the missing `answers` to `peeks` that a reply has at `timestamp`, whose catalog is `catalog`. It waits for
     /// replies that are on their way. Equal lookups in all partitions of a table may get all their rows in the first answer.
     pub async fn wait_for_answers(
+        &self,
+        catalog: &Catalog,
+        timestamp: Timestamp,
+        peeks: &[Peek],
+        answers: &mut [Option<RowBatch>],
+    ) {
+        self.wait_for_replies(catalog, timestamp, peeks, answers).await;
+        for (split, parts) in self.split_lookups.iter().map(Arc::as_ref) {
+            let is_missing =
+                |position: &usize| answers[*position].is_none() && split.originals.contains(&peeks[*position]);
+            let Some(position) = (0..peeks.len()).find(is_missing) else { continue };
+            let mut part_answers = vec![None; parts.len()];
+            self.wait_for_replies(catalog, timestamp, parts, &mut part_answers).await;
+            let part_answers: Option<Vec<_>> = part_answers.into_iter().collect();
+            // After an error the caller peeks again, and gets it then.
+            answers[position] = part_answers.and_then(|part_answers| split.merge_answers(part_answers).ok()?.pop());
+        }
+    }
+
+    /// Like [`Self::wait_for_answers`], for the peeks that were sent as they are.
+    async fn wait_for_replies(
         &self,
         catalog: &Catalog,
         timestamp: Timestamp,
