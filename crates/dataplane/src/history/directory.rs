@@ -50,11 +50,12 @@ pub struct HistoryDirectory {
 }
 
 impl HistoryDirectory {
-    /// Opens the existing directory `path`. Unless it `is_durable`, it is emptied, and no file is synced. Blocks.
+    /// Opens the existing directory `path`. Unless it `is_durable`, its files are deleted, and none is synced. Blocks.
     pub fn open(path: PathBuf, is_durable: bool, quota_bytes: u64) -> io::Result<Arc<Self>> {
         let mut state = DirectoryState::default();
         for path in fs::list_directory(&path)? {
-            if !is_durable || path.extension().is_some_and(|extension| extension == NamedTempFile::EXTENSION) {
+            let extension = path.extension().unwrap_or_default();
+            if extension == NamedTempFile::EXTENSION || (extension == "history" && !is_durable) {
                 fs::remove_file(path)?;
             } else if let Some(file) = HistoryFile::load_description(path)? {
                 state.update_files(file.partition, |files| files.insert_file(Arc::new(file)));

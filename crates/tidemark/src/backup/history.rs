@@ -25,13 +25,16 @@ pub(super) async fn copy_archives(
     directory: &Path,
 ) -> anyhow::Result<()> {
     let files = HistoryDirectory::open(directory.into(), true, u64::MAX)?;
+    // The views of a cluster that is down must not delay the backup one after another.
+    let mut waits_for_views = true;
     for item in catalog.list_collections() {
         for archive in item.list_archives() {
             let mut copier = ArchiveCopier::new(client.clone(), files.clone(), archive);
-            let is_complete = copy_archive(&mut copier, timestamp).await;
+            let is_complete = copy_archive(&mut copier, timestamp, waits_for_views || item.as_table().is_some()).await;
             if !is_complete.with_context(|| format!("cannot copy the history of {}", item.name))? {
                 // A view that lags or has failed must not prevent a backup of the tables.
                 ensure!(item.as_table().is_none(), "no replica serves the history of {}", item.name);
+                waits_for_views = false;
                 let upper = copier.get_upper();
                 eprintln!(
                     "warning: {} lags or has stopped; its history is included below timestamp {upper}",
@@ -45,7 +48,11 @@ pub(super) async fn copy_archives(
 }
 
 /// Returns whether the copy has reached `timestamp`.
-async fn copy_archive(copier: &mut ArchiveCopier, timestamp: Timestamp) -> anyhow::Result<bool> {
+async fn copy_archive(
+    copier: &mut ArchiveCopier,
+    timestamp: Timestamp,
+    waits_for_replica: bool,
+) -> anyhow::Result<bool> {
     let mut backoff = RETRY_BACKOFF;
     loop {
         let (since, previous_upper) = (copier.get_required_since(), copier.get_upper());
@@ -56,7 +63,7 @@ async fn copy_archive(copier: &mut ArchiveCopier, timestamp: Timestamp) -> anyho
         }
         let is_last_attempt = backoff.get_delay() == backoff.get_max_delay();
         match result {
-            Ok(true) if has_reached_end || is_last_attempt => return Ok(has_reached_end),
+            Ok(true) if has_reached_end || is_last_attempt || !waits_for_replica => return Ok(has_reached_end),
             Ok(_) => ensure!(!is_last_attempt, "an ingest worker that is up does not answer"),
             Err(error) if is_last_attempt || !error.is::<Refusal>() => return Err(error),
             Err(_) => {}

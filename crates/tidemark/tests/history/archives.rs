@@ -13,14 +13,16 @@ const QUERIES: &[&str] = &[
 ];
 
 /// Creates a view of 100 rows and a partitioned table that retain their history, and changes both.
-async fn write_history(client: &Client) -> RecordedReads {
-    let schema = "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight int);
+async fn write_history(client: &Client, view_options: &str) -> RecordedReads {
+    let schema = format!(
+        "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight int);
         CREATE TABLE rounds (id int PRIMARY KEY, version int) PARTITION BY HASH (id) PARTITIONS 2
             WITH (RETAIN HISTORY FOR '400 days');
         CREATE MATERIALIZED VIEW weights AS SELECT * FROM scans WHERE weight >= 0;
-        CREATE MATERIALIZED VIEW totals WITH (RETAIN HISTORY FOR '400 days') AS
-            SELECT dock, sum(weight) AS total FROM weights GROUP BY dock";
-    query_rows(client, schema).await;
+        CREATE MATERIALIZED VIEW totals WITH (RETAIN HISTORY FOR '400 days'{view_options}) AS
+            SELECT dock, sum(weight) AS total FROM weights GROUP BY dock"
+    );
+    query_rows(client, &schema).await;
     let mut reads = RecordedReads::new(QUERIES);
     reads.record_results(client).await;
     query_rows(client, "INSERT INTO scans SELECT id, id % 100, id FROM generate_series(1, 10000) id").await;
@@ -47,7 +49,7 @@ async fn subscribe_between(client: &Client, first_timestamp: i64, last_timestamp
 async fn a_view_retains_its_history_without_that_of_its_inputs() {
     let flags = ["--set=ingest.history-budget-bytes=1000000", "--set=compute.history-budget-bytes=1000000"];
     let (mut cluster, client) = start_cluster(3, &flags).await;
-    let mut reads = write_history(&client).await;
+    let mut reads = write_history(&client, "").await;
     let (first_timestamp, timestamp) = (reads.results[0].0, reads.record_results(&client).await);
     wait_until_compacted(&client, "scans", timestamp).await;
     wait_until_compacted(&client, "weights", timestamp).await;
@@ -84,7 +86,7 @@ async fn a_view_retains_its_history_without_that_of_its_inputs() {
 #[tokio::test]
 async fn a_restore_serves_the_retained_history_of_its_backup() {
     let (mut source, mut client) = start_cluster(1, &[]).await;
-    let mut reads = write_history(&client).await;
+    let mut reads = write_history(&client, ", PARTITIONS = 2").await;
     // The second backup has the history of both earlier deployments.
     for _ in 0..2 {
         let directory = tempfile::tempdir().unwrap();
@@ -109,7 +111,7 @@ async fn a_restore_serves_the_retained_history_of_its_backup() {
 #[tokio::test]
 async fn archives_move_with_their_log_and_a_damaged_file_is_copied_again() {
     let (mut cluster, client) = start_cluster(4, &["--set=coordinator.log-replicas=2"]).await;
-    let mut reads = write_history(&client).await;
+    let mut reads = write_history(&client, ", PARTITIONS = 2").await;
     let (first_timestamp, timestamp) = (reads.results[0].0, reads.record_results(&client).await);
     wait_until_compacted(&client, "scans", timestamp).await;
     let archivers = format!("SELECT node FROM tidemark.archives WHERE name = 'totals' AND since <= {first_timestamp}");
