@@ -158,12 +158,13 @@ impl Relation {
     pub const FALLIBLE: [Self; 2] = [Self::Quotients, Self::EvenQuotients];
 
     /// The relations that retain their history for the whole run. No subscriber holds the inputs of the last one.
+    /// Each view has state, because a retained view without any cannot be partitioned.
     pub const RETAINED: [Self; 6] = [
         Self::Table(Table::Divisors),
-        Self::TotalsCopy,
+        Self::Totals,
         Self::Leaders,
-        Self::EvenQuotients,
-        Self::EvenAlarms,
+        Self::Quotients,
+        Self::QuietTotals,
         Self::LargeTotals,
     ];
 

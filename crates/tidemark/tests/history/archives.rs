@@ -140,19 +140,29 @@ async fn archives_move_with_their_log_and_a_damaged_file_is_copied_again() {
 }
 
 #[tokio::test]
-async fn an_archive_has_the_errors_of_its_view() {
+async fn an_archive_has_errors_and_the_changes_of_temporal_filters() {
     let (mut cluster, client) = start_cluster(1, &["--set=compute.rebuild-lookback=0s"]).await;
     let schema = "CREATE TABLE divisors (id int PRIMARY KEY, value int);
-        CREATE MATERIALIZED VIEW quotients WITH (RETAIN HISTORY FOR '1h') AS SELECT id, 10 / value FROM divisors";
+        CREATE MATERIALIZED VIEW quotients WITH (RETAIN HISTORY FOR '1h') AS SELECT id, 10 / value FROM divisors;
+        CREATE TABLE shifts (ends_at bigint);
+        CREATE MATERIALIZED VIEW open_shifts WITH (RETAIN HISTORY FOR '1h') AS
+            SELECT * FROM shifts WHERE mz_now() < ends_at";
     query_rows(&client, schema).await;
     query_rows(&client, "INSERT INTO divisors VALUES (1, 0), (2, 5)").await;
     let failed_timestamp = query_integer(&client, "SELECT mz_now()").await;
     query_rows(&client, "UPDATE divisors SET value = 2 WHERE id = 1").await;
     let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    let ends_at = query_integer(&client, "INSERT INTO shifts VALUES (mz_now()::bigint + 3000) RETURNING ends_at").await;
+    let inserted_at = query_integer(&client, "SHOW last_commit_timestamp").await;
+    wait_until_compacted(&client, "shifts", ends_at).await;
     wait_until_compacted(&client, "divisors", timestamp).await;
     cluster.crash_and_restart();
     let client = connect_client(&cluster).await;
     let lookup = "SELECT * FROM quotients WHERE id = 2 AS OF";
     assert_eq!(query_error(&client, &format!("{lookup} {failed_timestamp}")).await.0, "22012");
     assert_eq!(query_rows(&client, &format!("{lookup} {timestamp}")).await, ["2|2"]);
+    for timestamp in [inserted_at - 1, inserted_at, ends_at - 1, ends_at] {
+        let count = query_integer(&client, &format!("SELECT count(*) FROM open_shifts AS OF {timestamp}")).await;
+        assert_eq!(count == 1, (inserted_at..ends_at).contains(&timestamp), "timestamp {timestamp}");
+    }
 }
