@@ -150,6 +150,12 @@ impl Catalog {
         self.items.get(self.schemas.get(schema)?.items.get(name)?)
     }
 
+    /// Returns a catalog that has only the items `ids`, and finds them only by [`Self::get_item`].
+    pub fn extract_items(&self, ids: impl IntoIterator<Item = CollectionId>) -> Self {
+        let items = ids.into_iter().filter_map(|id| Some((id, self.items.get(&id)?.clone()))).collect();
+        Self { version: self.version, items, ..Self::default() }
+    }
+
     /// Returns all items by identifier, which puts each after its dependencies.
     pub fn list_items(&self) -> impl DoubleEndedIterator<Item = &Arc<Item>> {
         self.items.values()

@@ -48,8 +48,8 @@ pub(crate) struct View {
     pub worker: Arc<Worker>,
     partition: PartitionId,
     pub item: Arc<Item>,
-    /// The catalog at the time of the placement.
-    pub catalog: Arc<Catalog>,
+    /// The inputs at the time of the placement. A whole catalog per view would take memory quadratic in their number.
+    pub catalog: Catalog,
     /// The generation of the partition, unless it belongs to a copy.
     pub generation: Option<Generation>,
     /// Set, under the lock of the frontiers, when the placement is removed.
@@ -60,7 +60,9 @@ pub(crate) struct View {
 
 impl View {
     pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, metadata: &Metadata) -> Self {
-        let (catalog, generation) = (metadata.catalog.clone(), metadata.get_generation(partition).cloned());
+        let inputs = item.as_materialized_view().into_iter().flat_map(|view| view.plan.list_collections());
+        let (catalog, generation) =
+            (metadata.catalog.extract_items(inputs), metadata.get_generation(partition).cloned());
         Self {
             worker,
             partition,
