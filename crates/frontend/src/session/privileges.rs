@@ -4,7 +4,7 @@
 //! statement is also checked in the latest catalog that the frontend knows.
 
 use tidemark_catalog::Catalog;
-use tidemark_repr::{SqlError, SqlResult};
+use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::prepare::Prepared;
@@ -21,9 +21,16 @@ impl Session {
 
     /// If the user has lost a privilege that `prepared` needs, waits until that change is published, and fails.
     pub(super) async fn wait_and_fail_if_revoked(&mut self, prepared: &Prepared) -> SqlResult<()> {
-        let (latest, user) = (self.frontend.node.control.get_metadata(), &self.settings.bind_context.user);
         // A statement that does not compile reports that when it runs.
-        let result = match self.find_catalog().and_then(|catalog| self.resolve_plan(prepared, catalog).ok()) {
+        let compiled = match self
+            .run_computation(|session| Some(session.resolve_plan(prepared, session.find_catalog()?)))
+            .await?
+        {
+            Some(Err(error)) if error.state == SqlState::QUERY_CANCELED => return Err(error),
+            result => result.and_then(Result::ok),
+        };
+        let (latest, user) = (self.frontend.node.control.get_metadata(), &self.settings.bind_context.user);
+        let result = match compiled {
             Some(compiled) if !self.needs_own_grant(&compiled) => {
                 latest.catalog.check_required_privileges(user, &compiled.privileges)
             }

@@ -1,25 +1,27 @@
 //! Turns the advances of a subscription's inputs into the changes of its result.
 
 use tidemark_catalog::Catalog;
+use tidemark_client::StreamAdvance;
 use tidemark_dataflow::{Dataflow, Limits, Source};
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
 use tidemark_protocol::stream::StreamStart;
+use tidemark_repr::work::run_without_waiting;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, planted};
 use tidemark_sql::optimizer::{can_operator_fail, find_unique_key};
 use tidemark_sql::plan::SubscribePlan;
 
 use super::failures::{Failure, FailureTracker};
 use super::sequencer::Sequencer;
+use super::steps::SteppedDataflow;
 use super::upsert::UpsertState;
 
 /// The state of a subscription's query.
 pub struct Evaluation {
-    dataflow: Dataflow,
+    dataflow: SteppedDataflow,
     failures: FailureTracker,
     /// `None` without `ENVELOPE UPSERT`, or if its key is known to be unique.
     upsert_state: Option<UpsertState>,
     as_of: Timestamp,
-    is_as_of_complete: bool,
     with_snapshot: bool,
     /// Whether the rows of the inputs at `as_of` are needed.
     needs_input_rows: bool,
@@ -47,19 +49,18 @@ impl Evaluation {
             dataflow.skip_consolidation_of_single_batches();
         }
         Ok(Self {
-            dataflow,
+            dataflow: SteppedDataflow::new(dataflow, as_of, runs_on_worker(relation)),
             failures: FailureTracker::new(as_of, first_live_time),
             needs_input_rows: plan.with_snapshot || upsert_state.is_some() || depends_on_old_rows(relation, catalog),
             upsert_state,
             as_of,
-            is_as_of_complete: false,
             with_snapshot: plan.with_snapshot,
             limit_bytes,
         })
     }
 
     pub fn get_sources(&self) -> &[Source] {
-        self.dataflow.get_sources()
+        self.dataflow.get_dataflow().get_sources()
     }
 
     /// Returns where the stream of the sources must begin.
@@ -80,27 +81,31 @@ impl Evaluation {
 
     pub fn get_state_bytes(&self) -> usize {
         let upsert_bytes = self.upsert_state.as_ref().map_or(0, UpsertState::get_byte_size);
-        self.dataflow.get_state_bytes() + self.failures.get_byte_size() + upsert_bytes
+        self.dataflow.get_dataflow().get_state_bytes() + self.failures.get_byte_size() + upsert_bytes
     }
 
-    /// Processes all `updates` below `upper`, each with the index of its source, and passes the result to `sequencer`.
-    pub fn process_updates<'a>(
+    /// Starts to process `advance`. `sequencer` has the result after the next [`Self::wait_for_step`] at the latest, and
+    /// no other method may be called before that has returned.
+    pub fn start_step(&mut self, advance: StreamAdvance, sequencer: &mut Sequencer) -> SqlResult<()> {
+        let result = self.dataflow.start_step(advance).transpose()?;
+        result.map_or(Ok(()), |(outputs, upper)| self.process_outputs(outputs, upper, sequencer))
+    }
+
+    /// Waits until no step is in progress. Cancel safe.
+    pub async fn wait_for_step(&mut self, sequencer: &mut Sequencer) -> SqlResult<()> {
+        let result = self.dataflow.wait_for_step().await.transpose()?;
+        result.map_or(Ok(()), |(outputs, upper)| self.process_outputs(outputs, upper, sequencer))
+    }
+
+    fn process_outputs(
         &mut self,
-        updates: impl Iterator<Item = (usize, &'a UpdateBatch)>,
+        outputs: Vec<UpdateBatch>,
         upper: Timestamp,
         sequencer: &mut Sequencer,
     ) -> SqlResult<()> {
-        let (mut updates, mut outputs) = (updates.peekable(), Vec::new());
-        if !self.is_as_of_complete {
-            while let Some((source_index, batch)) = updates.next_if(|(_, batch)| batch.timestamp <= self.as_of) {
-                self.dataflow.push(source_index, batch)?;
-            }
-            outputs.push(self.dataflow.step(self.as_of)?);
-            self.is_as_of_complete = true;
-        }
-        self.dataflow.advance_to(upper, updates, |batch| outputs.push(batch))?;
         for batch in outputs {
-            self.process_output(batch, sequencer)?;
+            // An interruption here would lose the remaining outputs.
+            run_without_waiting(|| self.process_output(batch, sequencer))?;
         }
         sequencer.advance_upper(self.failures.advance_upper(upper));
         Ok(())

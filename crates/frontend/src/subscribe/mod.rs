@@ -12,16 +12,16 @@ mod input;
 mod multiset;
 mod position;
 mod sequencer;
+mod steps;
 mod upsert;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_client::StreamAdvance;
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, Timestamp};
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
@@ -67,8 +67,6 @@ pub struct Subscription {
     /// The size of the changes that were delivered since the caller last had no row left.
     output_bytes: usize,
     memory: MemoryReservation,
-    /// Stays set if an interruption abandons a step. The cursor can survive that through a savepoint, and must then fail.
-    is_in_step: bool,
     _holds: Vec<SubscriptionHold>,
 }
 
@@ -113,7 +111,6 @@ impl Subscription {
             failure: None,
             output_bytes: 0,
             memory: MemoryReservation::default(),
-            is_in_step: false,
             _holds: holds,
         })
     }
@@ -161,12 +158,8 @@ impl Subscription {
 
     /// Receives one advance of the input, or delivers what is complete and published.
     async fn advance(&mut self) -> SqlResult<()> {
-        if self.is_in_step {
-            let message = "the subscription was interrupted while it computed a change";
-            return Err(
-                SqlError::new(SqlState::QUERY_CANCELED, message).with_hint("Resume it from its last progress row.")
-            );
-        }
+        // The previous call may have been interrupted during a step.
+        self.evaluation.wait_for_step(&mut self.sequencer).await?;
         if self.sequencer.get_upper() >= self.sequencer.get_due_time() {
             return self.wait_and_deliver_events(self.sequencer.get_release_time()).await;
         }
@@ -181,9 +174,10 @@ impl Subscription {
         };
         let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
         self.resize_memory(input_bytes)?;
-        self.is_in_step = true;
-        self.process_advance(&advance)?;
-        self.is_in_step = false;
+        // The first advance of a stream completes its start time.
+        self.snapshot_hold = None;
+        self.evaluation.start_step(advance, &mut self.sequencer)?;
+        self.evaluation.wait_for_step(&mut self.sequencer).await?;
         self.resize_memory(0)
     }
 
@@ -205,13 +199,6 @@ impl Subscription {
     fn resize_memory(&self, input_bytes: usize) -> SqlResult<()> {
         let held_bytes = self.evaluation.get_state_bytes() + self.sequencer.get_buffered_bytes() + self.output_bytes;
         self.memory.resize(held_bytes + input_bytes)
-    }
-
-    fn process_advance(&mut self, advance: &StreamAdvance) -> SqlResult<()> {
-        let updates = advance.updates.iter().map(|update| (update.source, &update.batch));
-        // The first advance of a stream completes its start time.
-        self.snapshot_hold = None;
-        self.evaluation.process_updates(updates, advance.upper, &mut self.sequencer)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tokio_postgres::{Client, NoTls};
 
-use crate::common::{TestCluster, query_error, query_integer, query_rows};
+use crate::common::{TestCluster, format_rows, query_error, query_integer, query_rows};
 use crate::{check_other_work, run_with_timeout, start_cluster, wait_until_computing, wait_until_idle};
 
 /// Returns a test of `text`, which must be a million letters `a`, that takes 10^11 steps.
@@ -65,6 +65,7 @@ async fn an_expensive_expression_leaves_its_session_thread() {
         format!("DEALLOCATE ALL; PREPARE test (bool) AS SELECT $1; EXECUTE test ({constant})"),
         "INSERT INTO checked VALUES (1000000)".to_owned(),
         format!("INSERT INTO sizes VALUES (1000000) RETURNING {of_size}"),
+        "SUBSCRIBE (SELECT count(*) FROM counter, generate_series(value, 1000000000000))".to_owned(),
         format!("SELECT numbers @> numbers FROM {numbers}"),
         format!("SELECT to_jsonb(numbers) @> to_jsonb(numbers) FROM {numbers}"),
         format!("SELECT bits ~ '1([01]{{250}}){{60}}2' FROM {bits}"),
@@ -87,20 +88,21 @@ async fn a_filter_frees_its_values_after_each_row() {
 }
 
 #[tokio::test]
-async fn a_subscription_that_is_interrupted_inside_a_step_does_not_continue() {
+async fn a_fetch_that_times_out_during_a_step_loses_no_row() {
     let (_cluster, client) = start_cluster(&[]).await;
-    let query = "SELECT count(*) FROM counter, generate_series(value, 1000000000000)";
+    let query = "SELECT count(*) FROM counter, generate_series(value + 1, 20000000)";
     query_rows(&client, &format!("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE ({query}); SAVEPOINT opened")).await;
-    // An early timeout comes before the step, and leaves the subscription intact.
-    let fetch_until_failed = async {
+    let mut timeout_count = 0;
+    let fetch_with_retries = async {
         loop {
-            let (state, message) = query_error(&client, "SET LOCAL statement_timeout = 200; FETCH 1 changes").await;
-            assert_eq!(state, "57014");
-            query_rows(&client, "ROLLBACK TO opened").await;
-            if message.contains("the subscription was interrupted") {
-                return;
+            match client.simple_query("SET LOCAL statement_timeout = 10; FETCH 1 changes").await {
+                Ok(messages) => return format_rows(&messages),
+                Err(error) => assert_eq!(error.code().map(|state| state.code()), Some("57014"), "{error:?}"),
             }
+            timeout_count += 1;
+            query_rows(&client, "ROLLBACK TO opened").await;
         }
     };
-    run_with_timeout(query, fetch_until_failed).await;
+    let rows = run_with_timeout(query, fetch_with_retries).await;
+    assert!(rows[0].ends_with("|1|20000000") && timeout_count > 0, "{rows:?} after {timeout_count} timeouts");
 }
