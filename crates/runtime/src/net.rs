@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpSocket;
@@ -49,7 +49,7 @@ impl TcpListener {
             #[cfg(feature = "simulation")]
             ListenerBackend::Simulated(listener) => {
                 let (stream, peer) = listener.accept().await;
-                Ok((TcpStream::new(Backend::Simulated(stream)), peer))
+                Ok((TcpStream(Backend::Simulated(stream)), peer))
             }
         }
     }
@@ -80,45 +80,28 @@ enum Backend {
 }
 
 /// A connected socket.
-pub struct TcpStream {
-    backend: Backend,
-    /// See [`TcpStream::delay_acknowledgments`].
-    delays_acknowledgments: bool,
-}
+pub struct TcpStream(Backend);
 
 impl From<tokio::net::TcpStream> for TcpStream {
     fn from(stream: tokio::net::TcpStream) -> Self {
-        Self::new(Backend::System(stream))
+        Self(Backend::System(stream))
     }
 }
 
 impl TcpStream {
-    fn new(backend: Backend) -> Self {
-        Self { backend, delays_acknowledgments: false }
-    }
-
-    /// Acknowledges every second message instead of each. The peer must have turned Nagle's algorithm off.
-    ///
-    /// Linux does that by itself only while data flows both ways. Update streams flow one way, so half of their packets
-    /// would be acknowledgments, and a packet costs both machines about the same whatever its size.
-    pub(crate) fn delay_acknowledgments(self) -> Self {
-        Self { delays_acknowledgments: true, ..self }
-    }
-
     /// Dials `address`, which is `host:port`, from the node that listens on `own_ip`. Nagle's algorithm is off.
     pub(crate) async fn connect(address: &str, own_ip: IpAddr) -> anyhow::Result<Self> {
-        return_if_simulated!(Ok(Self::new(Backend::Simulated(network::Stream::connect(address.parse()?).await?))));
+        return_if_simulated!(Ok(Self(Backend::Simulated(network::Stream::connect(address.parse()?).await?))));
         let stream = connect_to_any(tokio::net::lookup_host(address).await?, own_ip).await?;
         stream.set_nodelay(true)?;
         Ok(stream.into())
     }
 
-    /// Splits a connection between nodes, whose reads [delay acknowledgments](TcpStream::delay_acknowledgments).
     pub(crate) fn into_split(self) -> (ReadHalf, WriteHalf) {
-        match self.backend {
+        match self.0 {
             Backend::System(stream) => {
                 let (reader, writer) = stream.into_split();
-                (Box::new(DelayingReader(reader)), Box::new(writer))
+                (Box::new(reader), Box::new(writer))
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(stream) => split_stream(stream),
@@ -127,7 +110,7 @@ impl TcpStream {
 
     /// Returns the file descriptor, which a simulated socket lacks.
     pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
-        match &self.backend {
+        match &self.0 {
             Backend::System(stream) => Some(stream.as_fd()),
             #[cfg(feature = "simulation")]
             Backend::Simulated(_) => None,
@@ -143,45 +126,24 @@ impl TcpStream {
     }
 }
 
-/// Waits until `stream` is readable, and keeps the next read from acknowledging a single segment.
-fn prepare_delayed_read(stream: &tokio::net::TcpStream, context: &mut Context) -> Poll<io::Result<()>> {
-    ready!(stream.poll_read_ready(context))?;
-    // The kernel clears the option whenever a delay expires. Without the option, the read only costs a packet more.
-    #[cfg(target_os = "linux")]
-    stream.set_quickack(false).ok();
-    Poll::Ready(Ok(()))
-}
-
-struct DelayingReader(tokio::net::tcp::OwnedReadHalf);
-
-impl AsyncRead for DelayingReader {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        ready!(prepare_delayed_read(self.0.as_ref(), context))?;
-        Pin::new(&mut self.0).poll_read(context, buffer)
-    }
-}
-
 impl AsyncRead for TcpStream {
     #[inline]
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if let (Backend::System(stream), true) = (&self.backend, self.delays_acknowledgments) {
-            ready!(prepare_delayed_read(stream, context))?;
-        }
-        dispatch!(&mut self.backend, stream => Pin::new(stream).poll_read(context, buffer))
+        dispatch!(&mut self.0, stream => Pin::new(stream).poll_read(context, buffer))
     }
 }
 
 impl AsyncWrite for TcpStream {
     #[inline]
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        dispatch!(&mut self.backend, stream => Pin::new(stream).poll_write(context, bytes))
+        dispatch!(&mut self.0, stream => Pin::new(stream).poll_write(context, bytes))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        dispatch!(&mut self.backend, stream => Pin::new(stream).poll_flush(context))
+        dispatch!(&mut self.0, stream => Pin::new(stream).poll_flush(context))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        dispatch!(&mut self.backend, stream => Pin::new(stream).poll_shutdown(context))
+        dispatch!(&mut self.0, stream => Pin::new(stream).poll_shutdown(context))
     }
 }

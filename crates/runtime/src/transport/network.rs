@@ -184,7 +184,7 @@ impl Network {
         let mut socket = match &config.credentials {
             Some(credentials) => {
                 let server_name = NodeCredentials::SERVER_NAME.try_into()?;
-                Socket::from_tls(credentials.connector.connect(server_name, stream.delay_acknowledgments()).await?)
+                Socket::from_tls(credentials.connector.connect(server_name, stream).await?)
             }
             None => Socket::from_tcp(stream),
         };
@@ -237,7 +237,7 @@ impl NetworkState {
 
     async fn accept_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
         let mut socket = match &self.config.credentials {
-            Some(credentials) => Socket::from_tls(credentials.acceptor.accept(stream.delay_acknowledgments()).await?),
+            Some(credentials) => Socket::from_tls(credentials.acceptor.accept(stream).await?),
             None => Socket::from_tcp(stream),
         };
         let (peer, service_index) = Endpoint::decode_hello(&socket.read_handshake().await?)?;
