@@ -2,8 +2,8 @@
 """Prints the CPU time that each role and each kind of thread spends per row change.
 
 The load has the shape of `hiloft` with one lane: its views, partitions, transactions and interval between cuts, and about
-as many views per compute worker. Rows and writers scale with --changes-per-second. There are only enough reads to
-create the serving copies. Each figure is `microseconds per change/context switches per second`.
+as many views per compute worker. Rows and writers scale with --changes-per-second. There are few reads, and no
+serving workers. Each figure is `microseconds per change/context switches per second`.
 
     benchmarks/write_cost.py target/release/tidemark --changes-per-second 500000
 """
@@ -20,8 +20,8 @@ from pathlib import Path
 from local_cluster import LocalCluster
 from sweep import format_flags, format_quantiles, merge_flags
 
-ROLES = ("frontend", "ingest", "compute", "serving", "coordinator")
-DEFAULT_CLUSTER = "--clusters=6 --workers-per-cluster=6 --ingest-workers=18 --serving-workers=2"
+ROLES = ("frontend", "ingest", "compute", "coordinator")
+DEFAULT_CLUSTER = "--clusters=6 --workers-per-cluster=6 --ingest-workers=18"
 NODE_FLAGS = ["--set=coordinator.tick=20ms", "--set=ingest.threads=2", "--set=compute.threads=2"]
 DEFAULT_WORKLOAD = "--profile=hiloft --reads-per-second=1000 --sessions=100 --subscribers=16 --analysts=0"
 HILOFT_CHANGES_PER_SECOND, HILOFT_ROW_COUNT, HILOFT_WRITER_COUNT = 1_500_000, 20_000_000, 900
