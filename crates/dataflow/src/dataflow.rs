@@ -1,6 +1,9 @@
 //! The entry points: incremental and one-shot evaluation.
 
+use std::sync::Arc;
+
 use tidemark_expr::{Mfp, RelationExpr};
+use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{CollectionId, RowBatch, SqlResult, Timestamp, UpdateBatch, WorkingSet};
 
 use crate::builder::GraphBuilder;
@@ -32,6 +35,7 @@ pub struct Dataflow {
     /// Whether the only input batch of a timestamp is also its output.
     passes_batches: bool,
     working_set: WorkingSet,
+    memory: Arc<MemoryAccount>,
 }
 
 impl Dataflow {
@@ -40,7 +44,7 @@ impl Dataflow {
     /// Fails with 0A000 if the plan cannot be maintained: it is recursive, reads a system relation,
     /// is not deterministic, or uses `mz_now()` outside a temporal filter.
     pub fn new(plan: &RelationExpr) -> SqlResult<Self> {
-        Ok(Self::from_builder(GraphBuilder::build_plan(plan, None)?))
+        Self::build(MemoryKind::ViewState, || GraphBuilder::build_plan(plan, None))
     }
 
     /// Like [`Dataflow::new`], but each join, aggregation and other operator with a key computes the
@@ -51,19 +55,22 @@ impl Dataflow {
         executor: &'static dyn ShardExecutor,
     ) -> SqlResult<Self> {
         let sharding = (shard_count > 0).then_some(Sharding { shard_count, executor });
-        Ok(Self::from_builder(GraphBuilder::build_plan(plan, sharding)?))
+        Self::build(MemoryKind::ViewState, || GraphBuilder::build_plan(plan, sharding))
     }
 
-    fn from_builder(builder: GraphBuilder) -> Self {
-        Self {
+    fn build(kind: MemoryKind, build_graph: impl FnOnce() -> SqlResult<GraphBuilder>) -> SqlResult<Self> {
+        let memory = Arc::new(MemoryAccount::new(kind));
+        let builder = memory.charge_allocations(build_graph)?;
+        Ok(Self {
             sources: builder.sources,
             inputs: builder.inputs,
             nodes: builder.nodes,
-            step: Step::default(),
+            step: Step::new(memory.clone()),
             is_result_consolidated: builder.is_result_consolidated,
             passes_batches: false,
             working_set: WorkingSet::default(),
-        }
+            memory,
+        })
     }
 
     /// Replaces the limits. By default there are none.
@@ -98,6 +105,7 @@ impl Dataflow {
 
     /// Processes one `batch` of the source at `source_index`. The batch need not be consolidated.
     pub fn push(&mut self, source_index: usize, batch: &UpdateBatch) -> SqlResult<()> {
+        let _scope = self.memory.enter();
         self.step.timestamp = batch.timestamp;
         let mut output = Output {
             consumers: &self.inputs[source_index],
@@ -120,7 +128,7 @@ impl Dataflow {
         self.step.timestamp = timestamp;
         let node_count = self.nodes.len();
         let mut output = Output { consumers: &[], nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
-        (0..node_count).try_for_each(|node_index| output.flush_node(node_index))?;
+        self.memory.charge_allocations(|| (0..node_count).try_for_each(|node_index| output.flush_node(node_index)))?;
         self.step.sink = None;
         self.step.limits.check_usage(self.get_state_bytes())?;
         let mut errors = std::mem::take(&mut self.step.errors).into_iter().collect();
@@ -188,10 +196,19 @@ impl Dataflow {
         });
     }
 
-    /// Returns the approximate size of the operators' state.
+    /// Returns the memory of the operators.
     pub fn get_state_bytes(&self) -> usize {
-        let nodes = self.nodes.iter();
-        nodes.map(|node| node.operator.get_state_bytes()).sum()
+        self.memory.get_bytes()
+    }
+
+    /// Returns the number of keys and scheduled updates for which the operators have state.
+    pub fn count_entries(&self) -> usize {
+        self.nodes.iter().map(|node| node.operator.count_entries()).sum()
+    }
+
+    /// Lists the dataflow's memory under the view `collection`.
+    pub fn set_collection(&self, collection: CollectionId) {
+        self.memory.set_collection(collection);
     }
 }
 
@@ -204,8 +221,8 @@ pub fn evaluate_operator(node: &RelationExpr, inputs: &[&RowBatch]) -> SqlResult
 /// Like [`evaluate_operator`], with a memory limit.
 pub fn evaluate_operator_with_limits(node: &RelationExpr, inputs: &[&RowBatch], limits: Limits) -> SqlResult<RowBatch> {
     let is_monotonic = (inputs.iter()).all(|batch| batch.iter().all(|(_, diff)| diff >= 0));
-    let builder = GraphBuilder::build_root_operator(node, inputs.len(), is_monotonic)?;
-    let mut dataflow = Dataflow::from_builder(builder).with_limits(limits);
+    let build_graph = || GraphBuilder::build_root_operator(node, inputs.len(), is_monotonic);
+    let mut dataflow = Dataflow::build(MemoryKind::Buffer, build_graph)?.with_limits(limits);
     // With the right input of an outer join first, no left row is padded and then retracted.
     for (input_index, rows) in inputs.iter().enumerate().rev() {
         dataflow.push(input_index, &UpdateBatch::new(0, (*rows).clone()))?;

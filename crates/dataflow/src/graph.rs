@@ -7,7 +7,10 @@
 //! Each row that crosses an edge is [charged](tidemark_repr::work), so a step can be suspended or cancelled between any
 //! two. An operator charges only for loops that may emit nothing.
 
+use std::sync::Arc;
+
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::memory::MemoryAccount;
 use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{
     Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
@@ -25,7 +28,7 @@ pub(crate) type ChunkSink = Box<dyn FnMut(RowBatch) -> SqlResult<()> + Send>;
 /// What ends an evaluation early. The dataflow is unusable afterwards.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Bounds the state of all operators, and the output of one step. Exceeding it gives 53200.
+    /// Bounds the memory of all operators with the output of one step. Exceeding it gives 53200.
     pub memory_limit_bytes: usize,
 }
 
@@ -81,8 +84,8 @@ pub(crate) trait Operator: Send {
     /// Adds the heap memory that every step with input uses, whatever its keys.
     fn list_working_set(&self, _working_set: &mut WorkingSet) {}
 
-    /// Returns the approximate size of the state, in constant time.
-    fn get_state_bytes(&self) -> usize {
+    /// Returns the number of keys and scheduled updates that have state.
+    fn count_entries(&self) -> usize {
         0
     }
 }
@@ -110,7 +113,6 @@ impl Node {
 }
 
 /// What all operators of a step share.
-#[derive(Default)]
 pub(crate) struct Step {
     pub timestamp: Timestamp,
     /// The output that `sink` has not received.
@@ -118,9 +120,22 @@ pub(crate) struct Step {
     pub sink: Option<ChunkSink>,
     pub errors: HashMap<SqlError, Diff>,
     pub limits: Limits,
+    /// The account of the whole dataflow, which its shards share.
+    pub memory: Arc<MemoryAccount>,
 }
 
 impl Step {
+    pub fn new(memory: Arc<MemoryAccount>) -> Self {
+        Self {
+            timestamp: 0,
+            rows: RowBatchBuilder::new(),
+            sink: None,
+            errors: HashMap::default(),
+            limits: Limits::default(),
+            memory,
+        }
+    }
+
     #[inline]
     fn push_result(&mut self, row: &RowRef, diff: Diff) -> SqlResult<()> {
         self.rows.push(row, diff);
@@ -161,7 +176,7 @@ impl Output<'_> {
         node.operator.push_row(port, row, diff, &mut output)?;
         *node.received_count = node.received_count.wrapping_add(1);
         if node.received_count.is_multiple_of(LIMIT_CHECK_INTERVAL) {
-            output.check_limits(node.operator.get_state_bytes())?;
+            output.check_limits(0)?;
         }
         Ok(())
     }
@@ -204,10 +219,10 @@ impl Output<'_> {
         self.check_limits(0)
     }
 
-    /// Fails if `used_bytes` exceeds the memory limit.
+    /// Fails if the dataflow's memory exceeds its limit, or if an operator is going to need `required_bytes` that do.
     #[inline]
-    pub fn check_limits(&self, used_bytes: usize) -> SqlResult<()> {
-        self.step.limits.check_usage(used_bytes)
+    pub fn check_limits(&self, required_bytes: usize) -> SqlResult<()> {
+        self.step.limits.check_usage(required_bytes.max(self.step.memory.get_bytes()))
     }
 
     /// Returns the timestamp of the step.

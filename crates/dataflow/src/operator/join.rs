@@ -18,7 +18,7 @@ use super::decoder::KeyEvaluator;
 use super::keyed::{KeyedOperator, Update};
 use crate::consolidation::take_consolidated;
 use crate::graph::{Output, charge_row};
-use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, RowMultiset, SlotIndex};
+use crate::state::{KeyTable, RowMultiset, SlotIndex};
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
@@ -116,7 +116,6 @@ pub(crate) struct Join {
     emitter: Emitter,
     phase: Phase,
     deferred: [RowBatchBuilder; 2],
-    row_bytes: usize,
 }
 
 impl Join {
@@ -136,7 +135,6 @@ impl Join {
             },
             phase: Phase::Snapshot,
             deferred: Default::default(),
-            row_bytes: 0,
         }
     }
 
@@ -211,8 +209,6 @@ impl KeyedOperator for Join {
         let old_count = own_rows.get_row_count();
         own_rows.update_row(row, diff, match_count);
         let new_count = own_rows.get_row_count();
-        let row_size = row.as_bytes().len() + ELEMENT_OVERHEAD_BYTES;
-        self.row_bytes = self.row_bytes + new_count * row_size - old_count * row_size;
 
         if (old_count == 0) != (new_count == 0) && self.residual.is_none() && emitter.depends_on_match(1 - side) {
             partners.visit_rows(|partner| {
@@ -242,14 +238,6 @@ impl KeyedOperator for Join {
         working_set.add_buffer(&self.nulls_equal);
         self.residual.iter().for_each(|residual| residual.list_working_set(working_set));
         self.emitter.packer.list_working_set(working_set);
-    }
-
-    fn merge_shard(&mut self, shard: Self) {
-        self.row_bytes += shard.row_bytes;
-    }
-
-    fn get_state_bytes(&self) -> usize {
-        self.row_bytes + self.deferred.iter().map(RowBatchBuilder::get_byte_size).sum::<usize>()
     }
 }
 

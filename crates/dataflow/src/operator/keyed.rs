@@ -58,10 +58,11 @@ pub(crate) trait KeyedOperator: Send + 'static {
 
     /// Takes over the state beyond the table's entries from `shard`, which has just completed a step
     /// for other keys.
-    fn merge_shard(&mut self, shard: Self);
-
-    /// Returns the approximate size of the state beyond the table's entries.
-    fn get_state_bytes(&self) -> usize;
+    fn merge_shard(&mut self, _shard: Self)
+    where
+        Self: Sized,
+    {
+    }
 }
 
 struct QueuedUpdate {
@@ -173,7 +174,7 @@ impl<O: KeyedOperator> Operator for Keyed<O> {
         O::HAS_REDUNDANT_OUTPUT
     }
 
-    fn get_state_bytes(&self) -> usize {
-        self.table.get_byte_size() + self.operator.get_state_bytes()
+    fn count_entries(&self) -> usize {
+        self.table.get_entry_count()
     }
 }

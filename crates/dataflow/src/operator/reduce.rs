@@ -56,7 +56,6 @@ pub(crate) struct Reduce {
     row_packer: RowPacker,
     arena: Arena,
     changed_slots: Vec<SlotIndex>,
-    accumulator_bytes: usize,
 }
 
 /// Returns the positions of the arguments of `aggregate` in `columns`, to which it appends computed ones.
@@ -127,7 +126,6 @@ impl Reduce {
             row_packer: RowPacker::new(),
             arena: Arena::new(),
             changed_slots: Vec::new(),
-            accumulator_bytes: 0,
         }
     }
 
@@ -140,7 +138,6 @@ impl Reduce {
         self.changed_slots.push(slot_index);
         if group.key_rows.is_empty() {
             group.accumulators = self.empty_accumulators.clone();
-            self.accumulator_bytes += measure_accumulators(&group.accumulators);
         }
     }
 
@@ -175,7 +172,7 @@ impl Reduce {
                 Some(argument) => {
                     self.prefetched_updates.push(PrefetchedUpdate { slot_index, accumulator_index, argument, diff })
                 }
-                None => update_accumulator(accumulator, arguments, diff, &mut self.accumulator_bytes),
+                None => accumulator.update(arguments, diff),
             }
         }
         Ok(())
@@ -185,7 +182,7 @@ impl Reduce {
     fn apply_prefetched_updates(&mut self, update_count: usize, groups: &mut KeyTable<Group>) {
         for update in self.prefetched_updates.drain(..update_count) {
             let accumulator = &mut groups.get_value(update.slot_index).accumulators[update.accumulator_index];
-            update_accumulator(accumulator, &[update.argument], update.diff, &mut self.accumulator_bytes);
+            accumulator.update(&[update.argument], update.diff);
         }
     }
 
@@ -225,18 +222,10 @@ impl Reduce {
             group.emitted = result;
         }
         if group.key_rows.is_empty() {
-            self.accumulator_bytes -= measure_accumulators(&group.accumulators);
             groups.remove_entry(slot_index);
         }
         Ok(())
     }
-}
-
-#[inline(always)]
-fn update_accumulator(accumulator: &mut Accumulator, arguments: &[Datum], diff: Diff, total_bytes: &mut usize) {
-    *total_bytes -= accumulator.get_heap_size();
-    accumulator.update(arguments, diff);
-    *total_bytes += accumulator.get_heap_size();
 }
 
 /// Returns whether every datum that equals `datum` has the same bytes in a row.
@@ -246,10 +235,6 @@ fn has_unique_encoding(datum: &Datum) -> bool {
         datum,
         Null | Bool(_) | Int(_) | Text(_) | Date(_) | Time(_) | Timestamp(_) | TimestampTz(_) | Uuid(_) | Bytes(_)
     )
-}
-
-fn measure_accumulators(accumulators: &[Accumulator]) -> usize {
-    size_of_val(accumulators) + (accumulators.iter().map(Accumulator::get_heap_size)).sum::<usize>()
 }
 
 impl KeyedOperator for Reduce {
@@ -313,13 +298,5 @@ impl KeyedOperator for Reduce {
         working_set.add_buffer(&self.results);
         self.row_packer.list_working_set(working_set);
         working_set.add_buffer(&self.changed_slots);
-    }
-
-    fn merge_shard(&mut self, shard: Self) {
-        self.accumulator_bytes += shard.accumulator_bytes;
-    }
-
-    fn get_state_bytes(&self) -> usize {
-        self.accumulator_bytes
     }
 }

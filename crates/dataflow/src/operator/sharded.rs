@@ -55,7 +55,6 @@ enum Event<O: KeyedOperator> {
     /// The shard has applied one chunk.
     Applied {
         shard_index: usize,
-        state_bytes: usize,
     },
     /// The shard has completed the step, and all its rows precede this.
     Finished {
@@ -73,7 +72,6 @@ struct Shard<O: KeyedOperator> {
     /// The updates of each port that are not sent yet.
     updates: [RowBatchBuilder; 2],
     pending_chunk_count: usize,
-    state_bytes: usize,
 }
 
 /// The threads of the first step.
@@ -102,7 +100,7 @@ impl<O: KeyedOperator> Sharded<O> {
         let create_shard = |operator| {
             let (chunks, input) = bounded(MAX_PENDING_CHUNK_COUNT);
             let unstarted = Some((merged.create_shard(operator), input));
-            Shard { unstarted, chunks, updates: Default::default(), pending_chunk_count: 0, state_bytes: 0 }
+            Shard { unstarted, chunks, updates: Default::default(), pending_chunk_count: 0 }
         };
         let shards = shard_operators.into_iter().map(create_shard).collect();
         let (event_sender, events) = bounded(MAX_QUEUED_EVENT_COUNT);
@@ -151,7 +149,11 @@ impl<O: KeyedOperator> ShardSet<O> {
     /// Starts the job of a shard unless it runs.
     fn start_shard(&mut self, shard_index: usize, output: &Output) {
         let Some((keyed, chunks)) = self.shards[shard_index].unstarted.take() else { return };
-        let step = Step { timestamp: output.get_timestamp(), limits: output.step.limits.clone(), ..Step::default() };
+        let step = Step {
+            timestamp: output.get_timestamp(),
+            limits: output.step.limits.clone(),
+            ..Step::new(output.step.memory.clone())
+        };
         let (events, executor) = (self.event_sender.clone(), self.executor);
         let run_job = move || {
             let run = || run_shard(keyed, shard_index, &chunks, step, &events, executor);
@@ -167,10 +169,9 @@ impl<O: KeyedOperator> ShardSet<O> {
     fn receive_event(&mut self, output: &mut Output) -> SqlResult<Option<Box<Keyed<O>>>> {
         match wait_for(self.executor, self.events.recv()).expect("the set holds a sender") {
             Event::Rows(rows) => rows.iter().try_for_each(|(row, diff)| output.emit_row(row, diff))?,
-            Event::Applied { shard_index, state_bytes } => {
+            Event::Applied { shard_index } => {
                 if let Some(shard) = self.shards.get_mut(shard_index) {
                     shard.pending_chunk_count -= 1;
-                    shard.state_bytes = state_bytes;
                 }
             }
             Event::Finished { keyed, errors } => {
@@ -205,7 +206,8 @@ fn run_shard<O: KeyedOperator>(
     events: &Sender<Event<O>>,
     executor: &'static dyn ShardExecutor,
 ) -> SqlResult<()> {
-    let events = events.clone();
+    let (events, memory) = (events.clone(), step.memory.clone());
+    let _scope = memory.enter();
     let send_event =
         move |event| wait_for(executor, events.send(event)).map_err(|_| SqlError::internal("the dataflow is dropped"));
     let send_rows = send_event.clone();
@@ -216,9 +218,8 @@ fn run_shard<O: KeyedOperator>(
         for (port, updates) in chunk.iter().enumerate().rev() {
             updates.iter().try_for_each(|(row, diff)| keyed.push_row(port, row, diff, &mut output))?;
         }
-        let state_bytes = keyed.get_state_bytes();
-        output.check_limits(state_bytes)?;
-        send_event(Event::Applied { shard_index, state_bytes })?;
+        output.check_limits(0)?;
+        send_event(Event::Applied { shard_index })?;
     }
     keyed.flush_step(&mut output)?;
     send_event(Event::Rows(step.rows.finish()))?;
@@ -250,8 +251,7 @@ impl<O: KeyedOperator> Operator for Sharded<O> {
         self.merged.has_redundant_output(has_redundant_input)
     }
 
-    fn get_state_bytes(&self) -> usize {
-        let shards = self.shard_set.iter().flat_map(|shard_set| &shard_set.shards);
-        self.merged.get_state_bytes() + shards.map(|shard| shard.state_bytes).sum::<usize>()
+    fn count_entries(&self) -> usize {
+        self.merged.count_entries()
     }
 }

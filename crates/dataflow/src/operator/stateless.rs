@@ -73,10 +73,6 @@ impl Operator for Consolidate {
     fn has_redundant_output(&self, _: bool) -> bool {
         false
     }
-
-    fn get_state_bytes(&self) -> usize {
-        self.updates.get_byte_size()
-    }
 }
 
 /// Maps, filters and projects.

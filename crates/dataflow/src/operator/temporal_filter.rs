@@ -18,7 +18,6 @@ use tidemark_repr::{Datum, Diff, Row, RowRef, SqlError, SqlResult, Timestamp};
 
 use super::decoder::{DecodedRow, RowDecoder};
 use crate::graph::{Operator, Output};
-use crate::state::ELEMENT_OVERHEAD_BYTES;
 
 /// Creates the error for a use of `mz_now()` that is not a temporal filter.
 pub(crate) fn report_misplaced_mz_now() -> SqlError {
@@ -32,11 +31,6 @@ type Breakpoints = SmallVec<[Timestamp; 4]>;
 #[derive(Default)]
 struct Schedule {
     updates: BTreeMap<(Timestamp, SqlResult<Row>), Diff>,
-    byte_size: usize,
-}
-
-fn measure_result(result: &SqlResult<Row>) -> usize {
-    result.as_ref().map_or(0, Row::get_heap_size) + ELEMENT_OVERHEAD_BYTES
 }
 
 impl Schedule {
@@ -54,11 +48,9 @@ impl Schedule {
         match self.updates.entry((timestamp, result.clone())) {
             Entry::Vacant(entry) => {
                 entry.insert(diff);
-                self.byte_size += measure_result(result);
             }
             Entry::Occupied(entry) if *entry.get() == -diff => {
                 entry.remove();
-                self.byte_size -= measure_result(result);
             }
             Entry::Occupied(entry) => *entry.into_mut() += diff,
         }
@@ -145,7 +137,6 @@ impl Operator for TemporalFilter {
             && entry.key().0 <= output.get_timestamp()
         {
             let ((_, result), diff) = entry.remove_entry();
-            self.schedule.byte_size -= measure_result(&result);
             output.emit_result(&result, diff)?;
         }
         Ok(())
@@ -156,7 +147,7 @@ impl Operator for TemporalFilter {
         Some(*timestamp)
     }
 
-    fn get_state_bytes(&self) -> usize {
-        self.schedule.byte_size
+    fn count_entries(&self) -> usize {
+        self.schedule.updates.len()
     }
 }

@@ -78,10 +78,4 @@ impl KeyedOperator for Threshold {
         self.changed_groups.shrink_to(RETAINED_LIST_CAPACITY);
         Ok(())
     }
-
-    fn merge_shard(&mut self, _: Self) {}
-
-    fn get_state_bytes(&self) -> usize {
-        size_of_val(&self.changed_groups[..])
-    }
 }

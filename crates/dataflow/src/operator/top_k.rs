@@ -97,8 +97,8 @@ impl Group<'_> {
         count
     }
 
-    fn get_byte_size(&self) -> usize {
-        self.tiers.iter().map(OrderedMultiset::get_byte_size).sum()
+    fn is_empty(&self) -> bool {
+        self.tiers.iter().all(|tier| tier.get_total() == 0)
     }
 }
 
@@ -112,7 +112,6 @@ pub(crate) struct TopK {
     /// Retractions that arrived before their insertions.
     early_retractions: HashMap<Row, Diff>,
     changes: RowBatchBuilder,
-    entry_bytes: usize,
 }
 
 impl TopK {
@@ -132,7 +131,6 @@ impl TopK {
             entry_packer: SortEntryPacker::new(order),
             early_retractions: HashMap::default(),
             changes: RowBatchBuilder::new(),
-            entry_bytes: 0,
         })
     }
 
@@ -188,15 +186,13 @@ impl KeyedOperator for TopK {
             keeps_rest: !self.is_monotonic,
             changes: &mut self.changes,
         };
-        self.entry_bytes -= group.get_byte_size();
         if diff > 0 {
             group.insert_copies(entry, diff);
         } else if let missing_count @ 1.. = group.remove_copies(entry, -diff) {
             *self.early_retractions.entry(row.to_row()).or_default() += missing_count;
         }
-        match group.get_byte_size() {
-            0 => groups.remove_entry(slot_index),
-            byte_size => self.entry_bytes += byte_size,
+        if group.is_empty() {
+            groups.remove_entry(slot_index);
         }
         Ok(())
     }
@@ -212,11 +208,6 @@ impl KeyedOperator for TopK {
     }
 
     fn merge_shard(&mut self, shard: Self) {
-        self.entry_bytes += shard.entry_bytes;
         self.early_retractions.extend(shard.early_retractions);
-    }
-
-    fn get_state_bytes(&self) -> usize {
-        self.entry_bytes + self.changes.get_byte_size()
     }
 }

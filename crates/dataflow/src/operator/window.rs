@@ -19,7 +19,7 @@ use super::RETAINED_LIST_CAPACITY;
 use super::keyed::{KeyedOperator, Update};
 use super::window_function::{WindowFunctions, find_reach};
 use crate::graph::Output;
-use crate::state::{ELEMENT_OVERHEAD_BYTES, KeyTable, SlotIndex, SortEntryPacker};
+use crate::state::{KeyTable, SlotIndex, SortEntryPacker};
 
 #[derive(Default)]
 struct Copies {
@@ -41,12 +41,13 @@ pub(crate) struct Window {
     reach: Option<usize>,
     entry_packer: SortEntryPacker,
     changed_slots: Vec<SlotIndex>,
+    /// What the rows will take once each copy has its output. It refuses a huge multiplicity before that is allocated.
     row_bytes: usize,
 }
 
 /// Each copy holds the entry and an output row of about the same size.
 fn measure_copies(entry: &[u8], count: Diff) -> usize {
-    (count.unsigned_abs() as usize).saturating_mul(2 * (entry.len() + ELEMENT_OVERHEAD_BYTES))
+    (count.unsigned_abs() as usize).saturating_mul(2 * (entry.len() + size_of::<(Key, Row)>()))
 }
 
 impl Window {
@@ -204,9 +205,5 @@ impl KeyedOperator for Window {
 
     fn merge_shard(&mut self, shard: Self) {
         self.row_bytes += shard.row_bytes;
-    }
-
-    fn get_state_bytes(&self) -> usize {
-        self.row_bytes
     }
 }

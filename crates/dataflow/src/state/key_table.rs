@@ -53,7 +53,6 @@ pub(crate) struct KeyTable<V> {
     buckets: Vec<Bucket>,
     slots: PagedVec<Slot<V>>,
     free_slots: Vec<SlotIndex>,
-    key_bytes: usize,
 }
 
 impl<V: Default> KeyTable<V> {
@@ -63,7 +62,6 @@ impl<V: Default> KeyTable<V> {
             buckets: vec![Bucket::EMPTY; MIN_BUCKET_COUNT],
             slots: PagedVec::default(),
             free_slots: Vec::new(),
-            key_bytes: 0,
         }
     }
 
@@ -81,11 +79,10 @@ impl<V: Default> KeyTable<V> {
             self.free_slots.extend(old_length..offset);
             self.insert_buckets(shard.buckets, offset);
             self.free_slots.extend(shard.free_slots.iter().map(|slot_index| slot_index + offset));
-            self.key_bytes += shard.key_bytes;
         }
     }
 
-    fn get_entry_count(&self) -> usize {
+    pub fn get_entry_count(&self) -> usize {
         self.slots.len() - self.free_slots.len()
     }
 
@@ -145,7 +142,6 @@ impl<V: Default> KeyTable<V> {
             self.slots.push(Slot::default());
             (self.slots.len() - 1) as SlotIndex
         });
-        self.key_bytes += key.len();
         self.slots[slot_index as usize].key = Key::from_bytes(key);
         self.buckets[position] = Bucket { hash, slot_index };
         if self.get_entry_count() * 2 > self.buckets.len() {
@@ -179,7 +175,6 @@ impl<V: Default> KeyTable<V> {
     /// Removes the entry in the slot `slot_index`. Other slot indexes stay valid.
     pub fn remove_entry(&mut self, slot_index: SlotIndex) {
         let slot = std::mem::take(&mut self.slots[slot_index as usize]);
-        self.key_bytes -= slot.key.len();
         self.free_slots.push(slot_index);
         let mut gap = self.probe_buckets(self.hash_key(&slot.key), |bucket| bucket.slot_index == slot_index);
         let mut position = self.wrap_position(gap + 1);
@@ -209,11 +204,6 @@ impl<V: Default> KeyTable<V> {
         self.slots = slots;
         self.free_slots = Vec::new();
         self.resize_buckets(self.get_entry_count());
-    }
-
-    /// Returns the approximate size of the entries, without the heap memory of the values.
-    pub fn get_byte_size(&self) -> usize {
-        self.get_entry_count() * (size_of::<Slot<V>>() + 3 * size_of::<Bucket>()) + self.key_bytes
     }
 }
 
@@ -245,6 +235,6 @@ mod tests {
                 table.compact_if_sparse();
             }
         }
-        assert!(table.get_byte_size() == 0 && table.slots.len() < MIN_COMPACTED_SLOT_COUNT);
+        assert!(table.get_entry_count() == 0 && table.slots.len() < MIN_COMPACTED_SLOT_COUNT);
     }
 }

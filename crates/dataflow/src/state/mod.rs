@@ -15,6 +15,3 @@ pub(crate) use key_table::{KeyTable, SlotIndex};
 pub(crate) use ordered_multiset::{OrderedMultiset, SortEntry};
 pub(crate) use row_multiset::RowMultiset;
 pub(crate) use sort_entry::{SortEntryPacker, split_sort_entry};
-
-/// The approximate cost of one element of a container, beyond the element's own bytes.
-pub(crate) const ELEMENT_OVERHEAD_BYTES: usize = 48;

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 
 use smallvec::SmallVec;
-use tidemark_expr::{Element, ExtremeMultiset};
+use tidemark_expr::ExtremeMultiset;
 use tidemark_repr::short_bytes::{are_bytes_equal, compare_bytes};
 use tidemark_repr::{Diff, RowRef};
 
@@ -66,12 +66,6 @@ impl Hash for SortEntry {
     }
 }
 
-impl Element for SortEntry {
-    fn get_heap_size(&self) -> usize {
-        if self.0.spilled() { self.0.len() } else { 0 }
-    }
-}
-
 /// Every stored multiplicity is positive.
 #[derive(Default)]
 pub(crate) struct OrderedMultiset {
@@ -83,11 +77,6 @@ impl OrderedMultiset {
     /// Returns the sum of all multiplicities.
     pub fn get_total(&self) -> Diff {
         self.total
-    }
-
-    /// Returns the approximate size of the entries. It is zero only if there are none.
-    pub fn get_byte_size(&self) -> usize {
-        if self.total == 0 { 0 } else { self.entries.get_heap_size() }
     }
 
     /// Starts loading what an update of `row` reads.

@@ -181,9 +181,9 @@ pub fn run_plan(plan: &RelationExpr, table_length: usize, seed: u64, coverage: &
     let deletions: Vec<Rows> = tables.map(|table| table.drain(..).map(|row| (row, -1)).collect()).collect();
     run.apply_changes(2 * STEP_COUNT, &deletions);
     run.check_result(2 * STEP_COUNT);
-    // The one group of a global aggregate stays, with the capacity of its buffers.
+    // The one group of a global aggregate stays.
     if !matches!(plan, RelationExpr::Reduce { group_key, .. } if group_key.is_empty()) {
-        assert_eq!(run.dataflow.get_state_bytes(), 0, "state leaks in {plan:?}");
+        assert_eq!(run.dataflow.count_entries(), 0, "state leaks in {plan:?}");
     }
 }
 

@@ -49,7 +49,7 @@ fn shards_compute_the_same_snapshot_and_hand_over_their_state() {
         assert_eq!(snapshot.len() as i64, expected_count);
         let (retractions, _) = step_all_rows(&mut dataflow, 2, -1).unwrap();
         assert!(retractions.iter().eq(expected.iter().map(|(row, diff)| (row, -diff))), "{plan:?}");
-        assert_eq!(dataflow.get_state_bytes(), 0);
+        assert_eq!(dataflow.count_entries(), 0);
     }
 }
 

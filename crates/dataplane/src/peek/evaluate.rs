@@ -3,6 +3,7 @@
 use tidemark_expr::{Accumulator, AggregateExpr, ColumnOrder, MfpEvaluator, ScalarExpr};
 use tidemark_protocol::peek::{PeekPlan, Reduction};
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Diff, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError,
     SqlResult, SqlState,
@@ -41,7 +42,7 @@ pub struct Reducer(ReducerState);
 enum ReducerState {
     Rows { rows: RowBatchBuilder, remaining_count: Option<usize> },
     TopK(TopK),
-    Aggregate(Box<Aggregation>),
+    Aggregate(Box<Aggregation>, MemoryAccount),
 }
 
 /// A row that this column excludes is not evaluated, so the plan must have no error to raise for it.
@@ -103,9 +104,10 @@ impl Reducer {
                 ReducerState::Rows { rows: RowBatchBuilder::new(), remaining_count: Some(limit) }
             }
             Reduction::TopK { order, limit } => ReducerState::TopK(TopK { order, limit, ..TopK::default() }),
-            Reduction::Aggregate { group_key, aggregates } => {
-                ReducerState::Aggregate(Box::new(Aggregation { group_key, aggregates, ..Aggregation::default() }))
-            }
+            Reduction::Aggregate { group_key, aggregates } => ReducerState::Aggregate(
+                Box::new(Aggregation { group_key, aggregates, ..Aggregation::default() }),
+                MemoryAccount::new(MemoryKind::Buffer),
+            ),
         })
     }
 
@@ -122,7 +124,7 @@ impl Reducer {
         match &mut self.0 {
             ReducerState::Rows { rows, .. } => Ok(rows.finish()),
             ReducerState::TopK(top) => Ok(top.finish()),
-            ReducerState::Aggregate(aggregation) => aggregation.finish(),
+            ReducerState::Aggregate(aggregation, _) => aggregation.finish(),
         }
     }
 
@@ -135,7 +137,10 @@ impl Reducer {
                 Ok(rows.get_byte_size())
             }
             ReducerState::TopK(top) => Ok(top.push_row(row, count)),
-            ReducerState::Aggregate(aggregation) => aggregation.push_row(row, count),
+            ReducerState::Aggregate(aggregation, memory) => {
+                memory.charge_allocations(|| aggregation.push_row(row, count))?;
+                Ok(memory.get_bytes())
+            }
         }
     }
 }
@@ -220,7 +225,6 @@ struct Aggregation {
     group_key: Vec<ScalarExpr>,
     aggregates: Vec<AggregateExpr>,
     groups: HashMap<Key, (Row, Vec<Accumulator>)>,
-    byte_count: usize,
     arena: Arena,
     columns: DatumBuffer,
     arguments: DatumBuffer,
@@ -229,7 +233,7 @@ struct Aggregation {
 }
 
 impl Aggregation {
-    fn push_row(&mut self, row: &RowRef, count: Diff) -> SqlResult<usize> {
+    fn push_row(&mut self, row: &RowRef, count: Diff) -> SqlResult<()> {
         self.arena.reset();
         let (mut columns, mut arguments) = (self.columns.take(), self.arguments.take());
         columns.extend(row);
@@ -238,13 +242,8 @@ impl Aggregation {
         let is_global = arguments.is_empty();
         let key = if is_global { &[0][..0] } else { self.key.pack(arguments.iter().copied()) };
         let group_row = self.group_row.pack(arguments.iter().copied());
-        let (representative, accumulators) = self.groups.entry_ref(key).or_insert_with(|| {
-            let accumulators = create_accumulators(&self.aggregates);
-            self.byte_count +=
-                size_of::<(Key, Row, Vec<Accumulator>)>() + 2 * key.len() + size_of_val(&accumulators[..]);
-            self.byte_count += accumulators.iter().map(Accumulator::get_heap_size).sum::<usize>();
-            (group_row.to_row(), accumulators)
-        });
+        let (representative, accumulators) =
+            self.groups.entry_ref(key).or_insert_with(|| (group_row.to_row(), create_accumulators(&self.aggregates)));
         if !is_global && group_row < &**representative {
             *representative = group_row.to_row();
         }
@@ -255,13 +254,11 @@ impl Aggregation {
                 continue;
             }
             evaluate_all(&aggregate.arguments, &columns, &self.arena, &mut arguments)?;
-            self.byte_count -= accumulator.get_heap_size();
             accumulator.update(&arguments, count);
-            self.byte_count += accumulator.get_heap_size();
         }
         self.columns.restore(columns);
         self.arguments.restore(arguments);
-        Ok(self.byte_count)
+        Ok(())
     }
 
     fn finish(&mut self) -> SqlResult<RowBatch> {

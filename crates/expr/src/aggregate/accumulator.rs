@@ -62,7 +62,7 @@ impl Accumulator {
     }
 
     fn into_distinct(self) -> Self {
-        Self(State::Distinct(Box::new(Distinct { encodings: BTreeMap::new(), row_bytes: 0, inner: self })))
+        Self(State::Distinct(Box::new(Distinct { encodings: BTreeMap::new(), inner: self })))
     }
 
     /// Creates a state for positive diffs only, in which `min` and `max` keep a single value.
@@ -211,27 +211,6 @@ impl Accumulator {
             }
         })
     }
-
-    /// Returns the approximate number of heap bytes, without visiting the stored values.
-    #[inline(always)]
-    pub fn get_heap_size(&self) -> usize {
-        if matches!(self.0, State::Count(_) | State::Sum(Sum::Single { .. })) { 0 } else { self.measure_heap() }
-    }
-
-    fn measure_heap(&self) -> usize {
-        match &self.0 {
-            State::Count(_) | State::Booleans(_) => 0,
-            State::Sum(sum) => sum.get_heap_size(),
-            State::Moments(moments) => moments.get_heap_size(),
-            State::Extreme { best, .. } => best.as_ref().map_or(0, |best| best.0.get_heap_size()),
-            State::Words(_, words) | State::DistinctWords(_, words, _) => words.get_heap_size(),
-            State::Values(rows) | State::Arguments(rows) => rows.get_heap_size(),
-            State::Distinct(distinct) => {
-                let entry_bytes = distinct.encodings.len() * size_of::<(Key, Encodings)>();
-                entry_bytes + distinct.row_bytes + distinct.inner.get_heap_size()
-            }
-        }
-    }
 }
 
 /// Returns the word of `value` if it has `word_type`, which the first word sets.
@@ -249,7 +228,6 @@ type Encodings = SmallVec<[(Row, Diff); 1]>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Distinct {
     encodings: BTreeMap<Key, Encodings>,
-    row_bytes: usize,
     inner: Accumulator,
 }
 
@@ -276,8 +254,6 @@ impl Distinct {
         }
         if previous != current {
             for (row, diff) in previous.map(|row| (row, -1)).into_iter().chain(current.map(|row| (row, 1))) {
-                let byte_count = (row.get_heap_size() + key.get_heap_size()) as isize;
-                self.row_bytes = self.row_bytes.saturating_add_signed(byte_count * diff as isize);
                 self.inner.update(&row.iter().collect::<SmallVec<[Datum<'_>; 2]>>(), diff);
             }
         }

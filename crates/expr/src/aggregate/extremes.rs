@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidemark_repr::prefetchable_table::PrefetchableTable;
 use tidemark_repr::{Diff, prefetch_value};
 
-use super::multiset::{Element, Multiset};
+use super::multiset::Multiset;
 
 /// A set is split when it reaches this length. A shorter vector has few cache lines.
 const SPLIT_LENGTH: usize = 16;
@@ -42,8 +42,6 @@ struct Summary<T> {
     length: usize,
     length_at_split: usize,
     update_count: usize,
-    /// The heap bytes of the middle's elements.
-    element_bytes: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -68,11 +66,11 @@ impl<T: Ord + Hash> Default for ExtremeMultiset<T> {
     }
 }
 
-fn copy_extreme<T: Element>(parts: &[Multiset<T>; 2], end: usize) -> Option<(T, Diff)> {
+fn copy_extreme<T: Ord + Clone>(parts: &[Multiset<T>; 2], end: usize) -> Option<(T, Diff)> {
     parts[end].get_end(end == HIGH).map(|(element, count)| (element.clone(), count))
 }
 
-impl<T: Element + Hash> ExtremeMultiset<T> {
+impl<T: Ord + Clone + Hash> ExtremeMultiset<T> {
     /// Starts loading what an update reads. `hashed_part` must hash like the update's element.
     #[inline]
     pub fn prefetch_element(&self, hashed_part: &(impl Hash + ?Sized)) {
@@ -109,7 +107,7 @@ impl<T: Element + Hash> ExtremeMultiset<T> {
             }
             old_count
         } else {
-            replace_middle_count(middle, element, &compute_count, &mut summary.element_bytes)
+            replace_middle_count(middle, element, &compute_count)
         };
         summary.length = summary.length + usize::from(compute_count(old_count) != 0) - usize::from(old_count != 0);
         summary.update_count += 1;
@@ -150,7 +148,6 @@ impl<T: Element + Hash> ExtremeMultiset<T> {
             length,
             length_at_split: length,
             update_count: 0,
-            element_bytes: entries.iter().map(|(element, _)| element.get_heap_size()).sum(),
         };
         self.0 = Form::Split(Box::new(Ends { summary, parts }), PrefetchableTable::from_entries(entries.into_iter()));
     }
@@ -189,25 +186,13 @@ impl<T: Element + Hash> ExtremeMultiset<T> {
         let middle_entries = middle.into_iter().flatten().map(|(element, count)| (element, *count));
         parts.iter().flat_map(Multiset::iter).chain(middle_entries)
     }
-
-    /// Returns the approximate number of heap bytes, in constant time.
-    pub fn get_heap_size(&self) -> usize {
-        match &self.0 {
-            Form::Sorted(elements) => elements.get_heap_size(),
-            // A hash table is between 44 % and 88 % full.
-            Form::Split(ends, _) => {
-                size_of::<Ends<T>>() + ends.summary.length * size_of::<(T, Diff)>() * 7 / 4 + ends.summary.element_bytes
-            }
-        }
-    }
 }
 
 #[inline]
-fn replace_middle_count<T: Element + Hash>(
+fn replace_middle_count<T: Ord + Clone + Hash>(
     middle: &mut PrefetchableTable<(T, Diff)>,
     element: &T,
     compute_count: impl Fn(Diff) -> Diff,
-    element_bytes: &mut usize,
 ) -> Diff {
     let mut old_count = 0;
     let update_count = |(_, count): &mut (T, Diff)| {
@@ -215,13 +200,9 @@ fn replace_middle_count<T: Element + Hash>(
         *count != 0
     };
     let was_present = middle.update_entry(element, update_count);
-    match (was_present, compute_count(old_count)) {
-        (true, 0) => *element_bytes -= element.get_heap_size(),
-        (true, _) | (false, 0) => {}
-        (false, count) => {
-            *element_bytes += element.get_heap_size();
-            middle.insert_entry((element.clone(), count));
-        }
+    let count = compute_count(old_count);
+    if !was_present && count != 0 {
+        middle.insert_entry((element.clone(), count));
     }
     old_count
 }

@@ -14,7 +14,6 @@ use tidemark_repr::{ScalarType, SqlResult, TimeZone};
 
 pub use accumulator::Accumulator;
 pub use extremes::ExtremeMultiset;
-pub use multiset::Element;
 
 use crate::Resolution;
 use crate::builtin::json_conversion::{JsonAggregate, JsonType};

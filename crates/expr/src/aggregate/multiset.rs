@@ -37,28 +37,9 @@ impl PartialOrd for SortedRow {
     }
 }
 
-/// What a multiset can hold.
-pub trait Element: Ord + Clone {
-    /// Returns the number of heap bytes that the element owns.
-    fn get_heap_size(&self) -> usize;
-}
-
-impl Element for SortedRow {
-    fn get_heap_size(&self) -> usize {
-        self.0.get_heap_size()
-    }
-}
-
-impl Element for i64 {
-    fn get_heap_size(&self) -> usize {
-        0
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Tree<T: Ord> {
     entries: BTreeMap<T, Diff>,
-    element_bytes: usize,
 }
 
 /// Elements with nonzero counts. At most one of the two containers has entries.
@@ -74,18 +55,14 @@ impl<T: Ord> Default for Multiset<T> {
     }
 }
 
-impl<T: Element> Multiset<T> {
+impl<T: Ord + Clone> Multiset<T> {
     /// `entries` have distinct elements and nonzero counts.
     pub fn from_entries(mut entries: Vec<(T, Diff)>) -> Self {
         entries.sort_unstable();
         if entries.len() <= MAX_VECTOR_ENTRIES {
             return Self { vector: entries, tree: None };
         }
-        let element_bytes = entries.iter().map(|(element, _)| element.get_heap_size()).sum();
-        Self {
-            vector: Vec::new(),
-            tree: Some(Box::new(Tree { entries: entries.into_iter().collect(), element_bytes })),
-        }
+        Self { vector: Vec::new(), tree: Some(Box::new(Tree { entries: entries.into_iter().collect() })) }
     }
 
     pub fn into_entries(self) -> impl Iterator<Item = (T, Diff)> {
@@ -162,33 +139,19 @@ impl<T: Element> Multiset<T> {
         let mut present = self.iter().filter(|entry| entry.1 > 0).map(|entry| entry.0);
         if is_max { present.next_back() } else { present.next() }
     }
-
-    pub fn get_heap_size(&self) -> usize {
-        let entry_size = size_of::<(T, Diff)>();
-        match &self.tree {
-            Some(tree) => tree.entries.len() * entry_size * 3 / 2 + tree.element_bytes,
-            None => {
-                let element_bytes = self.vector.first().map_or(0, |entry| entry.0.get_heap_size());
-                self.vector.capacity() * entry_size + self.vector.len() * element_bytes
-            }
-        }
-    }
 }
 
-impl<T: Element> Tree<T> {
+impl<T: Ord + Clone> Tree<T> {
     fn replace_count(&mut self, element: T, compute_count: impl Fn(Diff) -> Diff) -> Diff {
-        let byte_count = element.get_heap_size();
         let entry = self.entries.entry(element);
         let old_count = if let Entry::Occupied(entry) = &entry { *entry.get() } else { 0 };
         match (entry, compute_count(old_count)) {
             (Entry::Vacant(_), 0) => {}
             (Entry::Vacant(entry), count) => {
                 entry.insert(count);
-                self.element_bytes += byte_count;
             }
             (Entry::Occupied(entry), 0) => {
                 entry.remove();
-                self.element_bytes = self.element_bytes.saturating_sub(byte_count);
             }
             (Entry::Occupied(entry), count) => *entry.into_mut() = count,
         }

@@ -178,10 +178,6 @@ impl Bins {
             }
         })
     }
-
-    fn get_heap_size(&self) -> usize {
-        self.0.capacity() * size_of::<Bin>() + self.0.iter().map(|bin| bin.overflow.bits() as usize / 8).sum::<usize>()
-    }
 }
 
 /// The state of `sum` and `avg`.
@@ -304,13 +300,6 @@ impl Sum {
             other => other,
         })
     }
-
-    pub fn get_heap_size(&self) -> usize {
-        match self {
-            Self::Single { .. } => 0,
-            Self::Multiple(bins) => bins.get_heap_size(),
-        }
-    }
 }
 
 /// The state of the variance and the standard deviation.
@@ -367,9 +356,5 @@ impl Moments {
             Numeric::from_ratio(&numerator, &compute_power_of_ten(scale), scale.min(Numeric::MAX_SCALE), arena)?;
         let variance = dividend.checked_div(Numeric::from_big(&denominator, 0, arena)?, arena)?;
         Ok(if is_root { compute_square_root(variance, variance.get_scale(), arena)? } else { variance }.into())
-    }
-
-    pub fn get_heap_size(&self) -> usize {
-        size_of::<Self>() + self.values.get_heap_size() + self.squares.get_heap_size()
     }
 }
