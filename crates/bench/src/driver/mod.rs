@@ -71,7 +71,7 @@ struct Workload {
 /// The state that the tasks of a run share.
 struct Run {
     workload: Arc<Workload>,
-    scenario: Option<Scenario>,
+    options: RunOptions,
     processes: Vec<MonitoredProcess>,
     started_at: Instant,
     /// `started_at` as a Unix time.
@@ -181,7 +181,7 @@ pub async fn run_workload(
     };
     let run = Arc::new(Run {
         workload,
-        scenario: options.scenario,
+        options: options.clone(),
         processes: processes.to_vec(),
         started_at,
         start_ms: start_time.unwrap_or_else(SystemTime::now).duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64,

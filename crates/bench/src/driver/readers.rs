@@ -43,7 +43,7 @@ struct Request {
 }
 
 /// The timestamp and the digest of one statement's rows.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Answer {
     pub(super) timestamp: Option<u64>,
     digest: Digest,

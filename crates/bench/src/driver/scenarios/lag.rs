@@ -38,11 +38,7 @@ fn choose_dashboard(run: &Run) -> anyhow::Result<(usize, usize)> {
 }
 
 /// Creates the lagging view: an expensive one in the first cluster, or a cheap one in the last.
-pub(super) async fn create_lagging_view(
-    run: &Run,
-    connection: &mut Connection,
-    is_expensive: bool,
-) -> anyhow::Result<()> {
+async fn create_lagging_view(run: &Run, connection: &mut Connection, is_expensive: bool) -> anyhow::Result<()> {
     let view = &run.workload.views[choose_dashboard(run)?.1];
     let (name, key) = (&view.name, DIMENSIONS[view.key].column);
     let clusters = list_clusters(connection).await?;

@@ -23,7 +23,7 @@ pub enum Scenario {
     LagFiveSeconds,
     /// A view's worker is paused for the whole measurement.
     LagPause,
-    /// Idle transactions, subscribers that stop reading, a paused frontend and a stalled view.
+    /// Twice as many sessions as read leak transactions, cursors and subscriptions, and a frontend is stopped.
     Leaks,
     /// All sessions and subscribers reconnect at once, every 10 s.
     Reconnect,
@@ -39,12 +39,12 @@ impl Run {
     /// Returns the seconds from the start of the run until its overload, if it has one.
     pub(super) fn get_overload_start_seconds(&self) -> Option<u64> {
         let start_seconds = self.workload.profile.warmup_seconds + SECONDS_BEFORE_OVERLOAD;
-        (self.scenario == Some(Scenario::Overload)).then_some(start_seconds)
+        (self.options.scenario == Some(Scenario::Overload)).then_some(start_seconds)
     }
 
     /// Returns when all clients next drop their connections.
     pub(super) fn find_next_storm(&self) -> Option<Instant> {
-        self.scenario.filter(|scenario| *scenario == Scenario::Reconnect)?;
+        self.options.scenario.filter(|scenario| *scenario == Scenario::Reconnect)?;
         let storms = (0..).map(|index| self.measured.start + STORM_INTERVAL / 2 + STORM_INTERVAL * index);
         storms.take_while(|time| *time < self.measured.end).find(|time| *time > Instant::now())
     }
@@ -57,7 +57,7 @@ impl Run {
 
 pub(super) async fn run_scenario(run: Arc<Run>) -> anyhow::Result<()> {
     tokio::time::sleep_until(run.started_at.into()).await;
-    match run.scenario {
+    match run.options.scenario {
         None | Some(Scenario::Reconnect | Scenario::Overload) => Ok(()),
         Some(scenario @ (Scenario::LagQuery | Scenario::LagFiveSeconds | Scenario::LagPause)) => {
             lag::run_lag(run, scenario).await
