@@ -1,6 +1,7 @@
 //! Descriptors, memory and disk space stay bounded however long a node runs.
 #![cfg(target_os = "linux")]
 
+mod accounts;
 mod checkpoints;
 #[path = "../common/mod.rs"]
 mod common;
