@@ -13,6 +13,8 @@ use tidemark_repr::{Datum, Key, Row, RowBatch, Timestamp, UpdateBatch};
 use tidemark_store::{Change, KeyRange, Partition, Retention, ScanOrder, Selection};
 
 const ROW_COUNT: i64 = 1_000_000;
+/// The hottest key, and the distance between keys of successive ranks.
+const KEY_STRIDE: i64 = 7919;
 const BATCH_CHANGE_COUNT: usize = 500;
 /// Each timestamp stands for one cut. A worker compacts after about ten, and keeps about sixty.
 const COMPACTION_INTERVAL: Timestamp = 10;
@@ -34,7 +36,7 @@ fn print_cost(name: &str, total_ns: f64, operation_count: usize) {
 
 /// Draws a number below `limit` with approximately Zipf(1.0) frequency, scattered over that range.
 fn draw_zipf(limit: i64, random: &mut StdRng) -> i64 {
-    (limit as f64).powf(random.random()) as i64 * 7919 % limit
+    (limit as f64).powf(random.random()) as i64 * KEY_STRIDE % limit
 }
 
 fn pack_key(key: i64) -> Key {
@@ -144,7 +146,7 @@ fn run_view_benchmark() {
     for (store, totals) in &views {
         store.append(UpdateBatch::new(0, (0..).zip(totals).map(|(key, total)| (build_row(key, *total), 1)).collect()));
     }
-    let (mut write_ns, mut compaction_ns, mut lookup_ns) = (0.0, 0.0, 0.0);
+    let (mut write_ns, mut compaction_ns, mut lookup_ns, mut old_lookup_ns) = (0.0, 0.0, 0.0, 0.0);
     for time in 1..=CUT_COUNT as Timestamp {
         let mut change_group = |totals: &mut [i64]| {
             let key = draw_zipf(GROUP_COUNT, &mut random);
@@ -163,7 +165,16 @@ fn run_view_benchmark() {
         let selection = Selection::for_key(&[0], pack_key(draw_zipf(GROUP_COUNT, &mut random)));
         let look_up = |(store, _): &(Partition, _)| drop(black_box(store.try_lookup(time - 1, &selection, 16)));
         lookup_ns += measure_thread_ns(|| views.iter().for_each(look_up));
+        let hot_key = Selection::for_key(&[0], pack_key(KEY_STRIDE % GROUP_COUNT));
+        let look_up_versions = |(store, _): &(Partition, _)| {
+            (0..4).fold(time.saturating_sub(40), |old_time, _| {
+                drop(black_box(store.try_lookup(old_time, &hot_key, 16)));
+                store.find_unchanged_upper(old_time, &hot_key).min(time)
+            });
+        };
+        old_lookup_ns += measure_thread_ns(|| views.iter().for_each(look_up_versions));
     }
+    print_cost("views, four versions of the hottest key from 40 cuts ago", old_lookup_ns, CUT_COUNT * VIEW_COUNT);
     print_cost("views, write", write_ns, CUT_COUNT * VIEW_COUNT * CHANGE_COUNT);
     print_cost("views, compaction", compaction_ns, CUT_COUNT * VIEW_COUNT * CHANGE_COUNT);
     print_cost("views, lookup", lookup_ns, CUT_COUNT * VIEW_COUNT);

@@ -1,63 +1,90 @@
-//! Entry points into long version chains, which readers leave for each other.
+//! Finds old versions of hot keys in amortized constant time, by shortcuts that readers leave for each other.
 //!
-//! A hot key has a version per timestamp, and reads behind a lagging view ask for one that is seconds old.
-//! Their timestamps creep forward, so a record shortly after one read's horizon serves the next ones too.
+//! A hot key has a version per timestamp. While writes are ahead of the published time, and behind a lagging view, reads ask
+//! for one that is many versions old, at timestamps that creep forward. A reader therefore leaves the record that it found, and
+//! links each record that it passed to the next newer one. The next reader starts there. Writers do none of this work.
 //!
-//! A shortcut is only a hint. It is used if it names a live record of the same slot that ends at or after the
-//! horizon. A slot is reused only once all its records have expired, so that record is in the chain.
+//! A shortcut is only a hint. It is used if it names a live record of the same slot. A slot is reused only once all its
+//! records have expired, so that record is in the chain.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use crate::undo_log::UndoLog;
-use crate::version::{Sequence, Version};
+use crate::version::{Sequence, Slot, Version};
+use crate::version_page::PAGE_RECORD_COUNT;
 
-/// A strict read is fewer cuts old than this, and so never touches a shortcut.
-const SHORT_CHAIN_LENGTH: usize = 16;
-/// A shortcut leads to a record between one and two times this many versions after the one that was read.
-const LEAD_VERSION_COUNT: usize = 32;
-/// Slots share this many shortcuts.
-const SHORTCUT_COUNT: usize = 4095;
+/// Walking this many records costs no more cache misses than using a shortcut.
+const SHORT_CHAIN_LENGTH: usize = 3;
+/// Slots share this many shortcuts, which fill an allocation of 8 KiB.
+const SHORTCUT_COUNT: usize = 1023;
+/// Reads whose ages differ by this factor use different shortcuts, so strict reads do not displace those of stale ones.
+const AGE_CLASS_FACTOR: Sequence = 8;
+/// The distance between a slot's shortcuts for successive ages. It is large, because hot slots are often adjacent.
+const AGE_CLASS_STRIDE: usize = 389;
 
 /// Allocated by the first read that needs it.
 #[derive(Default)]
-pub(crate) struct ChainShortcuts(OnceLock<Box<[AtomicU64]>>);
+pub(crate) struct ChainShortcuts(OnceLock<Box<[AtomicU64; SHORTCUT_COUNT]>>);
+
+/// For each record of a page, the distance to the next change of its slot, or zero if no reader has passed it.
+#[derive(Default)]
+pub(crate) struct ForwardLinks(OnceLock<Box<[AtomicU32; PAGE_RECORD_COUNT]>>);
+
+/// A version with the change that ended it. If the version has expired, the error is the last expired change of its slot.
+type OldVersion<'a> = Result<(Sequence, Version<'a>), Sequence>;
 
 impl UndoLog {
-    /// Returns the version that `horizon` sees instead of the later `current`, with the change that ended it. If that version
-    /// has expired, the error is the last expired change of the slot.
-    pub fn find_old_version(
-        &self,
-        current: &Version<'_>,
-        horizon: Sequence,
-    ) -> Result<(Sequence, Version<'_>), Sequence> {
-        let (mut end, mut shortcut) = (current.begin, None);
-        let mut milestones = [end; 2];
-        for version_count in 1.. {
+    /// Returns the version that `horizon` sees instead of the later `current`.
+    pub fn find_old_version(&self, current: &Version<'_>, horizon: Sequence) -> OldVersion<'_> {
+        let mut end = current.begin;
+        for _ in 0..SHORT_CHAIN_LENGTH {
             let version = self.find_version(end).ok_or(end)?;
             if version.begin < horizon {
-                shortcut.inspect(|shortcut: &&AtomicU64| shortcut.store(milestones[0], Ordering::Relaxed));
                 return Ok((end, version));
             }
             end = version.begin;
-            if version_count == SHORT_CHAIN_LENGTH {
-                let hint = shortcut.insert(self.get_shortcut(current)).load(Ordering::Relaxed);
-                if (horizon..end).contains(&hint)
-                    && self.find_version(hint).is_some_and(|other| other.slot == current.slot)
-                {
-                    (end, milestones) = (hint, [hint; 2]);
-                }
-            } else if version_count % LEAD_VERSION_COUNT == 0 {
-                milestones = [milestones[1], end];
-            }
         }
-        unreachable!("a chain is shorter than the undo log")
+        let shortcut = self.get_shortcut(current.slot, horizon);
+        let hint = shortcut.load(Ordering::Relaxed);
+        let is_closer = hint.abs_diff(horizon) < end - horizon;
+        if is_closer && self.find_version(hint).is_some_and(|version| version.slot == current.slot) {
+            let mut changes = std::iter::successors(Some(hint), |change| self.find_linked_change(*change));
+            end = changes.find(|change| *change >= horizon).unwrap_or(end);
+        }
+        self.walk_and_link_chain(end, horizon, shortcut)
     }
 
-    fn get_shortcut(&self, version: &Version<'_>) -> &AtomicU64 {
-        let create_shortcuts = || (0..SHORTCUT_COUNT).map(|_| AtomicU64::new(0)).collect();
-        let shortcuts = self.shortcuts.0.get_or_init(|| self.memory.charge_allocations(create_shortcuts));
-        &shortcuts[version.slot as usize % SHORTCUT_COUNT]
+    /// Walks back from the record `end`, and points `shortcut` at the last one that it reaches.
+    fn walk_and_link_chain(&self, mut end: Sequence, horizon: Sequence, shortcut: &AtomicU64) -> OldVersion<'_> {
+        let mut version = self.find_version(end).ok_or(end)?;
+        while version.begin >= horizon
+            && let Some(earlier) = self.find_version(version.begin)
+        {
+            let (ForwardLinks(links), index) = self.get_forward_links(version.begin);
+            let distance = u32::try_from(end - version.begin).unwrap_or(0);
+            links.get_or_init(|| self.allocate_zeros())[index].store(distance, Ordering::Relaxed);
+            (end, version) = (version.begin, earlier);
+        }
+        shortcut.store(end, Ordering::Relaxed);
+        if version.begin < horizon { Ok((end, version)) } else { Err(version.begin) }
+    }
+
+    /// Returns the next change of the slot of the live record `sequence`, if a reader has linked it.
+    fn find_linked_change(&self, sequence: Sequence) -> Option<Sequence> {
+        let (ForwardLinks(links), index) = self.get_forward_links(sequence);
+        let distance = links.get()?[index].load(Ordering::Relaxed);
+        (distance > 0).then(|| sequence + Sequence::from(distance))
+    }
+
+    fn get_shortcut(&self, slot: Slot, horizon: Sequence) -> &AtomicU64 {
+        let age_class = (self.get_live_range().end - horizon).ilog(AGE_CLASS_FACTOR) as usize;
+        let shortcuts = self.shortcuts.0.get_or_init(|| self.allocate_zeros());
+        &shortcuts[(slot as usize + age_class * AGE_CLASS_STRIDE) % SHORTCUT_COUNT]
+    }
+
+    fn allocate_zeros<T: Default, const LENGTH: usize>(&self) -> Box<[T; LENGTH]> {
+        self.memory.charge_allocations(|| Box::new(std::array::from_fn(|_| T::default())))
     }
 }
 

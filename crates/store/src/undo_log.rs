@@ -10,7 +10,7 @@ use std::ops::Range;
 use tidemark_repr::Timestamp;
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 
-use crate::chain_shortcuts::ChainShortcuts;
+use crate::chain_shortcuts::{ChainShortcuts, ForwardLinks};
 use crate::version::{MAX_SEQUENCE, Sequence, Version};
 use crate::version_page::{PAGE_RECORD_COUNT, VersionPage};
 
@@ -21,6 +21,7 @@ struct Page {
     records: VersionPage,
     /// The records whose expiry may free a slot or an item of an ordered index.
     cleanup_mask: u128,
+    forward_links: ForwardLinks,
 }
 
 pub(crate) struct UndoLog {
@@ -107,6 +108,12 @@ impl UndoLog {
         self.live.contains(&sequence).then(|| Version::decode(self.get_record(sequence)))
     }
 
+    /// Returns the links of the page of the live record `sequence`, and the record's index among them.
+    pub fn get_forward_links(&self, sequence: Sequence) -> (&ForwardLinks, usize) {
+        let (page_index, index) = self.locate_record(sequence);
+        (&self.pages[page_index].forward_links, index)
+    }
+
     /// Saves the encoded version `record`, and returns the number of the change that ends it.
     #[inline]
     pub fn push_record(&mut self, record: &[u8]) -> Sequence {
@@ -125,7 +132,7 @@ impl UndoLog {
         let _scope = self.memory.enter();
         let byte_count = self.pages.back().map_or(0, |page| page.records.get_used_bytes() * 9 / 8);
         let records = VersionPage::with_capacity(byte_count.min(MAX_INITIAL_PAGE_BYTES));
-        self.pages.push_back(Page { records, cleanup_mask: 0 });
+        self.pages.push_back(Page { records, cleanup_mask: 0, forward_links: ForwardLinks::default() });
     }
 
     pub fn mark_for_cleanup(&mut self, sequence: Sequence) {
