@@ -7,7 +7,7 @@ use tidemark_client::{SourceUpdate, StreamAdvance, StreamError, UpdateStream};
 use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_expr::RelationExpr;
 use tidemark_protocol::stream::StreamStart;
-use tidemark_repr::{PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};
+use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};
 use tidemark_store::Partition;
 
 use crate::error_set::ErrorSet;
@@ -33,6 +33,7 @@ pub(crate) enum PipelineError {
 
 /// Computes a view's contents at `as_of`, and then its changes.
 pub(crate) struct Pipeline {
+    collection: CollectionId,
     dataflow: Dataflow,
     stream: UpdateStream,
     /// The sources of the stream.
@@ -58,6 +59,7 @@ impl Pipeline {
         let plan = view.build_plan()?;
         let limits = Limits { memory_limit_bytes: view.worker.config.view_memory_limit_bytes };
         let dataflow = Dataflow::new(&plan)?.with_limits(limits.clone());
+        dataflow.set_collection(view.item.id);
         let (mut sources, mut source_indexes) = (Vec::new(), Vec::new());
         for (source_index, source) in dataflow.get_sources().iter().enumerate() {
             sources.extend(view.list_streams(source)?);
@@ -66,6 +68,7 @@ impl Pipeline {
         let inputs = sources.iter().map(|source| source.partition).collect();
         let stream = view.worker.streams.open(sources, StreamStart::Snapshot { as_of });
         Ok(Self {
+            collection: view.item.id,
             routed_keys: dataflow.get_sources().iter().map(|source| find_routed_key(&source.mfp)).collect(),
             dataflow,
             stream,
@@ -127,6 +130,7 @@ impl Pipeline {
         let rest = match store {
             Some(store) if parallel_slot.is_some() => {
                 let dataflow = Dataflow::new_sharded(&self.plan, worker.config.snapshot_threads, &PoolExecutor)?;
+                dataflow.set_collection(self.collection);
                 self.dataflow = dataflow.with_limits(self.limits.clone());
                 self.step_snapshot_with_writer(inputs, store)?
             }
