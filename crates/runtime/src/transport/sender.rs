@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 use super::{FRAME_HEADER_BYTES, MAX_FRAME_BYTES, RpcError};
 use crate::timing::HEARTBEAT_INTERVAL;
 
-/// A write buffer above this capacity is freed when its connection is idle.
+/// A write buffer keeps this capacity however little its connection sends.
 const RETAINED_BUFFER_BYTES: usize = 1 << 18;
 
 /// This much queued data is written without waiting for [`Sender::replace_write_delay`].
@@ -53,6 +53,8 @@ struct Queue {
     /// `None` while someone writes, and after the connection has ended.
     writer: Option<Writer>,
     writing_bytes: usize,
+    /// The largest `writing_bytes` since the last [`Queue::shrink_buffers`].
+    peak_bytes: usize,
     write_delay: Duration,
     /// Whether the task has been told of `buffer`, or is writing and will see it.
     is_task_notified: bool,
@@ -71,6 +73,7 @@ impl Queue {
             std::mem::swap(&mut self.buffer, &mut writer.buffer);
         }
         self.writing_bytes = writer.buffer.len();
+        self.peak_bytes = self.peak_bytes.max(self.writing_bytes);
         self.has_sent_since_heartbeat = true;
         Some(writer)
     }
@@ -83,12 +86,20 @@ impl Queue {
         has_work
     }
 
+    /// Frees what one large message has left allocated. A buffer is at most half empty after it grows, so four times the
+    /// recent peak is never the result of steady traffic.
+    fn shrink_buffers(&mut self) {
+        let required_bytes = std::mem::take(&mut self.peak_bytes).max(RETAINED_BUFFER_BYTES);
+        for buffer in self.writer.iter_mut().map(|writer| &mut writer.buffer).chain([&mut self.buffer]) {
+            if buffer.capacity() / 4 > required_bytes.max(buffer.len()) {
+                buffer.shrink_to(required_bytes);
+            }
+        }
+    }
+
     fn queue_heartbeat_if_idle(&mut self) {
-        if !std::mem::take(&mut self.has_sent_since_heartbeat)
-            && let Some(writer) = &mut self.writer
-        {
-            writer.buffer.shrink_to(RETAINED_BUFFER_BYTES);
-            self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        let has_sent = std::mem::take(&mut self.has_sent_since_heartbeat);
+        if !has_sent && self.writer.is_some() {
             self.buffer.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
         }
     }
@@ -152,7 +163,11 @@ impl Outbox {
                 None => tokio::select! {
                     biased;
                     () = self.has_data.notified() => self.wait_for_write_delay().await,
-                    _ = heartbeat.tick() => self.queue.lock().queue_heartbeat_if_idle(),
+                    _ = heartbeat.tick() => {
+                        let mut queue = self.queue.lock();
+                        queue.shrink_buffers();
+                        queue.queue_heartbeat_if_idle();
+                    }
                 },
             }
         }
