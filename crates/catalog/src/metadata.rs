@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Stage, Timestamp};
+use tidemark_repr::{CollectionId, Exclusion, LogId, NodeId, PartitionId, SqlResult, Stage, Timestamp};
 use tidemark_timeline::Lane;
 
 pub use crate::copies::{CopyDescriptor, CopyRoutes, ServingRange, ServingRanges};
@@ -120,6 +120,9 @@ pub struct LogDescriptor {
     /// The members that should not lead, because writes would be much slower than with another one.
     #[serde(default)]
     pub avoided_leaders: Vec<NodeId>,
+    /// The latest exclusion. It holds until its node registers again.
+    #[serde(default)]
+    pub exclusion: Option<Exclusion>,
 }
 
 /// One version of the metadata. A clone shares most of its memory.
@@ -276,6 +279,12 @@ impl Metadata {
         let views = self.list_view_partitions().flat_map(|(_, nodes)| nodes);
         let serving_workers = self.serving_ranges.iter().map(|range| &range.node);
         logs.chain(views).chain(serving_workers).filter(|replica| **replica == node).count()
+    }
+
+    /// Returns the exclusion of `log` unless its node has registered since.
+    pub fn find_exclusion(&self, log: LogId) -> Option<&Exclusion> {
+        let exclusion = self.logs.get(&log)?.exclusion.as_ref()?;
+        (self.get_node(exclusion.node)?.incarnation == exclusion.incarnation).then_some(exclusion)
     }
 
     /// Returns the node that relays the feed and the reports of `node`, if it has a relay.

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidemark_repr::{LogPosition, NodeId};
+use tidemark_repr::{Exclusion, Incarnation, LogPosition, NodeId};
 use tidemark_runtime::fs::File;
 use tokio::sync::watch;
 
@@ -260,6 +260,17 @@ impl Group {
     pub fn request_leadership(&self) {
         let leader = self.replica.status.borrow().leader;
         *self.replica.leadership_request.lock() = leader;
+    }
+
+    /// Refuses the running process of the excluded member from now on, and lets a rejoin complete without it.
+    pub fn set_exclusion(&self, exclusion: Option<Exclusion>) {
+        if let Some(Exclusion { node, incarnation, .. }) = exclusion {
+            self.replica
+                .transport
+                .incarnations
+                .record_announcement(node, Incarnation { number: incarnation, nonce: 0 });
+        }
+        *self.replica.exclusion.lock() = exclusion;
     }
 
     /// Stops waiting for [`GroupStatus::awaited_peers`]. This is an operator override: if the local

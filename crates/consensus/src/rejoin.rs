@@ -15,11 +15,15 @@
 //!
 //! A report may come from a superseded process, which does not know what its successor has done since.
 //! That successor has announced itself to the other voters, so the reports must agree on who sent them.
+//!
+//! An [`Exclusion`] stands in for the report of a dead voter. Its position replaces that voter's last one, because no
+//! later entry has been acknowledged, and its term exceeds that voter's. The voter may be only cut off, so every
+//! reporter must already refuse its process.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{LogPosition, NodeId};
+use tidemark_repr::{Exclusion, LogPosition, NodeId};
 
 use crate::wal::Membership;
 use crate::{Incarnations, Term};
@@ -96,6 +100,16 @@ pub fn decide_rejoin(node_id: NodeId, members: &[NodeId], reports: &Reports) -> 
     if missing.is_empty() { Decision::Rejoin } else { Decision::Wait(missing) }
 }
 
+/// Returns whether `exclusion` makes up for the `awaited` reports.
+pub fn is_covered_by_exclusion(exclusion: &Exclusion, awaited: &[NodeId], reports: &Reports) -> bool {
+    let refuses_excluded_process = |report: &Report| {
+        report.incarnations.get(&exclusion.node).is_some_and(|known| known.number == exclusion.incarnation)
+    };
+    let has_valid_report =
+        |node: &NodeId| has_undisputed_report(*node, reports) && refuses_excluded_process(&reports[node]);
+    awaited == [exclusion.node] && exclusion.remaining.iter().all(has_valid_report)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -156,6 +170,23 @@ mod tests {
         };
         assert_eq!(decide([4, 4, 4]), Decision::Rejoin);
         assert_eq!([decide([4, 4, 5]), decide([4, 4, 3])], [wait_for(2), wait_for(2)]);
+    }
+
+    #[test]
+    fn an_exclusion_counts_once_every_remaining_member_refuses_the_process() {
+        let (node, remaining) = (NodeId(3), vec![NodeId(1), NodeId(2)]);
+        let exclusion = Exclusion { node, incarnation: 9, remaining, position: LogPosition::default(), min_term: 1 };
+        let is_covered = |known_numbers: &[u64], awaited: NodeId| {
+            let reports = (1..).map(NodeId).zip(known_numbers).map(|(reporter, &number)| {
+                let incarnations = [(node, tidemark_repr::Incarnation { number, nonce: 0 })].into();
+                (reporter, Report { incarnations, ..Report::default() })
+            });
+            is_covered_by_exclusion(&exclusion, &[awaited], &reports.collect())
+        };
+        assert!(is_covered(&[9, 9], node));
+        assert!(!is_covered(&[9, 4], node));
+        assert!(!is_covered(&[9], node));
+        assert!(!is_covered(&[9, 9], NodeId(4)));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use openraft::ReadPolicy;
 use openraft::raft::{SnapshotResponse, VoteRequest};
 use openraft::type_config::alias::VoteOf;
 use parking_lot::Mutex;
-use tidemark_repr::{LogPosition, NodeId, planted};
+use tidemark_repr::{Exclusion, LogPosition, NodeId, planted};
 use tidemark_runtime::fs::{File, create_private_directory, restrict_permissions};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
@@ -44,6 +44,7 @@ pub struct Replica {
     pub floor: Mutex<Option<LogPosition>>,
     pub committed: watch::Sender<Option<LogPosition>>,
     pub status: watch::Sender<GroupStatus>,
+    pub exclusion: Mutex<Option<Exclusion>>,
     pub liveness: Mutex<Liveness>,
     /// The leader that the next response to an append asks for the leadership.
     pub leadership_request: Mutex<Option<NodeId>>,
@@ -93,6 +94,7 @@ impl Replica {
         Ok(Self {
             id,
             node_id,
+            exclusion: Mutex::default(),
             liveness: Mutex::new(Liveness::new(options.election_timeout)),
             options,
             may_initialize,
@@ -168,6 +170,11 @@ impl Replica {
         // Corruption can remove the vote and leave the snapshot.
         let term = vote.map(|vote| vote.term).max(last.map(crate::Term::from_position));
         Report { term, last, membership, incarnations }
+    }
+
+    /// Returns the last entry that is known from outside the group to be committed.
+    pub fn get_known_committed(&self) -> Option<LogPosition> {
+        self.known_committed.max(self.exclusion.lock().as_ref().map(|exclusion| exclusion.position))
     }
 
     /// Fails if the candidate's log is below the floor.

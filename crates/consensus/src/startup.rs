@@ -8,11 +8,14 @@ use tidemark_repr::{LogPosition, NodeId, planted};
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, RETRY_INTERVAL, WARNING_INTERVAL};
 use tokio::time::{Instant, sleep};
 
-use crate::Result;
-use crate::rejoin::{Decision, Reports, decide_rejoin, find_unreported_nodes, get_floor, get_highest_term};
+use crate::rejoin::{
+    Decision, Report, Reports, decide_rejoin, find_unreported_nodes, get_floor, get_highest_term,
+    is_covered_by_exclusion,
+};
 use crate::replica::Replica;
 use crate::transport::{Request, Response};
 use crate::wal::{Body, LogEntry, Membership, Vote};
+use crate::{Result, Term};
 
 /// The result of [`rejoin_group`].
 pub struct Rejoin {
@@ -67,7 +70,7 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
 /// Returns the error of a group in whose `reports` an entry is missing that is known to be committed.
 fn describe_lost_entries(replica: &Replica, reports: &Reports) -> Option<String> {
     let last = get_floor(reports);
-    let committed = replica.known_committed.filter(|committed| last < Some(*committed))?;
+    let committed = replica.get_known_committed().filter(|committed| last < Some(*committed))?;
     Some(format!(
         "{} is behind its cuts: they cover {} entries, and the most recent replica has {}; start one of its \
          workers on a current data directory, or restore a backup into a new deployment",
@@ -79,6 +82,8 @@ fn describe_lost_entries(replica: &Replica, reports: &Reports) -> Option<String>
 
 /// Asks each relevant peer once, and returns as soon as the reports suffice.
 async fn collect_reports(replica: &Replica, members: &[NodeId], build_request: fn() -> Request) -> (Decision, Reports) {
+    let exclusion = replica.exclusion.lock().clone();
+    let relevant_nodes = [members, exclusion.as_ref().map_or(&[], |exclusion| &exclusion.remaining)].concat();
     let mut reports = Reports::new();
     let mut asked_peers = BTreeSet::new();
     let mut calls = FuturesUnordered::new();
@@ -86,10 +91,16 @@ async fn collect_reports(replica: &Replica, members: &[NodeId], build_request: f
         // Built anew, because a reporter may have been superseded meanwhile.
         reports.insert(replica.node_id, replica.build_report());
         let decision = decide_rejoin(replica.node_id, members, &reports);
-        if !matches!(decision, Decision::Wait(_)) {
-            return (decision, reports);
+        let Decision::Wait(awaited) = &decision else { return (decision, reports) };
+        if let Some(exclusion) = &exclusion
+            && is_covered_by_exclusion(exclusion, awaited, &reports)
+            && get_floor(&reports) >= replica.known_committed.max(Some(exclusion.position))
+        {
+            let term = Some(Term { number: exclusion.min_term, leader: NodeId(0) });
+            reports.insert(exclusion.node, Report { term, ..Report::default() });
+            return (Decision::Rejoin, reports);
         }
-        for peer in find_unreported_nodes(members, &reports) {
+        for peer in find_unreported_nodes(&relevant_nodes, &reports) {
             if asked_peers.insert(peer) {
                 calls.push(async move { (peer, replica.call_peer(peer, build_request()).await) });
             }
@@ -137,7 +148,7 @@ pub async fn refresh_floor(replica: &Replica) -> anyhow::Result<()> {
             && let (Decision::Rejoin, reports) = collect_reports(replica, &members, || Request::GetReport).await
         {
             let mut floor = replica.floor.lock();
-            *floor = get_floor(&reports).min(*floor).max(replica.known_committed);
+            *floor = get_floor(&reports).min(*floor).max(replica.get_known_committed());
         }
     }
 }

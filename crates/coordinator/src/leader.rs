@@ -17,6 +17,7 @@ use tidemark_timeline::{
 
 use crate::config::{Config, to_millis};
 use crate::copies::{CopyPolicy, list_paced_copies};
+use crate::exclusions::exclude_awaited_member;
 use crate::generations::{GenerationPolicy, PlanStages, Review};
 use crate::history::HistoryPolicy;
 use crate::lanes::assign_lanes;
@@ -198,6 +199,7 @@ impl Leader {
             self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;
             let timeout_ms = to_millis(self.config.node_timeout);
             draft.push_changes(self.monitor.update_statuses(draft.get_metadata(), timeout_ms, self.active_ms));
+            self.exclude_awaited_members(&state.metadata, &mut draft);
             draft.push_changes(self.log_leaders.record_sample(&Observations {
                 metadata: draft.get_metadata(),
                 last_cut: state.last_cut,
@@ -219,6 +221,14 @@ impl Leader {
         let metadata_version = command.update.as_ref().map_or(state.metadata.version, |update| update.version);
         command.cut = Arc::new(Cut { previous: state.last_cut, timestamp: time.timestamp, metadata_version, logs });
         command
+    }
+
+    fn exclude_awaited_members(&self, metadata: &Metadata, draft: &mut MetadataDraft) {
+        for &log in metadata.logs.keys() {
+            let Some(position) = self.cut_builder.get_cut_position(log) else { continue };
+            let changes = exclude_awaited_member(draft.get_metadata(), &self.monitor, log, position);
+            draft.push_changes(changes.into_iter().flatten());
+        }
     }
 
     fn review_placement(&mut self, draft: &mut MetadataDraft) {

@@ -8,6 +8,7 @@
 
 mod config;
 mod copies;
+mod exclusions;
 mod generations;
 mod history;
 mod lanes;

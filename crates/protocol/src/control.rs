@@ -265,6 +265,8 @@ pub struct LogStatus {
     pub recoverable_timestamp: Timestamp,
     /// The voters, if this replica leads.
     pub leader_voters: Option<Vec<NodeId>>,
+    /// The peers without which this replica cannot rejoin.
+    pub awaited_peers: Vec<NodeId>,
 }
 
 /// The request to commit a transaction that is prepared in all its logs.

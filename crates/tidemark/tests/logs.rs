@@ -221,7 +221,23 @@ async fn replicas_move_off_a_dead_and_off_a_drained_worker() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restarted_replica_waits_for_a_lost_peer_until_the_override() {
+async fn a_restarted_replica_waits_for_two_lost_peers_until_the_override() {
+    let cluster = start_cluster(&["--restart-delay=100ms", "--ingest-workers=5", "--set=coordinator.log-replicas=5"]);
+    let workload = Workload::start(&cluster).await;
+    for name in ["ingest-3", "ingest-4"] {
+        cluster.get_node(name).send_signal(libc::SIGSTOP);
+    }
+    restart_node(&cluster, "ingest-1", |_| {}).await;
+    let is_waiting = |(node, state): &(String, String)| node == "ingest-1" && state.starts_with("ingest-");
+    wait_until("ingest-1 waits for a peer", || list_replicas(&cluster).iter().any(is_waiting)).await;
+    let arguments = ["force-rejoin", "--without=ingest-3", "--without=ingest-4"];
+    wait_until("the override succeeds", || cluster.run_tool(&arguments).status.success()).await;
+    workload.wait_for_commits().await;
+    workload.stop_and_verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_survives_a_silent_member_and_the_restart_of_another() {
     let cluster = start_cluster(&["--restart-delay=100ms"]);
     let workload = Workload::start(&cluster).await;
     let refusal = cluster.run_tool(&["force-rejoin", "--without=ingest-2"]);
@@ -229,11 +245,14 @@ async fn a_restarted_replica_waits_for_a_lost_peer_until_the_override() {
 
     cluster.get_node("ingest-2").send_signal(libc::SIGSTOP);
     restart_node(&cluster, "ingest-1", |_| {}).await;
-    let waiting = ("ingest-1".to_owned(), "ingest-2".to_owned());
-    wait_until("ingest-1 waits for ingest-2", || list_replicas(&cluster).contains(&waiting)).await;
-    wait_until("the override succeeds", || cluster.run_tool(&["force-rejoin", "--without=ingest-2"]).status.success())
-        .await;
     workload.wait_for_commits().await;
+    restart_node(&cluster, "ingest-0", |_| {}).await;
+    workload.wait_for_commits().await;
+
+    let excluded = cluster.get_node("ingest-2");
+    excluded.send_signal(libc::SIGCONT);
+    wait_until("the excluded process has exited", || cluster.get_node("ingest-2").pid != excluded.pid).await;
+    wait_until_replicated(&cluster).await;
     workload.stop_and_verify(&cluster).await;
 }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
+use tidemark_repr::{CollectionId, Exclusion, LogId, LogPosition, NodeId, Timestamp};
 
 use crate::{LogAdvance, LogHead, TransactionId};
 
@@ -45,6 +45,11 @@ impl<Dependencies> CutBuilder<Dependencies> {
 
     fn get_position(&self, log: LogId) -> Option<LogPosition> {
         self.heads.get(&log).map(|(_, head)| head.position).or(self.positions.get(&log).copied())
+    }
+
+    /// Returns the position of `log` in the last cut that was built.
+    pub fn get_cut_position(&self, log: LogId) -> Option<LogPosition> {
+        self.positions.get(&log).copied()
     }
 
     /// Returns whether `head` is news.
@@ -91,8 +96,11 @@ impl<Dependencies> CutBuilder<Dependencies> {
         }
         self.decisions.retain(|id, _| timestamp <= id.deadline);
         let positions = &self.positions;
-        let is_covered =
-            |(log, prepare): &(LogId, LogPosition)| positions.get(log).is_some_and(|cut| cut.index >= prepare.index);
+        let is_covered = |(log, prepare): &(LogId, LogPosition)| {
+            positions
+                .get(log)
+                .is_some_and(|cut| cut.index >= prepare.index && !Exclusion::separates_entries(*prepare, *cut))
+        };
         for (id, decision) in self.decisions.extract_if(.., |_, decision| decision.prepares.iter().all(is_covered)) {
             let is_committed = try_commit(&decision);
             if !is_committed {
@@ -143,6 +151,18 @@ mod tests {
         builder.record_head(REPORTER, build_head(0, 5));
         builder.discard_heads(REPORTER);
         assert_eq!(builder.build_advances(20, 0, |_| true), []);
+    }
+
+    #[test]
+    fn a_prepare_from_before_an_exclusion_is_not_covered_by_later_entries() {
+        for (term, expected_count) in [(2, 1), (1 + Exclusion::TERM_GAP, 0)] {
+            let (mut builder, id) = (CutBuilder::new([]), TransactionId { deadline: 20, nonce: 1 });
+            let prepares = vec![(LogId(0), build_position(1))];
+            builder.record_decision(CommitDecision { id, prepares, tables: Vec::new(), dependencies: () });
+            let position = LogPosition { term, ..build_position(2) };
+            builder.record_head(REPORTER, LogHead { position, ..build_head(0, 2) });
+            assert_eq!(builder.build_advances(10, 0, |_| true)[0].commits.len(), expected_count);
+        }
     }
 
     #[test]

@@ -216,10 +216,20 @@ impl Cluster {
         process.kill().await
     }
 
-    fn check_running(&self, node: usize) -> anyhow::Result<()> {
+    fn ensure_running(&self, node: usize) -> anyhow::Result<()> {
         let status = self.processes[node].lock().as_ref().and_then(|process| process.wait_for_exit().now_or_never());
         let Some(status) = status else { return Ok(()) };
         let (name, log) = (self.topology.get_node_name(node), self.read_log(node));
+        // A service manager restarts a worker that the coordinators have excluded from a log.
+        let is_exclusion = |line: &str| line.contains("excluding a member") && line.contains(&format!("\"{name}\""));
+        let mut coordinator_logs = self.topology.list_coordinators().map(|coordinator| self.read_log(coordinator));
+        let last_error = log.lines().rfind(|line| line.to_lowercase().contains("error"));
+        if status == Some(1)
+            && last_error.is_some_and(|line| line.contains("excluded from a log"))
+            && coordinator_logs.any(|log| log.lines().any(is_exclusion))
+        {
+            return self.start_node(node);
+        }
         anyhow::bail!("{name} exited by itself with {status:?}: {}", log.lines().last().unwrap_or_default())
     }
 
@@ -233,7 +243,7 @@ impl Cluster {
 
     /// Returns the process of `node`, which must be running.
     pub fn get_process(&self, node: usize) -> anyhow::Result<Arc<dyn Process>> {
-        self.check_running(node)?;
+        self.ensure_running(node)?;
         self.processes[node]
             .lock()
             .clone()
@@ -282,7 +292,7 @@ impl Cluster {
         let started_at = Instant::now();
         for frontend_index in 0..self.topology.list_frontends().len() {
             loop {
-                self.list_nodes().try_for_each(|node| self.check_running(node))?;
+                self.list_nodes().try_for_each(|node| self.ensure_running(node))?;
                 let nodes =
                     self.query_nodes(frontend_index, "SELECT name FROM tidemark.nodes WHERE status = 'up'").await;
                 if nodes.as_ref().is_ok_and(|nodes| nodes.len() == self.list_nodes().len()) {

@@ -109,6 +109,10 @@ pub enum FaultKind {
     QuorumPartition,
     /// The other two coordinators are killed or paused for longer than a table retains its history.
     QuorumLoss,
+    /// The node is cut off, and another ingest worker restarts. Writes must resume before the node returns.
+    RestartWithoutPeer,
+    /// The same with an older disk, after the two have committed entries that no cut names.
+    RollbackWithoutPeer,
     /// The other serving workers are killed, and restarted once the node has all key ranges.
     KillOtherServingWorkers,
     /// All serving workers are killed, and restarted once every session has succeeded without them.
@@ -230,6 +234,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[ForeignDirectory], &Target::ALL[..3]);
     add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);
+    add_types(&[RestartWithoutPeer, RollbackWithoutPeer], &[Target::Ingest]);
     add_types(&[DelayedFeed], &[Target::Frontend]);
     add_types(&[KillOtherServingWorkers, KillAllServingWorkers], &[Target::Serving]);
     types

@@ -148,7 +148,12 @@ fn a_lost_log_replica_retires_once_the_new_voters_are_reported() {
     harness.run_for(7000);
     let log = harness.state.metadata.logs[&LogId(0)].clone();
     assert_eq!((log.replicas, log.retiring), (vec![a, c, spare], vec![b]));
-    let status = LogStatus { log: LogId(0), recoverable_timestamp: 0, leader_voters: Some(vec![spare, c, a]) };
+    let status = LogStatus {
+        awaited_peers: Vec::new(),
+        log: LogId(0),
+        recoverable_timestamp: 0,
+        leader_voters: Some(vec![spare, c, a]),
+    };
     harness.send_report(a, Report::LogStatus(status));
     harness.run_for(600);
     assert_eq!(harness.count_replicas([b]), [0]);
@@ -183,7 +188,12 @@ fn preferred_leaders_spread_again_after_replacements() {
         harness.silent.clear();
         for (log, descriptor) in harness.state.metadata.logs.clone().iter() {
             let (log, leader) = (*log, descriptor.replicas[0]);
-            let status = LogStatus { log, recoverable_timestamp: 0, leader_voters: Some(descriptor.replicas.clone()) };
+            let status = LogStatus {
+                awaited_peers: Vec::new(),
+                log,
+                recoverable_timestamp: 0,
+                leader_voters: Some(descriptor.replicas.clone()),
+            };
             harness
                 .send_report(leader, Report::LogHead(LogHead { log, position: build_position(1), tables: Vec::new() }));
             harness.send_report(leader, Report::LogStatus(status));
@@ -250,7 +260,12 @@ fn cuts_are_discarded_only_once_every_live_replica_has_stored_them() {
         );
         harness.send_report(
             node,
-            Report::LogStatus(LogStatus { log: LogId(0), recoverable_timestamp: through, leader_voters: None }),
+            Report::LogStatus(LogStatus {
+                awaited_peers: Vec::new(),
+                log: LogId(0),
+                recoverable_timestamp: through,
+                leader_voters: None,
+            }),
         );
         harness.run_for(200);
     }

@@ -1,7 +1,8 @@
 //! Connects the sequencer of a leading replica to the Raft group and to the coordinator.
 //!
 //! A term starts with an empty barrier entry. Once that is committed, the log before it is final, and
-//! every later entry of the term comes from the sequencer that is built from that log.
+//! every later entry of the term comes from the sequencer that is built from that log. Frontends learn of the
+//! term only once a cut names the barrier. Until then an exclusion could undo it, and with it the term's rejections.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,6 +45,8 @@ pub(super) struct AppendEvent {
 
 struct ActiveTerm {
     term: Term,
+    /// The index of the barrier, until an applied cut covers it.
+    uncut_barrier: Option<u64>,
     sequencer: Sequencer<Responder>,
     batches: mpsc::UnboundedSender<AppendedBatch>,
     events: mpsc::UnboundedReceiver<AppendEvent>,
@@ -159,8 +162,15 @@ impl Leadership {
         let mut reporter = JoinSet::new();
         reporter.spawn(heads.follow_commits(batch_receiver, event_sender));
         let sequencer = Sequencer::new(limits, state, &records, barrier);
-        let active = ActiveTerm { term, sequencer, batches, events, in_flight_count: 0, _reporter: reporter };
-        *context.serving_term.lock() = Some(term);
+        let active = ActiveTerm {
+            term,
+            uncut_barrier: Some(barrier.index),
+            sequencer,
+            batches,
+            events,
+            in_flight_count: 0,
+            _reporter: reporter,
+        };
         tracing::info!(log = %context.log, term = term.number, "started leading");
         self.phase = Phase::Leading(Box::new(active));
         Ok(())
@@ -198,6 +208,10 @@ impl Leadership {
         let Phase::Leading(active) = &mut self.phase else {
             return Ok(());
         };
+        if active.uncut_barrier.is_some_and(|index| index < state.get_next_index()) {
+            active.uncut_barrier = None;
+            *self.context.serving_term.lock() = Some(active.term);
+        }
         while active.in_flight_count < MAX_BATCHES_IN_FLIGHT {
             let records = active.sequencer.take_batch(state, tables);
             if records.is_empty() {

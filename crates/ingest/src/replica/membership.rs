@@ -40,11 +40,14 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
             members.clone_from(&descriptor.replicas);
             context.group.set_members(members.clone());
         }
+        context.group.set_exclusion(metadata.find_exclusion(context.log).cloned());
+        let awaited_peers = status.awaited_peers.clone();
         let leader_voters = status.leading_term.map(|_| status.voters.clone());
         let report = LogStatus {
             log: context.log,
             recoverable_timestamp: *recoverable_updates.borrow_and_update(),
             leader_voters,
+            awaited_peers,
         };
         if reported.as_ref() != Some(&report) {
             control.report_log_status(reported.insert(report).clone());

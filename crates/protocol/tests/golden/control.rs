@@ -68,6 +68,13 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
         replicas: vec![NODE],
         retiring: Vec::new(),
         created_at: 2,
+        exclusion: Some(tidemark_repr::Exclusion {
+            node: NODE,
+            incarnation: 3,
+            remaining: vec![NODE],
+            position: Default::default(),
+            min_term: 4,
+        }),
         is_initialized: true,
         avoided_leaders: vec![NODE],
     };
@@ -139,7 +146,12 @@ fn feed_messages_keep_their_bytes() {
         Report::Frontiers(build_frontiers()),
         Report::Upper(1),
         Report::LogHead(LogHead { log: LogId(1), position: POSITION, tables: vec![(COLLECTION, 2)] }),
-        Report::LogStatus(LogStatus { log: LogId(1), recoverable_timestamp: 2, leader_voters: Some(vec![NODE]) }),
+        Report::LogStatus(LogStatus {
+            awaited_peers: Vec::new(),
+            log: LogId(1),
+            recoverable_timestamp: 2,
+            leader_voters: Some(vec![NODE]),
+        }),
         Report::Holds(holds),
         Report::Archives([(PARTITION, ARCHIVE)].into()),
         Report::RoundTrips([(NODE, 1)].into()),

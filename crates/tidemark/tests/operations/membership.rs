@@ -123,7 +123,7 @@ async fn a_rolling_restart_fails_no_read_on_the_surviving_frontends() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_overrides_resume_groups_that_wait_for_a_lost_member() {
+async fn groups_that_wait_for_a_lost_member_resume() {
     let mut deployment = SecureDeployment::start().await;
     let workload = deployment.start_workload().await;
     let mut start = workload.get_elapsed();
@@ -144,14 +144,7 @@ async fn the_overrides_resume_groups_that_wait_for_a_lost_member() {
     deployment.start_node("ingest-1", &[]);
     wait_until_count(&deployment.connect(0).await, "tidemark.nodes WHERE name = 'ingest-2' AND status = 'down'", 1)
         .await;
-    wait_until(async || match expect_success(deployment.run_tool(&["logs"]).await) {
-        logs if logs.contains("waiting for ingest-2") => Ok(()),
-        logs => Err(logs),
-    })
-    .await;
-    assert_eq!(deployment.get_http_client("ingest-1").fetch_path("/readyz").await.0, 503);
-    expect_success(deployment.run_tool(&["force-rejoin", "--without=ingest-2"]).await);
     deployment.wait_until_all_ready().await;
-    finish_step(&workload, "log override", start).await;
+    finish_step(&workload, "log exclusion", start).await;
     check_history(workload).await;
 }

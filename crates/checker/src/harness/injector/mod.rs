@@ -1,6 +1,7 @@
 //! Applies a fault to a cluster and undoes it.
 
 mod burst;
+mod exclusion;
 mod identity;
 mod operations;
 mod partitions;
@@ -249,6 +250,8 @@ impl Injector<'_> {
             FaultKind::KillOtherServingWorkers => self.restart_serving_workers(Some(node)).await?,
             FaultKind::KillAllServingWorkers => self.restart_serving_workers(None).await?,
             FaultKind::QuorumPartition => self.partition_coordinators().await,
+            FaultKind::RestartWithoutPeer => self.restart_without_peer(false).await?,
+            FaultKind::RollbackWithoutPeer => self.restart_without_peer(true).await?,
             FaultKind::QuorumLoss => self.stop_other_coordinators().await?,
         }
         Ok(())
