@@ -30,7 +30,18 @@ not. The interval between cuts follows the round trip and the number of workers.
 | Lanes, the health rule and prefetches | 15.2/59.9 | 159/3,588; the host withheld 2.2 cores of one frontend |
 | The same at 1,000 reads/s | 6.9/16.5 | 90/197 |
 
-Lanes and prefetches were built together, so their shares of the gain are not known.
+Lanes and prefetches were built together. Later, each step was switched off by itself in an experimental build near 2f430da, with serving workers.
+The first three rows alternated on one cluster; the last followed on the same machines after a new installation. Two runs of 20 s each, with one burst.
+
+| Switched off | Dashboard | Write |
+|---|---|---|
+| Nothing | 4.9/17.8, 4.6/13.9 | 83/274, 69/122 |
+| Prefetches: the oracle first, then peeks | 11.9/39.7, 11.5/32.1 | 86/218, 78/191 |
+| Pacing on the faster lane: wait for both | 5.2/16.6, 4.2/15.0 | 79/211, 80/217 |
+| Placing chains together | 5.4/15.8, 5.5/18.2 | 97/614, 88/565 |
+
+Prefetches give reads a factor of 2.3, and halve a frontend's packets. Chains give the writes' tail a factor of 2 to 5, more than the traffic model's 1.5.
+I expected the faster lane to shorten that tail too, but on healthy machines the difference is within the noise. Its use is that a slow or dead machine needs no detection.
 
 ## Wrong guesses
 
@@ -38,7 +49,3 @@ Lanes and prefetches were built together, so their shares of the gain are not kn
   the write p99 was 440 to 1,050. Seven of 13 log leaders were on two machines: the policy balanced workers, and five workers share a machine.
   With leaders spread over hosts, the next cluster had 111/305 over 60 s.
 - I expected a lower priority for subscriptions to protect reads: 6.3/30.0 against 5.5/23.6. Reverted.
-
-## Left
-
-Raft's election timeouts and the node timeout are still constants. None of the shortcuts for writes is built, except placing chains together.

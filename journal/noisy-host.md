@@ -35,8 +35,24 @@ Three alternating runs of 60 s; `docs/benchmarks.md` has all figures.
 | Competing, write | 69, 56, 61 | 79, 70, 71 | 1.17 | |
 
 The first goal is met for latency; in the quiet runs the frontends use 0.2 to 0.3 cores more. The second is missed, and the ratio of 0.93 is within the spread.
-It needs 3.5 ms, and `SELECT 1` has a p99 of 4.2 to 4.5 ms. The kernel's tick is 4 ms, so the probable cause is a woken thread that fails to preempt and
-waits for that tick. No scheduler trace was taken to confirm it. The slower writes are probably the price of pacing without the 25 ms limit, which was not timed by itself.
+It needs 3.5 ms, and `SELECT 1` has a p99 of 4.2 to 4.5 ms. The slower writes are probably the price of pacing without the 25 ms limit, which was not timed by itself.
+
+## The bottleneck
+
+A short slice lets a woken thread preempt only while it has not exceeded its fair share, and against a spinning process that is half a core. To test that, a script
+changed nice values from outside, at b22c3a9. Three runs of 10 s under competition, with a host wait of 8, 3 and 3 s for all cases together.
+
+| Nice of the servers' reading threads, of their others, of the driver's readers | Dashboard p99 | `SELECT 1` p99 |
+|---|---|---|
+| 0, 0, 0 | 6.8, 6.6, 7.6 | 4.5, 5.0, 6.2 |
+| -10, 0, 0 | 5.7, 5.2, 6.0 | 4.2, 3.9, 4.0 |
+| -20, -10, 0 | 6.1, 6.3, 6.2 | 4.9, 4.5, 5.0 |
+| 0, 0, -10 | 6.8, 5.2, 5.2 | 5.5, 4.0, 3.7 |
+| -10, 0, -10 | 4.4, 4.0, 3.7 | 3.4, 2.6, 3.0 |
+| -20, -10, -20 | 2.7, 2.9, 2.5 | 1.9, 1.7, 1.8 |
+
+So the whole loss is the kernel's sharing of cores, and the driver suffers it as much as the servers. No priority of the servers alone comes near half.
+The servers do not raise their own priority: it gains a sixth, needs a privilege, and lets a flood of reads starve Raft and the machine's other programs.
 
 ## Wrong guesses
 

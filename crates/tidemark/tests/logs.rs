@@ -222,16 +222,18 @@ async fn replicas_move_off_a_dead_and_off_a_drained_worker() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_replica_waits_for_two_lost_peers_until_the_override() {
-    let cluster = start_cluster(&["--restart-delay=100ms", "--ingest-workers=5", "--set=coordinator.log-replicas=5"]);
+    let cluster = start_cluster(&["--restart-delay=100ms"]);
     let workload = Workload::start(&cluster).await;
-    for name in ["ingest-3", "ingest-4"] {
+    for name in ["ingest-0", "ingest-2"] {
         cluster.get_node(name).send_signal(libc::SIGSTOP);
     }
     restart_node(&cluster, "ingest-1", |_| {}).await;
     let is_waiting = |(node, state): &(String, String)| node == "ingest-1" && state.starts_with("ingest-");
     wait_until("ingest-1 waits for a peer", || list_replicas(&cluster).iter().any(is_waiting)).await;
-    let arguments = ["force-rejoin", "--without=ingest-3", "--without=ingest-4"];
+    let arguments = ["force-rejoin", "--without=ingest-0", "--without=ingest-2"];
     wait_until("the override succeeds", || cluster.run_tool(&arguments).status.success()).await;
+    wait_until("ingest-1 has rejoined", || !list_replicas(&cluster).iter().any(is_waiting)).await;
+    cluster.get_node("ingest-0").send_signal(libc::SIGCONT);
     workload.wait_for_commits().await;
     workload.stop_and_verify(&cluster).await;
 }
