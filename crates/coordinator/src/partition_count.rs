@@ -2,11 +2,11 @@
 
 use crate::loads::Cost;
 
-/// A range that costs more is split. Writes come in bursts of twice the mean rate, in which a range must still leave its
-/// core idle for much of each cut, and its state must be rebuilt within seconds after a failure.
-const MAX_RANGE_COST: Cost = Cost { millicores: 300, state_bytes: 1 << 30 };
+/// A range that costs more is split. Every write waits for the slowest step of its cut, also in a burst of twice the mean
+/// rate, and the state of a range must be rebuilt within seconds after a failure.
+const MAX_RANGE_COST: Cost = Cost { millicores: 200, state_bytes: 1 << 30 };
 /// A split aims at this fraction of the maximum, so that a growing view is not split again soon.
-const SPLIT_UTILIZATION: f64 = 0.6;
+const SPLIT_UTILIZATION: f64 = 0.7;
 /// Ranges are merged only if they then cost at most this fraction of the maximum, so that no load alternates between two counts.
 const MERGE_UTILIZATION: f64 = 0.3;
 /// The load must stay that low for this long. A merge saves only messages, and a feed that pauses needs its partitions back at once.
@@ -62,7 +62,7 @@ mod tests {
     fn the_count_follows_the_scarcer_resource_up_to_the_number_of_workers() {
         let choose =
             |millicores, state_bytes| CountPolicy::default().choose_count(&[Cost { millicores, state_bytes }], 12, 0);
-        assert_eq!([0, 300, 301, 700, 1400, 8000].map(|millicores| choose(millicores, 1 << 20)), [1, 1, 2, 4, 8, 12]);
+        assert_eq!([0, 200, 201, 500, 1100, 8000].map(|millicores| choose(millicores, 1 << 20)), [1, 1, 2, 4, 8, 12]);
         assert_eq!([1 << 30, 4 << 30].map(|state_bytes| choose(10, state_bytes)), [1, 8]);
     }
 

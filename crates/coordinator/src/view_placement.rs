@@ -97,6 +97,8 @@ struct Placer<'a> {
     metadata: &'a Metadata,
     /// The sum of the weights of each worker's replicas.
     loads: BTreeMap<NodeId, usize>,
+    /// The same for generations that are being replaced. A new replica would hydrate slowly beside an overloaded one.
+    outgoing_loads: BTreeMap<NodeId, usize>,
     range_counts: BTreeMap<NodeId, usize>,
     /// The number of ranges that a worker has of each generation with several.
     sibling_counts: BTreeMap<(u32, NodeId), usize>,
@@ -107,9 +109,6 @@ struct Placer<'a> {
 /// Returns the weight of each range of `generation`. Until it is measured, its ranges share the cost of a predecessor.
 fn list_weights(item: &Item, layout: &Layout, generation: &Generation, loads: &ViewLoads) -> Vec<usize> {
     let range_count = generation.replicas.len();
-    if generation.id != layout.get_pending().unwrap_or(layout.get_current()).id {
-        return vec![0; range_count];
-    }
     let count_units = |cost: Cost| cost.divide_by(UNIT_COST) as usize;
     if let Some(costs) = loads.find_range_costs(item.id, generation, Period::Sustained, |_| true) {
         return costs.into_iter().map(|cost| BASE_WEIGHT + count_units(cost)).collect();
@@ -124,6 +123,7 @@ pub(crate) fn place_views(metadata: &Metadata, loads: &ViewLoads, health: &impl 
     let mut placer = Placer {
         metadata,
         loads: BTreeMap::new(),
+        outgoing_loads: BTreeMap::new(),
         range_counts: BTreeMap::new(),
         sibling_counts: BTreeMap::new(),
         new_replicas: BTreeMap::new(),
@@ -133,9 +133,14 @@ pub(crate) fn place_views(metadata: &Metadata, loads: &ViewLoads, health: &impl 
         let (Some(view), Some(layout)) = (item.as_materialized_view(), metadata.layouts.get(&item.id)) else {
             continue;
         };
+        let newest = layout.get_pending().unwrap_or(layout.get_current());
         for generation in layout.list_generations() {
             for (index, weight) in list_weights(item, layout, generation, loads).into_iter().enumerate() {
-                let range = Range { item, generation, index, weight };
+                let range =
+                    Range { item, generation, index, weight: if generation.id == newest.id { weight } else { 0 } };
+                for node in range.get_replicas() {
+                    *placer.outgoing_loads.entry(*node).or_default() += weight - range.weight;
+                }
                 range.get_replicas().iter().for_each(|node| placer.count_replica(&range, *node));
                 ranges_by_cluster.entry(view.cluster).or_default().push(range);
             }
@@ -205,13 +210,13 @@ impl Placer<'_> {
                 changes.push(range.build_change(replicas));
             }
         }
-        for group in workers.list_groups(self.metadata) {
-            // Moves in both lanes could name the same range.
-            if is_settled && changes.is_empty() {
-                changes = self.rebalance_ranges(ranges, &group);
-            }
+        if !is_settled {
+            return changes;
         }
-        changes
+        // A range that moves in one lane leaves this list, so that no two changes name it.
+        let mut movable: Vec<_> =
+            ranges.iter().rev().filter(|range| range.weight > 0 && range.generation.valid_from.is_some()).collect();
+        workers.list_groups(self.metadata).iter().flat_map(|group| self.rebalance_ranges(&mut movable, group)).collect()
     }
 
     fn place_range(&mut self, range: &Range, workers: &ClusterWorkers, health: &impl WorkerHealth) -> Vec<NodeId> {
@@ -222,7 +227,8 @@ impl Placer<'_> {
         while !workers.is_satisfied_by(metadata, &kept) {
             let rank_node = |node: NodeId| {
                 // A view joins an input on a somewhat busier worker, which saves a hop per cut.
-                let (is_remote, load) = (!input_nodes.contains(&node), self.get_load(node));
+                let is_remote = !input_nodes.contains(&node);
+                let load = self.get_load(node) + self.outgoing_loads.get(&node).copied().unwrap_or(0);
                 let load = load + usize::from(is_remote) * range.weight.max(load / UNEVEN_DIVISOR);
                 (self.count_siblings(range, node), load, is_remote)
             };
@@ -245,17 +251,15 @@ impl Placer<'_> {
         [leaving, kept].concat()
     }
 
-    /// Starts moving ranges among `workers`, by adding a surplus replica to each.
-    fn rebalance_ranges(&mut self, ranges: &[Range], workers: &[NodeId]) -> Vec<MetadataChange> {
-        let mut movable: Vec<_> =
-            ranges.iter().rev().filter(|range| range.weight > 0 && range.generation.valid_from.is_some()).collect();
+    /// Removes ranges from `movable` and starts moving them among `workers`, by adding a surplus replica to each.
+    fn rebalance_ranges(&mut self, movable: &mut Vec<&Range>, workers: &[NodeId]) -> Vec<MetadataChange> {
         let (mut changes, mut last_pair) = (Vec::new(), None);
         while changes.len() < MIN_CONCURRENT_MOVES.max(workers.len() / 2) {
             // A pair is evened out well below the threshold, so that noise does not start its next move.
             let next_move = last_pair
-                .and_then(|(source, target)| Some((self.choose_range(&movable, source, target)?, source, target)))
-                .or_else(|| self.find_separating_move(&movable, workers))
-                .or_else(|| self.find_balancing_move(&movable, workers));
+                .and_then(|(source, target)| Some((self.choose_range(movable, source, target)?, source, target)))
+                .or_else(|| self.find_separating_move(movable, workers))
+                .or_else(|| self.find_balancing_move(movable, workers));
             let Some((position, source, target)) = next_move else { break };
             last_pair = Some((source, target));
             let range = movable.remove(position);

@@ -105,7 +105,7 @@ fn workers_with_equally_many_views_even_out_their_measured_load_and_keep_chains(
     assert!(
         ["busy_a", "busy_b", "busy_c"].iter().all(|view| get_worker(&harness, view) == get_worker(&harness, "reader"))
     );
-    let measure = |view: &str, id, _| build_load(id, if view.starts_with("busy") { 250 } else { 1 });
+    let measure = |view: &str, id, _| build_load(id, if view.starts_with("busy") { 150 } else { 1 });
     harness.run_with_loads(5_000, measure);
     assert_ne!(get_worker(&harness, "busy_a"), get_worker(&harness, "busy_b"));
     assert_eq!(get_worker(&harness, "busy_c"), get_worker(&harness, "reader"));
