@@ -29,7 +29,7 @@ pub use peek::{
     MAX_PREFETCH_PEEK_COUNT, PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch, concatenate_batches,
 };
 pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream};
-pub use write::WriteClient;
+pub use write::{ReadReservation, WriteClient};
 
 /// What a role needs from its process.
 #[derive(Clone)]

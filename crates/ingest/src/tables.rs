@@ -270,6 +270,7 @@ impl TableReader for Tables {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_expr::{Mfp, ScalarExpr};
     use tidemark_protocol::write::UPSERT;
     use tidemark_repr::{CollectionId, Datum};
 
@@ -301,6 +302,30 @@ mod tests {
             let key = Key::pack([Datum::Int(expected[0])]);
             assert_eq!(tables.get_current_row(PARTITION, &key), Some(pack_row(expected)));
         }
+    }
+
+    #[test]
+    fn a_snapshot_below_the_since_of_a_large_table_is_compared_by_an_index() {
+        let mut tables = Tables::default();
+        let rows = Vec::from_iter((0..=MAX_COMPARED_ROW_COUNT as i64).map(|id| [id, id]));
+        apply_rows(&mut tables, 10, &Vec::from_iter(rows.iter().map(|row| &row[..])));
+        apply_rows(&mut tables, 20, &[&[5, 6]]);
+        tables.tables[&PARTITION].store.compact(&tidemark_store::Retention {
+            since: 21,
+            index_since: 21,
+            snapshots: vec![11],
+        });
+        let count_changes = |value: i64, indexes| {
+            let predicate = ScalarExpr::new_equality(ScalarExpr::Column(1), ScalarExpr::new_literal(value));
+            let reads = PartitionReads {
+                filters: vec![Mfp::new(2).filter([predicate])],
+                indexes,
+                ..PartitionReads::new(PARTITION)
+            };
+            Some(tables.get_changes(&reads, 11)?.iter().map(|batch| batch.rows.len()).sum::<usize>())
+        };
+        assert_eq!([4, 5, 6].map(|value| count_changes(value, vec![vec![1]])), [Some(0), Some(1), Some(1)]);
+        assert_eq!(count_changes(4, Vec::new()), None);
     }
 
     #[test]

@@ -53,7 +53,7 @@ enum AttemptError {
 /// Commits transactions. Clones share connections and the knowledge of leaders.
 #[derive(Clone)]
 pub struct WriteClient {
-    workers: Arc<Workers>,
+    pub(super) workers: Arc<Workers>,
     routes: Arc<Routes>,
 }
 
@@ -128,10 +128,12 @@ impl WriteClient {
         Err(publication.map_or_else(|_| build_timeout_error(), |_| CommitError::Refused(error)))
     }
 
+    pub(super) fn ensure_route(&self, log: LogId) -> Arc<LogRoute> {
+        self.routes.lock().entry(log).or_insert_with(|| Arc::new(LogRoute::new(log, self.workers.clone()))).clone()
+    }
+
     fn build_part(&self, log: LogId, request: CommitRequest) -> Part {
-        let mut routes = self.routes.lock();
-        let route = routes.entry(log).or_insert_with(|| Arc::new(LogRoute::new(log, self.workers.clone())));
-        Part { log, route: route.clone(), request: Arc::new(request) }
+        Part { log, route: self.ensure_route(log), request: Arc::new(request) }
     }
 
     async fn commit_parts(
@@ -243,7 +245,7 @@ fn build_attempt_error(delivery: Delivery, log: LogId) -> AttemptError {
 }
 
 /// Splits `request` by log and checks the size of each part.
-fn split_request(
+pub(super) fn split_request(
     request: CommitRequest,
     dependencies: &CatalogDependencies,
     catalog: &Catalog,
@@ -258,6 +260,7 @@ fn split_request(
     };
     let create_part = || CommitRequest {
         read_timestamp: request.read_timestamp,
+        reservation: request.reservation,
         catalog_version: catalog.get_version(),
         ..CommitRequest::default()
     };

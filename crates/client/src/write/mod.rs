@@ -1,7 +1,9 @@
 //! The client of the [write protocol](tidemark_protocol::write).
 
 mod client;
+mod reservation;
 mod round_trips;
 mod route;
 
 pub use client::WriteClient;
+pub use reservation::ReadReservation;

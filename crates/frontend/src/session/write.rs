@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use tidemark_client::ReadReservation;
+use tidemark_protocol::write::PartitionReads;
 use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
@@ -26,6 +28,14 @@ use crate::statement::Action;
 
 /// An autocommit statement that still conflicts after this time fails with 40001.
 pub(super) const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
+/// A statement that has conflicted for this long reserves its reads for each further attempt.
+const RESERVATION_DELAY: Duration = Duration::from_millis(500);
+/// A reservation lasts this long, plus twice the execution time of the last attempt. It ends earlier with its statement.
+const MIN_RESERVATION_LIFETIME: Duration = Duration::from_secs(1);
+/// A statement that needs more reserves nothing, because the delayed writes would come near their timeout.
+const MAX_RESERVATION_LIFETIME: Duration = Duration::from_secs(8);
+/// Statements with so few keys take equally long, so each wins often enough without a reservation.
+const MAX_UNRESERVED_KEY_COUNT: usize = 16;
 /// The bound of the random pause between attempts. It spreads the sessions that contend for one row.
 const CONFLICT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(32));
 
@@ -119,7 +129,8 @@ impl Session {
         if !is_autocommit {
             return self.buffer_write(prepared, parameters, copy_data).await;
         }
-        let retry_deadline = Instant::now() + MAX_RETRY_TIME;
+        let start = Instant::now();
+        let (retry_deadline, mut attempt_start, mut reservation) = (start + MAX_RETRY_TIME, start, None);
         let mut backoff = CONFLICT_BACKOFF;
         let mut unconfirmed = self.buffer_unconfirmed_write(prepared, parameters, copy_data).await?;
         loop {
@@ -128,6 +139,7 @@ impl Session {
                 None => self.buffer_write(prepared, parameters, copy_data).await?,
             };
             let read_timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
+            let next_reservation = reservation.as_ref().and_then(|held| self.attach_reservation(held, attempt_start));
             match self.commit_changes().await {
                 Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && Instant::now() < retry_deadline => {}
                 outcome => return outcome.map(|()| result),
@@ -135,8 +147,31 @@ impl Session {
             metrics::counter!("tidemark_sql_commit_retries_total").increment(1);
             let pause_ms = rand::random_range(0..backoff.record_failure().as_millis() as u64);
             self.connection.wait_for(tokio::time::sleep(Duration::from_millis(pause_ms))).await?;
-            self.wait_until_published(read_timestamp + 1).await?;
+            let mut next_timestamp = read_timestamp + 1;
+            if let Some((held, (reads, lifetime))) = reservation.as_mut().zip(next_reservation) {
+                let reserving = Box::pin(ReadReservation::reserve_reads(held, &self.frontend.writes, reads, lifetime));
+                next_timestamp = next_timestamp.max(self.connection.wait_for(reserving).await?);
+            } else if start.elapsed() >= RESERVATION_DELAY {
+                reservation = Some(ReadReservation::new(read_timestamp));
+            }
+            self.wait_until_published(next_timestamp).await?;
+            attempt_start = Instant::now();
         }
+    }
+
+    /// Lets the buffered attempt pass `reservation`. Returns what to reserve if it conflicts, and for how long.
+    fn attach_reservation(
+        &mut self,
+        reservation: &ReadReservation,
+        attempt_start: Instant,
+    ) -> Option<(Vec<PartitionReads>, Duration)> {
+        let (work, snapshot) = self.transaction.work.as_deref_mut().zip(self.transaction.snapshot.as_ref())?;
+        work.set_reservation(reservation.get_id());
+        let reads = work.list_reads(&snapshot.catalog);
+        let is_large = reads.iter().any(|reads| reads.is_whole || !reads.filters.is_empty())
+            || reads.iter().map(|reads| reads.keys.len()).sum::<usize>() > MAX_UNRESERVED_KEY_COUNT;
+        let lifetime = MIN_RESERVATION_LIFETIME + 2 * attempt_start.elapsed();
+        (is_large && lifetime <= MAX_RESERVATION_LIFETIME).then_some((reads, lifetime))
     }
 
     /// Runs a write in the transaction.

@@ -23,6 +23,7 @@ mod fragment;
 mod log_state;
 mod pending;
 mod record;
+mod reservations;
 mod sequencer;
 #[cfg(test)]
 mod simulation;

@@ -60,7 +60,7 @@ pub struct PendingIndex {
 impl PendingIndex {
     /// Registers the `writes` of `id` and protects its `reads`, unless `id` is registered already.
     pub fn insert_transaction(&mut self, id: TransactionId, reads: &[PartitionReads], writes: &[PartitionWrites]) {
-        if self.transactions.contains_key(&id) {
+        if self.has_transaction(id) {
             return;
         }
         let mut touched = Vec::with_capacity(reads.len() + writes.len());
@@ -75,6 +75,11 @@ impl PendingIndex {
             touched.push(writes.partition);
         }
         self.transactions.insert(id, touched);
+    }
+
+    /// Returns whether `id` is registered.
+    pub fn has_transaction(&self, id: TransactionId) -> bool {
+        self.transactions.contains_key(&id)
     }
 
     /// Forgets `id`.

@@ -65,6 +65,7 @@ impl Record {
         let request = &submission.request;
         let kind = match submission.kind {
             SubmissionKind::Commit => RecordKind::Commit,
+            SubmissionKind::Reserve => unreachable!("a reservation is never appended"),
             SubmissionKind::Prepare { .. } => RecordKind::Prepare(request.reads.iter().map(store_reads).collect()),
         };
         Self {

@@ -7,7 +7,7 @@
 //! order in which they are taken, and only in the term for which the sequencer was created.
 //!
 //! Only blind transactions wait for a protected read set, and they protect nothing, so waiting
-//! cannot deadlock.
+//! cannot deadlock. Only single-log transactions that are not in `pending` wait for a reservation.
 
 use std::collections::VecDeque;
 
@@ -19,6 +19,7 @@ use tidemark_timeline::TransactionId;
 
 use super::pending::PendingIndex;
 use super::record::{RecordKind, StoredReads};
+use super::reservations::Reservations;
 use super::validation::has_applied_conflict;
 use super::{LogState, Outcome, Record, TableReader};
 
@@ -87,6 +88,7 @@ pub struct Sequencer<Responder> {
     limits: AdmissionLimits,
     transactions: HashMap<TransactionId, Transaction<Responder>>,
     pending: PendingIndex,
+    reservations: Reservations<Responder>,
     /// Queued submissions that have not been examined since the last cut or abort.
     ready: VecDeque<Submission>,
     /// Queued submissions that wait for a cut or an abort.
@@ -113,6 +115,7 @@ impl<Responder> Sequencer<Responder> {
             limits,
             transactions: HashMap::default(),
             pending: PendingIndex::default(),
+            reservations: Reservations::new(),
             ready: VecDeque::new(),
             blocked: Vec::new(),
             aborts: Vec::new(),
@@ -146,6 +149,9 @@ impl<Responder> Sequencer<Responder> {
 
     /// Queues `submission`, or attaches `responder` to an earlier copy of it.
     pub fn submit(&mut self, submission: Submission, responder: Responder, state: &LogState) {
+        if submission.kind == SubmissionKind::Reserve {
+            return self.reservations.replace_reservation(submission, responder, &mut self.responses);
+        }
         if let Some(outcome) = state.get_outcome(submission.id) {
             return self.responses.push((responder, to_response(outcome)));
         }
@@ -202,6 +208,7 @@ impl<Responder> Sequencer<Responder> {
 
     /// Validates queued submissions and returns the records of the next batch, if any.
     pub fn take_batch(&mut self, state: &LogState, tables: &impl TableReader) -> Vec<Record> {
+        self.reservations.expire_and_confirm(state.get_timestamp(), &mut self.pending, tables, &mut self.responses);
         let mut records: Vec<_> = self.aborts.drain(..).map(Record::new_abort).collect();
         let mut batch_bytes = 0;
         while self.appended_bytes < self.limits.uncut_bytes
@@ -247,6 +254,14 @@ impl<Responder> Sequencer<Responder> {
             // Writes that the transaction has seen still look pending.
             return Verdict::Wait;
         }
+        if self.reservations.is_blocked(request, tables) && !self.pending.has_transaction(submission.id) {
+            // Its prepares in other logs would block the holder. The client aborts them, and retries with a new identifier.
+            return if submission.kind == SubmissionKind::Commit {
+                Verdict::Wait
+            } else {
+                Verdict::Reject(WriteResponse::Aborted)
+            };
+        }
         let is_stale = request.reads.iter().any(|reads| {
             has_applied_conflict(reads, request.read_timestamp, tables)
                 || self.pending.has_conflicting_write(reads, tables)
@@ -279,7 +294,7 @@ impl<Responder> Sequencer<Responder> {
     fn register_submission(&mut self, submission: &Submission) {
         let request = &submission.request;
         let protected_reads = match submission.kind {
-            SubmissionKind::Commit => &[][..],
+            SubmissionKind::Commit | SubmissionKind::Reserve => &[][..],
             SubmissionKind::Prepare { .. } => &request.reads,
         };
         self.pending.insert_transaction(submission.id, protected_reads, &request.writes);
@@ -330,6 +345,8 @@ impl<Responder> Sequencer<Responder> {
 
     /// Ends the term and returns a response for every open request.
     pub fn resign(mut self) -> Vec<(Responder, WriteResponse)> {
+        self.responses
+            .extend(self.reservations.into_responders().map(|responder| (responder, WriteResponse::NotLeader)));
         for transaction in self.transactions.into_values() {
             let response = match transaction.phase {
                 Phase::Queued => WriteResponse::NotLeader,

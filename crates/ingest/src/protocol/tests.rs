@@ -143,3 +143,31 @@ fn an_upsert_conflicts_with_a_filter_on_a_column_that_it_keeps() {
     };
     assert_eq!([1, 2].map(has_conflict), [false, true]);
 }
+
+#[test]
+fn a_reservation_waits_for_pending_writes_and_delays_later_ones_until_its_deadline() {
+    let mut leader = Leader::new();
+    leader.submit(1, SubmissionKind::Commit, None, 7);
+    assert_eq!(leader.append_batch(), [1]);
+    let request = CommitRequest {
+        reservation: Some(tidemark_protocol::write::ReservationId { created_at: 10, nonce: 0 }),
+        reads: vec![PartitionReads { keys: vec![Key::pack([Datum::Int(7)])], ..PartitionReads::new(PARTITION) }],
+        ..CommitRequest::default()
+    };
+    let id = TransactionId { deadline: 30, nonce: 2 };
+    leader.sequencer.submit(
+        Submission { id, kind: SubmissionKind::Reserve, request: Arc::new(request) },
+        2,
+        &leader.state,
+    );
+    leader.submit(3, SubmissionKind::Commit, None, 7);
+    leader.submit(4, PREPARE, None, 7);
+    leader.submit(5, SubmissionKind::Commit, None, 8);
+    assert_eq!(leader.append_batch(), [5]);
+    assert_eq!(leader.take_responses(), [(4, WriteResponse::Aborted)]);
+    leader.apply_cut(20);
+    assert_eq!(leader.append_batch(), []);
+    assert_eq!(leader.take_responses().pop(), Some((2, WriteResponse::Reserved(20))));
+    leader.apply_cut(40);
+    assert_eq!(leader.append_batch(), [3]);
+}

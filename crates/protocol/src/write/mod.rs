@@ -10,5 +10,5 @@ mod request;
 mod submission;
 
 pub use admin::{LogAdminRequest, LogReplicaStatus};
-pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, UPSERT};
+pub use request::{CommitError, CommitRequest, DELETE, PartitionReads, PartitionWrites, ReservationId, UPSERT};
 pub use submission::{MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteOperation, WriteRequest, WriteResponse};

@@ -26,6 +26,8 @@ pub struct CommitRequest {
     pub dependencies: CatalogDependencies,
     /// A version of the catalog in which `dependencies` held. The client sets it.
     pub catalog_version: u64,
+    /// The reservation that the transaction holds, after earlier attempts have conflicted.
+    pub reservation: Option<ReservationId>,
     /// What must be unchanged since `read_timestamp`. Empty for a blind write, which never
     /// conflicts.
     pub reads: Vec<PartitionReads>,
@@ -40,6 +42,15 @@ impl CommitRequest {
         let changes = self.writes.iter().map(|writes| &writes.changes);
         keys.map(|key| key.len() + 1).sum::<usize>() + changes.map(RowBatch::get_byte_size).sum::<usize>()
     }
+}
+
+/// Identifies the reservations of one statement. The lesser one has priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReservationId {
+    /// The published timestamp at the first reservation.
+    pub created_at: Timestamp,
+    /// A random number.
+    pub nonce: u64,
 }
 
 /// The part of one table partition that a transaction has read.

@@ -21,6 +21,9 @@ pub enum SubmissionKind {
         /// Whether it reads nothing in any log.
         is_blind: bool,
     },
+    /// Nothing is appended. Until the deadline, the leader delays the writes that would change the reads, except for those of
+    /// the same or an older reservation. It replaces the reads of the same reservation, so one without reads is a release.
+    Reserve,
 }
 
 /// One log's part of a transaction.
@@ -38,7 +41,7 @@ impl Submission {
     /// Returns whether the whole transaction reads nothing.
     pub fn is_blind(&self) -> bool {
         match self.kind {
-            SubmissionKind::Commit => self.request.reads.is_empty(),
+            SubmissionKind::Commit | SubmissionKind::Reserve => self.request.reads.is_empty(),
             SubmissionKind::Prepare { is_blind } => is_blind,
         }
     }
@@ -93,4 +96,6 @@ pub enum WriteResponse {
     CatalogChanged,
     /// The deadline passed so long ago that the log has discarded the outcome.
     Forgotten,
+    /// The cuts through this timestamp have decided all earlier writes to the reserved reads.
+    Reserved(Timestamp),
 }

@@ -131,14 +131,21 @@ fn write_messages_keep_their_bytes() {
         changes: build_rows(),
         kept_columns: vec![2],
     }];
-    let request =
-        Arc::new(CommitRequest { read_timestamp: 2, catalog_version: 3, reads, writes, ..CommitRequest::default() });
+    let request = Arc::new(CommitRequest {
+        read_timestamp: 2,
+        catalog_version: 3,
+        reservation: Some(tidemark_protocol::write::ReservationId { created_at: 4, nonce: 5 }),
+        reads,
+        writes,
+        ..CommitRequest::default()
+    });
     let build_submission = |kind| Submission { id: TRANSACTION, kind, request: request.clone() };
     let operations = [
         WriteOperation::GetLeadingTerm,
         WriteOperation::Submit { term: 2, submission: build_submission(SubmissionKind::Commit) },
         WriteOperation::Submit { term: 2, submission: build_submission(SubmissionKind::Prepare { is_blind: true }) },
         WriteOperation::Abort(TRANSACTION),
+        WriteOperation::Submit { term: 2, submission: build_submission(SubmissionKind::Reserve) },
     ];
     let responses = [
         WriteResponse::Leading(2),
@@ -151,6 +158,7 @@ fn write_messages_keep_their_bytes() {
         WriteResponse::Aborted,
         WriteResponse::CatalogChanged,
         WriteResponse::Forgotten,
+        WriteResponse::Reserved(2),
     ];
     let admin_requests = [LogAdminRequest::ListReplicas, LogAdminRequest::ForceRejoin { lost_nodes: vec![NODE] }];
     let status = LogReplicaStatus {

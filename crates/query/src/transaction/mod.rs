@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use tidemark_catalog::{Catalog, CatalogDependencies};
 use tidemark_protocol::peek::Peek;
-use tidemark_protocol::write::CommitRequest;
+use tidemark_protocol::write::{CommitRequest, PartitionReads, ReservationId};
 use tidemark_repr::{Datum, Row, RowBatch, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
 
 pub use self::buffer::MAX_TRANSACTION_BYTES;
@@ -49,6 +49,7 @@ pub struct Transaction {
     committed_catalog: Option<Arc<Catalog>>,
     /// Whether that DDL has changed or dropped a relation of `committed_catalog`.
     has_changed_relations: bool,
+    reservation: Option<ReservationId>,
     /// The savepoints, oldest first, each with the length of `writes` at its creation.
     savepoints: Vec<(String, usize)>,
 }
@@ -221,6 +222,16 @@ impl Transaction {
         })
     }
 
+    /// Returns what the transaction has read so far from the tables of `catalog`.
+    pub fn list_reads(&self, catalog: &Catalog) -> Vec<PartitionReads> {
+        self.reads.lock().list_partition_reads(catalog)
+    }
+
+    /// Lets the commit pass `reservation`.
+    pub fn set_reservation(&mut self, reservation: ReservationId) {
+        self.reservation = Some(reservation);
+    }
+
     /// Returns what the logs must validate and write, or `None` if that is nothing. `catalog` is that of the snapshot,
     /// and `final_catalog` also has the transaction's DDL.
     pub fn into_commit_request(self, catalog: &Catalog, final_catalog: &Catalog) -> Option<CommitRequest> {
@@ -246,6 +257,7 @@ impl Transaction {
             deadline,
             dependencies,
             catalog_version: catalog.get_version(),
+            reservation: self.reservation,
             reads,
             writes,
         })

@@ -86,6 +86,13 @@ impl ReadSet {
         self.tables.keys().map(|partition| partition.collection)
     }
 
+    /// Returns a copy of the reads of each table partition of `catalog`.
+    pub(super) fn list_partition_reads(&self, catalog: &Catalog) -> Vec<PartitionReads> {
+        Self { tables: self.tables.clone(), views: self.views.clone(), ..Self::default() }
+            .into_partition_reads(catalog)
+            .1
+    }
+
     /// Returns the read timestamp and the reads of each table partition of `catalog`.
     pub(super) fn into_partition_reads(mut self, catalog: &Catalog) -> (Timestamp, Vec<PartitionReads>) {
         self.tables.retain(|partition, _| catalog.get_item(partition.collection).is_some());
