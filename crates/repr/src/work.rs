@@ -61,7 +61,7 @@ pub trait Supervisor {
 }
 
 /// A reason to stop a statement, such as its timeout.
-pub trait Interrupt {
+pub trait Interrupt: Send + Sync {
     /// Returns whether the computation must stop.
     fn is_raised(&self) -> bool;
 }
@@ -141,6 +141,14 @@ pub fn charge_sort(row_count: usize) {
     charge_work(COMPARISON_WORK * row_count as Work * Work::from(row_count.max(1).ilog2()));
 }
 
+/// Sorts `items`, and charges each comparison, so that a quota can end during the sort.
+pub fn sort_with_charges(items: &mut [impl Ord]) {
+    items.sort_unstable_by(|left, right| {
+        charge_work(COMPARISON_WORK);
+        left.cmp(right)
+    });
+}
+
 /// Returns the work of the enclosing [`run_supervised`] so far.
 #[inline]
 pub fn get_used_work() -> Work {
@@ -216,6 +224,15 @@ pub fn run_interruptibly<T>(interrupt: Arc<dyn Interrupt>, compute: impl FnOnce(
         OBSERVERS.with_borrow_mut(|observers| observers.interrupt = outer_interrupt);
     }
     catch_stop(Stop::Interrupted, compute)
+}
+
+/// Returns `compute` for another thread, where the caller's interrupt abandons it too.
+pub fn inherit_interrupt<T>(compute: impl FnOnce() -> T + Send) -> impl FnOnce() -> Option<T> + Send {
+    let interrupt = OBSERVERS.with_borrow(|observers| observers.interrupt.clone());
+    move || match interrupt {
+        Some(interrupt) => run_interruptibly(interrupt, compute),
+        None => Some(compute()),
+    }
 }
 
 /// Runs `compute` under `supervisor`, and returns its result and its work. If it is cancelled, this call unwinds.
@@ -326,6 +343,12 @@ mod tests {
     fn an_interrupt_stops_only_its_own_computation() {
         assert_eq!(run_interruptibly(Arc::new(AtomicBool::new(true)), compute_endlessly), None);
         assert_eq!(measure_work(|| charge_work(10 * QUOTA)).1, 10 * QUOTA);
+    }
+
+    #[test]
+    fn another_thread_can_inherit_an_interrupt() {
+        let compute = run_interruptibly(Arc::new(AtomicBool::new(true)), || inherit_interrupt(compute_endlessly));
+        assert_eq!(std::thread::spawn(compute.unwrap()).join().unwrap(), None);
     }
 
     #[test]

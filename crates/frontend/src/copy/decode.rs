@@ -10,7 +10,7 @@ use std::borrow::Cow;
 
 use tidemark_protocol::write::{DELETE, UPSERT};
 use tidemark_repr::panic_scope::contain_panics;
-use tidemark_repr::work::charge_rows;
+use tidemark_repr::work::{charge_rows, inherit_interrupt};
 use tidemark_repr::{
     Arena, Column, Datum, Diff, RowBatch, RowBatchBuilder, RowPacker, ScalarType, SqlError, SqlResult, SqlState,
     TimeZone, parse_binary, parse_text,
@@ -77,10 +77,10 @@ pub(super) fn decode_parts(input: &CopyInput<'_>, text: &str, part_count: usize)
     };
     let create_job = |part: &[usize]| {
         let (start, end) = (part[0], part[1]);
-        move || contain_panics(|| decode_part(start, end))
+        inherit_interrupt(move || contain_panics(|| decode_part(start, end)))
     };
     let results = pool::run_in_parallel(bounds.windows(2).map(create_job).collect());
-    results.into_iter().map(|result| result.ok()?).collect()
+    results.into_iter().map(|result| result.ok()??).collect()
 }
 
 /// One field of any format.

@@ -2,7 +2,7 @@
 
 use tidemark_expr::{ColumnOrder, Finishing, ScalarExpr};
 use tidemark_protocol::peek::Reduction;
-use tidemark_repr::work::{COMPARISON_WORK, charge_rows, charge_work};
+use tidemark_repr::work::{charge_rows, sort_with_charges};
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, Row, RowBatch, RowPacker, RowRef, SqlError, SqlResult, SqlState};
 
 use super::budget::MemoryAccount;
@@ -85,10 +85,7 @@ pub(super) fn finish_rows(
         entries.select_nth_unstable(window.get_end());
         entries.truncate(window.get_end());
     }
-    entries.sort_unstable_by(|left, right| {
-        charge_work(COMPARISON_WORK);
-        left.cmp(right)
-    });
+    sort_with_charges(&mut entries);
     let (mut packer, mut columns) = (RowPacker::new(), Vec::new());
     let project = |row| {
         let mut datums = RowRef::iter(row);

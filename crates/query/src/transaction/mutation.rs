@@ -12,7 +12,7 @@ use tidemark_client::concatenate_batches;
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::hash::{HashMap, HashSet};
-use tidemark_repr::work::charge_rows;
+use tidemark_repr::work::{charge_rows, sort_with_charges};
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Key, KeyPacker, PartitionId, Row, RowRef, SqlError, SqlResult, SqlState,
     compute_partition,
@@ -317,13 +317,14 @@ fn build_key_peeks(
     let mut partitions = vec![Vec::new(); partition_count as usize];
     let mut packer = KeyPacker::new();
     for row in rows {
+        charge_rows(1);
         let index =
             compute_partition(table.partition_columns.iter().map(|column| row.get_datum(*column)), partition_count);
         partitions[index as usize].push(Key::from_bytes(packer.pack_columns(row, &table.key_columns)));
     }
     let (mut peeks, mut key_count) = (Vec::new(), 0);
     for (index, mut keys) in (0..).zip(partitions) {
-        keys.sort_unstable();
+        sort_with_charges(&mut keys);
         keys.dedup();
         key_count += keys.len();
         peeks.extend(keys.chunks(MAX_KEYS_PER_PEEK).map(|keys| Peek {
