@@ -228,13 +228,11 @@ impl Reduce {
     }
 }
 
-/// Returns whether every datum that equals `datum` has the same bytes in a row.
+/// Returns whether every datum that equals `datum` has the same bytes in a row. Text does not, because a
+/// `bpchar` equals the same text with trailing spaces.
 fn has_unique_encoding(datum: &Datum) -> bool {
-    use Datum::{Bool, Bytes, Date, Int, Null, Text, Time, Timestamp, TimestampTz, Uuid};
-    matches!(
-        datum,
-        Null | Bool(_) | Int(_) | Text(_) | Date(_) | Time(_) | Timestamp(_) | TimestampTz(_) | Uuid(_) | Bytes(_)
-    )
+    use Datum::{Bool, Bytes, Date, Int, Null, Time, Timestamp, TimestampTz, Uuid};
+    matches!(datum, Null | Bool(_) | Int(_) | Date(_) | Time(_) | Timestamp(_) | TimestampTz(_) | Uuid(_) | Bytes(_))
 }
 
 impl KeyedOperator for Reduce {
