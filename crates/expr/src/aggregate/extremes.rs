@@ -13,6 +13,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidemark_repr::prefetchable_table::PrefetchableTable;
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Diff, prefetch_value};
 
 use super::multiset::Multiset;
@@ -132,6 +133,7 @@ impl<T: Ord + Clone + Hash> ExtremeMultiset<T> {
             }
         };
         let length = entries.len();
+        charge_rows(length);
         if !SPLIT_LENGTHS.contains(&length) {
             return self.0 = Form::Sorted(Multiset::from_entries(entries));
         }
