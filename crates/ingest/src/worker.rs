@@ -21,6 +21,9 @@ use crate::Config;
 use crate::frontiers::FrontierReporter;
 use crate::replica::ReplicaHandle;
 
+/// The pause before a log is opened again on a full disk. Each attempt logs an error.
+const OPEN_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// What the replicas of one worker share.
 pub struct WorkerContext {
     /// The worker's settings.
@@ -84,6 +87,11 @@ pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (Par
     })
 }
 
+fn is_disk_full(error: &anyhow::Error) -> bool {
+    let Some(tidemark_consensus::Error::Storage(error)) = error.downcast_ref() else { return false };
+    matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
+}
+
 impl Worker {
     fn route_request(&self, request: WriteRequest) -> impl Future<Output = WriteResponse> + use<> {
         let response = self.replicas.read().get(&request.log).map(|replica| replica.send_operation(request.operation));
@@ -108,8 +116,15 @@ impl Worker {
         let mut updates = self.context.control.watch_metadata();
         loop {
             let metadata = updates.borrow_and_update().clone();
-            self.apply_metadata(&metadata).await?;
-            updates.changed().await?;
+            match self.apply_metadata(&metadata).await {
+                Ok(()) => updates.changed().await?,
+                // An exit would also stop the replicas that are open, and a restart would fail in the same way.
+                Err(error) if is_disk_full(&error) => {
+                    tracing::error!("{error:#}; free disk space, and the replica starts by itself");
+                    tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+                }
+                Err(error) => return Err(error),
+            }
         }
     }
 
@@ -122,11 +137,11 @@ impl Worker {
         self.context.frontiers.set_partitions(metadata.version, partitions);
         let missing = assigned.into_iter().filter(|(log, _)| !self.replicas.read().contains_key(log));
         let starts: Vec<_> = missing.map(|(&log, descriptor)| self.start_replica(log, descriptor)).collect();
-        futures::future::try_join_all(starts).await?;
+        let results = futures::future::join_all(starts).await;
         for &log in unassigned.into_keys() {
             self.remove_replica(log).await;
         }
-        Ok(())
+        results.into_iter().collect()
     }
 
     /// Returns the last entry of `log` that a cut names. It waits for as long as the coordinators have no leader.
