@@ -141,6 +141,12 @@ impl ReadCoordinator {
             let latest = self.control.wait_for_metadata(value.metadata_version).await;
             self.state.lock().record_metadata(latest.clone());
             if latest.version > value.metadata_version {
+                // After a loss of cuts, a later timestamp can have an earlier version, on which this loop would spin.
+                self.control
+                    .watch_published()
+                    .wait_for(|published| published.metadata_version >= latest.version)
+                    .await
+                    .ok();
                 value = self.control.wait_until_published(latest.timestamp).await;
             }
         }
