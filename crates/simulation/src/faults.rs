@@ -24,6 +24,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     types.extend([Ingest, ReplicatedCompute, UnreplicatedCompute, Serving].map(|target| (Replacement, target)));
     types.extend([ClusterPowerLoss, Restore, DelayedOracleRequests].map(|kind| (kind, CoordinatorLeader)));
     types.extend([CoordinatorLeader, Ingest, ReplicatedCompute, Frontend, Serving].map(|target| (Burst, target)));
+    types.push((EmptyFullDisk, Ingest));
     types
 }
 
@@ -72,6 +73,8 @@ fn can_overlap(topology: Topology, step: &Step, fault: Fault) -> bool {
 pub fn generate_schedule(topology: Topology) -> Vec<Step> {
     let (mut random, mut types) = (rand::rng(), list_fault_types());
     types.retain(|&(kind, target)| count_required_nodes(kind, target) <= count_nodes(topology, target));
+    // A log leader with a relay needs no link to the coordinator leader, so it is not replaced.
+    types.retain(|&(kind, _)| kind != CoordinatorPartition || topology.spare_count == 0);
     let kinds: BTreeSet<FaultKind> = types.iter().map(|(kind, _)| *kind).collect();
     let mut first_kinds = kinds.iter().copied().sample(&mut random, rand::random_range(KIND_COUNTS));
     // A burst tries the most interleavings per CPU second.

@@ -5,6 +5,7 @@ mod entropy;
 mod faults;
 mod planted;
 mod platform;
+mod regressions;
 mod run;
 mod scenario;
 mod suite;

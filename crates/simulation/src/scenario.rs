@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tidemark_checker::harness::RunOptions;
-use tidemark_checker::harness::schedule::{Step, Target, add_repartitioning};
+use tidemark_checker::harness::schedule::{FaultKind, Step, Target, add_repartitioning};
 use tidemark_checker::harness::topology::{MIN_REDUNDANT_COUNT, Topology};
 use tidemark_checker::workload::WorkloadOptions;
 use tidemark_runtime::simulation::{Config, Stalls};
 
 use crate::faults::generate_schedule;
 use crate::platform::SimulatedPlatform;
+use crate::regressions;
 
 /// A deployment of more than 64 nodes uses relays.
 const SPARE_WORKER_COUNT: usize = 60;
@@ -85,6 +86,9 @@ impl Scenario {
 
     /// Draws a scenario from the thread's generator.
     pub fn generate(seed: u64) -> Self {
+        if seed == regressions::REGRESSION_SEED {
+            return Self::for_schedule(seed, regressions::build_schedule());
+        }
         let topology = Topology {
             coordinator_count: choose_value(&[1, 3, 3, 3, 5]),
             ingest_count: choose_value(&[1, 3, 3, 4, 4, 5]),
@@ -94,7 +98,7 @@ impl Scenario {
             frontend_count: choose_value(&[2, 2, 3]),
             serving_count: choose_value(&[0, 0, 0, 1, 2, 4]),
         };
-        let environment = Config {
+        let mut environment = Config {
             network_delay: build_stalls(choose_value(&[(0.0, 0), (0.3, 1), (1.0, 3), (0.02, 20)])),
             window_bytes: choose_value(&[16 << 10, 1 << 20]),
             sync_delay: build_stalls(choose_value(&[(0.0, 0), (1.0, 1), (1.0, 10), (0.02, 100)])),
@@ -105,23 +109,24 @@ impl Scenario {
         let flags = FLAG_CHOICES.iter().filter(|_| rand::random_bool(0.25));
         let mut node_flags: Vec<_> =
             flags.map(|(role, flag, values)| (*role, format!("--{flag}={}", choose_value(values)))).collect();
-        // Cuts take most of the CPU time, so most seeds have fewer than the default 100 per second.
-        node_flags.push(("coordinator", format!("--tick={}ms", choose_value(&[4, 10, 10, 25, 25, 25, 50, 50]))));
         let defaults = Self::for_schedule(seed, generate_schedule(topology));
+        let has_fault =
+            |kinds: [FaultKind; 2]| defaults.schedule.iter().flatten().any(|fault| kinds.contains(&fault.kind));
+        // Cuts take most of the CPU time, so most seeds have fewer than the default 100 per second. The delay at which a
+        // leader counts as slow grows with the tick, and two faults are sized for the default.
+        let has_slow_leader = has_fault([FaultKind::SlowNetwork, FaultKind::SlowProcessor]);
+        let ticks_ms: &[u64] = if has_slow_leader { &[4, 10] } else { &[4, 10, 10, 25, 25, 25, 50, 50] };
+        node_flags.push(("coordinator", format!("--tick={}ms", choose_value(ticks_ms))));
+        // These commands wait or fail if the disk has no space for retained history.
+        if has_fault([FaultKind::Replacement, FaultKind::Restore]) {
+            environment.free_disk_bytes = defaults.environment.free_disk_bytes;
+        }
         let (session_probability, pause_factor) =
             choose_value(&[(0.1, 5), (0.25, 20), (0.25, 50), (0.5, 50), (1.0, 200)]);
         let backlog_row_count = choose_value(&[100, 100, 5000]);
         let workload = WorkloadOptions { session_probability, pause_factor, backlog_row_count, ..defaults.workload };
         let exceeds_history_budget = rand::random_bool(0.2);
         let schedule = if rand::random_bool(0.3) { add_repartitioning(defaults.schedule) } else { defaults.schedule };
-        // A restore fails if the disk has no space for the backup's history.
-        let has_restore = schedule
-            .iter()
-            .flatten()
-            .any(|fault| fault.kind == tidemark_checker::harness::schedule::FaultKind::Restore);
-        let free_disk_bytes =
-            if has_restore { defaults.environment.free_disk_bytes } else { environment.free_disk_bytes };
-        let environment = Config { free_disk_bytes, ..environment };
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }
 

@@ -18,7 +18,7 @@ const ERROR_COUNT_NAMES: [&str; 2] = ["72000 in autocommit", "72000 in first rea
 #[derive(clap::Args)]
 pub struct SuiteOptions {
     /// The first seed.
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 0)]
     first_seed: u64,
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 100)]

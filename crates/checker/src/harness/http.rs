@@ -12,6 +12,7 @@ pub async fn fetch_page(dialer: &dyn Dialer, address: SocketAddr, path: &str) ->
     let (mut stream, mut response) = (dialer.dial_address(address).await?, String::new());
     stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes()).await?;
     tokio::time::timeout(RECOVERY_TIMEOUT, stream.read_to_string(&mut response)).await??;
-    ensure!(response.split(' ').nth(1) == Some("200"), "the response is {response:.200}");
+    let body = response.split_once("\r\n\r\n").map_or("", |(_, body)| body.trim_end());
+    ensure!(response.split(' ').nth(1) == Some("200"), "the response is {response:.12}: {body:.200}");
     Ok(response)
 }

@@ -41,6 +41,9 @@ pub enum FaultKind {
     PowerLoss,
     /// A restart with an empty data directory.
     EmptyDisk,
+    /// The same, and the disk is full from the registration on. Only the simulator has this fault.
+    #[value(skip)]
+    EmptyFullDisk,
     /// A restart with an earlier copy of the data directory.
     RolledBackDisk,
     /// A restart without the end of each log.

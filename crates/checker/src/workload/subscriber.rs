@@ -50,7 +50,11 @@ impl Session {
         }
         self.recorder.history.lock().subscriptions.push(subscription);
         self.should_reconnect = true;
+        // A temporal filter can change during an election. Only the times of progress rows avoid such gaps.
+        let may_be_in_gap = !uses_progress && Relation::TEMPORAL.contains(&relation);
         match &result {
+            Err(failure)
+                if may_be_in_gap && failure.code == "72000" && failure.message.contains("published nothing") => {}
             Err(failure) if failure.code == "72000" => {
                 let age = self.resume_point.take().map(|point| self.recorder.get_elapsed() - point.received_at);
                 if let Some(age) = age.filter(|age| *age < GUARANTEED_RESUME_AGE) {

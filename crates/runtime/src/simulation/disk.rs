@@ -15,6 +15,11 @@ use super::inode::Content;
 use super::{Process, block_on, get_config, record_event};
 use crate::fs::OpenOptions;
 
+/// The free space does not follow the files. At times it has room for the largest batch of a log, which could otherwise
+/// never be written to a small disk.
+const RELEASE_PROBABILITY: f64 = 0.1;
+const RELEASED_BYTES: u64 = 16 << 20;
+
 #[derive(Debug, Default)]
 struct Inode {
     is_directory: bool,
@@ -164,7 +169,8 @@ pub(crate) fn remove_dir_all(directory: &Path) -> io::Result<()> {
 }
 
 pub(crate) fn measure_free_bytes() -> u64 {
-    if Process::get_current().is_disk_full() { 0 } else { get_config().free_disk_bytes }
+    let released_bytes = if rand::random_bool(RELEASE_PROBABILITY) { RELEASED_BYTES } else { 0 };
+    if Process::get_current().is_disk_full() { 0 } else { get_config().free_disk_bytes + released_bytes }
 }
 
 /// An open file or directory.

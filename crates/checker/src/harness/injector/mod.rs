@@ -236,6 +236,7 @@ impl Injector<'_> {
                 sleep(self.duration).await;
                 cluster.get_process(node)?.set_overloaded(false)?;
             }
+            FaultKind::EmptyFullDisk => self.replace_disk_with_full_one().await?,
             FaultKind::Burst => self.inject_burst().await?,
             FaultKind::Replacement => self.replace_node().await?,
             FaultKind::Restore => self.restore_backup().await?,

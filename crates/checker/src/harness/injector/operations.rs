@@ -1,8 +1,11 @@
 //! An operator's commands under load.
 
+use std::time::Duration;
+
 use anyhow::Context;
 
 use super::Injector;
+use crate::harness::schedule::FaultKind;
 use crate::workload::RECOVERY_TIMEOUT;
 
 impl Injector<'_> {
@@ -14,6 +17,19 @@ impl Injector<'_> {
         cluster.platform.remove_path(&cluster.get_data_directory(node))?;
         cluster.wait_for_nodes("SELECT name FROM tidemark.nodes", |nodes| !nodes.contains(&node)).await?;
         cluster.start_node(node)
+    }
+
+    /// The disk has space for the node's identity, but not for a log.
+    pub(super) async fn replace_disk_with_full_one(mut self) -> anyhow::Result<()> {
+        self.restart_node(FaultKind::EmptyDisk).await?;
+        let path = self.cluster.get_data_directory(self.node).join("deployment.json");
+        let registration = async {
+            while self.cluster.platform.read_file(&path).is_err() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(RECOVERY_TIMEOUT, registration).await.context("the node does not register")?;
+        Box::pin(self.inject_fault(FaultKind::FullDisk)).await
     }
 
     /// Restores a backup into another deployment, which must then have the state at the backup's timestamp.

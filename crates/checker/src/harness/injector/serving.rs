@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use super::Injector;
 use crate::harness::coverage::{fetch_copy_subscription_count, fetch_lookup_count};
+use crate::model::{BUCKET_COUNT, Query, Relation};
 use crate::workload::RECOVERY_TIMEOUT;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -54,9 +55,21 @@ impl Injector<'_> {
                     "{} receives no lookup",
                     self.topology.get_node_name(node)
                 );
+                self.look_up_all_buckets().await;
                 sleep(POLL_INTERVAL).await;
             }
         }
         Ok(())
+    }
+
+    /// A light workload alone has too few lookups for a copy. These go to the frontend without a cache.
+    async fn look_up_all_buckets(&self) {
+        let Ok(connection) = self.workload.connect(self.topology.frontend_count - 1, RECOVERY_TIMEOUT).await else {
+            return;
+        };
+        let run_lookup =
+            async |bucket| connection.execute_sql(&Query::for_bucket(Relation::Totals, bucket).format_sql()).await;
+        // The caller checks whether they have arrived.
+        join_all((0..BUCKET_COUNT).map(run_lookup)).await;
     }
 }
