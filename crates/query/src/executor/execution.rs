@@ -203,7 +203,10 @@ impl StepRunner<'_> {
         };
         charge_rows(row_count.saturating_mul(OPERATOR_COST_FACTOR));
         if let RelationExpr::TopK { limit, offset, .. } = node {
-            RowWindow::evaluate(limit, offset, self.parameters)?;
+            // A worker has usually applied the same limit.
+            if RowWindow::evaluate(limit, offset, self.parameters)?.keeps_all_rows(input) {
+                return Ok(input.consolidate());
+            }
         }
         let mut node = Cow::Borrowed(node);
         if node.list_scalars().into_iter().any(is_unbound) {

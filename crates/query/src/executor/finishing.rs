@@ -54,6 +54,12 @@ impl RowWindow {
         })
     }
 
+    /// Returns whether the window contains every row of `batch`, in whatever order.
+    pub(super) fn keeps_all_rows(&self, batch: &RowBatch) -> bool {
+        let add_count = |total: usize, (_, diff): (&RowRef, Diff)| total.checked_add(usize::try_from(diff).ok()?);
+        self.offset == 0 && batch.iter().try_fold(0, add_count).is_some_and(|row_count| row_count <= self.limit)
+    }
+
     /// Returns the number of leading rows that determine the result, or `usize::MAX` for all.
     fn get_end(&self) -> usize {
         self.offset.saturating_add(self.limit)
