@@ -4,19 +4,8 @@ use std::sync::Arc;
 
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Item, ItemKind, MaterializedView};
-use tidemark_client::ControlClient;
 use tidemark_expr::{Function, ScalarExpr};
-use tidemark_protocol::control::Report;
 use tidemark_repr::{ClusterId, NodeId, PartitionId, Stage, planted};
-
-/// Copies may have this fraction of a worker's memory. While a range moves, the worker holds its old and its new share,
-/// and the snapshot of the new one. The rest is for history and buffers.
-const CAPACITY_DIVISOR: usize = 4;
-
-/// Tells the coordinator how many bytes of rows fit in `memory_limit_bytes`.
-pub(crate) fn report_capacity(control: &ControlClient, memory_limit_bytes: usize) {
-    control.send_report(Report::CopyCapacity(memory_limit_bytes / CAPACITY_DIVISOR));
-}
 
 /// Lists the partitions of copies that `node` holds.
 pub(crate) fn list_copies(metadata: &Metadata, node: NodeId) -> Vec<PartitionId> {

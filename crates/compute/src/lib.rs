@@ -35,6 +35,9 @@ pub struct Config {
     /// The largest operator state of one view. A view that exceeds it stops and is retried later.
     #[arg(long, default_value_t = 8 << 30)]
     pub view_memory_limit_bytes: usize,
+    /// The bytes of rows and indexes that a serving worker holds. While its ranges move, it can need three times as much.
+    #[arg(long, default_value_t = 4 << 30)]
+    pub copy_bytes: usize,
     /// How far before the present a rebuilt view starts. Older history is restored separately.
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub rebuild_lookback: Duration,

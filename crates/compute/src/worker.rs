@@ -15,7 +15,7 @@ use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
-use crate::copies::{define_copy, list_copies, report_capacity};
+use crate::copies::{define_copy, list_copies};
 use crate::frontiers::FrontierReporter;
 use crate::hydration::HydrationQueue;
 use crate::input_sinces::InputSinces;
@@ -120,7 +120,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         control: control.clone(),
         config,
     });
-    report_capacity(&control, worker.config.view_memory_limit_bytes);
+    control.send_report(Report::CopyCapacity(worker.config.copy_bytes));
     let mut placements =
         Placements { worker: worker.clone(), running_views: BTreeMap::new(), task_locks: BTreeMap::new() };
     // Without a published timestamp, every view would start from its creation.

@@ -42,7 +42,7 @@ pub struct CacheConfig {
 
 impl Default for CacheConfig {
     fn default() -> Self {
-        Self { cache_bytes: 512 << 20, cache_change_bytes_per_second: 128 << 20 }
+        Self { cache_bytes: 1 << 30, cache_change_bytes_per_second: 128 << 20 }
     }
 }
 

@@ -155,3 +155,21 @@ async fn concurrent_lookups_of_one_key_share_their_requests() {
     .await;
     assert!(frontend.fetch_metric("tidemark_shared_prefetches_total").await >= (SESSION_COUNT - 2) as f64);
 }
+
+#[tokio::test]
+async fn a_copy_is_dropped_when_it_outgrows_its_worker() {
+    let cluster = start_without_cache(&["--serving-workers=1", "--set=serving.copy-bytes=1000000"]);
+    let (client, workers) = (cluster.connect(0).await, [cluster.get_node("serving-0")]);
+    query_rows(&client, SCHEMA).await;
+    let statement = client.prepare("SELECT weight::bigint FROM scans WHERE id = $1").await.unwrap();
+    let look_up_keys = async || check_lookups(&client, &statement, 1).await;
+    wait_until_served(&cluster, &workers, 1, look_up_keys).await;
+    query_rows(&client, "INSERT INTO scans SELECT n, 0, 1 FROM generate_series(1000, 100000) n").await;
+    wait_until(async || {
+        look_up_keys().await;
+        let copy_count = workers[0].fetch_metric("tidemark_compute_views").await;
+        (copy_count == 0.0).then_some(()).ok_or(format!("the worker has {copy_count} copies"))
+    })
+    .await;
+    look_up_keys().await;
+}
