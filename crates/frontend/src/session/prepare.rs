@@ -17,7 +17,7 @@ use crate::threads::move_task;
 
 /// The largest number of prepared statements of a session.
 const MAX_STATEMENT_COUNT: usize = 10_000;
-/// Compiling takes 1 to 2 µs per byte of SQL, so a longer new string would delay the other sessions of a session thread.
+/// A new string of this size, such as a single lookup, compiles without a noticeable delay to the other sessions of its thread.
 const MAX_SESSION_THREAD_SQL_BYTES: usize = 128;
 
 /// A statement with the plan that fixed its parameter and column types.
