@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_expr::{AggregateExpr, ColumnOrder, Mfp, ScalarExpr};
 use tidemark_repr::{Key, NodeId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp};
-use tidemark_store::Selection;
+use tidemark_store::{ScanOrder, Selection};
 use tidemark_timeline::Versions;
 
 use crate::replica::Refusal;
@@ -37,8 +37,14 @@ impl Peek {
         match (&self.selection, self.plan.as_ref().map(|plan| &plan.reduction)) {
             (Selection::Keys { keys, .. }, _) => keys.len() > MAX_LOOKUP_ROW_COUNT,
             (Selection::Range(_), Some(Reduction::Limit(limit))) => *limit > MAX_LOOKUP_ROW_COUNT,
+            (_, Some(Reduction::TopK { limit, .. })) if self.is_ordered() => *limit > MAX_LOOKUP_ROW_COUNT,
             _ => true,
         }
+    }
+
+    /// Returns whether the selection has an order.
+    pub fn is_ordered(&self) -> bool {
+        matches!(&self.selection, Selection::Range(range) if range.order != ScanOrder::Any)
     }
 
     /// Returns columns and keys such that the peek reads only rows with one of those keys, unless it is a scan.
@@ -77,7 +83,8 @@ pub enum Reduction {
     None,
     /// The first rows in the order of the selection, up to this total multiplicity. The read stops there.
     Limit(usize),
-    /// The first rows by `order` and then by their bytes, in that order.
+    /// The first rows by `order` and then by their bytes, in that order. If the selection has an order, it must sort the
+    /// rows by the first column of `order`, and the read stops after the ties of the last row.
     TopK {
         /// The sort columns.
         order: Vec<ColumnOrder>,

@@ -147,6 +147,11 @@ impl Entry {
             | (Selection::Range(_), Some(PeekPlan { reduction: Reduction::Limit(..=MAX_ROW_COUNT), .. })) => {
                 self.read_ordered_index(timestamp, peek)
             }
+            (_, Some(PeekPlan { reduction: Reduction::TopK { limit: ..=MAX_ROW_COUNT, .. }, .. }))
+                if peek.is_ordered() =>
+            {
+                self.read_ordered_index(timestamp, peek)
+            }
             (Selection::All, Some(PeekPlan { reduction: Reduction::TopK { limit: ..=MAX_ROW_COUNT, .. }, mfp }))
                 if mfp
                     .list_scalars()

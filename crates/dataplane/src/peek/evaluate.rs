@@ -60,7 +60,15 @@ impl PlanEvaluator {
         Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), sort_column, max_bytes }
     }
 
-    /// Returns how many more rows the result can take, if that is limited.
+    /// Declares whether the rows arrive sorted by the first column of a top-k.
+    pub fn with_ordered_input(mut self, is_ordered: bool) -> Self {
+        if let ReducerState::TopK(top) = &mut self.reducer.0 {
+            top.remaining_count = is_ordered.then_some(top.limit);
+        }
+        self
+    }
+
+    /// Returns how many more rows the result can take, if that is limited. For a top-k it omits ties.
     pub fn get_remaining_count(&self) -> Option<usize> {
         self.reducer.get_remaining_count()
     }
@@ -75,9 +83,10 @@ impl PlanEvaluator {
             if self.get_remaining_count() == Some(0) {
                 break;
             }
-            if let (Some(column), ReducerState::TopK(top)) = (self.sort_column, &self.reducer.0)
+            if let (Some(column), ReducerState::TopK(top)) = (self.sort_column, &mut self.reducer.0)
                 && top.is_excluded(row.get_datum(column))
             {
+                top.skip_excluded_row();
                 continue;
             }
             if let Some(mfp) = &mut self.mfp {
@@ -114,8 +123,10 @@ impl Reducer {
     /// Returns how many more rows the result can take, if that is limited.
     pub fn get_remaining_count(&self) -> Option<usize> {
         match self.0 {
-            ReducerState::Rows { remaining_count, .. } => remaining_count,
-            _ => None,
+            ReducerState::Rows { remaining_count, .. } | ReducerState::TopK(TopK { remaining_count, .. }) => {
+                remaining_count
+            }
+            ReducerState::Aggregate(..) => None,
         }
     }
 
@@ -160,6 +171,8 @@ struct TopK {
     candidates: Vec<(Key, Row, Diff)>,
     /// Rows with a greater key cannot be in the result. The row has the first sort column alone.
     threshold: Option<(Key, Row)>,
+    /// Present if the rows arrive sorted by the first column. It is zero once one of them is excluded.
+    remaining_count: Option<usize>,
     byte_count: usize,
     sort_key: KeyPacker,
 }
@@ -178,8 +191,16 @@ impl TopK {
         }
     }
 
+    fn skip_excluded_row(&mut self) {
+        self.remaining_count = self.remaining_count.map(|_| 0);
+    }
+
     fn push_row(&mut self, row: &RowRef, count: Diff) -> usize {
-        if count == 0 || self.order.first().is_some_and(|order| self.is_excluded(row.get_datum(order.column))) {
+        if count == 0 {
+            return self.byte_count;
+        }
+        if self.order.first().is_some_and(|order| self.is_excluded(row.get_datum(order.column))) {
+            self.skip_excluded_row();
             return self.byte_count;
         }
         self.sort_key.clear();
@@ -190,7 +211,9 @@ impl TopK {
             let candidate = (self.sort_key.finish(), row.to_row(), count);
             self.byte_count += measure_candidate(&candidate);
             self.candidates.push(candidate);
-            if self.candidates.len() >= self.limit.saturating_mul(2).max(64) {
+            let completes_ordered_result =
+                self.remaining_count.is_some() && self.threshold.is_none() && self.candidates.len() == self.limit;
+            if completes_ordered_result || self.candidates.len() >= self.limit.saturating_mul(2).max(64) {
                 self.prune_candidates();
             }
         }

@@ -236,7 +236,9 @@ fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: &Peek) ->
     {
         return Ok(Progress::Finished(check_size(rows.get_byte_size(), max_bytes).map(|()| rows).into()));
     }
-    let start_job = || Ok(ScanJob::new(replica.start_scan(timestamp, selection.clone())?, plan.clone(), max_bytes));
+    let start_job = || {
+        Ok(ScanJob::new(replica.start_scan(timestamp, selection.clone())?, peek.is_ordered(), plan.clone(), max_bytes))
+    };
     let mut job = start_job()?;
     let attempt = job.try_steps_inline(CHUNK_ENTRY_COUNT);
     if attempt.is_none() {
@@ -260,7 +262,12 @@ pub(crate) fn read_bounded(
         let rows = store.try_lookup(timestamp, &peek.selection, entry_limit).ok()??;
         return (rows.get_byte_size() <= peek.max_bytes).then_some(rows);
     }
-    let mut job = ScanJob::new(store.scan(timestamp, peek.selection.clone()).ok()?, peek.plan.clone(), peek.max_bytes);
+    let mut job = ScanJob::new(
+        store.scan(timestamp, peek.selection.clone()).ok()?,
+        peek.is_ordered(),
+        peek.plan.clone(),
+        peek.max_bytes,
+    );
     if job.scan.is_sequential() && store.get_stats().row_count > entry_limit {
         return None;
     }
@@ -300,9 +307,10 @@ async fn finish_peek(
             }
             Progress::Compacted(peek) => {
                 let replica = host.wait_for_replica(peek.partition).await?;
+                let is_ordered = peek.is_ordered();
                 let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection));
                 let scan = wait_with_reports(opening, &report_progress).await?;
-                Progress::Scanning(Box::new(ScanJob::new(scan, peek.plan, peek.max_bytes)))
+                Progress::Scanning(Box::new(ScanJob::new(scan, is_ordered, peek.plan, peek.max_bytes)))
             }
             Progress::Scanning(job) => {
                 Progress::Finished(wait_with_reports(Box::pin(job.run_on_pool()), &report_progress).await.into())
@@ -326,10 +334,11 @@ pub(crate) async fn wait_with_reports<T>(mut future: impl Future<Output = T> + U
 
 /// Answers `peek` from `store` on the calling thread, as a worker would. It never waits.
 pub fn evaluate_peek(store: &Arc<Partition>, timestamp: Timestamp, peek: Peek) -> SqlResult<RowBatch> {
+    let is_ordered = peek.is_ordered();
     let scan = store.scan(timestamp, peek.selection).map_err(|error| {
         SqlError::new(SqlState::SNAPSHOT_TOO_OLD, format!("cannot read at timestamp {timestamp}: {error}"))
     })?;
-    let mut job = ScanJob::new(scan, peek.plan, peek.max_bytes);
+    let mut job = ScanJob::new(scan, is_ordered, peek.plan, peek.max_bytes);
     loop {
         job.run_step();
         if let Some(result) = job.result {
@@ -349,14 +358,14 @@ struct ScanJob {
 }
 
 impl ScanJob {
-    fn new(scan: Scan, plan: Option<Arc<PeekPlan>>, max_bytes: usize) -> Self {
+    fn new(scan: Scan, is_ordered: bool, plan: Option<Arc<PeekPlan>>, max_bytes: usize) -> Self {
         let result = scan.get_errors().first().map(|(error, _)| Err(error.clone()));
         let is_aggregation = plan.as_ref().is_some_and(|plan| matches!(plan.reduction, Reduction::Aggregate { .. }));
         let is_full_aggregation = is_aggregation && scan.is_sequential();
         Self {
             scan,
             is_full_aggregation,
-            evaluator: PlanEvaluator::new(plan.map(Arc::unwrap_or_clone), max_bytes),
+            evaluator: PlanEvaluator::new(plan.map(Arc::unwrap_or_clone), max_bytes).with_ordered_input(is_ordered),
             entry_count: 0,
             result,
         }

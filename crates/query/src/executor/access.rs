@@ -219,7 +219,7 @@ impl AccessRequest<'_> {
                 && (item.nulls_first == item.descending || is_non_null)
         };
         match items.iter().zip(columns).take_while(matches_column).count() {
-            match_count if match_count < items.len().max(1) => (ScanOrder::Any, false),
+            0 => (ScanOrder::Any, false),
             match_count if items[0].descending => (ScanOrder::Descending, match_count == items.len()),
             match_count => (ScanOrder::Ascending, match_count == items.len()),
         }

@@ -22,6 +22,7 @@ async fn common_conditions_and_orders_need_no_scan() {
     let long_list = Vec::from_iter((0..100).map(|value| format!("({value}, {})", value + 1))).join(", ");
     for sql in [
         "SELECT max(id), min(c) FROM t",
+        "SELECT * FROM t ORDER BY c DESC, id DESC LIMIT 100",
         "SELECT * FROM u JOIN t ON u.id = t.a ORDER BY c DESC LIMIT 20",
         "SELECT * FROM u v, u, t WHERE v.id = u.y AND u.id = t.a ORDER BY c LIMIT $1",
         "SELECT * FROM t WHERE (a, b) > (1, 2)",
