@@ -35,3 +35,39 @@ detached: it keeps its upper, a job applies the write, and later writes to it ar
 The leader cannot validate against such a partition, so transactions that touch it wait, as they did when the whole replica was busy.
 The seeded simulation of the write protocol detaches a tenth of its cuts.
 
+## Measurements
+
+`docs/benchmarks.md` has the scenarios of `benchmarks/isolation.py` against a4d2dbe, which include all other changes since then. For the pool by itself,
+`host` ran for 10 s on f23aef8, and on that commit with only the four commits that move work to the pool. Three alternating runs, with a host wait below 4 s:
+
+| | Before | With the pool |
+|---|---|---|
+| Dashboard p99 (ms) | 3.12, 2.42, 2.58 | 2.00, 2.19, 2.43 |
+| Single-view p99 (ms) | 2.81, 2.35, 2.54 | 1.98, 2.16, 2.32 |
+| Write p99 (ms) | 39.7, 26.0, 27.4 | 25.9, 27.1, 31.0 |
+| Cores of the compute workers | 4.9, 4.6, 5.0 | 5.0, 5.2, 5.5 |
+| Cores of the frontends | 5.3, 5.2, 5.7 | 5.6, 5.8, 6.2 |
+| `COPY` of 1 million rows on 6 cores (ms) | 673, 578, 691 | 674, 609, 805 |
+| Creating a join view of them (ms) | 243, 245, 256 | 267, 250, 291 |
+
+A profile put 3.3 % of a frontend and 1.7 % of a worker into reading the thread's CPU clock after each poll. Short polls now count their elapsed time.
+
+That change was not timed on `host`.
+
+After a restart with 7,000 filtered views of one table of 200,000 rows, all were hydrated within 6 s, in one run on a machine at a load of 50 to 100.
+
+## Wrong guesses
+
+- **That a suspended step could be abandoned like an awaited future.** A cancelled `FETCH` must lose no row, and half a step leaves the dataflow inconsistent.
+  The first version failed the cursor. A subscription's step is now a job that outlives the statement.
+- **That constant folding could skip what exceeds a quota.** The constant would then be evaluated for every row. Planning starts again on the pool instead.
+- **That a view should be admitted before it opens its inputs.** It would hold its admission while it waits for an input that waits for admission, and views
+  would no longer share scans. Each side now admits only work that can run at once.
+- **That the pool would keep a slow view from delaying writers.** The first measurement had them wait 1 s, against 40 ms at a4d2dbe. A worker reported only
+  when its least upper moved, so the leader saw its median stand still and raised the lag bound. A report is now also due when the median has passed two cuts.
+
+## What remains
+
+- Work is an estimate. Compaction inside the store, planning and the encoding of messages charge nothing.
+- A bulk write still occupies its log while it is replicated.
+- A stream that is behind catches up in the background, beside hydration, even if its view is current.
