@@ -55,7 +55,8 @@ impl Shape {
 #[derive(Default)]
 struct ViewState {
     count_policy: CountPolicy,
-    is_unsplittable: bool,
+    /// The `RETAIN HISTORY` duration with which the planner could not split the view.
+    unsplittable_retention_ms: Option<u64>,
 }
 
 /// The leader's decisions about generations. Its state is volatile.
@@ -67,11 +68,6 @@ pub(crate) struct GenerationPolicy {
 impl GenerationPolicy {
     pub(crate) fn new(plan_stages: PlanStages) -> Self {
         Self { plan_stages, views: BTreeMap::new() }
-    }
-
-    /// Moves the state out.
-    pub(crate) fn take(&mut self) -> Self {
-        std::mem::replace(self, Self::new(self.plan_stages))
     }
 
     /// Returns the next change of each view's layout that needs one.
@@ -113,7 +109,8 @@ impl GenerationPolicy {
             return None;
         }
         let plan = (self.plan_stages)(catalog, item, &shape.hot_keys);
-        self.views.entry(item.id).or_default().is_unsplittable = plan.is_none();
+        self.views.entry(item.id).or_default().unsplittable_retention_ms =
+            plan.is_none().then(|| item.get_retain_history_ms());
         plan.map(Arc::new)
     }
 
@@ -121,7 +118,7 @@ impl GenerationPolicy {
     fn find_next_shape(&mut self, item: &Item, layout: &Layout, review: &Review<impl WorkerHealth>) -> Option<Shape> {
         let (view, state) = (item.as_materialized_view()?, self.views.entry(item.id).or_default());
         let valid_count = layout.list_generations().len() - usize::from(layout.get_pending().is_some());
-        if state.is_unsplittable || valid_count >= MAX_GENERATION_COUNT {
+        if valid_count >= MAX_GENERATION_COUNT {
             return None;
         }
         let newest = layout.get_pending().unwrap_or(layout.get_current());
@@ -140,6 +137,9 @@ impl GenerationPolicy {
         }
         shape.range_count = view.partition_count.unwrap_or(shape.range_count);
         let needs_one_output = item.get_retain_history_ms() > 0 && newest.count_partitions(Stage::Output) > 1;
+        if state.unsplittable_retention_ms == Some(item.get_retain_history_ms()) && shape.range_count > 1 {
+            return needs_one_output.then(|| Shape { range_count: 1, hot_keys: HotKeys::new() });
+        }
         (needs_one_output || shape != Shape::from_generation(newest)).then_some(shape)
     }
 }

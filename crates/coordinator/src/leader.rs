@@ -235,8 +235,26 @@ impl Leader {
         draft.push_changes(assign_lanes(draft.get_metadata()));
         draft.push_changes(self.copies.review_ranges(draft.get_metadata(), &self.frontiers));
         draft.push_changes(self.copies.review_copies(draft.get_metadata(), self.active_ms));
-        draft.push_changes(self.review_layouts(draft.get_metadata()));
-        let health = ReportedHealth { leader: self, metadata: draft.get_metadata() };
+        let (metadata, published) = (&draft.get_metadata().clone(), self.published.get_timestamp());
+        let health = ReportedHealth {
+            metadata,
+            config: &self.config,
+            frontiers: &self.frontiers,
+            monitor: &self.monitor,
+            summary: &self.summary,
+            published,
+            placement_version: self.placement_version,
+            active_ms: self.active_ms,
+        };
+        draft.push_changes(self.generations.review_layouts(&Review {
+            metadata,
+            health: &health,
+            loads: &self.loads,
+            // An idle transaction must not keep two generations running for good.
+            oldest_read: self.oldest_read.max(published.saturating_sub(to_millis(self.config.resume_history))),
+            published,
+            now_ms: self.active_ms,
+        }));
         let views = place_views(draft.get_metadata(), &self.loads, &health);
         let logs = placement::place_logs(draft.get_metadata(), self.config.log_replicas.into(), &health);
         if !views.is_empty() {
@@ -244,23 +262,6 @@ impl Leader {
         }
         draft.push_changes(views.into_iter().chain(logs));
         draft.push_changes(placement::remove_drained_nodes(draft.get_metadata()));
-    }
-
-    fn review_layouts(&mut self, metadata: &Metadata) -> Vec<MetadataChange> {
-        let published = self.published.get_timestamp();
-        // The health borrows the whole leader.
-        let mut generations = self.generations.take();
-        let changes = generations.review_layouts(&Review {
-            metadata,
-            health: &ReportedHealth { leader: self, metadata },
-            loads: &self.loads,
-            // An idle transaction must not keep two generations running for good.
-            oldest_read: self.oldest_read.max(published.saturating_sub(to_millis(self.config.resume_history))),
-            published,
-            now_ms: self.active_ms,
-        });
-        self.generations = generations;
-        changes
     }
 
     pub(crate) fn get_loads(&self) -> &ViewLoads {
@@ -365,23 +366,28 @@ fn mark_logs_initialized(metadata: &Metadata, advances: &[LogAdvance]) -> Vec<Me
 }
 
 struct ReportedHealth<'a> {
-    leader: &'a Leader,
     metadata: &'a Metadata,
+    config: &'a Config,
+    frontiers: &'a FrontierMerger,
+    monitor: &'a NodeMonitor,
+    summary: &'a FrontierSummary,
+    published: Timestamp,
+    placement_version: u64,
+    active_ms: u64,
 }
 
 impl WorkerHealth for ReportedHealth<'_> {
     fn find_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp> {
-        let report = self.leader.frontiers.get_report(node)?;
+        let report = self.frontiers.get_report(node)?;
         let upper = match report.exceptions.iter().find(|exception| exception.partition == partition) {
             Some(exception) => exception.is_hydrated.then_some(exception.upper)?,
             None => report.upper,
         };
-        (report.metadata_version >= self.leader.placement_version)
-            .then_some(upper.min(self.leader.published.get_timestamp()))
+        (report.metadata_version >= self.placement_version).then_some(upper.min(self.published))
     }
 
     fn find_lagging_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp> {
-        self.leader.summary.get_lagging_upper(partition, node)
+        self.summary.get_lagging_upper(partition, node)
     }
 
     fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool {
@@ -391,20 +397,20 @@ impl WorkerHealth for ReportedHealth<'_> {
     }
 
     fn is_lost(&self, node: NodeId) -> bool {
-        let silence_ms = self.leader.monitor.get_silence_ms(node, self.leader.active_ms);
+        let silence_ms = self.monitor.get_silence_ms(node, self.active_ms);
         let is_down =
             self.metadata.get_node(node).is_none_or(|node| node.status == tidemark_catalog::metadata::NodeStatus::Down);
-        is_down && silence_ms >= to_millis(self.leader.config.log_replacement_timeout)
+        is_down && silence_ms >= to_millis(self.config.log_replacement_timeout)
     }
 
     fn are_archives_complete(&self, log: LogId) -> bool {
         let mut archives =
             self.metadata.catalog.list_archives().filter(|archive| self.metadata.get_archive_log(*archive) == log);
-        !archives.any(|archive| self.leader.monitor.is_archive_moving(self.metadata, archive))
+        !archives.any(|archive| self.monitor.is_archive_moving(self.metadata, archive))
     }
 
     fn has_voters(&self, log: LogId, replicas: &[NodeId]) -> bool {
-        let statuses = replicas.iter().filter_map(|node| self.leader.monitor.get_log_status(*node, log));
+        let statuses = replicas.iter().filter_map(|node| self.monitor.get_log_status(*node, log));
         let mut voters = statuses.filter_map(|status| status.leader_voters.as_ref());
         voters.any(|voters| voters.len() == replicas.len() && voters.iter().all(|node| replicas.contains(node)))
     }

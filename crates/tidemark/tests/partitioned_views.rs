@@ -210,15 +210,21 @@ async fn lookups_by_any_index_are_prefetched_with_and_without_serving_copies() {
 async fn retained_history_spans_generations() {
     let (mut cluster, client) = start_cluster(&["--set=coordinator.default-history=1s"]).await;
     query_rows(&client, &format!("CREATE MATERIALIZED VIEW totals WITH (PARTITIONS = 3) AS {TOTALS}")).await;
-    query_rows(&client, "ALTER MATERIALIZED VIEW totals SET (RETAIN HISTORY FOR '1h')").await;
-    wait_for_partitions(&client, "totals", 1).await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW stateless WITH (PARTITIONS = 3) AS TABLE scans").await;
+    for view in ["totals", "stateless"] {
+        query_rows(&client, &format!("ALTER MATERIALIZED VIEW {view} SET (RETAIN HISTORY FOR '1h')")).await;
+        wait_for_partitions(&client, view, 1).await;
+    }
+    query_rows(&client, "ALTER MATERIALIZED VIEW stateless RESET (RETAIN HISTORY)").await;
+    wait_for_partitions(&client, "stateless", 3).await;
     let mut states = Vec::new();
     for count in ["2", "1", "3"] {
         let rows = query_rows(&client, "BEGIN; SELECT * FROM totals ORDER BY 1").await;
         states.push((query_integer(&client, "SELECT mz_now(); COMMIT").await, rows));
         query_rows(&client, "UPDATE scans SET weight = weight + id").await;
         query_rows(&client, &format!("ALTER MATERIALIZED VIEW totals SET (PARTITIONS = {count})")).await;
-        wait_until_rows(&client, "SELECT partitions FROM tidemark.view_statistics", &[count]).await;
+        wait_until_rows(&client, "SELECT partitions FROM tidemark.view_statistics WHERE name = 'totals'", &[count])
+            .await;
     }
     cluster.crash_and_restart();
     let client = cluster.connect(0).await;
