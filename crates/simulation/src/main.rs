@@ -3,6 +3,7 @@
 
 mod entropy;
 mod faults;
+mod logs;
 mod planted;
 mod platform;
 mod regressions;

@@ -17,6 +17,8 @@ use tidemark_runtime::fs;
 use tidemark_runtime::simulation::network::{self, LinkFault, Stream};
 use tidemark_runtime::simulation::{self, Stalls, disk};
 
+use crate::logs;
+
 /// A request passes through a few dozen polls, so it takes tens of milliseconds, and some exceed an election timeout.
 const OVERLOAD: Stalls = Stalls { probability: 0.2, max_duration: Duration::from_millis(40) };
 
@@ -41,13 +43,11 @@ impl Dialer for SimulatedPlatform {
 }
 
 /// The `main` function of a simulated process.
-fn run_command(arguments: Vec<String>, log_path: &Path) -> i32 {
+fn run_command(arguments: Vec<String>, log_path: PathBuf) -> i32 {
+    logs::set_log_path(log_path);
     let arguments = ["tidemark".into()].into_iter().chain(arguments).map(Into::into);
     let Err(error) = tidemark::run_command(arguments) else { return 0 };
     tracing::error!("exiting: {error:#}");
-    let log = fs::read_to_string(log_path).unwrap_or_default() + &format!("error: {error:#}\n");
-    simulation::Process::get_current().set_disk_full(false);
-    disk::write_durably(log_path, log.as_bytes()).expect("the disk has space");
     1
 }
 
@@ -55,8 +55,7 @@ impl Platform for SimulatedPlatform {
     fn spawn_process(&self, spec: ProcessSpec) -> anyhow::Result<Arc<dyn Process>> {
         let ProcessSpec { name, ip, arguments, log_path } = spec;
         let id = self.process_count.fetch_add(1, Ordering::Relaxed);
-        let process =
-            simulation::Process::start(format!("{name}[{id}]"), ip, move || run_command(arguments, &log_path));
+        let process = simulation::Process::start(format!("{name}[{id}]"), ip, move || run_command(arguments, log_path));
         Ok(Arc::new(SimulatedProcess { id, process }))
     }
 
@@ -85,7 +84,7 @@ impl Platform for SimulatedPlatform {
     }
 
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
-        fs::read(path)
+        logs::read_log(path).map_or_else(|| fs::read(path), Ok)
     }
 
     fn write_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {

@@ -7,13 +7,11 @@ use serde::{Deserialize, Serialize};
 use tidemark_checker::harness::run_schedule;
 use tidemark_checker::harness::schedule::Step;
 use tidemark_checker::history::Promise;
-use tidemark_runtime::simulation::{self, Process};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::format::Writer;
+use tidemark_runtime::simulation;
 
-use crate::entropy;
 use crate::platform::SimulatedPlatform;
 use crate::scenario::Scenario;
+use crate::{entropy, logs};
 
 /// A broken invariant usually breaks many operations.
 const MAX_VIOLATIONS_PER_PROMISE: usize = 3;
@@ -48,11 +46,6 @@ impl Outcome {
     }
 }
 
-fn write_log_prefix(writer: &mut Writer) -> std::fmt::Result {
-    let name = simulation::is_active().then(|| Process::get_current().name.as_str());
-    write!(writer, "{:11.7} {:16}", simulation::get_elapsed().as_secs_f64(), name.unwrap_or_default())
-}
-
 async fn check_scenario(scenario: &Scenario) -> Outcome {
     let (platform, mut outcome) = (SimulatedPlatform::default(), Outcome::default());
     let lost_write_count = platform.lost_write_count.clone();
@@ -78,12 +71,9 @@ async fn check_scenario(scenario: &Scenario) -> Outcome {
     Outcome { trace_hash: simulation::get_trace_hash(), ..outcome }
 }
 
-/// Runs the random scenario of `seed`, or else the default one with `schedule`. `RUST_LOG` selects the logs.
+/// Runs the random scenario of `seed`, or else the default one with `schedule`.
 pub fn run_seed(seed: u64, schedule: Option<Vec<Step>>) -> anyhow::Result<Outcome> {
-    let filter =
-        EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off,tokio_postgres=off"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(false);
-    logs.with_timer(write_log_prefix as fn(&mut Writer) -> std::fmt::Result).init();
+    logs::install_subscriber();
     // Even a panic that a session would contain is a bug.
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {

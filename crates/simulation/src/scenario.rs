@@ -117,15 +117,17 @@ impl Scenario {
         let has_slow_leader = has_fault([FaultKind::SlowNetwork, FaultKind::SlowProcessor]);
         let ticks_ms: &[u64] = if has_slow_leader { &[4, 10] } else { &[4, 10, 10, 25, 25, 25, 50, 50] };
         node_flags.push(("coordinator", format!("--tick={}ms", choose_value(ticks_ms))));
-        // These commands wait or fail if the disk has no space for retained history.
-        if has_fault([FaultKind::Replacement, FaultKind::Restore]) {
+        // If retained history has to go to a disk without space, writes are throttled and these commands wait or fail.
+        let exceeds_history_budget = rand::random_bool(0.2);
+        if exceeds_history_budget || has_fault([FaultKind::Replacement, FaultKind::Restore]) {
             environment.free_disk_bytes = defaults.environment.free_disk_bytes;
         }
-        let (session_probability, pause_factor) =
-            choose_value(&[(0.1, 5), (0.25, 20), (0.25, 50), (0.5, 50), (1.0, 200)]);
+        // These faults wait for a subscription that follows a serving copy, so they need all sessions.
+        let needs_all_sessions = has_fault([FaultKind::KillOtherServingWorkers, FaultKind::KillAllServingWorkers]);
+        let loads = [(0.1, 5), (0.25, 20), (0.25, 50), (0.5, 50), (1.0, 200)];
+        let (session_probability, pause_factor) = if needs_all_sessions { (1.0, 50) } else { choose_value(&loads) };
         let backlog_row_count = choose_value(&[100, 100, 5000]);
         let workload = WorkloadOptions { session_probability, pause_factor, backlog_row_count, ..defaults.workload };
-        let exceeds_history_budget = rand::random_bool(0.2);
         let schedule = if rand::random_bool(0.3) { add_repartitioning(defaults.schedule) } else { defaults.schedule };
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }

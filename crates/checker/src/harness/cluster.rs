@@ -157,6 +157,7 @@ impl Cluster {
             _ => vec!["--cluster=spare".into()],
         });
         arguments.extend((role == "compute").then(|| "--threads=2".into()));
+        arguments.extend(self.options.node_flags.iter().filter(|flag| flag.0 == role).map(|flag| flag.1.clone()));
         // A frontend's cache would answer most of the lookups that are meant for serving workers.
         if self.topology.serving_count > 0 && node == self.topology.list_frontends().end - 1 {
             arguments.push("--cache-bytes=0".into());
@@ -165,7 +166,6 @@ impl Cluster {
             arguments.push(format!("--history-budget-bytes={SMALL_HISTORY_BUDGET_BYTES}"));
         }
         arguments.extend(options.should_initialize.then(|| "--initialize".into()));
-        arguments.extend(self.options.node_flags.iter().filter(|flag| flag.0 == role).map(|flag| flag.1.clone()));
         arguments
     }
 
