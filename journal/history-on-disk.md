@@ -48,3 +48,5 @@ in a large archived view reads up to three times the view, where undoing would r
 No write failed. The memory includes the last 10 s of the input, and the rate rose towards the end as the machine's load fell; I did not separate
 the two. All 100 recorded timestamps gave the right rows after the writes, after a restart of everything with one empty disk, and after a
 restore. The median read took 86 ms by undoing in memory, and 23 and 25 ms from the archive.
+
+In an archived view of 1 M rows, two lookups by key took 114 and 102 ms and `count(*)` 2.3 s, under the same conditions. Snapshots sorted by key would fix the lookups.

@@ -86,7 +86,7 @@ async fn a_view_retains_its_history_without_that_of_its_inputs() {
 #[tokio::test]
 async fn a_restore_serves_the_retained_history_of_its_backup() {
     let (mut source, mut client) = start_cluster(1, &[]).await;
-    let mut reads = write_history(&client, ", PARTITIONS = 2").await;
+    let mut reads = write_history(&client, "").await;
     // The second backup has the history of both earlier deployments.
     for _ in 0..2 {
         let directory = tempfile::tempdir().unwrap();
@@ -103,6 +103,8 @@ async fn a_restore_serves_the_retained_history_of_its_backup() {
         for query in QUERIES {
             assert_eq!(query_error(&client, &format!("{query} AS OF {lost_timestamp}")).await.0, "72000");
         }
+        query_rows(&client, "ALTER MATERIALIZED VIEW totals SET (PARTITIONS = 2)").await;
+        wait_until_true(&client, "SELECT partitions = 2 FROM tidemark.view_statistics WHERE name = 'totals'").await;
         change_inputs(&client).await;
         reads.record_results(&client).await;
     }
