@@ -32,6 +32,8 @@ in a large archived view reads up to three times the view, where undoing would r
 - A table that was registered before its creating cut answered "empty" for earlier times. That was harmless until a restore put rows there.
 - A failed spill revoked holds at once. In the simulator, 5 of the first 40 seeds lost retained history that way, with 64 KiB of budget and a nearly
   full disk. A full disk now gets the allowance of a slow one.
+- History that no file had room for went into the checkpoints instead. Those raised the logs' reserve, and the simulator's seed 27 stopped writes after all.
+  A checkpoint's history now gets half of the spare space.
 - The reserve for the logs was a fixed 256 MiB, so a small disk archived nothing, and a drain would have waited for archives that did not exist.
 
 ## Measurement

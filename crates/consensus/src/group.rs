@@ -200,6 +200,11 @@ impl Group {
         Ok(())
     }
 
+    /// Returns the free bytes of the replica's disk beyond the reserve for a snapshot.
+    pub async fn measure_spare_bytes(&self) -> u64 {
+        self.replica.wal.measure_spare_bytes().await
+    }
+
     /// Frees the disk space of the entries through `position`, which a snapshot must cover. A follower that lacks one of
     /// them gets the snapshot.
     pub async fn discard_entries(&self, position: LogPosition) -> Result<()> {

@@ -51,8 +51,8 @@ impl PinnedCheckpoint {
     }
 
     /// Writes the file. Each list in it is a run of `Some` frames that ends with a `None` frame. It omits the
-    /// changes that `compaction` leaves to archives.
-    pub fn write_to(self, output: impl Write, compaction: &Compaction) -> anyhow::Result<()> {
+    /// changes that `compaction` leaves to archives, and the oldest ones beyond `history_limit_bytes`.
+    pub fn write_to(self, output: impl Write, compaction: &Compaction, history_limit_bytes: u64) -> anyhow::Result<()> {
         let as_of = self.header.state.get_upper() - 1;
         let mut writer = FrameWriter { output, buffer: Vec::new() };
         writer.output.write_all(&(Format::CURRENT as u32).to_le_bytes())?;
@@ -67,8 +67,13 @@ impl PinnedCheckpoint {
             stores.push((store, compaction.get_partition_since(partition)));
         }
         writer.write_frame(&None::<TableHeader>)?;
-        for (store, required_since) in stores {
-            let (since, history) = read_history(&store, required_since, as_of);
+        let mut histories: Vec<_> = stores.iter().map(|(store, since)| read_history(store, *since, as_of)).collect();
+        let omitted_bytes = limit_histories(&mut histories, history_limit_bytes);
+        if omitted_bytes > 0 {
+            metrics::counter!("tidemark_history_write_failures_total").increment(1);
+            tracing::warn!(omitted_bytes, "the disk is nearly full, so a checkpoint omits history; a restart loses it");
+        }
+        for (since, history) in histories {
             writer.write_frame(&HistoryHeader { since })?;
             writer.write_list(history.into_iter().map(StoredChanges::from))?;
         }
@@ -90,6 +95,30 @@ fn read_history(store: &Partition, required_since: Timestamp, as_of: Timestamp) 
         }
     }
     (as_of, Vec::new())
+}
+
+/// Removes the oldest changes of the largest `histories`, until all fit in `limit_bytes`. Returns their size.
+fn limit_histories(histories: &mut [(Timestamp, Vec<UpdateBatch>)], mut limit_bytes: u64) -> u64 {
+    let count_bytes =
+        |batches: &[UpdateBatch]| batches.iter().map(|batch| batch.rows.get_byte_size() as u64).sum::<u64>();
+    let mut remaining = Vec::from_iter(histories);
+    remaining.sort_by_cached_key(|(_, batches)| std::cmp::Reverse(count_bytes(batches)));
+    let mut omitted_bytes = 0;
+    while let Some((since, batches)) = remaining.pop() {
+        let share_bytes = limit_bytes / (remaining.len() as u64 + 1);
+        let mut kept_bytes = count_bytes(batches);
+        for changes in batches.chunk_by(|left, right| left.timestamp == right.timestamp) {
+            if kept_bytes <= share_bytes {
+                break;
+            }
+            kept_bytes -= count_bytes(changes);
+            omitted_bytes += count_bytes(changes);
+            *since = changes[0].timestamp;
+        }
+        batches.retain(|batch| batch.timestamp > *since);
+        limit_bytes -= kept_bytes;
+    }
+    omitted_bytes
 }
 
 /// Reads a checkpoint file. The tables can be skipped once the header is known.

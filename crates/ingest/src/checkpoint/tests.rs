@@ -55,7 +55,7 @@ fn rewrite_checkpoint(bytes: &[u8]) -> Vec<u8> {
     let (header, tables) = CheckpointReader::open(bytes).unwrap().load_tables().unwrap();
     assert_eq!(tables.get_current_row(PARTITION, &Key::pack([Datum::Int(7)])), Some(build_row()));
     let mut output = Vec::new();
-    PinnedCheckpoint::new(header, &tables).unwrap().write_to(&mut output, &Default::default()).unwrap();
+    PinnedCheckpoint::new(header, &tables).unwrap().write_to(&mut output, &Default::default(), u64::MAX).unwrap();
     output
 }
 
@@ -84,4 +84,16 @@ fn kept_columns_are_an_optional_field() {
     let entry = encode_batch(&records, 5, usize::MAX).unwrap().concat();
     assert!(entry.escape_ascii().to_string().contains(r"row\xa1o\x91\x01"));
     assert_eq!(decode_entry(&entry).unwrap()[2].writes[0].kept_columns, [1]);
+}
+
+#[test]
+fn a_limit_on_history_removes_whole_timestamps_of_the_largest_table() {
+    let build_batch = |timestamp| UpdateBatch::new(timestamp, [(build_row(), 1)].into_iter().collect());
+    let build_history =
+        |since, timestamps: &[Timestamp]| (since, Vec::from_iter(timestamps.iter().copied().map(build_batch)));
+    let batch_bytes = build_batch(0).rows.get_byte_size() as u64;
+    let mut histories = [build_history(1, &[2, 4, 4, 6, 8]), build_history(1, &[2, 4])];
+    assert_eq!(limit_histories(&mut histories, 7 * batch_bytes), 0);
+    assert_eq!(limit_histories(&mut histories, 5 * batch_bytes), 3 * batch_bytes);
+    assert_eq!(histories, [build_history(4, &[6, 8]), build_history(1, &[2, 4])]);
 }

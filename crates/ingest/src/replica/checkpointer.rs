@@ -21,6 +21,8 @@ use crate::tables::Tables;
 
 /// The writer pauses this many times as long as it works, which leaves the disk and a core to the logs.
 const PAUSE_RATIO: u32 = 3;
+/// Omitting less history would not free the padding of one segment.
+const MIN_HISTORY_LIMIT_BYTES: u64 = 256 << 10;
 /// The pause after a failed checkpoint.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A disk that stays full is rewritten rarely enough not to wear it.
@@ -149,8 +151,10 @@ async fn save_checkpoint(
     let mut file = context.group.create_snapshot_file()?;
     file.set_pause_ratio(PAUSE_RATIO);
     let compaction = context.worker.control.get_compaction();
+    // The logs' reserve grows with the checkpoint, so history that no file has room for would otherwise stop writes.
+    let history_limit_bytes = MIN_HISTORY_LIMIT_BYTES.max(context.group.measure_spare_bytes().await / 2);
     let write_file = move || {
-        checkpoint.write_to(BufWriter::with_capacity(256 << 10, &mut file), &compaction)?;
+        checkpoint.write_to(BufWriter::with_capacity(256 << 10, &mut file), &compaction, history_limit_bytes)?;
         anyhow::Ok(file)
     };
     // The writer mostly waits for the disk or pauses. In the background it would stall the replica whenever it is

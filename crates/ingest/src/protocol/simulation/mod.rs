@@ -394,7 +394,10 @@ impl Simulation {
         replica.finish_bulk_write();
         let header = CheckpointHeader { metadata_version: 0, state: replica.state.clone() };
         let mut file = Vec::new();
-        PinnedCheckpoint::new(header, &replica.tables).unwrap().write_to(&mut file, &Default::default()).unwrap();
+        PinnedCheckpoint::new(header, &replica.tables)
+            .unwrap()
+            .write_to(&mut file, &Default::default(), u64::MAX)
+            .unwrap();
         let (header, tables) = CheckpointReader::open(file.as_slice()).unwrap().load_tables().unwrap();
         (replica.state, replica.tables) = (header.state, tables);
         self.change_leader(log);
