@@ -83,6 +83,20 @@ The price is a sliding window of ascending values, which keeps emptying one end.
 
 `log-throughput.md` had rejected answering the empty append locally, because that fakes an acknowledgment. Omitting it fakes nothing.
 
+## The whole cluster
+
+A build near `b22c3a9` and `5cd593f` ran side by side, at a load average of about 120. The later one also has the packed store, the memory accounts and the
+CPU pool. Microseconds per change:
+
+| Load | Compute before | After | Ingest before | After |
+|---|---|---|---|---|
+| 80,000 changes/s, a cut every 20 ms, three runs | 14.8, 15.4, 14.3 | 8.6, 12.2, 12.0 | 5.9, 6.2, 6.0 | 5.4, 6.3, 6.4 |
+| 100,000 changes/s, a cut every 60 ms, one run | 11.6 | 9.2 | 5.8 | 6.4 |
+
+The first run fell behind its rate with both builds. **The goal of halving both roles is missed:** compute gains about a fifth, and ingest nothing.
+These loads give a view a twentieth to a fifth of the rows per cut that `hiloft` does, so they weigh the unchanged cost per cut more. What offsets the ingest
+workers' savings was not isolated; they have four times the page faults, and more wake-ups of their network threads.
+
 ## Idle logs
 
 A default cluster with a table of 64 partitions used 1.06 cores while idle, and 0.78 later. Little of that is due to aligning the logs' timers
