@@ -13,6 +13,9 @@ separate machines, where the cache is off. 8095c25 has both old policies.
 Serving copies remain views, and cached ones remain a stream into a store. In a profile of a serving worker, the identity dataflow's own functions had about 2 % of the samples, and
 it now passes batches through. A second kind of task on workers would have needed its own quotas, accounts and rebuilds.
 
+The first version reported the columns of the latest round's majority. The simulator showed a table with two popular keys being copied again every second.
+The monitor now counts each list of columns over about 25 s, and a copy keeps its columns for a minute.
+
 ## How much to cache
 
 `host`, operations, before the store halved the size of rows. One run of 20 s each, with a host wait of at most 5 s.

@@ -16,6 +16,8 @@ const BYTES_PER_LOOKUP: f64 = 60_000.0;
 const PROGRESS_BYTES_PER_SECOND: f64 = 60_000.0;
 /// An unused copy of a small collection that does not change is dropped after this time.
 pub const COPY_IDLE_TIMEOUT_MS: u64 = 600_000;
+/// A copy is split by other columns once those are looked up this many times as often. That rebuilds it.
+pub const KEY_CHANGE_FACTOR: f32 = 2.0;
 /// An existing copy counts as this much more valuable, so that noise does not replace it.
 const RETENTION_FACTOR: f64 = 1.5;
 

@@ -5,8 +5,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tidemark_catalog::Catalog;
-use tidemark_catalog::copy_selection::{COPY_IDLE_TIMEOUT_MS, CopyDemand, CopyDemands};
+use tidemark_catalog::copy_selection::{COPY_IDLE_TIMEOUT_MS, CopyDemand, CopyDemands, KEY_CHANGE_FACTOR};
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::Report;
 use tidemark_protocol::peek::Peek;
@@ -24,14 +25,13 @@ const REPORT_PERIOD: u32 = 4;
 /// The weight of the latest round in the moving average of a rate. A single lookup stays below one per second.
 const RATE_WEIGHT: f32 = 0.2;
 
-/// The lookups of one collection in one round.
-#[derive(Default)]
-struct LookupCount {
-    total_count: u32,
-    /// The columns of most of them, if any have a majority, and their lead over all others.
-    columns: Columns,
-    lead_count: u32,
-}
+/// The count of lookups by some columns decays by this factor per round, so it covers about 25 s.
+const COLUMN_COUNT_DECAY: f32 = 0.99;
+/// Further lists of columns of one collection are not counted in that round.
+const MAX_COLUMN_LIST_COUNT: usize = 8;
+
+/// The lookups of one collection in one round, by their columns.
+type LookupCount = SmallVec<[(Columns, u32); 1]>;
 
 type LookupCounts = Mutex<HashMap<CollectionId, LookupCount>>;
 
@@ -59,12 +59,11 @@ impl LookupMonitor {
         for peek in peeks {
             let Some((columns, _)) = peek.find_lookup() else { continue };
             let count = counts.entry(peek.partition.collection).or_default();
-            if count.lead_count == 0 {
-                count.columns = columns.into();
+            match count.iter().position(|(known, _)| known.iter().eq(columns)) {
+                Some(index) => count[index].1 += 1,
+                None if count.len() < MAX_COLUMN_LIST_COUNT => count.push((columns.into(), 1)),
+                None => {}
             }
-            count.lead_count =
-                if count.columns.iter().eq(columns) { count.lead_count + 1 } else { count.lead_count - 1 };
-            count.total_count += 1;
         }
     }
 
@@ -90,8 +89,35 @@ impl LookupMonitor {
 /// A collection that has a serving copy, or may have a copy in this frontend's cache.
 struct TrackedCollection {
     demand: CopyDemand,
+    /// The recent lookups by each indexed list of columns.
+    column_counts: BTreeMap<Vec<usize>, f32>,
     is_measured: bool,
     used_at: Instant,
+}
+
+impl TrackedCollection {
+    fn new(columns: &[usize], now: Instant) -> Self {
+        let demand = CopyDemand { columns: columns.to_vec(), ..CopyDemand::default() };
+        Self { demand, column_counts: BTreeMap::new(), is_measured: false, used_at: now }
+    }
+
+    fn start_round(&mut self) {
+        self.demand.lookups_per_second *= 1.0 - RATE_WEIGHT;
+        self.column_counts.values_mut().for_each(|count| *count *= COLUMN_COUNT_DECAY);
+    }
+
+    /// Adds the `counts` of a round that took `elapsed`. Other columns replace the current ones only with a clear lead.
+    fn record_round(&mut self, counts: &[(Columns, u32)], elapsed: Duration) {
+        for (columns, count) in counts {
+            self.demand.lookups_per_second += RATE_WEIGHT * *count as f32 / elapsed.as_secs_f32();
+            *self.column_counts.entry(columns.to_vec()).or_default() += *count as f32;
+        }
+        let threshold = self.column_counts.get(&self.demand.columns).map_or(0.0, |count| count * KEY_CHANGE_FACTOR);
+        let most_frequent = self.column_counts.iter().max_by(|left, right| left.1.total_cmp(right.1));
+        if let Some((columns, _)) = most_frequent.filter(|(_, count)| **count > threshold) {
+            self.demand.columns.clone_from(columns);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -119,14 +145,15 @@ fn is_indexed(catalog: &Catalog, collection: CollectionId, columns: &[usize]) ->
 }
 
 impl DemandTracker {
-    fn track_collection(&mut self, collection: CollectionId, columns: &[usize], now: Instant) -> &mut CopyDemand {
-        let tracked = self.0.entry(collection).or_insert_with(|| TrackedCollection {
-            demand: CopyDemand { columns: columns.to_vec(), ..CopyDemand::default() },
-            is_measured: false,
-            used_at: now,
-        });
+    fn track_collection(
+        &mut self,
+        collection: CollectionId,
+        columns: &[usize],
+        now: Instant,
+    ) -> &mut TrackedCollection {
+        let tracked = self.0.entry(collection).or_insert_with(|| TrackedCollection::new(columns, now));
         tracked.used_at = now;
-        &mut tracked.demand
+        tracked
     }
 
     fn update_rates(
@@ -136,16 +163,11 @@ impl DemandTracker {
         elapsed: Duration,
         now: Instant,
     ) {
-        self.0.values_mut().for_each(|tracked| tracked.demand.lookups_per_second *= 1.0 - RATE_WEIGHT);
-        for (collection, count) in counts {
-            if is_indexed(&metadata.catalog, collection, &count.columns) {
-                let demand = self.track_collection(collection, &count.columns, now);
-                let rate = count.total_count as f32 / elapsed.as_secs_f32();
-                // A quiet round does not change the columns.
-                if rate >= demand.lookups_per_second {
-                    demand.columns = count.columns.to_vec();
-                }
-                demand.lookups_per_second += RATE_WEIGHT * rate;
+        self.0.values_mut().for_each(TrackedCollection::start_round);
+        for (collection, mut count) in counts {
+            count.retain(|(columns, _)| is_indexed(&metadata.catalog, collection, columns));
+            if let Some((columns, _)) = count.iter().max_by_key(|(_, count)| *count) {
+                self.track_collection(collection, columns, now).record_round(&count, elapsed);
             }
         }
         // The coordinator needs the size of a copy even if nobody uses it.
@@ -174,5 +196,23 @@ impl DemandTracker {
                 tracked.is_measured = true;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_columns_follow_a_lasting_majority_and_not_single_rounds() {
+        let mut tracked = TrackedCollection::new(&[0], Instant::now());
+        let mut record_round = |counts: [u32; 2]| {
+            tracked.start_round();
+            tracked
+                .record_round(&[0, 1].map(|column| (Columns::from_slice(&[column]), counts[column])), ROUND_INTERVAL);
+            tracked.demand.columns[0]
+        };
+        assert!([[20, 0], [0, 20]].repeat(100).into_iter().all(|counts| record_round(counts) == 0));
+        assert_eq!([[0, 20]; 60].map(record_round).last(), Some(&1));
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_catalog::copy_selection::{CopyDemand, CopyDemands, CopyLimits, CopySelector};
+use tidemark_catalog::copy_selection::{CopyDemand, CopyDemands, CopyLimits, CopySelector, KEY_CHANGE_FACTOR};
 use tidemark_catalog::metadata::{CopyDescriptor, Metadata, MetadataChange, Role, ServingRange, ServingRanges};
 use tidemark_repr::{CollectionId, HashRange, NodeId, PartitionId, Stage};
 use tidemark_timeline::{FrontierMerger, Lane, PacedPartition};
@@ -12,8 +12,8 @@ use tidemark_timeline::{FrontierMerger, Lane, PacedPartition};
 use crate::placement::{is_eligible, is_up};
 use crate::serving_ranges::{LanePlan, split_evenly};
 
-/// A copy is split by other columns once those are looked up this many times as often. That rebuilds it.
-const KEY_CHANGE_FACTOR: f32 = 2.0;
+/// A copy keeps its columns for this long, which bounds its rebuilds when frontends look it up by different ones.
+const MIN_KEY_LIFETIME_MS: u64 = 60_000;
 
 pub(crate) struct CopyPolicy {
     demands: BTreeMap<NodeId, CopyDemands>,
@@ -51,7 +51,12 @@ impl CopyPolicy {
             let has_copy = |collection| metadata.find_copy(collection).is_some();
             let selected = BTreeSet::from_iter(self.selector.select_copies(&demands, has_copy, limits, now_ms));
             for (collection, demand) in demands {
-                let columns = selected.contains(&collection).then_some(demand.columns);
+                let is_recent = |copy: &&CopyDescriptor| metadata.timestamp < copy.created_at + MIN_KEY_LIFETIME_MS;
+                let columns = metadata
+                    .find_copy(collection)
+                    .filter(is_recent)
+                    .map_or(demand.columns, |copy| copy.columns.clone());
+                let columns = selected.contains(&collection).then_some(columns);
                 if metadata.find_copy(collection).map(|copy| &copy.columns) != columns.as_ref() {
                     changes
                         .insert(collection, columns.and_then(|columns| describe_copy(metadata, collection, columns)));

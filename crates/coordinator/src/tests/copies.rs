@@ -95,5 +95,7 @@ fn copies_fit_the_memory_of_the_workers_and_follow_the_columns_of_most_lookups()
     assert_eq!(fixture.report_demands([(0, 100.0, 600), (0, 200.0, 600)]), [None, Some(0)]);
     fixture.add_workers("new");
     assert_eq!(fixture.report_demands([(0, 100.0, 600), (0, 200.0, 600)]), [Some(0), Some(0)]);
+    assert_eq!(fixture.report_demands([(1, 100.0, 600), (0, 200.0, 2001)]), [Some(0), None]);
+    fixture.harness.run_for(60_000);
     assert_eq!(fixture.report_demands([(1, 100.0, 600), (0, 200.0, 2001)]), [Some(1), None]);
 }
