@@ -130,9 +130,22 @@ impl PinnedVersions {
         Some(self.snapshots[index].1)
     }
 
-    /// Replaces the held snapshots. [`Self::advance_release`] must complete before the next version is pinned.
-    pub fn set_snapshots(&mut self, snapshots: Vec<(Timestamp, Sequence)>) {
-        (self.snapshots, self.checked_segment_count, self.copied_record_count) = (snapshots, 0, 0);
+    /// Returns how many of the first held snapshots are also the first of `timestamps`.
+    pub fn count_unchanged_snapshots(&self, timestamps: &[Timestamp]) -> usize {
+        self.snapshots.iter().zip(timestamps).take_while(|((held, _), timestamp)| held == *timestamp).count()
+    }
+
+    /// Replaces the held snapshots after the first `unchanged_count`. Only their segments are examined again, so leaked
+    /// snapshots cost a compaction little. [`Self::advance_release`] must complete before the next version is pinned.
+    pub fn replace_snapshots(&mut self, unchanged_count: usize, later_snapshots: &[(Timestamp, Sequence)]) {
+        self.snapshots.truncate(unchanged_count);
+        let unchanged_horizon = self.snapshots.last().map_or(0, |(_, horizon)| *horizon);
+        self.checked_segment_count = self.checked_segment_count.min(self.get_segments_before(unchanged_horizon).len());
+        self.copied_record_count = 0;
+        self.memory.charge_allocations(|| self.snapshots.extend_from_slice(later_snapshots));
+        if self.snapshots.len() * 4 < self.snapshots.capacity() {
+            self.snapshots.shrink_to_fit();
+        }
     }
 
     /// Returns the horizon of the latest held snapshot before the change `end`.
