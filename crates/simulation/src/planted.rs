@@ -8,6 +8,8 @@ use crate::suite::run_child;
 
 /// Any change of the server changes what a seed does, so a bug that most seeds expose gets several.
 const MAX_SEED: u64 = 8;
+/// The longer schedules repeat one step for the sake of real processes. Here a further seed is cheaper.
+const MAX_STEP_COUNT: usize = 3;
 /// The bugs that cause a lasting outage. For all others, only a wrong answer counts as a detection.
 const OUTAGE_BUGS: [&str; 2] = ["unchecked-incarnation", "unreachable-leader-stays"];
 
@@ -20,7 +22,9 @@ const DISABLED_FIXES: [PlantedBug; 4] = [
 ];
 
 pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
-    PLANTED_BUGS.into_iter().chain(DISABLED_FIXES)
+    let shorten_schedule =
+        |bug: PlantedBug| PlantedBug { faults: bug.faults.get(..MAX_STEP_COUNT).unwrap_or(bug.faults), ..bug };
+    PLANTED_BUGS.into_iter().chain(DISABLED_FIXES).map(shorten_schedule)
 }
 
 pub fn parse_bug(name: &str) -> Result<PlantedBug, String> {
