@@ -12,7 +12,7 @@ use tidemark_client::StreamError;
 use tidemark_dataplane::{HISTORY_FILE_BYTES, HostedPartition};
 use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_store::Changes;
-use tidemark_timeline::Compaction;
+use tidemark_timeline::{Compaction, HoldKind};
 
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::view::{COMPACTED_RETRY_DELAY, View};
@@ -33,6 +33,19 @@ pub(crate) async fn restore_history(view: Arc<View>, partition: Weak<HostedParti
     let mut compaction_watch = view.worker.control.watch_compaction();
     // Before the first command every time is 0, and the holds are unknown.
     let _ = compaction_watch.wait_for(|compaction| compaction.get_index_since() > 0).await;
+    let set_restoring =
+        |is_restoring| partition.upgrade().inspect(|partition| partition.set_restoring_history(is_restoring));
+    if !is_history_required(&view, &view.worker.control.get_compaction(), as_of) {
+        set_restoring(false);
+        // `RETAIN HISTORY` may be set while a replica or a generation that is about to leave still serves earlier times.
+        let is_archived = |compaction: &Compaction| compaction.find_hold(HoldKind::Archive, view.item.id).is_some();
+        let has_expired = |compaction: &Compaction| compaction.get_partition_since(view.get_partition_id()) >= as_of;
+        let _ = compaction_watch.wait_for(|compaction| is_archived(compaction) || has_expired(compaction)).await;
+        if !is_history_required(&view, &view.worker.control.get_compaction(), as_of) {
+            return;
+        }
+        set_restoring(true);
+    }
     let history = tokio::select! {
         biased;
         _ = compaction_watch.wait_for(|compaction| !is_history_required(&view, compaction, as_of)) => None,
