@@ -51,17 +51,16 @@ pub(crate) async fn restore_history(view: Arc<View>, partition: Weak<HostedParti
         _ = compaction_watch.wait_for(|compaction| !is_history_required(&view, compaction, as_of)) => None,
         history = replay_with_retries(&view, as_of) => history,
     };
+    // A spill of later changes, even one that is still running, frees these from memory without writing them.
+    if let Some((since, batches)) = history.clone() {
+        spill_changes(&view, since, Changes { batches, upper: as_of + 1 }).await;
+    }
     let Some(partition) = partition.upgrade() else {
         return;
     };
     if let Some((since, batches)) = history {
         tracing::info!(view = %view.item.name, since, as_of, "restored the history of the view");
-        let store = partition.get_store();
-        store.restore_history(since, batches.clone());
-        // The store takes nothing if the later changes have moved to disk meanwhile.
-        if store.get_since() > as_of {
-            spill_changes(&view, since, Changes { batches, upper: as_of + 1 }).await;
-        }
+        partition.get_store().restore_history(since, batches);
     }
     partition.set_restoring_history(false);
 }
@@ -128,6 +127,6 @@ async fn replay_updates(
 
 async fn spill_changes(view: &View, after: Timestamp, changes: Changes) {
     if let Err(error) = view.worker.host.spill_changes(view.get_partition_id(), after, changes).await {
-        tracing::warn!(view = %view.item.name, %error, "cannot write the restored history; older times are unreadable");
+        tracing::warn!(view = %view.item.name, %error, "cannot write the restored history; older times may become unreadable");
     }
 }
