@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange, Role};
 use tidemark_catalog::{Catalog, HotKeys, Item, MAX_PARTITION_COUNT, PhysicalPlan};
 use tidemark_repr::{CollectionId, Stage, Timestamp};
+use tidemark_timeline::{Compaction, HoldKind};
 
 use crate::loads::{Period, ViewLoads};
 use crate::partition_count::{CountPolicy, is_skewed};
@@ -32,6 +33,7 @@ pub(crate) struct Review<'a, Health> {
     pub metadata: &'a Metadata,
     pub health: &'a Health,
     pub loads: &'a ViewLoads,
+    pub compaction: &'a Compaction,
     /// No transaction and no read of the default history has an earlier timestamp.
     pub oldest_read: Timestamp,
     pub published: Timestamp,
@@ -163,8 +165,16 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         let [oldest, successor, ..] = layout.list_generations() else { return None };
         let is_unread = self.oldest_read >= successor.created_at;
         let is_overloaded = self.find_upper(view, oldest) + MAX_RETIRING_LAG_MS < self.published;
-        let has_ended = successor.valid_from.is_some_and(|switch_time| switch_time < self.published);
+        let has_ended = successor
+            .valid_from
+            .is_some_and(|switch_time| switch_time < self.published && self.is_archived(view, switch_time));
         (has_ended && (is_unread || is_overloaded)).then_some(LayoutChange::Retire)
+    }
+
+    /// Returns whether the archives of `view` and of its dependents are known to need no change before `timestamp`.
+    fn is_archived(&self, view: CollectionId, timestamp: Timestamp) -> bool {
+        let are_holds_known = self.compaction.get_index_since() > 0;
+        are_holds_known && self.compaction.find_hold(HoldKind::Archive, view).is_none_or(|hold| hold >= timestamp)
     }
 
     /// Returns whether every replica of `pending` is about as far as `current`, so that the switch loses no redundancy.

@@ -51,8 +51,8 @@ pub(crate) struct Leader {
     copies: CopyPolicy,
     generations: GenerationPolicy,
     loads: ViewLoads,
-    /// The earliest timestamp that the last compaction command keeps readable in every collection.
-    oldest_read: Timestamp,
+    /// The last compaction command.
+    compaction: Arc<Compaction>,
     requests: BTreeMap<u128, ChangeRequest>,
     last_cut: Timestamp,
     published: PublishedTimestamp,
@@ -83,7 +83,7 @@ impl Leader {
             copies: CopyPolicy::new(&state.metadata),
             generations: GenerationPolicy::new(plan_stages),
             loads: ViewLoads::default(),
-            oldest_read: 0,
+            compaction: Arc::default(),
             requests: BTreeMap::new(),
             last_cut: state.last_cut,
             published: PublishedTimestamp::default(),
@@ -246,15 +246,21 @@ impl Leader {
             placement_version: self.placement_version,
             active_ms: self.active_ms,
         };
-        draft.push_changes(self.generations.review_layouts(&Review {
-            metadata,
-            health: &health,
-            loads: &self.loads,
-            // An idle transaction must not keep two generations running for good.
-            oldest_read: self.oldest_read.max(published.saturating_sub(to_millis(self.config.resume_history))),
-            published,
-            now_ms: self.active_ms,
-        }));
+        draft.push_changes(
+            self.generations.review_layouts(&Review {
+                metadata,
+                health: &health,
+                loads: &self.loads,
+                compaction: &self.compaction,
+                // An idle transaction must not keep two generations running for good.
+                oldest_read: self
+                    .compaction
+                    .find_oldest_global_hold()
+                    .max(published.saturating_sub(to_millis(self.config.resume_history))),
+                published,
+                now_ms: self.active_ms,
+            }),
+        );
         let views = place_views(draft.get_metadata(), &self.loads, &health);
         let logs = placement::place_logs(draft.get_metadata(), self.config.log_replicas.into(), &health);
         if !views.is_empty() {
@@ -321,8 +327,10 @@ impl Leader {
             self.next_compaction_ms = now_ms + MAINTENANCE_INTERVAL_MS;
             let compaction =
                 self.history.build_compaction(state, self.published, &self.summary, &self.monitor, self.active_ms);
-            self.oldest_read = compaction.as_ref().map_or(self.oldest_read, Compaction::find_oldest_global_hold);
-            events.extend(compaction.map(|compaction| FeedEvent::Compaction(Arc::new(compaction))));
+            if let Some(compaction) = compaction {
+                self.compaction = Arc::new(compaction);
+                events.push(FeedEvent::Compaction(Arc::clone(&self.compaction)));
+            }
         }
         events
     }

@@ -87,6 +87,19 @@ fn a_generation_takes_over_only_once_all_its_workers_have_it() {
 }
 
 #[test]
+fn an_old_generation_stays_while_an_archive_needs_its_changes() {
+    let (mut harness, _) = start_with_views(2, &["docks"]);
+    harness.execute_ddl("CREATE MATERIALIZED VIEW retained WITH (RETAIN HISTORY FOR '1 hour') AS TABLE docks");
+    harness.execute_ddl("ALTER MATERIALIZED VIEW docks SET (PARTITIONS = 2)");
+    harness.run_with_loads(15_000, |_, id, _| build_load(id, 1));
+    let layout = harness.get_layout("docks");
+    assert_eq!((layout.get_current().id, layout.list_generations().len()), (1, 2));
+    harness.execute_ddl("DROP MATERIALIZED VIEW retained");
+    harness.run_with_loads(2_000, |_, id, _| build_load(id, 1));
+    assert_eq!(harness.get_layout("docks").list_generations().len(), 1);
+}
+
+#[test]
 fn the_hot_key_of_a_skewed_view_gives_one_new_generation() {
     let (mut harness, _) = start_with_views(2, &["docks"]);
     harness.run_with_loads(30_000, |_, id, count| match (id.index, count) {
