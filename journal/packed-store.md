@@ -42,6 +42,17 @@ the range of three alternating runs. Both have the accounting allocator.
 Loading is slower because a resize hashes the keys again. A scan at an old snapshot is slower because it probes two or three segments per
 changed row. Both were accepted: the first happens once, and the second is what a leak pays for itself.
 
+The main job did not change. `tidemark demo --profile host --warmup-seconds 10 --seconds 40`, three alternating runs, compared the parent of
+123cc70 on plain mimalloc with 123cc70 plus the readers' links and the release of partial huge pages:
+
+| | Before | After |
+|---|--:|--:|
+| Dashboard p50, ms | 0.71, 0.72, 0.74 | 0.73, 0.75, 0.78 |
+| Dashboard p99, ms | 2.67, 2.08, 2.17 | 2.04, 2.10, 2.25 |
+| CPU seconds of the machine | 1,035, 949, 985 | 977, 992, 1,030 |
+| Resident MiB of the ingest workers | 7,972 to 8,038 | 6,783 to 6,832 |
+| Resident MiB of the frontends | 832 to 869 | 603 to 645 |
+
 ## Wrong guesses
 
 - "Two misses instead of three make writes faster." The first version was 15 to 20 % slower on tables. Rows change their length, so many
