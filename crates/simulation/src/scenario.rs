@@ -79,6 +79,7 @@ impl Scenario {
                 max_bulk_bytes: 32 << 10,
                 pause_factor: 10,
                 session_probability: 1.0,
+                retains_errors: false,
             },
             schedule,
         }
@@ -127,7 +128,13 @@ impl Scenario {
         let loads = [(0.1, 5), (0.25, 20), (0.25, 50), (0.5, 50), (1.0, 200)];
         let (session_probability, pause_factor) = if needs_all_sessions { (1.0, 50) } else { choose_value(&loads) };
         let backlog_row_count = choose_value(&[100, 100, 5000]);
-        let workload = WorkloadOptions { session_probability, pause_factor, backlog_row_count, ..defaults.workload };
+        let workload = WorkloadOptions {
+            session_probability,
+            pause_factor,
+            backlog_row_count,
+            retains_errors: rand::random(),
+            ..defaults.workload
+        };
         let schedule = if rand::random_bool(0.3) { add_repartitioning(defaults.schedule) } else { defaults.schedule };
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }

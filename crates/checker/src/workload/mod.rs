@@ -98,7 +98,9 @@ impl Workload {
             alarm_ids: first_alarm_id..first_alarm_id + alarm_count,
             filler_rows_per_bucket,
         };
-        let start_timestamp = schema::create_schema(&connection, &schema, &clusters, &constants).await?;
+        let start_timestamp =
+            schema::create_schema(&connection, &schema, &clusters, &constants, &options.list_retained_relations())
+                .await?;
         let activities = options.choose_activities();
         let recorder = Arc::new(Recorder {
             frontends,

@@ -24,6 +24,8 @@ pub struct WorkloadOptions {
     pub pause_factor: u32,
     /// The probability with which each session runs.
     pub session_probability: f64,
+    /// Whether the view that fails at times retains its history. If so, its output always has one partition.
+    pub retains_errors: bool,
 }
 
 impl WorkloadOptions {
@@ -39,7 +41,15 @@ impl WorkloadOptions {
             max_bulk_bytes: 3 << 20,
             pause_factor: 1,
             session_probability: 1.0,
+            retains_errors: true,
         }
+    }
+
+    pub(super) fn list_retained_relations(self) -> Vec<Relation> {
+        Relation::RETAINED
+            .into_iter()
+            .filter(|relation| self.retains_errors || !Relation::FALLIBLE.contains(relation))
+            .collect()
     }
 
     pub(super) fn choose_activities(self) -> Vec<(Activity, Option<Probe>)> {

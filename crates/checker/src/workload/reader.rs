@@ -273,7 +273,7 @@ impl Session {
             let Some(snapshot) = history.snapshots.choose(&mut self.random) else { return Ok(()) };
             snapshot.timestamp + self.random.random_range(0..20)
         };
-        let query = self.choose_query(&Relation::RETAINED);
+        let query = self.choose_query(&self.recorder.options.list_retained_relations());
         let result = self.read_as_of(connection, query, timestamp).await;
         if let Some(failure) = result.as_ref().err().filter(|failure| failure.code == "72000") {
             self.report_violation(Promise::Retention, format!("retained history is lost: {failure}"));

@@ -25,6 +25,7 @@ pub async fn create_schema(
     schema: &str,
     clusters: &[String; 2],
     constants: &Constants,
+    retained: &[Relation],
 ) -> anyhow::Result<Timestamp> {
     let &Constants { backlog_row_count, ref alarm_ids, filler_rows_per_bucket } = constants;
     let mut statements = vec![
@@ -91,7 +92,7 @@ pub async fn create_schema(
             _ => format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster} AS {definition}"),
         });
     }
-    for relation in Relation::RETAINED {
+    for relation in retained {
         let kind = if matches!(relation, Relation::Table(_)) { "TABLE" } else { "MATERIALIZED VIEW" };
         statements.push(format!("ALTER {kind} {} SET (RETAIN HISTORY FOR '24h')", relation.get_name()));
     }
