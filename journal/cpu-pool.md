@@ -52,7 +52,27 @@ The seeded simulation of the write protocol detaches a tenth of its cuts.
 
 A profile put 3.3 % of a frontend and 1.7 % of a worker into reading the thread's CPU clock after each poll. Short polls now count their elapsed time.
 
-That change was not timed on `host`.
+With that change too, three more alternating runs of 12 s. The second with the pool had a host wait of 15 s, the others below 5 s.
+
+| | Before | With the pool |
+|---|---|---|
+| Dashboard p99 (ms) | 3.58, 2.40, 2.75 | 2.45, 2.50, 2.59 |
+| Write p99 (ms) | 41.5, 26.0, 28.3 | 27.1, 27.6, 28.9 |
+| Cores of the compute workers | 4.9, 4.7, 5.2 | 5.0, 5.0, 5.2 |
+| Cores of the frontends | 5.4, 5.3, 5.8 | 5.7, 5.7, 6.0 |
+| A session's reconnection in a storm, p50 (ms) | 78, 73, 75 | 64, 72, 58 |
+| Dashboard p99 in that second (ms) | 10, 8, 11 | 13, 18, 14 |
+
+The frontends' 5 % more CPU time is not explained. A session on the pool is woken by a thread of another runtime, which is the likely cause.
+Handshakes now use all cores instead of four, which probably explains both figures of the storm.
+
+The background's priority on compute workers stays `batch+10`. Lower ones gain little, and would slow hydration further on a busy machine:
+
+| `--expensive-view-priority` | Read p99 in `five-workers` (ms) |
+|---|---|
+| `batch+10` | 2.4, 2.4, 2.0 |
+| `batch+19` | 1.4, 1.6, 2.5 |
+| `idle` | 1.5, 1.1, 2.2 |
 
 After a restart with 7,000 filtered views of one table of 200,000 rows, all were hydrated within 6 s, in one run on a machine at a load of 50 to 100.
 
