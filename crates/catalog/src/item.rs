@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_expr::{Mfp, RelationExpr, ScalarExpr};
-use tidemark_repr::{ClusterId, CollectionId, Column, Row, TimeZone, Timestamp, compute_partition};
+use tidemark_repr::{ClusterId, CollectionId, Column, Datum, Row, RowRef, TimeZone, Timestamp, compute_partition};
 
 use crate::{RowOrder, ViewEnvironment};
 
@@ -111,6 +111,17 @@ pub struct Table {
     pub padding: Row,
     /// How long history stays readable.
     pub retain_history_ms: u64,
+}
+
+impl Table {
+    /// Returns the value of every column in `row`, which may predate some of them.
+    pub fn unpack_padded_row<'a>(&'a self, row: &'a RowRef) -> Vec<Datum<'a>> {
+        let mut datums = Vec::from_iter(row.iter());
+        let missing_count = self.columns.len().saturating_sub(datums.len());
+        datums.extend(self.padding.iter().skip(self.padding.count_columns().saturating_sub(missing_count)));
+        datums.resize(self.columns.len(), Datum::Null);
+        datums
+    }
 }
 
 /// A bound expression with its source text.

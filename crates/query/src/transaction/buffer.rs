@@ -181,12 +181,16 @@ impl WriteBuffer {
     }
 
     /// Returns the `stored` rows whose key was not written, and `own_rows`.
-    pub(crate) fn overlay_rows(&self, item: &Item, stored: &RowBatch, own_rows: Vec<Row>) -> RowBatch {
+    pub(crate) fn overlay_rows(&self, item: &Item, stored: &RowBatch, mut own_rows: Vec<Row>) -> RowBatch {
         let index = self.lock_index(item.id);
         let (mut rows, mut packer) = (RowBatchBuilder::new(), KeyPacker::new());
         rows.extend(
             stored.iter().filter(|(row, _)| !index.contains_key(packer.pack_columns(row, item.get_key_columns()))),
         );
+        // The transaction may have added columns since it wrote a row.
+        if let Some(table) = item.as_table().filter(|table| table.padding.count_columns() > 0) {
+            own_rows.iter_mut().for_each(|row| *row = Row::pack(table.unpack_padded_row(row)));
+        }
         rows.extend(own_rows.iter().map(|row| (&**row, 1)));
         rows.finish()
     }

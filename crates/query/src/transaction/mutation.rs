@@ -397,11 +397,7 @@ impl<'a> MutationWriter<'a> {
     /// Returns the row that conflicts with `excluded`, followed by `excluded`, if there is one.
     fn find_conflict_datums<'r>(&'r self, excluded: &'r RowRef) -> Option<Vec<Datum<'r>>> {
         let existing = self.keys.rows.get(&self.extract_key(excluded))?;
-        let table = self.writer.table;
-        let mut datums = Vec::from_iter(existing.iter());
-        let missing_count = table.columns.len().saturating_sub(datums.len());
-        datums.extend(table.padding.iter().skip(table.padding.count_columns().saturating_sub(missing_count)));
-        datums.resize(table.columns.len(), Datum::Null);
+        let mut datums = self.writer.table.unpack_padded_row(existing);
         datums.extend(excluded);
         Some(datums)
     }

@@ -147,3 +147,18 @@ async fn concurrent_transactions_with_unrelated_ddl_all_commit_with_the_identifi
     });
     futures::future::join_all(sessions).await;
 }
+
+#[tokio::test]
+async fn own_rows_get_the_default_of_a_column_that_is_added_after_them() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    for constraint in ["PRIMARY KEY", ""] {
+        query_rows(&client, &format!("CREATE TABLE t (id int {constraint}, v int); INSERT INTO t VALUES (1, 1)")).await;
+        query_rows(&client, "BEGIN; INSERT INTO t VALUES (2, 1); ALTER TABLE t ADD x int NOT NULL DEFAULT 7").await;
+        assert_eq!(query_integer(&client, "SELECT x FROM t WHERE id = 2").await, 7);
+        assert_eq!(query_integer(&client, "SELECT count(*) FROM t a JOIN t b USING (x) WHERE x = 7").await, 4);
+        query_rows(&client, "UPDATE t SET v = 2; COMMIT").await;
+        assert_eq!(query_integer(&client, "SELECT sum(v * x) FROM t").await, 28);
+        query_rows(&client, "DROP TABLE t").await;
+    }
+}
