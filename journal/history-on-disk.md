@@ -34,7 +34,8 @@ in a large archived view reads up to three times the view, where undoing would r
   full disk. A full disk now gets the allowance of a slow one.
 - History that no file had room for went into the checkpoints instead. Those raised the logs' reserve, and the simulator's seed 27 stopped writes after all.
   A checkpoint's history now gets half of the spare space.
-- A replay put its changes into memory between a spill of later ones and the compaction that followed it, which freed both. The simulator found the gap. Replays now always write a file.
+- A replay put its changes into memory between a spill of later ones and the compaction that followed it, which freed both. The simulator and the checker's seed 112 found
+  the gap. Replays now always write a file. Ten kills of a worker with a budget of 1 kB left one gap before and none after.
 - A generation that hydrated just before `RETAIN HISTORY` was set never replayed, and its predecessor took the earlier times with it.
 - The reserve for the logs was a fixed 256 MiB, so a small disk archived nothing, and a drain would have waited for archives that did not exist.
 
