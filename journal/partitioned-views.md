@@ -50,3 +50,11 @@ of its groups once per cut, so aggregation before the exchange gains less from s
   costliest views of a small operations mix partitioned, 39 % of the reads missed their prefetch. Such lookups are now prefetched from all
   partitions; the share was not measured again.
 - Treating a plan that cannot be split as final left a view with several output partitions after it gained `RETAIN HISTORY`.
+
+## Open: a gap in retained history
+
+At commit 551c8d7, simulator seed 310 cannot read about 200 ms of the history of a retained view (72000, no wrong answer).
+The view was repartitioned while an ingest worker refused connections, and the new generation restored its history only from
+a time after the upper of the archive. Keeping the old generation until the archives reach the switch does not close the gap.
+The suspected cause, not confirmed: `copy_missing_times` skips to a span that is not live although a replica is silent, and
+the spilled history of the new generation may count as such a span. Later commits derive another scenario from that seed.
