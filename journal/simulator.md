@@ -30,6 +30,11 @@ host's resident memory. That was the only leak. The order of sends by address ha
 | An ingest worker exited if a full disk kept it from creating a log, which stopped its other replicas too | It retries. Seed 0 repeats the case |
 | After lost cuts, which a planted bug causes, a frontend's read looped without yielding | It waits for the metadata version as well as for the timestamp |
 | Retained history was dropped when it exceeded the budget on a disk without space | Held changes stay in memory |
+| A view lost retained history when it was repartitioned just after `RETAIN HISTORY` was set | The new generation also replays if the hold arrives after its hydration |
+| A rebuilt view lost retained history when its later changes moved to disk during the replay | The replay handles that race |
+
+It also showed that the planted bug `partition-local-errors` had become unreachable: the checker had begun to retain the
+failing view, which then has one output partition. Only some runs retain it now.
 
 Most failing seeds were wrong assumptions of the harness, which one fixed cluster had always met:
 
@@ -37,6 +42,8 @@ Most failing seeds were wrong assumptions of the harness, which one fixed cluste
 - A log leader with a relay needs no link to the coordinator leader.
 - A light workload creates no serving copy, and a drawn `--cache-bytes` overrode the frontend that must have no cache.
 - A subscriber resumed at the time of a temporal filter's change, which fell into an election. Only the times of progress rows are promised.
+- The check of a restore read all views in one transaction, although a rebuild may end one with 72000. That seed also showed a delay
+  that remains: with `--rebuild-lookback=0s`, a new partitioned view waited 5 s for a stage that had started later, and was then rebuilt.
 - The simulated disk reported a constant free space, so one batch larger than that could never be written.
 
 ## Cost
