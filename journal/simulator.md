@@ -30,7 +30,7 @@ host's resident memory. That was the only leak. The order of sends by address ha
 | An ingest worker exited if a full disk kept it from creating a log, which stopped its other replicas too | It retries. Seed 0 repeats the case |
 | After lost cuts, which a planted bug causes, a frontend's read looped without yielding | It waits for the metadata version as well as for the timestamp |
 | Retained history was dropped when it exceeded the budget on a disk without space | Held changes stay in memory |
-| A view lost retained history when it was repartitioned just after `RETAIN HISTORY` was set | The new generation also replays if the hold arrives after its hydration |
+| A view lost retained history when it was repartitioned just after `RETAIN HISTORY` was set | The new generation also replays if the hold arrives after its hydration, and the old one stays until the archives reach the switch |
 | A rebuilt view lost retained history when its later changes moved to disk during the replay | The replay handles that race |
 
 It also showed that the planted bug `partition-local-errors` had become unreachable: the checker had begun to retain the

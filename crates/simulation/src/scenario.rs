@@ -118,11 +118,8 @@ impl Scenario {
         let has_slow_leader = has_fault([FaultKind::SlowNetwork, FaultKind::SlowProcessor]);
         let ticks_ms: &[u64] = if has_slow_leader { &[4, 10] } else { &[4, 10, 10, 25, 25, 25, 50, 50] };
         node_flags.push(("coordinator", format!("--tick={}ms", choose_value(ticks_ms))));
-        // If retained history has to go to a disk without space, writes are throttled and these commands wait or fail.
         let exceeds_history_budget = rand::random_bool(0.2);
-        if exceeds_history_budget || has_fault([FaultKind::Replacement, FaultKind::Restore]) {
-            environment.free_disk_bytes = defaults.environment.free_disk_bytes;
-        }
+        let needs_archives = exceeds_history_budget || has_fault([FaultKind::Replacement, FaultKind::Restore]);
         // These faults wait for a subscription that follows a serving copy, so they need all sessions.
         let needs_all_sessions = has_fault([FaultKind::KillOtherServingWorkers, FaultKind::KillAllServingWorkers]);
         let loads = [(0.1, 5), (0.25, 20), (0.25, 50), (0.5, 50), (1.0, 200)];
@@ -135,7 +132,12 @@ impl Scenario {
             retains_errors: rand::random(),
             ..defaults.workload
         };
-        let schedule = if rand::random_bool(0.3) { add_repartitioning(defaults.schedule) } else { defaults.schedule };
+        let has_repartitioning = rand::random_bool(0.3);
+        // Without disk space for archives, writes above the budget, drains and repartitionings wait, and a restore fails.
+        if needs_archives || has_repartitioning {
+            environment.free_disk_bytes = defaults.environment.free_disk_bytes;
+        }
+        let schedule = if has_repartitioning { add_repartitioning(defaults.schedule) } else { defaults.schedule };
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }
 
