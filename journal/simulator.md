@@ -55,6 +55,8 @@ average above 100, which inflates CPU times:
 |---|--:|--:|
 | `opt-level = 2` with debug assertions, mostly a tick of 10 ms | 200 | 11.4 |
 | The same with ticks of 4 to 50 ms, and with bursts | 600 | 9.3 |
+| Release with thin LTO, and with repartitioning and archives; 9 runs lasted until a timeout | 120 | 11.4 |
 
 A seed covers about 40 simulated seconds. Its profile is flat: the allocator has 6.5%, the simulator's own functions about 5%,
 and no crate of the server more than 4%. Only fewer cuts, sessions or steps would make it much cheaper, and they would weaken each seed.
+The target of 10,000 seeds would take about 30 core-hours, and was not run. About 1,800 runs were spread over six commits.
