@@ -91,9 +91,15 @@ impl Checkpointer {
             Some(_) => self.is_overdue = true,
             None => {}
         }
-        // One later entry, such as a new leader's, keeps a whole segment. Another checkpoint without tables costs nothing.
+        let is_empty = tables.iter().next().is_none();
+        if is_empty {
+            // This includes what no table had counted: a bulk write that was still being applied at the drop.
+            self.growth.dropped_bytes = self.policy.last_file_bytes + self.growth.byte_count;
+        }
+        // One later entry, such as a new leader's, keeps a whole segment, and so do the entries that a peer's checkpoint
+        // has replaced. Another checkpoint without tables costs nothing.
         let has_late_entries =
-            self.has_discarded_entries && self.growth.cut_count > 0 && tables.iter().next().is_none();
+            is_empty && (self.is_overdue || (self.has_discarded_entries && self.growth.cut_count > 0));
         let discards_entries = has_late_entries || self.policy.is_mostly_dropped(self.growth);
         if !self.running.is_empty()
             || state.get_position().is_none()
