@@ -230,6 +230,9 @@ async fn a_restarted_replica_waits_for_two_lost_peers_until_the_override() {
     restart_node(&cluster, "ingest-1", |_| {}).await;
     let is_waiting = |(node, state): &(String, String)| node == "ingest-1" && state.starts_with("ingest-");
     wait_until("ingest-1 waits for a peer", || list_replicas(&cluster).iter().any(is_waiting)).await;
+    common::http::HttpClient::new(&cluster.get_node("ingest-1").http_address)
+        .wait_for_response("/readyz", 503, "")
+        .await;
     let arguments = ["force-rejoin", "--without=ingest-0", "--without=ingest-2"];
     wait_until("the override succeeds", || cluster.run_tool(&arguments).status.success()).await;
     wait_until("ingest-1 has rejoined", || !list_replicas(&cluster).iter().any(is_waiting)).await;
