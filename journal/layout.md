@@ -63,3 +63,17 @@ model-labelled from searches of the source. **The aim of half is met only for ba
 
 Fewer threads need operators that stop after a quota of work (view-scheduling.md). Fewer retention mechanisms need the
 workers' local holds to become holds of `RetentionPolicy`. Both change behaviour.
+
+## Counts after the CPU pool, one hold type and shared durations
+
+The same rules, at 5c78ac4. Threads and runtimes are counted as in cpu-pool.md, which leaves out the tools', and retention as in one-hold-type.md.
+
+| Mechanism | a4d2dbe | Now | Half? |
+|---|--:|--:|---|
+| Slowness detectors | 14 | 5 | Yes. Relays, write routes and slow log leaders now take their thresholds from the pace |
+| Retention rules; representations of a hold | 12; 12 | 14; 2 | Only the representations |
+| Ways to coalesce writes | 5 | Not counted again | No work was done on them |
+| Backoff implementations | 7 | 3 | Yes |
+| Kinds of runtime | 8 | 4 | Yes |
+| Kinds of thread | 19 | 8 | Yes |
+| Constant durations | 139 | 125 | No. `runtime::timing` replaced about 45 by 10, and history on disk, partitions and copies added their own |

@@ -51,3 +51,9 @@ waits for one more hop, on four machines that receive the output of every view. 
 read path. A comparison of single runs that differ by less than a factor of two, as several above do, therefore shows little.
 
 One run of failures killed two coordinators by mistake: the script asked each whether it led, and the second had won the election by then. Reads stopped until one returned, as they must.
+
+## With online ranges, subscriptions from copies and the CPU pool
+
+The items under "Not built" now exist (moving-ranges.md, copy-selection.md). At 5c78ac4, on hosts with an idle round trip p99 of 4 ms, copies gave 14 to 16 ms and
+direct lookups 18 to 27, against 9 to 12 and 12 to 13 in the traffic model. Writes no longer differ between the two. The roofline halved with the quieter hosts
+and our figures fell by less, so the ratio to it got worse: most of the apparent gain since the section above is the hosts'.
