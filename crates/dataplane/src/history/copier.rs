@@ -73,7 +73,13 @@ impl ArchiveCopier {
             is_complete &= !has_silent_archiver;
             // Extending the archive releases the hold on the skipped times, so it needs proof that they are gone.
             let may_skip = next_since.is_some() || !(has_silent_replica || has_silent_archiver);
-            let best = best.filter(|(_, span)| span.since < gap_upper && (may_skip || !span.is_live));
+            // A gap in another copy has had that proof. The files that a view's replica has spilled prove nothing.
+            let metadata = self.client.get_cluster().get_metadata();
+            let best = best.filter(|(source, span)| {
+                let is_archived =
+                    !span.is_live && metadata.list_archivers(self.archive).any(|node| node == source.node);
+                span.since < gap_upper && (may_skip || is_archived)
+            });
             cursor = match (best, next_since) {
                 (Some((source, span)), _) => self.copy_span(source, span, gap_upper).await?,
                 (None, Some(since)) => since,
