@@ -63,7 +63,7 @@ impl Cluster {
             directory: directory.into(),
             processes: topology.list_nodes().map(|_| Mutex::default()).collect(),
             clock_offsets_ms: Mutex::new(vec![0; topology.coordinator_count]),
-            exclusion_counts: Mutex::new(vec![0; topology.coordinator_count]),
+            exclusion_counts: Mutex::new(vec![0; topology.list_nodes().len()]),
             topology,
             platform: options.platform.clone(),
             network: options.platform.start_network(topology.list_nodes().len()).await?,
