@@ -82,7 +82,10 @@ async fn replay_with_retries(view: &View, as_of: Timestamp) -> Option<(Timestamp
             Ok(None) => since = view.get_required_since(),
             Err(PipelineError::Input(StreamError::Compacted { since: input_since, .. })) => {
                 tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
-                since = view.get_required_since().max(input_since.max(since) + RETRY_MARGIN_MS);
+                let required_since = view.get_required_since();
+                // An input that was restored to exactly the required since leaves no room for a margin.
+                let is_available = required_since > since && required_since >= input_since;
+                since = if is_available { required_since } else { input_since.max(since) + RETRY_MARGIN_MS };
             }
             Err(error) => {
                 tracing::warn!(view = %view.item.name, %error, "cannot restore the history of the view");
