@@ -51,10 +51,26 @@ of its groups once per cut, so aggregation before the exchange gains less from s
   partitions; the share was not measured again.
 - Treating a plan that cannot be split as final left a view with several output partitions after it gained `RETAIN HISTORY`.
 
-## Open: a gap in retained history
+## A gap in retained history
 
 At commit 551c8d7, simulator seed 310 cannot read about 200 ms of the history of a retained view (72000, no wrong answer).
 The view was repartitioned while an ingest worker refused connections, and the new generation restored its history only from
 a time after the upper of the archive. Keeping the old generation until the archives reach the switch does not close the gap.
-The suspected cause, not confirmed: `copy_missing_times` skips to a span that is not live although a replica is silent, and
-the spilled history of the new generation may count as such a span. Later commits derive another scenario from that seed.
+The second guess was that `copy_missing_times` skips to a replica's spilled file while another replica is silent. That hole was real
+by reading and is closed, but the seed's trace did not change. The log had the answer: an earlier stage restored its history from 6,042
+and the output from 6,242. The output's replay had been overtaken by the moving since, and its retry added a margin of 200 ms to an input's
+since that was exactly the required one. Later commits derive another scenario from that seed, so the fix was checked on 551c8d7.
+
+## On separate machines
+
+`hiloft --mix operations` on 39 VMs, single runs of 20 s after 45 to 60 s at that rate, as p50/p99 in ms.
+
+| Commit | Changes/s | Dashboard | Write |
+|---|--:|---|---|
+| e08f773 | 400,000 | 4.8/17 | 71/127 |
+| e08f773 | 900,000 | 11/53 | 120/522 |
+| 5c78ac4 | 600,000 | 6.4/21 | 75/168 |
+| 5c78ac4 | 1,500,000 | All time out | 12 s behind |
+
+In the last run, rollups of the large join still had one partition, and the largest views four. The policy did not keep up with a step of
+2.5 times the load; why is not known. A guess: a new generation hydrates in the background, which an overloaded worker never runs.
