@@ -17,5 +17,17 @@ whose lease of 300 ms has expired, for 750 ms in our configuration. That rule ex
 A follower's timeout is twice the longest silence of a live leader in the last minute, from 450 to 900 ms. A deposed leader's late
 heartbeat counts too, so one needless election raises it. A leader falls silent only when requests that it has sent stay unanswered, so its own pause no longer counts.
 
-The bound of 900 ms keeps a failover near one second. The rules have unit tests, and the fault suite covers one-way partitions. The number of elections
-on a disturbed machine was not compared before and after. `openraft` still refuses proposals while the last acknowledged request is older than 300 ms, so round trips above about 150 ms between replicas remain unusable.
+The bound of 900 ms keeps a failover near one second.
+
+## Measurement
+
+The coordinator leader of an idle local cluster was stopped eight times, 2.5 s apart, in three clusters per cell. The table counts elections.
+
+| Pause | a4d2dbe | 5c78ac4 |
+|---|---|---|
+| 320 ms | 8, 8, 8 | 0, 0, 0 |
+| 600 ms | 8, 8, 8 | 2, 2, 3 |
+
+I expected one election at 600 ms. The first two pauses always caused one, probably because a paused leader does not see its own silence and becomes a follower with the shortest timeout.
+
+`openraft` still refuses proposals while the last acknowledged request is older than 300 ms, so round trips above about 150 ms between replicas remain unusable.
