@@ -60,3 +60,14 @@ average above 100, which inflates CPU times:
 A seed covers about 40 simulated seconds. Its profile is flat: the allocator has 6.5%, the simulator's own functions about 5%,
 and no crate of the server more than 4%. Only fewer cuts, sessions or steps would make it much cheaper, and they would weaken each seed.
 The target of 10,000 seeds would take about 30 core-hours, and was not run. About 1,800 runs were spread over six commits.
+
+## Open failures at c697fab
+
+Seeds 0 to 999 gave no wrong answer, and four lost availability.
+
+| Seed | What happens |
+|--:|---|
+| 320 | A coordinator that starts on a full disk exits, because it cannot write `identity.json` |
+| 434 | While one worker refuses connections, a log's leadership is handed over and elected back every 0.7 s. A frontend finds no leader for 30 s |
+| 658 | A worker in a crash loop registers twice within one cut, and the later process exits |
+| 740 | The only replica with the last cut's entries is excluded and exits. The harness restarts it only after the step, which waits for that log |
