@@ -18,8 +18,8 @@ pub(super) struct VersionRange {
 }
 
 /// The latest protocol version of this build. The tests of `tidemark-protocol` pin the bytes of its messages.
-pub const PROTOCOL_VERSION: u32 = 2;
-pub(super) const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 2, max: PROTOCOL_VERSION };
+pub const PROTOCOL_VERSION: u32 = 3;
+pub(super) const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 3, max: PROTOCOL_VERSION };
 
 impl VersionRange {
     fn find_highest_common(self, other: Self) -> Option<u32> {
