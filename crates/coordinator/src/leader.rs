@@ -149,6 +149,13 @@ impl Leader {
     }
 
     pub(crate) fn submit_request(&mut self, request_id: u128, request: ChangeRequest, now_ms: u64) {
+        // Two registrations of one node in one cut would get the same incarnation. The earlier process has usually
+        // ended; if not, it repeats its request.
+        if let ChangeRequest::Register(later) = &request {
+            self.requests.retain(
+                |_, pending| !matches!(pending, ChangeRequest::Register(earlier) if earlier.name == later.name),
+            );
+        }
         if self.requests.len() < MAX_PENDING_REQUESTS {
             self.requests.insert(request_id, request);
             self.schedule.record_work(now_ms);

@@ -132,6 +132,24 @@ fn views_leave_a_dead_worker_and_return_to_it() {
 }
 
 #[test]
+fn the_later_of_two_registrations_within_one_cut_succeeds() {
+    // Requests are handled in the order of their random identifiers.
+    for [earlier_id, later_id] in [[1000, 2000], [2000, 1000]] {
+        let (mut harness, _) = start_with_log();
+        for (request_id, address) in [(earlier_id, "earlier:1"), (later_id, "later:1")] {
+            let (name, address) = ("a".into(), address.into());
+            let registration =
+                Registration { name, role: Role::Ingest, address, coordinator_index: None, cluster: None };
+            harness.leader.submit_request(request_id, ChangeRequest::Register(registration), harness.now_ms);
+        }
+        harness.commit_cut();
+        assert!(harness.state.find_result(later_id).unwrap().1.is_ok());
+        assert!(harness.state.find_result(earlier_id).is_none());
+        assert_eq!(harness.state.metadata.find_node("a").unwrap().address, "later:1");
+    }
+}
+
+#[test]
 fn a_pause_of_the_leader_marks_no_node_as_down() {
     let (mut harness, workers) = start_with_log();
     harness.silent.extend(workers);
