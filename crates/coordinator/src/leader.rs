@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use tidemark_catalog::CatalogDependencies;
 use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, Role};
-use tidemark_protocol::control::{ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report};
+use tidemark_protocol::control::{
+    ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report, RequestId,
+};
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{
     Compaction, Cut, CutBuilder, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance,
@@ -26,7 +28,7 @@ use crate::log_leaders::{LogLeaders, Observations};
 use crate::metadata_draft::{ChangeRequest, MetadataDraft};
 use crate::node_monitor::NodeMonitor;
 use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
-use crate::state::{Command, State};
+use crate::state::{Command, RequestStatus, State};
 use crate::view_placement::place_views;
 
 /// The interval of compaction commands and of failure detection.
@@ -53,7 +55,7 @@ pub(crate) struct Leader {
     loads: ViewLoads,
     /// The last compaction command.
     compaction: Arc<Compaction>,
-    requests: BTreeMap<u128, ChangeRequest>,
+    requests: BTreeMap<RequestId, ChangeRequest>,
     last_cut: Timestamp,
     published: PublishedTimestamp,
     summary: Arc<FrontierSummary>,
@@ -148,7 +150,7 @@ impl Leader {
         }
     }
 
-    pub(crate) fn submit_request(&mut self, request_id: u128, request: ChangeRequest, now_ms: u64) {
+    pub(crate) fn submit_request(&mut self, request_id: RequestId, request: ChangeRequest, now_ms: u64) {
         // Two registrations of one node in one cut would get the same incarnation. The earlier process has usually
         // ended; if not, it repeats its request.
         if let ChangeRequest::Register(later) = &request {
@@ -191,14 +193,15 @@ impl Leader {
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
         let min_catalog_version = state.metadata.catalog.get_last_invalidation_version();
         let logs = self.cut_builder.build_advances(time.timestamp, min_catalog_version, |decision| {
-            match state.find_outcome(decision.id) {
-                Some(_) => false,
-                None => draft.commit_transaction(&decision.dependencies).is_ok(),
-            }
+            state.find_outcome(decision.id).is_none()
+                && draft
+                    .commit_transaction(&decision.dependencies)
+                    .map_err(|_| command.refusals.push(decision.id))
+                    .is_ok()
         });
         for (request_id, request) in std::mem::take(&mut self.requests) {
-            if state.find_result(request_id).is_none() {
-                command.results.push((request_id, draft.handle_request(request)));
+            if time.timestamp <= request_id.deadline && state.get_request_status(request_id) == RequestStatus::Pending {
+                command.results.push((request_id.nonce, draft.handle_request(request)));
             }
         }
         draft.push_changes(mark_logs_initialized(&state.metadata, &logs));

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, MetadataChange, MetadataUpdate};
-use tidemark_protocol::control::CommitOutcome;
+use tidemark_consensus::disk::is_zero;
+use tidemark_protocol::control::{CommitOutcome, RequestId};
 use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, SqlResult, Timestamp};
 use tidemark_timeline::{
     Cut, CutHistory, CutTime, Lineage, LogAdvance, OracleValue, SkippedTime, TransactionId, get_closed_timestamp,
@@ -18,10 +19,11 @@ use tidemark_timeline::{
 
 use crate::stored::{decode_snapshot, encode_snapshot};
 
-/// How long after its deadline the outcome of a transaction is remembered.
+/// How long the outcome of a transaction is remembered after its deadline, and the result of a request after its cut.
 const DECISION_RETENTION_MS: u64 = 60_000;
-/// The number of request results that are remembered for retries.
-const MAX_REQUEST_RESULTS: usize = 4096;
+/// Bounds the results of requests to a few megabytes. It covers a sender's 20 s of retries at 3,000 requests per second.
+/// Beyond it, a retry learns no outcome.
+const MAX_REQUEST_RESULTS: usize = 1 << 16;
 
 /// One cut with everything else that is decided at its timestamp.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,6 +36,9 @@ pub(crate) struct Command {
     pub(crate) update: Option<Arc<MetadataUpdate>>,
     /// The results of the requests that this command handles.
     pub(crate) results: Vec<(u128, SqlResult<()>)>,
+    /// The transactions whose dependencies do not hold at this cut. No later cut commits them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) refusals: Vec<TransactionId>,
     /// Discards each log's cuts up to a timestamp.
     pub(crate) truncations: Vec<(LogId, Timestamp)>,
     /// Replaces the set of subscribed collections.
@@ -48,6 +53,19 @@ pub(crate) struct LogCuts {
     pub(crate) compacted_through: Timestamp,
 }
 
+/// What has become of a request to change the metadata.
+#[derive(Debug, PartialEq)]
+pub(crate) enum RequestStatus<'a> {
+    /// No cut has handled it, and a later one can.
+    Pending,
+    /// It has this result, in the cut that this value publishes.
+    Handled(OracleValue, &'a SqlResult<()>),
+    /// Its deadline passed before a cut handled it.
+    Expired,
+    /// A cut may have handled it, so no other does.
+    Forgotten,
+}
+
 /// What the coordinators agree on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -60,9 +78,15 @@ pub(crate) struct State {
     /// The highest node identifier ever assigned.
     pub(crate) last_node_id: u32,
     decisions: BTreeMap<TransactionId, Timestamp>,
-    /// The decisions of transactions with an earlier deadline are forgotten.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    refusals: BTreeMap<TransactionId, Timestamp>,
+    /// The decisions and refusals of transactions with an earlier deadline are forgotten.
     oldest_deadline: Timestamp,
+    /// The nonce and the result of each handled request, in the order of their cuts.
     results: VecDeque<(u128, OracleValue, SqlResult<()>)>,
+    /// The time that published the last result that has been discarded.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    forgotten_through: Timestamp,
     /// Stored separately, in a denser encoding.
     #[serde(skip)]
     pub(crate) logs: BTreeMap<LogId, LogCuts>,
@@ -103,6 +127,7 @@ impl State {
         }
         let results = command.results.iter().map(|(id, result)| (*id, cut.get_oracle_value(), result.clone()));
         self.results.extend(results);
+        self.refusals.extend(command.refusals.iter().map(|id| (*id, cut.timestamp)));
         self.forget_old_results();
         Ok(true)
     }
@@ -117,15 +142,23 @@ impl State {
             "the cut at {timestamp} does not lead to metadata version {expected_version}"
         );
         let get_position = |log| self.logs.get(&log).and_then(|cuts| cuts.position);
-        Ok(command.cut.check_invariants(get_position, |id| self.decisions.contains_key(&id))?)
+        let is_decided = |id| self.decisions.contains_key(&id) || self.refusals.contains_key(&id);
+        Ok(command.cut.check_invariants(get_position, is_decided)?)
     }
 
     fn forget_old_results(&mut self) {
-        self.results.drain(..self.results.len().saturating_sub(MAX_REQUEST_RESULTS));
         let oldest_deadline = self.skipped_time.subtract_duration(self.last_cut, DECISION_RETENTION_MS);
         self.oldest_deadline = self.oldest_deadline.max(oldest_deadline);
-        while let Some(entry) = self.decisions.first_entry().filter(|e| e.key().deadline < self.oldest_deadline) {
-            entry.remove();
+        for outcomes in [&mut self.decisions, &mut self.refusals] {
+            while let Some(entry) = outcomes.first_entry().filter(|e| e.key().deadline < self.oldest_deadline) {
+                entry.remove();
+            }
+        }
+        while let Some(&(_, OracleValue { timestamp, .. }, _)) = self.results.front()
+            && (timestamp < self.oldest_deadline || self.results.len() > MAX_REQUEST_RESULTS)
+        {
+            self.forgotten_through = timestamp;
+            self.results.pop_front();
         }
     }
 
@@ -136,6 +169,9 @@ impl State {
 
     /// Returns the outcome of a transaction, or `None` while a later cut can still commit it.
     pub(crate) fn find_outcome(&self, id: TransactionId) -> Option<CommitOutcome> {
+        if let Some(timestamp) = self.refusals.get(&id) {
+            return Some(CommitOutcome::Refused(*timestamp));
+        }
         match self.decisions.get(&id) {
             Some(timestamp) => Some(CommitOutcome::Committed(*timestamp)),
             None if id.deadline < self.oldest_deadline => Some(CommitOutcome::Unknown),
@@ -143,9 +179,15 @@ impl State {
         }
     }
 
-    /// Returns the result of a handled request, with the value that publishes its cut.
-    pub(crate) fn find_result(&self, request_id: u128) -> Option<(OracleValue, &SqlResult<()>)> {
-        self.results.iter().rev().find(|(id, ..)| *id == request_id).map(|(_, value, result)| (*value, result))
+    /// Returns what the cuts so far have done with the request `id`.
+    pub(crate) fn get_request_status(&self, id: RequestId) -> RequestStatus<'_> {
+        let mut results = self.results.iter().rev().take_while(|(_, value, _)| value.timestamp > id.created_at);
+        match results.find(|(nonce, ..)| *nonce == id.nonce) {
+            Some((_, value, result)) => RequestStatus::Handled(*value, result),
+            None if id.created_at < self.forgotten_through => RequestStatus::Forgotten,
+            None if id.deadline <= self.last_cut => RequestStatus::Expired,
+            None => RequestStatus::Pending,
+        }
     }
 
     pub(crate) fn get_cut_history(&self, log: LogId, after: Timestamp) -> CutHistory {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_consensus::Term;
-use tidemark_protocol::control::{CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport};
+use tidemark_protocol::control::{
+    CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport, RequestId,
+};
 use tidemark_repr::{NodeId, SqlError, SqlState, Timestamp};
 use tidemark_timeline::{OracleValue, get_closed_timestamp};
 use tokio::sync::{Notify, watch};
@@ -15,7 +17,7 @@ use crate::Coordinator;
 use crate::config::to_millis;
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
-use crate::state::Command;
+use crate::state::{Command, RequestStatus};
 
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The start of the year 3000. A greater value is most likely in another unit than milliseconds.
@@ -110,7 +112,10 @@ impl LeaderTerm {
         if !operations.is_empty() {
             tracing::info!(view_count = operations.len(), "replacing the stored plans of materialized views");
             let request = ChangeRequest::ExecuteDdl(operations);
-            self.update_leader(|leader, now_ms| leader.submit_request(rand::random(), request, now_ms));
+            // The first cut can be any time after the last, and the request ends with this term.
+            let created_at = self.coordinator.state.read().last_cut;
+            let request_id = RequestId { nonce: rand::random(), created_at, deadline: Timestamp::MAX };
+            self.update_leader(|leader, now_ms| leader.submit_request(request_id, request, now_ms));
         }
         Ok(())
     }
@@ -233,12 +238,27 @@ impl LeaderTerm {
         }
     }
 
-    async fn change_metadata(&self, request_id: u128, request: ChangeRequest) -> Option<ControlResponse> {
+    async fn change_metadata(&self, request_id: RequestId, request: ChangeRequest) -> Option<ControlResponse> {
+        {
+            let state = self.coordinator.state.read();
+            if state.get_request_status(request_id) == RequestStatus::Forgotten {
+                return Some(ControlResponse::Expired { last_cut: state.last_cut, is_forgotten: true });
+            }
+        }
         self.update_leader(|leader, now_ms| leader.submit_request(request_id, request, now_ms));
         self.wait_for_response(|published| {
             let state = self.coordinator.state.read();
-            let (value, result) = state.find_result(request_id).filter(|(value, _)| *value <= published)?;
-            Some(ControlResponse::Changed(result.clone().map(|()| value)))
+            match state.get_request_status(request_id) {
+                RequestStatus::Pending => None,
+                RequestStatus::Handled(value, result) => {
+                    (value <= published).then(|| ControlResponse::Changed(result.clone().map(|()| value)))
+                }
+                RequestStatus::Expired => {
+                    Some(ControlResponse::Expired { last_cut: state.last_cut, is_forgotten: false })
+                }
+                // The discarded result can be that of this copy, so the sender must count it as unanswered.
+                RequestStatus::Forgotten => Some(ControlResponse::NotLeader),
+            }
         })
         .await
     }

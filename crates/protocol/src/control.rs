@@ -143,6 +143,28 @@ pub struct Registration {
     pub cluster: Option<(String, u32)>,
 }
 
+/// Identifies one attempt to change the metadata. At most one cut applies it, however often it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId {
+    /// A random number.
+    pub nonce: u128,
+    /// A time that the timeline had reached before the first copy was sent, so only a later cut can have applied it.
+    pub created_at: Timestamp,
+    /// No later cut applies it.
+    pub deadline: Timestamp,
+}
+
+impl RequestId {
+    /// The time from `created_at` to the deadline. It covers a change of leader, and bounds how long after its sender has
+    /// gone a request can take effect.
+    pub const LIFETIME_MS: u64 = 10_000;
+
+    /// Returns the identifier of an attempt with the usual lifetime.
+    pub fn new(nonce: u128, created_at: Timestamp) -> Self {
+        Self { nonce, created_at, deadline: created_at + Self::LIFETIME_MS }
+    }
+}
+
 /// A request to the coordinator leader. Every request may be repeated.
 ///
 /// It is sent with the sender's [epoch](Lineage::get_epoch), so that only a leader whose history the sender has
@@ -152,28 +174,28 @@ pub enum ControlRequest {
     /// Adds or updates a node. A name keeps its identifier.
     Register {
         /// Identifies the request among its retries.
-        request_id: u128,
+        request_id: RequestId,
         /// The node.
         registration: Registration,
     },
     /// Changes the catalog.
     ExecuteDdl {
         /// Identifies the request among its retries.
-        request_id: u128,
+        request_id: RequestId,
         /// The operations, which apply atomically.
         operations: Vec<CatalogOp>,
     },
     /// Starts moving a node's logs and views away, and removes it once it is empty and down.
     Drain {
         /// Identifies the request among its retries.
-        request_id: u128,
+        request_id: RequestId,
         /// The node's name.
         name: String,
     },
     /// Records that an ingest worker refuses the leader's history. It alone is answered in any epoch.
     ReportLostCut {
         /// Identifies the request among its retries.
-        request_id: u128,
+        request_id: RequestId,
         /// The worker's name.
         name: String,
         /// The timestamp of the cut.
@@ -190,7 +212,8 @@ pub enum ControlRequest {
     },
     /// Returns the leader's view of all nodes and holds.
     Describe,
-    /// Publishes a cut with a greater timestamp than this one, whatever the wall clock says.
+    /// Publishes a cut with a greater timestamp than this one, whatever the wall clock says. It needs no identifier,
+    /// because a late or repeated copy changes nothing that the first would not.
     AdvanceTimeline(Timestamp),
     /// Returns what the workers have reported of each view.
     FetchViewStatistics,
@@ -211,6 +234,13 @@ pub enum ControlResponse {
     Description(Box<ClusterDescription>),
     /// The statistics of each view.
     ViewStatistics(BTreeMap<CollectionId, ViewStatistics>),
+    /// This copy of a metadata change was not applied, and no later cut applies its identifier.
+    Expired {
+        /// The timestamp of the latest cut, from which another attempt can start.
+        last_cut: Timestamp,
+        /// Whether an earlier copy may have been applied, and its result discarded.
+        is_forgotten: bool,
+    },
 }
 
 /// The leader's view of a deployment.
@@ -281,4 +311,6 @@ pub enum CommitOutcome {
     Expired,
     /// No leader answered in time, or the result is no longer recorded.
     Unknown,
+    /// The cut with this timestamp found that the dependencies do not hold; the transaction never commits.
+    Refused(Timestamp),
 }

@@ -8,7 +8,8 @@ use anyhow::Context;
 use tidemark_catalog::CatalogOp;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::{
-    ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration, Report,
+    ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration,
+    Report, RequestId,
 };
 use tidemark_protocol::load::ViewStatistics;
 use tidemark_repr::{CollectionId, LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
@@ -16,9 +17,10 @@ use tidemark_runtime::timing::{CALL_TIMEOUT, RETRY_INTERVAL};
 use tidemark_runtime::{Network, RpcClient, RpcError, Service, Superseded};
 use tidemark_timeline::{
     Compaction, Cut, CutHistory, FrontierReport, FrontierSummary, Lineage, LogHead, LostCuts, OracleValue, Pace,
-    get_cut_timestamp,
+    get_closed_timestamp, get_cut_timestamp,
 };
 use tokio::sync::{broadcast, watch};
+use tokio::time::Instant;
 
 use super::feed::Feed;
 use super::feed_link::FeedLink;
@@ -83,12 +85,12 @@ impl ControlClient {
 
     /// Registers this process as the current incarnation of a node. Earlier clones stay unregistered.
     pub async fn register_node(&mut self, registration: Registration) -> anyhow::Result<()> {
-        let request = ControlRequest::Register { request_id: rand::random(), registration: registration.clone() };
+        let build_request = |request_id| ControlRequest::Register { request_id, registration: registration.clone() };
+        // A second registration of this process only replaces an incarnation that it has never used.
         let registered = loop {
-            match self.call_leader(&request).await {
-                Ok(ControlResponse::Changed(result)) => break result?,
-                Ok(response) => anyhow::bail!("unexpected answer to a registration: {response:?}"),
-                Err(error) => tracing::warn!(%error, "still waiting to register"),
+            match self.submit_change(build_request).await {
+                Ok(result) => break result?,
+                Err(error) => tracing::warn!(error = error.detail, "still waiting to register"),
             }
         };
         let metadata = self.wait_for_metadata(registered.metadata_version).await;
@@ -254,7 +256,8 @@ impl ControlClient {
     /// Applies `operations` atomically, waits until they are published, and returns their timestamp.
     pub async fn execute_ddl(&self, operations: Vec<CatalogOp>) -> SqlResult<Timestamp> {
         Self::check_ddl_size(&operations)?;
-        self.change_metadata(ControlRequest::ExecuteDdl { request_id: rand::random(), operations }).await
+        self.change_metadata(|request_id| ControlRequest::ExecuteDdl { request_id, operations: operations.clone() })
+            .await
     }
 
     /// Fails with 54000 if `operations` are too large for one transaction.
@@ -271,28 +274,51 @@ impl ControlClient {
 
     /// Marks the node `name` as draining.
     pub async fn drain_node(&self, name: &str) -> SqlResult<Timestamp> {
-        self.change_metadata(ControlRequest::Drain { request_id: rand::random(), name: name.into() }).await
+        self.change_metadata(|request_id| ControlRequest::Drain { request_id, name: name.into() }).await
     }
 
     /// Makes all later cuts greater than `timestamp`, and returns the timestamp of a published one.
     pub async fn advance_timeline(&self, timestamp: Timestamp) -> SqlResult<Timestamp> {
-        self.change_metadata(ControlRequest::AdvanceTimeline(timestamp)).await
+        self.change_metadata(|_| ControlRequest::AdvanceTimeline(timestamp)).await
     }
 
     /// The leader answers, also with an error, only once the request's cut is published.
-    async fn change_metadata(&self, request: ControlRequest) -> SqlResult<Timestamp> {
-        let error = match self.call_leader(&request).await {
-            Ok(ControlResponse::Changed(result)) => {
-                let value = result?;
-                self.wait_for_metadata(value.metadata_version).await;
-                self.get_feed().record_published(value);
-                return Ok(get_cut_timestamp(value));
-            }
-            Ok(response) => build_protocol_error(&response),
-            Err(error) => error,
+    async fn change_metadata(&self, build_request: impl Fn(RequestId) -> ControlRequest) -> SqlResult<Timestamp> {
+        let value = self.submit_change(build_request).await??;
+        self.wait_for_metadata(value.metadata_version).await;
+        self.get_feed().record_published(value);
+        Ok(get_cut_timestamp(value))
+    }
+
+    /// Returns the leader's result. It starts another attempt only if the last is certain to have expired, and none once
+    /// the future is dropped. The outer error is 40003, or 57P03 if nothing was changed.
+    async fn submit_change(
+        &self,
+        build_request: impl Fn(RequestId) -> ControlRequest,
+    ) -> SqlResult<SqlResult<OracleValue>> {
+        let build_unknown_error = |detail: String| {
+            SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, "the outcome of the change is unknown")
+                .with_detail(detail)
         };
-        Err(SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, "the outcome of the change is unknown")
-            .with_detail(error.to_string()))
+        let (expiry, mut created_at) = (Instant::now() + REQUEST_TIMEOUT, self.get_published().timestamp);
+        // Each repetition takes a round trip, and starts from a later cut.
+        while Instant::now() < expiry {
+            let request = build_request(RequestId::new(rand::random(), created_at));
+            match self.call_leader_counting_copies(&request).await {
+                Ok((ControlResponse::Changed(result), _)) => return Ok(result),
+                Ok((ControlResponse::Expired { is_forgotten: true, .. }, 2..)) => {
+                    return Err(build_unknown_error("the coordinators no longer record its result".into()));
+                }
+                Ok((ControlResponse::Expired { last_cut, .. }, _)) => created_at = get_closed_timestamp(last_cut),
+                Ok((response, _)) => return Err(build_unknown_error(build_protocol_error(&response).to_string())),
+                Err(error) => return Err(build_unknown_error(error.to_string())),
+            }
+        }
+        Err(SqlError::new(
+            SqlState::CANNOT_CONNECT_NOW,
+            format!("no cut applied the change within {REQUEST_TIMEOUT:?}"),
+        )
+        .with_detail("Every attempt reached the coordinator leader after its deadline."))
     }
 
     /// Returns the leader's view of all nodes and holds.
@@ -312,19 +338,26 @@ impl ControlClient {
     }
 
     async fn call_leader(&self, request: &ControlRequest) -> Result<ControlResponse, RpcError> {
+        Ok(self.call_leader_counting_copies(request).await?.0)
+    }
+
+    /// Returns the leader's response, and an upper bound of the copies of `request` that were sent.
+    async fn call_leader_counting_copies(&self, request: &ControlRequest) -> Result<(ControlResponse, u32), RpcError> {
         let coordinators = &self.state.coordinators;
         let mut leader = self.get_feed().leader.subscribe();
         let mut last_failure = "no coordinator has announced itself as leader".to_owned();
         let attempts = async {
+            let mut copy_count = 0;
             loop {
                 let known = *leader.borrow_and_update();
                 if let Some(coordinator) = known.and_then(|(_, id)| coordinators.get(id.0 as usize)) {
                     let epoch = self.get_feed().lineage.borrow().get_epoch();
                     let call = tokio::time::timeout(CALL_TIMEOUT, coordinator.call((epoch, request.clone())));
+                    copy_count += 1;
                     last_failure = tokio::select! {
                         result = call => match result {
                             Ok(Ok(ControlResponse::NotLeader)) => "the last known leader has stepped down".into(),
-                            Ok(Ok(response)) => return response,
+                            Ok(Ok(response)) => return (response, copy_count),
                             Ok(Err(error)) => error.to_string(),
                             Err(_) => format!("the leader did not answer within {CALL_TIMEOUT:?}"),
                         },

@@ -17,7 +17,8 @@ use tidemark_repr::{LogId, LogPosition, PartitionId, SqlError, SqlState, Timesta
 use tidemark_runtime::timing::{OPERATION_TIMEOUT, RETRY_INTERVAL};
 use tidemark_runtime::{Network, RpcPool, Service};
 use tidemark_timeline::TransactionId;
-use tokio::time::{Instant, timeout};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::round_trips::report_round_trips;
 use super::route::{Delivery, LogRoute, Workers};
@@ -47,6 +48,8 @@ enum AttemptError {
     Expired,
     /// A relation was dropped, perhaps not one of the transaction's.
     CatalogChanged,
+    /// The dependencies did not hold in the cut with this timestamp.
+    Refused(Timestamp),
     Failed(CommitError),
 }
 
@@ -71,7 +74,7 @@ impl WriteClient {
     /// commits at its read timestamp.
     ///
     /// Leader changes are retried internally and never apply a transaction twice. If the future is
-    /// dropped, the outcome is unknown.
+    /// dropped, the outcome is unknown: the current attempt can commit until its deadline, and no other starts.
     pub async fn commit(&self, mut request: CommitRequest) -> Result<Timestamp, CommitError> {
         request.writes.retain(|writes| !writes.changes.is_empty());
         if request.writes.is_empty() && request.dependencies.operations.is_empty() {
@@ -91,15 +94,16 @@ impl WriteClient {
         }
         let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();
         if parts.len() == 1 && !has_ddl {
-            return self.commit_parts(&parts, &dependencies, is_blind, deadline).await;
+            return self.commit_parts(&parts, &dependencies, is_blind, deadline, || false).await;
         }
-        // A task of its own finishes or aborts the prepares even if the caller is cancelled.
-        let client = self.clone();
-        let task = tidemark_runtime::spawn(async move {
+        // A task of its own finishes or aborts the prepares of the current attempt even if the caller is cancelled.
+        let (client, (sender, receiver)) = (self.clone(), oneshot::channel());
+        tidemark_runtime::spawn(async move {
             let _memory = memory;
-            client.commit_parts(&parts, &dependencies, is_blind, deadline).await
+            let result = client.commit_parts(&parts, &dependencies, is_blind, deadline, || sender.is_closed()).await;
+            sender.send(result).ok();
         });
-        task.await.unwrap_or_else(|error| Err(CommitError::Unknown(error.to_string())))
+        receiver.await.unwrap_or_else(|_| Err(CommitError::Unknown("the task of the commit has ended".into())))
     }
 
     /// Makes the coordinator create the logs through `last_log`, which a table of the transaction's own DDL can need.
@@ -142,6 +146,7 @@ impl WriteClient {
         dependencies: &CatalogDependencies,
         is_blind: bool,
         deadline: Timestamp,
+        is_cancelled: impl Fn() -> bool,
     ) -> Result<Timestamp, CommitError> {
         let control = &self.workers.control;
         let byte_size: usize = parts.iter().map(|part| part.request.get_byte_size()).sum();
@@ -149,7 +154,7 @@ impl WriteClient {
         let expiry = Instant::now() + OPERATION_TIMEOUT + Duration::from_millis(allowance_ms);
         let mut needs_coordinator = parts.len() > 1 || !dependencies.operations.is_empty();
         let mut lifetime_ms = if needs_coordinator { CROSS_LOG_LIFETIME_MS } else { SINGLE_LOG_LIFETIME_MS };
-        while Instant::now() < expiry {
+        while Instant::now() < expiry && !is_cancelled() {
             let published = control.get_published().timestamp;
             let id =
                 TransactionId { deadline: deadline.min(published + lifetime_ms + allowance_ms), nonce: rand::random() };
@@ -167,6 +172,11 @@ impl WriteClient {
                     lifetime_ms = SINGLE_LOG_LIFETIME_MS.min(2 * lifetime_ms);
                     timeout(RETRY_INTERVAL, control.wait_until_published(id.deadline)).await.ok();
                 }
+                Err(AttemptError::Refused(timestamp)) => {
+                    timeout_at(expiry, control.wait_until_published(timestamp)).await.ok();
+                    self.wait_and_check_dependencies(dependencies).await?;
+                    sleep(RETRY_INTERVAL).await;
+                }
                 Err(AttemptError::CatalogChanged) => (needs_coordinator, lifetime_ms) = (true, CROSS_LOG_LIFETIME_MS),
             }
             self.wait_and_check_dependencies(dependencies).await?;
@@ -183,7 +193,8 @@ impl WriteClient {
         expiry: Instant,
     ) -> Result<Timestamp, AttemptError> {
         let prepares = try_join_all(parts.iter().map(|part| prepare_part(part, id, is_blind, expiry))).await;
-        let prepares = prepares.inspect_err(|_| parts.iter().for_each(|part| part.route.abort_prepare(id)))?;
+        let abort_prepares = || parts.iter().for_each(|part| part.route.abort_prepare(id));
+        let prepares = prepares.inspect_err(|_| abort_prepares())?;
         let writes = parts.iter().flat_map(|part| &part.request.writes);
         let mut tables: Vec<_> = writes.map(|writes| writes.partition.collection).collect();
         tables.sort_unstable();
@@ -192,6 +203,10 @@ impl WriteClient {
         match self.workers.control.commit_transaction(decision).await {
             CommitOutcome::Committed(timestamp) => Ok(timestamp),
             CommitOutcome::Expired => Err(AttemptError::Expired),
+            CommitOutcome::Refused(timestamp) => {
+                abort_prepares();
+                Err(AttemptError::Refused(timestamp))
+            }
             CommitOutcome::Unknown => {
                 Err(AttemptError::Failed(CommitError::Unknown("the coordinator did not report its decision".into())))
             }

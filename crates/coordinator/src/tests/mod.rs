@@ -3,18 +3,21 @@
 mod copies;
 
 mod generations;
+mod requests;
 
 use std::collections::BTreeSet;
 
 use clap::Parser;
 use tidemark_catalog::metadata::{NodeStatus, Role};
-use tidemark_protocol::control::{CommitDecision, CommitOutcome, LogStatus, NodeReport, Registration, Report};
+use tidemark_protocol::control::{
+    CommitDecision, CommitOutcome, LogStatus, NodeReport, Registration, Report, RequestId,
+};
 use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
 use tidemark_timeline::{Cut, CutHistory, FrontierReport, LogHead, TransactionId};
 
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
-use crate::state::{Command, State, decode_named};
+use crate::state::{Command, RequestStatus, State, decode_named};
 
 #[derive(Parser)]
 struct Options {
@@ -70,9 +73,19 @@ impl Harness {
         self.leader.record_report(NodeReport { node, sequence, report }, self.now_ms);
     }
 
-    fn submit_request(&mut self, request: ChangeRequest) {
+    /// Returns an identifier that starts at the time of the wall clock.
+    fn build_request_id(&self, nonce: u128) -> RequestId {
+        RequestId::new(nonce, 1_000_001 + self.now_ms)
+    }
+
+    fn create_request_id(&mut self) -> RequestId {
         self.next_request_id += 1;
-        self.leader.submit_request(self.next_request_id, request, self.now_ms);
+        self.build_request_id(self.next_request_id)
+    }
+
+    fn submit_request(&mut self, request: ChangeRequest) {
+        let request_id = self.create_request_id();
+        self.leader.submit_request(request_id, request, self.now_ms);
         self.commit_cut();
     }
 
@@ -134,8 +147,9 @@ fn views_leave_a_dead_worker_and_return_to_it() {
 #[test]
 fn the_later_of_two_registrations_within_one_cut_succeeds() {
     // Requests are handled in the order of their random identifiers.
-    for [earlier_id, later_id] in [[1000, 2000], [2000, 1000]] {
+    for nonces in [[1000, 2000], [2000, 1000]] {
         let (mut harness, _) = start_with_log();
+        let [earlier_id, later_id] = nonces.map(|nonce| harness.build_request_id(nonce));
         for (request_id, address) in [(earlier_id, "earlier:1"), (later_id, "later:1")] {
             let (name, address) = ("a".into(), address.into());
             let registration =
@@ -143,8 +157,8 @@ fn the_later_of_two_registrations_within_one_cut_succeeds() {
             harness.leader.submit_request(request_id, ChangeRequest::Register(registration), harness.now_ms);
         }
         harness.commit_cut();
-        assert!(harness.state.find_result(later_id).unwrap().1.is_ok());
-        assert!(harness.state.find_result(earlier_id).is_none());
+        assert!(matches!(harness.state.get_request_status(later_id), RequestStatus::Handled(_, Ok(()))));
+        assert_eq!(harness.state.get_request_status(earlier_id), RequestStatus::Pending);
         assert_eq!(harness.state.metadata.find_node("a").unwrap().address, "later:1");
     }
 }
@@ -295,13 +309,14 @@ fn a_retried_request_applies_once_and_the_state_survives_a_snapshot() {
     let (mut harness, [a, ..]) = start_with_log();
     let request = harness
         .bind_ddl("CREATE TABLE t (a int PRIMARY KEY, b numeric DEFAULT 1.5) PARTITION BY HASH (a) PARTITIONS 2");
-    for request_id in [u128::MAX, u128::MAX, u128::MAX - 1] {
+    let [first_id, second_id] = [(); 2].map(|()| harness.create_request_id());
+    for request_id in [first_id, first_id, second_id] {
         harness.leader.submit_request(request_id, request.clone(), harness.now_ms);
         harness.report_head(a, harness.now_ms, &[]);
         harness.commit_cut();
     }
-    assert!(harness.state.find_result(u128::MAX).unwrap().1.is_ok());
-    assert!(harness.state.find_result(u128::MAX - 1).unwrap().1.is_err());
+    assert!(matches!(harness.state.get_request_status(first_id), RequestStatus::Handled(_, Ok(()))));
+    assert!(matches!(harness.state.get_request_status(second_id), RequestStatus::Handled(_, Err(_))));
     assert_eq!(harness.state.metadata.logs.len(), 3);
     assert_eq!(State::decode(&harness.state.encode().unwrap()).unwrap(), harness.state);
 }
@@ -319,7 +334,11 @@ fn no_cut_after_a_registration_names_a_head_of_the_earlier_process() {
         coordinator_index: None,
         cluster: None,
     };
-    harness.leader.submit_request(u128::MAX, ChangeRequest::Register(registration), harness.now_ms);
+    harness.leader.submit_request(
+        harness.build_request_id(u128::MAX),
+        ChangeRequest::Register(registration),
+        harness.now_ms,
+    );
     let command = harness.leader.build_command(&harness.state, 0, harness.now_ms);
     harness.leader.record_report(report.clone(), harness.now_ms);
     assert!(harness.state.apply_command(&command).unwrap());

@@ -59,7 +59,7 @@ impl Session {
         let partitions = request.writes.iter().map(|writes| writes.partition).chain(read_partitions);
         let logs: BTreeSet<_> = partitions.map(|partition| metadata.get_log(partition)).collect();
         if logs.len() > 1 {
-            // The coordinator refuses a transaction by letting it expire, so each unrelated GRANT would cost it 2 s.
+            // Each unrelated GRANT would otherwise cost it a round of prepares and aborts in all these logs.
             return self.ask_oracle().await?.catalog.check_plan_version(request.catalog_version);
         }
         request.dependencies.plan_version = Some(request.catalog_version);

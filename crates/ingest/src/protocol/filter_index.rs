@@ -27,8 +27,6 @@ pub struct FilterIndex {
     other_filters: Vec<usize>,
     /// The columns that any filter reads.
     pub read_columns: BTreeSet<usize>,
-    /// The greatest input arity of a filter.
-    pub column_count: usize,
 }
 
 impl FilterIndex {
@@ -37,7 +35,6 @@ impl FilterIndex {
         for (filter_index, filter) in filters.iter().enumerate() {
             let mut columns = Vec::from_iter(filter.list_input_columns());
             index.read_columns.extend(&columns);
-            index.column_count = index.column_count.max(filter.input_arity);
             columns.retain(|column| filter.find_required_keys(&[*column]).is_some());
             let Some((columns, keys)) = filter.find_required_keys(&columns) else {
                 index.other_filters.push(filter_index);

@@ -145,6 +145,19 @@ fn an_upsert_conflicts_with_a_filter_on_a_column_that_it_keeps() {
 }
 
 #[test]
+fn a_row_from_before_an_added_column_conflicts_only_with_filters_that_it_may_pass() {
+    let changes = [(Row::pack([1, 4].map(Datum::Int)), UPSERT)].into_iter().collect();
+    let writes = PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() };
+    let has_conflict = |(column, value)| {
+        let predicate =
+            ScalarExpr::new_equality(ScalarExpr::Column(column), ScalarExpr::new_literal(Datum::Int(value)));
+        let filters = super::filter_index::FilterIndex::new(&[Mfp::new(3).filter([predicate]).project([])]);
+        has_filter_conflict(&filters, &writes, &Leader::new().tables)
+    };
+    assert_eq!([(1, 5), (1, 4), (2, 5)].map(has_conflict), [false, true, true]);
+}
+
+#[test]
 fn a_reservation_waits_for_pending_writes_and_delays_later_ones_until_its_deadline() {
     let mut leader = Leader::new();
     leader.submit(1, SubmissionKind::Commit, None, 7);

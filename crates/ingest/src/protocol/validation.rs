@@ -60,7 +60,7 @@ pub fn has_filter_conflict(filters: &FilterIndex, writes: &PartitionWrites, tabl
     }
     let mut is_match = filters.create_matcher();
     // A row from before an `ADD COLUMN` gets its last columns only when it is applied.
-    let column_count = filters.column_count;
+    let column_count = filters.read_columns.last().map_or(0, |column| column + 1);
     // So does an upsert get its kept columns.
     let reads_kept_column = writes.kept_columns.iter().any(|column| filters.read_columns.contains(column));
     let mut changes = writes.changes.iter().zip(extract_keys(writes));

@@ -197,16 +197,17 @@ fn control_messages_keep_their_bytes() {
     };
     let decision =
         CommitDecision { id: TRANSACTION, prepares: vec![(LogId(1), POSITION)], tables: Vec::new(), dependencies };
+    let request_id = RequestId { nonce: 9, created_at: 10, deadline: 11 };
     let requests = [
-        ControlRequest::Register { request_id: 9, registration },
-        ControlRequest::ExecuteDdl { request_id: 9, operations: build_operations() },
-        ControlRequest::Drain { request_id: 9, name: "n".into() },
+        ControlRequest::Register { request_id, registration },
+        ControlRequest::ExecuteDdl { request_id, operations: build_operations() },
+        ControlRequest::Drain { request_id, name: "n".into() },
         ControlRequest::Commit(decision),
         ControlRequest::FetchCuts { log: LogId(1), after: 2 },
         ControlRequest::Describe,
         ControlRequest::FetchViewStatistics,
         ControlRequest::AdvanceTimeline(1),
-        ControlRequest::ReportLostCut { request_id: 9, name: "n".into(), seen: 2 },
+        ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2 },
     ];
     let nodes = vec![NodeDescription {
         id: NODE,
@@ -230,6 +231,8 @@ fn control_messages_keep_their_bytes() {
         ControlResponse::Commit(CommitOutcome::Committed(1)),
         ControlResponse::Commit(CommitOutcome::Expired),
         ControlResponse::Commit(CommitOutcome::Unknown),
+        ControlResponse::Commit(CommitOutcome::Refused(1)),
+        ControlResponse::Expired { last_cut: 2, is_forgotten: true },
         ControlResponse::Cuts(cuts),
         ControlResponse::Cuts(CutHistory::Compacted { through: 2 }),
         ControlResponse::ViewStatistics([(COLLECTION, build_statistics())].into()),

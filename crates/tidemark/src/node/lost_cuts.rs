@@ -5,11 +5,11 @@ use std::time::Duration;
 use super::lineage_file::wait_for_next_epoch;
 use tidemark_catalog::metadata::Role;
 use tidemark_client::ControlClient;
-use tidemark_protocol::control::{ControlRequest, ControlResponse};
+use tidemark_protocol::control::{ControlRequest, ControlResponse, RequestId};
 use tidemark_repr::planted;
 use tidemark_runtime::{KnownEpochs, Network, RpcClient, Service};
 use tidemark_timeline::Lineage;
-use tidemark_timeline::LostCuts;
+use tidemark_timeline::{LostCuts, get_closed_timestamp};
 use tokio::sync::watch;
 
 /// Covers a handshake and one cut. A worker whose report is lost repeats it after its restart.
@@ -22,11 +22,18 @@ pub async fn report_if_lost_cuts(error: &anyhow::Error, name: &str, network: &Ne
     if planted::is_active("stale-disk-vote") {
         return;
     }
-    let request = ControlRequest::ReportLostCut { request_id: rand::random(), name: name.into(), seen };
     // The worker follows no leader of this history, so it asks all coordinators.
     let calls = addresses.iter().map(async |address| {
         let client = RpcClient::<(Option<u64>, _), ControlResponse>::new(network, address, Service::Control);
-        client.call((None, request.clone())).await
+        // It does not know the leader's time either, which the response to an expired request states.
+        let mut created_at = 0;
+        loop {
+            let request_id = RequestId::new(rand::random(), created_at);
+            match client.call((None, ControlRequest::ReportLostCut { request_id, name: name.into(), seen })).await {
+                Ok(ControlResponse::Expired { last_cut, .. }) => created_at = get_closed_timestamp(last_cut),
+                _ => break,
+            }
+        }
     });
     tokio::time::timeout(REPORT_TIMEOUT, futures::future::join_all(calls)).await.ok();
 }
