@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidemark_protocol::write::{Submission, WriteOperation, WriteRequest, WriteResponse};
-use tidemark_repr::{LogId, NodeId};
-use tidemark_runtime::timing::CALL_TIMEOUT;
+use tidemark_protocol::write::{Submission, SubmissionKind, WriteOperation, WriteRequest, WriteResponse};
+use tidemark_repr::{LogId, NodeId, Timestamp};
+use tidemark_runtime::timing::{CALL_TIMEOUT, RETRY_INTERVAL};
 use tidemark_runtime::{RpcError, RpcPool};
 use tidemark_timeline::TransactionId;
 use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::ControlClient;
 
@@ -100,10 +100,20 @@ impl LogRoute {
 
     /// Sends `submission` to each successive leader until one answers or `expiry` passes.
     pub async fn deliver_submission(&self, submission: &Submission, expiry: Instant) -> Delivery {
-        self.deliver_operation(|term| WriteOperation::Submit { term, submission: submission.clone() }, expiry).await
+        // Only a commit takes effect without a further request of this client.
+        let deadline = (submission.kind == SubmissionKind::Commit).then_some(submission.id.deadline);
+        let build_operation = |term| WriteOperation::Submit { term, submission: submission.clone() };
+        self.deliver_operation(build_operation, deadline, expiry).await
     }
 
-    async fn deliver_operation(&self, build_operation: impl Fn(u64) -> WriteOperation, expiry: Instant) -> Delivery {
+    /// With a `deadline`, it sends the operation again after a rejection that is not final. The cut that passes the
+    /// deadline decides every copy, and the leader then answers with that outcome.
+    async fn deliver_operation(
+        &self,
+        build_operation: impl Fn(u64) -> WriteOperation,
+        deadline: Option<Timestamp>,
+        expiry: Instant,
+    ) -> Delivery {
         let state = &self.state;
         let mut unanswered = UnansweredCopies::default();
         while Instant::now() < expiry {
@@ -124,7 +134,16 @@ impl LogRoute {
                     state.forget_leader(leader);
                 }
                 None => unanswered.record_copy(leader.term),
-                Some(Ok(response)) => return unanswered.interpret_response(response, leader.term),
+                Some(Ok(response)) => {
+                    let is_forgotten = response == WriteResponse::Forgotten;
+                    match (unanswered.interpret_response(response, leader.term), deadline) {
+                        (Delivery::Unknown, Some(deadline)) if !is_forgotten => {
+                            timeout_at(expiry, state.workers.control.wait_until_published(deadline)).await.ok();
+                            sleep(RETRY_INTERVAL).await;
+                        }
+                        (delivery, _) => return delivery,
+                    }
+                }
             }
         }
         unanswered.latest_term.map_or(Delivery::Undelivered, |_| Delivery::Unknown)
@@ -133,7 +152,9 @@ impl LogRoute {
     /// Releases the prepare `id` in the background. If that fails, the prepare's deadline does it.
     pub fn abort_prepare(self: &Arc<Self>, id: TransactionId) {
         let (route, expiry) = (self.clone(), Instant::now() + CALL_TIMEOUT);
-        tidemark_runtime::spawn(async move { route.deliver_operation(|_| WriteOperation::Abort(id), expiry).await });
+        tidemark_runtime::spawn(
+            async move { route.deliver_operation(|_| WriteOperation::Abort(id), None, expiry).await },
+        );
     }
 }
 

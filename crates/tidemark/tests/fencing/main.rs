@@ -10,3 +10,4 @@ mod foreign_directories;
 mod old_directories;
 mod power_loss;
 mod proxy;
+mod retries;

@@ -40,6 +40,10 @@ impl Proxy {
         self.target.send_replace(Some(target.into()));
     }
 
+    pub fn get_target(&self) -> String {
+        self.target.borrow().clone().expect("the proxy accepts connections")
+    }
+
     /// Closes new connections at once.
     pub fn refuse_connections(&self) {
         self.target.send_replace(None);

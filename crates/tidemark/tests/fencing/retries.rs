@@ -1,0 +1,61 @@
+//! Writes whose connection to the log fails.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::common::{query_error, query_integer, query_rows, wait_until};
+use crate::deployment::Deployment;
+
+#[tokio::test]
+async fn a_write_that_timed_out_starts_no_further_attempt() {
+    let deployment = Deployment::start(1, 1).await;
+    let (client, proxy) = (deployment.connect("frontend-0").await, deployment.get_proxy("ingest-0"));
+    query_rows(&client, "CREATE TABLE scans (dock int PRIMARY KEY) PARTITION BY HASH (dock) PARTITIONS 3").await;
+    query_rows(&client, "INSERT INTO scans SELECT generate_series(1, 30)").await;
+    let writer = deployment.connect("frontend-0").await;
+    query_rows(&writer, "BEGIN; INSERT INTO scans SELECT generate_series(-30, -1); SET statement_timeout = 500").await;
+    let target = proxy.get_target();
+    proxy.refuse_connections();
+    proxy.close_open_connections();
+    assert_eq!(query_error(&writer, "COMMIT").await.0, "40003");
+
+    let deadline = query_integer(&client, "SELECT mz_now()").await + 2_100;
+    wait_until(async || {
+        let now = query_integer(&client, "SELECT mz_now()").await;
+        (now > deadline).then_some(()).ok_or(format!("{now} is not after {deadline}"))
+    })
+    .await;
+    proxy.set_target(&target);
+    // These writes take the same route, so another attempt would commit among them.
+    for _ in 0..20 {
+        query_rows(&client, "UPDATE scans SET dock = dock + 30 WHERE dock > 0").await;
+    }
+    assert_eq!(query_integer(&client, "SELECT count(*) FROM scans WHERE dock < 0").await, 0);
+}
+
+#[tokio::test]
+async fn a_reset_connection_only_delays_conflicting_writes() {
+    let deployment = Deployment::start(1, 1).await;
+    let operator = deployment.connect("frontend-0").await;
+    query_rows(&operator, "CREATE TABLE stock (id int PRIMARY KEY, count int); INSERT INTO stock VALUES (7, 0)").await;
+    let clients = join_all((0..12).map(|_| deployment.connect("frontend-0"))).await;
+    let is_resetting = std::cell::Cell::new(true);
+    let writers = clients.iter().map(async |client| {
+        let mut update_count = 0;
+        while is_resetting.get() {
+            query_rows(client, "UPDATE stock SET count = count + 1 WHERE id = 7").await;
+            update_count += 1;
+        }
+        update_count
+    });
+    let reset_connections = async {
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_millis(130)).await;
+            deployment.get_proxy("ingest-0").close_open_connections();
+        }
+        is_resetting.set(false);
+    };
+    let (update_counts, ()) = tokio::join!(join_all(writers), reset_connections);
+    assert_eq!(query_integer(&operator, "SELECT count FROM stock").await, update_counts.iter().sum::<i64>());
+}
