@@ -102,3 +102,14 @@ async fn upserts_of_different_columns_do_not_exceed_the_row_limit() {
         [format!("{}|small", value.len())]
     );
 }
+
+#[tokio::test]
+async fn an_omitted_added_column_keeps_its_value_whatever_the_default_is_in_the_session() {
+    let (_cluster, client) = start_with_table("a int, b int").await;
+    query_rows(&client, "SET TimeZone = 'UTC'; ALTER TABLE t ADD c timestamptz DEFAULT TIMESTAMP '2020-05-01 12:00'")
+        .await;
+    query_rows(&client, "SET TimeZone = 'Asia/Tokyo'").await;
+    copy_changes(&client, "t (id, b)", "U,1,0 D,2 U,2,0 U,4,0").await.unwrap();
+    let hours = query_rows(&client, "SELECT id, extract(hour FROM c) FROM t ORDER BY id").await;
+    assert_eq!(hours, ["1|21", "2|12", "3|21", "4|12"]);
+}

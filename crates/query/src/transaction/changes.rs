@@ -5,13 +5,14 @@
 //!
 //! The log checks no constraint, and needs no check if the row with the defaults passes and no `CHECK` reads both a
 //! listed and an omitted column: each constraint then sees only values of that row, or only values of the old row.
-//! The limit on a row's size needs no check if all listed values are small. Otherwise the statement reads the old rows
+//! The limit on a row's size needs no check if all listed values are small. An old row that predates an omitted column
+//! gets the upsert's default, which must therefore be that column's padding. Otherwise the statement reads the old rows
 //! and writes whole ones.
 
 use tidemark_catalog::{Check, Item, Table};
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::write::{DELETE, PartitionWrites};
-use tidemark_repr::{Datum, Key, RowBatch, RowPacker, RowRef, SqlResult, SqlState};
+use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowPacker, RowRef, SqlResult, SqlState};
 use tidemark_sql::plan::CopyFromPlan;
 
 use super::Transaction;
@@ -32,7 +33,10 @@ impl Transaction {
         let kept_columns: Vec<usize> =
             (0..table.columns.len()).filter(|column| !plan.columns.contains(column)).collect();
         let may_exceed_row_limit = !kept_columns.is_empty() && has_large_value(table, rows);
-        if !may_exceed_row_limit && !table.checks.iter().any(|check| needs_old_row(check, &kept_columns)) {
+        if !may_exceed_row_limit
+            && are_defaults_padding(table, &kept_columns, context)
+            && !table.checks.iter().any(|check| needs_old_row(check, &kept_columns))
+        {
             let result = build_blind_writes(plan, rows, &kept_columns, context);
             let violations = [SqlState::NOT_NULL_VIOLATION, SqlState::CHECK_VIOLATION];
             // A default that violates a constraint is an error only for a new row.
@@ -58,7 +62,8 @@ impl Transaction {
         let mut packer = RowPacker::new();
         let write = |row: &RowRef, datums: &[Datum<'_>], kind| {
             let key = Key::from_columns(row, &writer.table.key_columns);
-            let old_row = current_rows.remove(&key).unwrap_or_default();
+            let old_row = current_rows.remove(&key);
+            let old_row = old_row.map(|row| Row::pack(writer.table.unpack_padded_row(&row))).unwrap_or_default();
             if kind == DELETE {
                 return writer.delete_row(datums);
             }
@@ -104,6 +109,17 @@ fn build_blind_writes(
     completer.process_rows(rows, write)?;
     let writes = writer.into_partition_writes().into_iter();
     Ok(writes.map(|writes| PartitionWrites { kept_columns: kept_columns.to_vec(), ..writes }).collect())
+}
+
+/// Returns whether each added column among `kept_columns` has, in this session, the default that older rows show.
+fn are_defaults_padding(table: &Table, kept_columns: &[usize], context: &StatementContext<'_>) -> bool {
+    let added_columns = (table.columns.len() - table.padding.count_columns()..).zip(table.padding.iter());
+    added_columns.filter(|(column, _)| kept_columns.contains(column)).all(|(column, padding)| {
+        let Some(default) = &table.defaults[column] else { return padding.is_null() };
+        let (expression, arena) = (context.bind_expression(&default.expression), Arena::new());
+        let is_padding = |value| Row::pack([value]).as_bytes() == Row::pack([padding]).as_bytes();
+        !expression.is_volatile() && expression.evaluate(&[], &arena).is_ok_and(is_padding)
+    })
 }
 
 fn has_large_value(table: &Table, rows: &RowBatch) -> bool {
