@@ -126,11 +126,11 @@ impl Connection {
         result.inspect_err(|_| self.is_fatal = true)
     }
 
-    /// Returns whether the next message is `Sync`. A client sends `Sync` or `Flush` before it waits.
+    /// Returns whether only messages that cannot fail precede the next `Sync`.
     pub async fn is_sync_next(&mut self) -> SqlResult<bool> {
         let result =
-            wait_for_client(&self.registration, self.idle_timeout, self.is_drainable, self.socket.peek_tag()).await;
-        Ok(result.inspect_err(|_| self.is_fatal = true)? == b'S')
+            wait_for_client(&self.registration, self.idle_timeout, self.is_drainable, self.socket.peek_sync()).await;
+        result.inspect_err(|_| self.is_fatal = true)
     }
 
     /// Sends the pending output.

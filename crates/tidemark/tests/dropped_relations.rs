@@ -79,3 +79,42 @@ async fn drops_of_other_relations_fail_and_repeat_no_write() {
         () = replace_view => unreachable!(),
     }
 }
+
+#[tokio::test]
+async fn a_first_statement_uses_the_replacement_of_a_view_that_it_waited_for() {
+    let cluster = TestCluster::start_small();
+    let (operator, worker) = (cluster.connect(0).await, cluster.get_node("compute-0"));
+    let format_views = |rate| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW tariff AS SELECT count(*) + {rate} AS rate FROM lanes;
+             CREATE OR REPLACE VIEW surcharge AS SELECT {rate} AS amount"
+        )
+    };
+    query_rows(&operator, "CREATE TABLE lanes (id int); CREATE TABLE quotes (amount int)").await;
+    query_rows(&operator, "CREATE MATERIALIZED VIEW lane_count AS SELECT count(*) FROM lanes").await;
+    query_rows(&operator, &format_views(10)).await;
+    worker.send_signal(libc::SIGSTOP);
+    query_rows(&operator, "INSERT INTO lanes VALUES (1)").await;
+    let cases = [
+        ("", "SELECT rate FROM tariff", 21),
+        ("BEGIN; SAVEPOINT s", "INSERT INTO quotes SELECT -rate FROM tariff RETURNING amount", -21),
+        ("BEGIN; SAVEPOINT s", "SELECT rate + 1 FROM tariff", 22),
+        ("", "INSERT INTO quotes SELECT amount + count FROM surcharge, lane_count RETURNING amount", 21),
+    ];
+    let statements = cases.map(async |(start, sql, expected)| {
+        let client = cluster.connect(0).await;
+        query_rows(&client, start).await;
+        assert_eq!(query_integer(&client, sql).await, expected, "{sql}");
+        if !start.is_empty() {
+            query_rows(&client, "ROLLBACK TO s; COMMIT").await;
+        }
+    });
+    let replace_views = async {
+        let count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()";
+        common::wait_until_rows(&operator, count_waiting, &["4"]).await;
+        query_rows(&operator, &format_views(20)).await;
+        worker.send_signal(libc::SIGCONT);
+    };
+    tokio::join!(futures::future::join_all(statements), replace_views);
+    assert_eq!(query_rows(&operator, "TABLE quotes").await, ["21"]);
+}

@@ -193,3 +193,56 @@ fn fetching_the_current_row_again_is_refused() {
     assert_eq!(responses.last().unwrap(), "Z T");
     assert_eq!(client.exchange_messages(&encode_query("MOVE 0 c")), ["E C0A000", "Z E"]);
 }
+
+#[test]
+fn an_autocommit_write_is_retried_if_close_and_flush_precede_its_sync() {
+    let cluster = TestCluster::start_small();
+    let mut observer = connect_raw(&cluster);
+    observer.exchange_messages(&encode_query("CREATE TABLE docks (pallets int); INSERT INTO docks VALUES (0)"));
+    let request = [
+        encode_message(b'P', &[b"\0UPDATE docks SET pallets = pallets + 1\0\0\0"]),
+        encode_message(b'B', &[&[0; 8]]),
+        encode_message(b'E', &[&[0; 5]]),
+        encode_message(b'C', &[b"S\0"]),
+        encode_message(b'H', &[]),
+        encode_message(b'S', &[]),
+    ]
+    .concat();
+    std::thread::scope(|scope| {
+        for mut client in [(); 3].map(|()| connect_raw(&cluster)) {
+            let (request, expected) = (&request, ["1 ", "2 ", r"C UPDATE 1\x00", "3 ", "Z I"]);
+            scope.spawn(move || (0..10).for_each(|_| assert_eq!(client.exchange_messages(request), expected)));
+        }
+    });
+    let responses = observer.exchange_messages(&encode_query("SELECT FROM docks WHERE pallets = 30"));
+    assert_eq!(responses[2], r"C SELECT 1\x00");
+}
+
+#[tokio::test]
+async fn the_error_of_a_changed_result_type_names_the_routine_that_drivers_expect() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    common::query_rows(&client, "CREATE TABLE gates (id int)").await;
+    let statement = client.prepare("INSERT INTO gates VALUES (1) RETURNING *").await.unwrap();
+    common::query_rows(&client, "ALTER TABLE gates ADD COLUMN width int").await;
+    let error = client.query(&statement, &[]).await.unwrap_err();
+    assert_eq!(error.as_db_error().unwrap().routine(), Some("RevalidateCachedQuery"));
+}
+
+#[tokio::test]
+async fn an_interrupted_commit_shows_no_unpublished_timestamp() {
+    let flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
+    let cluster = TestCluster::start(&[&flags[..], &["--set=coordinator.tick=200ms"]].concat());
+    let (writer, reader) = (cluster.connect(0).await, cluster.connect(0).await);
+    common::query_rows(&writer, "CREATE TABLE gates (id int); CREATE MATERIALIZED VIEW open AS TABLE gates").await;
+    common::query_rows(&writer, "TABLE open").await;
+    // The publication of each cut waits for this worker.
+    cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
+    writer.simple_query("SET statement_timeout = 500").await.unwrap();
+    if let Err(error) = writer.simple_query("INSERT INTO gates VALUES (1)").await {
+        assert!(matches!(error.code().unwrap().code(), "40003" | "57014"), "{error:?}");
+    }
+    common::query_rows(&writer, "SET statement_timeout = 0").await;
+    let commit_timestamp = common::query_integer(&writer, "SHOW last_commit_timestamp").await;
+    assert!(commit_timestamp <= common::query_integer(&reader, "SELECT mz_now()").await);
+}

@@ -163,6 +163,9 @@ impl Output {
             Severity::Notice => (b'N', "NOTICE"),
         };
         let state = error.state.to_string();
+        // Drivers prepare a cached statement again only if the error names this routine of PostgreSQL.
+        let is_stale_plan = error.state == tidemark_repr::SqlState::FEATURE_NOT_SUPPORTED
+            && error.message.starts_with("cached plan must not change");
         let fields = [
             (b'S', Some(severity)),
             (b'V', Some(severity)),
@@ -170,6 +173,7 @@ impl Output {
             (b'M', Some(error.message.as_str())),
             (b'D', error.detail.as_deref()),
             (b'H', error.hint.as_deref()),
+            (b'R', is_stale_plan.then_some("RevalidateCachedQuery")),
         ];
         self.write_message(tag, |body| {
             for (code, value) in fields {

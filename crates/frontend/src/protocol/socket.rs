@@ -141,12 +141,32 @@ impl Socket {
         })
     }
 
-    /// Returns the type of the next frame without consuming it.
-    pub async fn peek_tag(&mut self) -> SqlResult<u8> {
-        while self.input.is_empty() {
+    /// Returns whether `Sync` follows, after any `Close` and `Flush`, and consumes nothing. A client sends `Sync` or `Flush`
+    /// before it waits, so this waits for input only until it has seen a `Flush`.
+    pub async fn peek_sync(&mut self) -> SqlResult<bool> {
+        loop {
+            let (mut offset, mut has_flush) = (0, false);
+            for request in self.list_buffered_requests() {
+                match request {
+                    Request::Flush => has_flush = true,
+                    Request::Close(_) => {}
+                    _ => return Ok(matches!(request, Request::Sync)),
+                }
+                offset += 1 + (&self.input[offset + 1..]).get_u32() as usize;
+            }
+            let is_undecided = match self.input[offset..] {
+                [] => true,
+                [b'S' | b'H' | b'C', ref frame @ ..] => {
+                    frame.first_chunk().is_none_or(|length| frame.len() < u32::from_be_bytes(*length) as usize)
+                }
+                _ => false,
+            };
+            // The size bounds the input that is buffered and scanned for one statement.
+            if !is_undecided || has_flush || self.input.len() >= INPUT_BUFFER_BYTES {
+                return Ok(false);
+            }
             self.receive(0).await?;
         }
-        Ok(self.input[0])
     }
 
     /// Buffers input until the client closes the stream. Stays pending once the buffer is full.
@@ -267,10 +287,28 @@ mod tests {
         let mut socket = Socket::new(server);
         let frame = socket.read_frame().await.unwrap();
         assert_eq!((frame.tag, &frame.body[..]), (b'Q', &b"a\0"[..]));
-        assert_eq!(socket.peek_tag().await, Ok(b'S'));
+        assert_eq!(socket.peek_sync().await, Ok(true));
         assert!(socket.read_frame().await.unwrap().body.is_empty());
         let error = socket.read_frame().await.unwrap_err();
         assert_eq!(error.state, SqlState::CONNECTION_FAILURE);
+    }
+
+    #[tokio::test]
+    async fn finds_sync_after_close_and_flush_and_never_waits_after_flush() {
+        let [close, flush, sync]: [&[u8]; 3] = [b"C\0\0\0\x06P\0", b"H\0\0\0\x04", b"S\0\0\0\x04"];
+        let (describe, invalid_close): (&[u8], &[u8]) = (b"D\0\0\0\x06P\0", b"C\0\0\0\x06?\0");
+        for (messages, packet_bytes, expected) in [
+            (vec![close, close, sync], 1, true),
+            (vec![flush, close, sync], 64, true),
+            (vec![close, flush], 1, false),
+            (vec![close, describe, sync], 1, false),
+            (vec![invalid_close, sync], 64, false),
+        ] {
+            let ((mut client, server), input) = (tokio::io::duplex(packet_bytes), messages.concat());
+            let sender = tokio::spawn(async move { client.write_all(&input).await.map(|()| client) });
+            assert_eq!(Socket::new(server).peek_sync().await, Ok(expected), "{messages:?}");
+            drop(sender);
+        }
     }
 
     #[test]

@@ -1,36 +1,62 @@
 //! Repeats a transaction's first statement if its timestamp stops being readable while it waits.
 //!
-//! A view that is rebuilt after a crash can start after that timestamp. The client has seen nothing of the snapshot
-//! yet, so a later one is as valid, and the statement need not fail with 72000.
+//! A view that is rebuilt after a crash can start after that timestamp, and DDL can replace a relation. The client has
+//! seen nothing of the snapshot yet, so a later one is as valid, and the statement need not fail with 72000 or 42P01.
 
 use tidemark_repr::{SqlError, SqlState};
+use tokio::time::Instant;
 
 use super::Session;
+use super::write::MAX_RETRY_TIME;
 
 /// Each retry needs another rebuild or revocation to fail.
 const MAX_RETRY_COUNT: u32 = 4;
 
-/// How often a statement may still select another snapshot.
-pub(super) struct SnapshotRetries(u32);
+/// Whether a statement may still select another snapshot.
+pub(super) struct SnapshotRetries {
+    is_first_statement: bool,
+    /// The retries after 72000.
+    rebuild_count: u32,
+    /// The end of the retries after DDL. They are not counted, because each can wait for a view that is replaced again.
+    ddl_deadline: Option<Instant>,
+}
 
 impl Session {
     /// Returns the retries of a statement that is about to select or use the transaction's snapshot.
     pub(super) fn count_snapshot_retries(&self) -> SnapshotRetries {
-        SnapshotRetries(if self.transaction.is_fresh() { MAX_RETRY_COUNT } else { 0 })
+        SnapshotRetries {
+            is_first_statement: self.transaction.snapshot.is_none(),
+            rebuild_count: 0,
+            ddl_deadline: None,
+        }
     }
 
-    /// Returns whether the statement that ended with `error` must run again. The transaction is then fresh.
+    /// Returns whether the statement that ended with `error` must run again. The transaction then has no snapshot.
     pub(super) fn discard_lost_snapshot(&mut self, retries: &mut SnapshotRetries, error: Option<&SqlError>) -> bool {
-        let is_lost = error.is_some_and(|error| error.state == SqlState::SNAPSHOT_TOO_OLD);
         // `AS OF` does not use the transaction's snapshot.
-        if !is_lost || retries.0 == 0 || self.transaction.snapshot.take().is_none() {
+        let Some((error, snapshot)) = error.zip(self.transaction.snapshot.as_ref()) else { return false };
+        let control = &self.frontend.node.control;
+        // A stale mode would otherwise select the same time, because the summaries do not show the rebuilt since.
+        let (metadata, mut floor) = (control.get_metadata(), control.get_published().timestamp);
+        let may_retry = match error.state {
+            SqlState::SNAPSHOT_TOO_OLD => {
+                retries.rebuild_count += 1;
+                retries.rebuild_count <= MAX_RETRY_COUNT
+            }
+            SqlState::UNDEFINED_TABLE if metadata.catalog.get_version() > snapshot.catalog.get_version() => {
+                floor = floor.max(metadata.timestamp);
+                let now = Instant::now();
+                now < *retries.ddl_deadline.get_or_insert(now + MAX_RETRY_TIME)
+            }
+            _ => false,
+        };
+        if !retries.is_first_statement || !may_retry {
             return false;
         }
-        retries.0 -= 1;
-        (self.transaction.work, self.transaction.has_written) = (None, false);
+        self.transaction.snapshot = None;
+        self.restart_work().expect("the earlier work had the same savepoints");
         self.timeline.discard_oracle_answer();
-        // A stale mode would otherwise select the same time, because the summaries do not show the rebuilt since.
-        self.timeline.raise_floor(self.frontend.node.control.get_published().timestamp);
+        self.timeline.raise_floor(floor);
         metrics::counter!("tidemark_sql_snapshot_retries_total").increment(1);
         true
     }

@@ -186,12 +186,21 @@ impl Session {
         let start = Instant::now();
         let outcome = self.connection.wait_for(self.frontend.writes.commit(request)).await;
         let timestamp: Timestamp = outcome.map_err(report_unknown_outcome)??;
-        self.timeline.record_commit(timestamp);
+        // Even after an interruption the session reads its own write, but only a published timestamp may be shown.
+        self.timeline.raise_floor(timestamp);
         if !planted::is_active("ack-before-publication") {
             self.wait_until_published(timestamp).await.map_err(report_unknown_outcome)?;
         }
+        self.timeline.record_commit(timestamp);
         self.frontend.commit_seconds.record(start.elapsed());
         Ok(())
+    }
+
+    /// Forgets the reads and writes of the transaction's first statement. The savepoints precede it, and stay.
+    pub(super) fn restart_work(&mut self) -> SqlResult<()> {
+        (self.transaction.work, self.transaction.has_written) = (None, false);
+        let names = Vec::from_iter(self.transaction.savepoints.iter().map(|savepoint| savepoint.name.clone()));
+        names.iter().try_for_each(|name| self.ensure_work().create_savepoint(name))
     }
 
     pub(super) fn create_savepoint(&mut self, name: &str) -> SqlResult<()> {

@@ -141,7 +141,10 @@ impl Session {
             let read_timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
             let next_reservation = reservation.as_ref().and_then(|held| self.attach_reservation(held, attempt_start));
             match self.commit_changes().await {
-                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && Instant::now() < retry_deadline => {}
+                // After a drop, the next attempt binds the name to its replacement or fails.
+                Err(error)
+                    if matches!(error.state, SqlState::SERIALIZATION_FAILURE | SqlState::UNDEFINED_TABLE)
+                        && Instant::now() < retry_deadline => {}
                 outcome => return outcome.map(|()| result),
             }
             metrics::counter!("tidemark_sql_commit_retries_total").increment(1);
