@@ -21,6 +21,7 @@ pub struct LocalId(pub u32);
 
 /// A plan that computes a multiset of rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum RelationExpr {
     /// A list of rows. The expressions read no column, but may use parameters and context values.
     Values {

@@ -13,6 +13,7 @@ use crate::{Comparison, Function};
 
 /// An expression over the columns of one row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum ScalarExpr {
     /// The column at this index.
     Column(usize),

@@ -49,7 +49,7 @@ pub(super) fn check_definition_size(operations: &[CatalogOp], text: &str) -> Sql
 }
 
 /// Returns the size of `expressions`. A long literal counts as one node for every [`NODE_BYTES`].
-pub(super) fn count_nodes<'a>(expressions: impl IntoIterator<Item = &'a ScalarExpr>) -> usize {
+pub(crate) fn count_nodes<'a>(expressions: impl IntoIterator<Item = &'a ScalarExpr>) -> usize {
     let mut node_count = 0;
     for expression in expressions {
         expression.visit(&mut |node| match node {
@@ -60,7 +60,7 @@ pub(super) fn count_nodes<'a>(expressions: impl IntoIterator<Item = &'a ScalarEx
     node_count
 }
 
-pub(super) fn count_plan_nodes(plan: &RelationExpr) -> usize {
+pub(crate) fn count_plan_nodes(plan: &RelationExpr) -> usize {
     let mut node_count = 0;
     plan.visit(&mut |operator| node_count += 1 + count_nodes(operator.list_scalars()));
     node_count

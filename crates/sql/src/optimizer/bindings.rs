@@ -4,6 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr};
 
+use super::growth::{MAX_ADDED_NODE_COUNT, measure_plan_height};
+use crate::binder::count_plan_nodes;
+use crate::limits::MAX_PLAN_DEPTH;
+
 /// Gives every binding a unique identifier. Inlined views reuse identifiers.
 pub(super) fn rename_bindings(plan: &mut RelationExpr) {
     rename_in_scope(plan, &mut Vec::new(), &mut 0);
@@ -61,6 +65,8 @@ fn is_gate(domain: &RelationExpr) -> bool {
 }
 
 /// Removes the bindings that are unused, used once, or, unless `kept`, no more expensive than a reference.
+///
+/// A value that is higher than [`MAX_PLAN_DEPTH`] stays, because the heights in a chain of bindings add up.
 pub(super) fn inline_bindings(plan: &mut RelationExpr, kept: &HashSet<LocalId>) {
     let mut reference_counts = HashMap::new();
     count_references(plan, &mut reference_counts);
@@ -99,8 +105,9 @@ fn inline_in_scope(
             if count > 0 {
                 inline_in_scope(value, counts, kept, values);
             }
-            let is_cheap = is_trivial(value) && !kept.contains(id);
-            let is_inlined = count == 0 || is_cheap || (count == 1 && !has_volatile(value));
+            let is_cheap = is_trivial(value) && !kept.contains(id) && count_plan_nodes(value) <= MAX_ADDED_NODE_COUNT;
+            let is_worthwhile = is_cheap || (count == 1 && !has_volatile(value));
+            let is_inlined = count == 0 || (is_worthwhile && measure_plan_height(value) <= MAX_PLAN_DEPTH);
             if is_inlined {
                 values.insert(*id, value.take());
             }

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use tidemark_expr::{JoinKey, JoinKind, RelationExpr, ScalarExpr};
 
+use super::growth::CopyBudget;
 use super::joins::extract_key;
 use super::properties::{Analyzer, COLLECTION_ROW_COUNT, FAN_OUT};
 use super::scalar::{Constraint, as_join_equality, remap_columns};
@@ -102,14 +103,15 @@ impl JoinGraph {
         members.filter_map(|member| member.expression.as_column()).filter(|column| range.contains(column)).collect()
     }
 
-    /// Returns the predicates that the classes imply for the input with the columns `range`.
-    pub(super) fn list_implied_predicates(&self, range: &Range<usize>) -> Vec<ScalarExpr> {
+    /// Returns the predicates that the classes imply for the input with the columns `range`. Those from facts are
+    /// redundant, and are left out when they exceed `budget`.
+    pub(super) fn list_implied_predicates(&self, range: &Range<usize>, budget: &CopyBudget) -> Vec<ScalarExpr> {
         let mut predicates = Vec::new();
         for class in &self.classes {
             let members = class.members.iter().filter(|member| self.ranges[member.input] == *range);
             let mut previous = None;
             for Member { expression, .. } in members {
-                predicates.extend(class.facts.iter().map(|fact| fact.to_predicate(expression.clone())));
+                predicates.extend(class.facts.iter().filter_map(|fact| fact.copy_predicate(expression, budget)));
                 if let Some(previous) = previous.replace(expression) {
                     predicates.push(ScalarExpr::new_equality(previous.clone(), expression.clone()));
                 }

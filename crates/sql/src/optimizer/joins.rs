@@ -126,7 +126,7 @@ impl Pushdown<'_> {
         }
         for ((input, range), mut predicates) in inputs.iter_mut().zip(&ranges).zip(local_predicates) {
             let (fallible, implied): (Vec<_>, Vec<_>) =
-                graph.list_implied_predicates(range).into_iter().partition(ScalarExpr::can_fail_for_row);
+                graph.list_implied_predicates(range, &self.budget).into_iter().partition(ScalarExpr::can_fail_for_row);
             predicates.extend(implied);
             let shift = |predicate| remap_columns(predicate, |column| column - range.start);
             *input = self.push_predicates(input.take(), predicates.into_iter().map(shift).collect());
@@ -209,7 +209,7 @@ impl Pushdown<'_> {
             if !key.nulls_equal {
                 let facts = self.analyzer.list_facts(&left, column);
                 let target = if key.right.can_fail() { &mut fallible } else { &mut right_predicates };
-                target.extend(facts.iter().map(|fact| fact.to_predicate(key.right.clone())));
+                target.extend(facts.iter().filter_map(|fact| fact.copy_predicate(&key.right, &self.budget)));
             }
         }
         let right = self.push_predicates(*right, right_predicates).filter(fallible);

@@ -4,13 +4,14 @@
 //! every replica of a view derives the same dataflow.
 //!
 //! An optimized plan has no `Barrier` and no n-ary `Join`: inner joins are left-deep trees of `BinaryJoin`, in
-//! execution order. Each predicate sits on the lowest operator that has its columns, and no
+//! execution order. Within the bounds of `growth`, each predicate sits on the lowest operator that has its columns. No
 //! operator produces a column that nothing reads. `Let` identifiers are unique.
 
 mod aggregates;
 mod barrier;
 mod bindings;
 mod failures;
+mod growth;
 mod join_order;
 mod joins;
 mod maps;

@@ -8,22 +8,29 @@ use std::collections::HashSet;
 use tidemark_catalog::Catalog;
 use tidemark_expr::{Comparison, Function, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr};
 
+use super::growth::{CopyBudget, MAX_ADDED_NODE_COUNT, measure_height, substitute_definitions};
 use super::properties::Analyzer;
 use super::scalar::{Constraint, count_nodes, is_constant, normalize_conjuncts, reads_only, remap_columns};
+use crate::binder;
+use crate::limits::MAX_PLAN_DEPTH;
 
 /// A predicate is not moved below a `Map` if inlining the mapped expressions makes it larger than this.
 const MAX_INLINED_NODE_COUNT: usize = 256;
+/// The most nodes, about 128 MB, that pushdown adds to a plan. It allows a list of 100,000 keys on each of 100 inputs
+/// of a union. Further predicates stay where they are.
+const MAX_PUSHED_NODE_COUNT: usize = 2_000_000;
 
 /// The state of the pass that pushes predicates down and orders joins.
 pub(super) struct Pushdown<'a> {
     pub(super) analyzer: Analyzer<'a>,
     /// The bindings that may take the predicates on their columns, which are the first of their body.
     pub(super) correlated_inputs: &'a HashSet<LocalId>,
+    pub(super) budget: CopyBudget,
 }
 
 impl<'a> Pushdown<'a> {
     pub(super) fn new(catalog: &'a Catalog, correlated_inputs: &'a HashSet<LocalId>) -> Self {
-        Self { analyzer: Analyzer::new(catalog), correlated_inputs }
+        Self { analyzer: Analyzer::new(catalog), correlated_inputs, budget: CopyBudget::new(MAX_PUSHED_NODE_COUNT) }
     }
 
     /// Returns a plan for the rows of `plan` that pass `predicates`.
@@ -77,12 +84,14 @@ impl<'a> Pushdown<'a> {
             _ => {}
         }
         let mut pushed = Vec::new();
-        predicates.retain(|predicate| match rewrite_for_input(&plan, predicate) {
-            Some(rewritten) => {
-                pushed.push(rewritten);
-                false
-            }
-            None => true,
+        let input_count = plan.list_inputs().len();
+        predicates.retain(|predicate| {
+            let Some(rewritten) = rewrite_for_input(&plan, predicate) else { return true };
+            let pushed_count = input_count * binder::count_nodes([&rewritten]);
+            let is_pushed =
+                self.budget.charge_nodes(pushed_count.saturating_sub(binder::count_nodes([predicate]))).is_some();
+            pushed.extend(is_pushed.then_some(rewritten));
+            !is_pushed
         });
         for input in plan.list_inputs_mut() {
             *input = self.push_predicates(input.take(), pushed.clone());
@@ -105,8 +114,10 @@ fn rewrite_for_input(plan: &RelationExpr, predicate: &ScalarExpr) -> Option<Scal
             if !group_key.is_empty() && reads_only(predicate, &(0..group_key.len())) =>
         {
             let mut rewritten = predicate.clone();
-            rewritten.replace_columns(|column| group_key[column].clone());
-            return (!rewritten.is_volatile()).then_some(rewritten);
+            let budget = CopyBudget::new(MAX_ADDED_NODE_COUNT);
+            substitute_definitions(&mut rewritten, |column| Some(&group_key[column]), &budget)?;
+            let is_too_high = measure_height(&rewritten) > MAX_PLAN_DEPTH.max(measure_height(predicate));
+            return (!rewritten.is_volatile() && !is_too_high).then_some(rewritten);
         }
         RelationExpr::FlatMap { input, .. } => reads_only(predicate, &(0..input.get_arity())),
         RelationExpr::TopK { group_key: columns, .. } | RelationExpr::Window { partition_key: columns, .. } => {
@@ -124,12 +135,9 @@ pub(super) fn inline_expressions(
     input_arity: usize,
     expressions: &[ScalarExpr],
 ) -> Option<ScalarExpr> {
-    let mut predicate = predicate.clone();
+    let (mut predicate, budget) = (predicate.clone(), CopyBudget::new(MAX_ADDED_NODE_COUNT));
     while !reads_only(&predicate, &(0..input_arity)) {
-        predicate.replace_columns(|column| match column.checked_sub(input_arity) {
-            Some(index) => expressions[index].clone(),
-            None => ScalarExpr::Column(column),
-        });
+        substitute_definitions(&mut predicate, |column| Some(&expressions[column.checked_sub(input_arity)?]), &budget)?;
         if predicate.is_volatile() || count_nodes(&predicate) > MAX_INLINED_NODE_COUNT {
             return None;
         }

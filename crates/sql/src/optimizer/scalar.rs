@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use tidemark_expr::{Comparison, ContextValue, Function, ScalarExpr};
 
+use super::growth::CopyBudget;
+
 /// A comparison of some subject with a value that is constant during one execution.
 /// It is never true for a NULL subject.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +34,12 @@ impl Constraint {
             }
             _ => None,
         }
+    }
+
+    /// Like [`Self::to_predicate`], but returns `None` if the copy exceeds `budget`.
+    pub(super) fn copy_predicate(&self, subject: &ScalarExpr, budget: &CopyBudget) -> Option<ScalarExpr> {
+        let (Self::Compare(_, value) | Self::InArray(value)) = self;
+        budget.charge_expressions([subject, value]).map(|()| self.to_predicate(subject.clone()))
     }
 
     /// Returns the predicate that applies the constraint to `subject`.

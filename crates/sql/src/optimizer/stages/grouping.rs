@@ -7,7 +7,6 @@
 use tidemark_expr::{AggregateExpr, AggregateKind, CastContext, RelationExpr, ScalarExpr, resolve_operator};
 use tidemark_repr::{Datum, ScalarType, TimeZone};
 
-use super::source::{is_stored_key, select_range, separate_hot_rows};
 use super::{Distribution, Fragment, Planner, build_key, replace_inputs, to_expressions};
 use crate::optimizer::failures::{can_aggregate_fail, can_operator_fail};
 
@@ -66,7 +65,7 @@ impl Planner<'_> {
             Distribution::Single => return Some(apply_operator(input)),
             Distribution::Split if aligned_positions.is_some() => return Some(apply_operator(input)),
             Distribution::Split => true,
-            Distribution::Source => key.is_empty() || !is_stored_key(&input.plan, &key),
+            Distribution::Source => key.is_empty() || !self.is_stored_key(&input.plan, &key),
         };
         let phases = self.split_phases(operator);
         if let Some(phases) = phases.as_ref().filter(|_| needs_exchange) {
@@ -78,11 +77,11 @@ impl Planner<'_> {
         let mut source = self.convert_to_source(input)?;
         let mut hot_groups = None;
         if let Some(phases) = phases.as_ref().filter(|_| !hot_hashes.is_empty()) {
-            let (hot_rows, other_rows) = separate_hot_rows(source.plan.take(), &key, &hot_hashes)?;
+            let (hot_rows, other_rows) = self.separate_hot_rows(source.plan.take(), &key, &hot_hashes)?;
             hot_groups = Some(self.plan_phases(phases, Fragment { plan: hot_rows, ..source.clone() }, &columns)?);
             source.plan = other_rows;
         }
-        let plan = select_range(source.plan, &key, phases.map(|_| route))?;
+        let plan = self.select_range(source.plan, &key, phases.map(|_| route))?;
         let mut groups = apply_operator(Fragment { plan, distribution: Distribution::Split, ..source });
         if let Some(hot_groups) = hot_groups {
             groups.plan = RelationExpr::Union { inputs: vec![groups.plan, hot_groups.plan] };
@@ -98,7 +97,7 @@ impl Planner<'_> {
         let input = match columns {
             [] => Fragment { is_small: true, ..self.gather_rows(source)? },
             _ => Fragment {
-                plan: select_range(source.plan, &to_expressions(columns.iter().copied()), None)?,
+                plan: self.select_range(source.plan, &to_expressions(columns.iter().copied()), None)?,
                 distribution: Distribution::Split,
                 key: build_key(columns.iter().copied()),
                 ..source

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use tidemark_expr::{JoinKind, RelationExpr, RouteId, ScalarExpr};
 
-use super::source::{select_range, separate_hot_rows};
 use super::{Distribution, Fragment, KeyColumns, Planner, replace_inputs};
 
 const LEFT: usize = 0;
@@ -91,11 +90,11 @@ impl Planner<'_> {
             let mut source = self.convert_to_source(fragment.clone())?;
             let mut inputs = Vec::new();
             for (hot_side, hashes) in hot_hashes.iter().enumerate().filter(|(_, hashes)| !hashes.is_empty()) {
-                let (hot_rows, other_rows) = separate_hot_rows(source.plan, &key, hashes)?;
+                let (hot_rows, other_rows) = self.separate_hot_rows(source.plan, &key, hashes)?;
                 inputs.push(if hot_side == side { self.select_share(hot_rows)? } else { hot_rows });
                 source.plan = other_rows;
             }
-            inputs.push(select_range(source.plan, &key, routes[side])?);
+            inputs.push(self.select_range(source.plan, &key, routes[side])?);
             *fragment = Fragment {
                 plan: if has_hot_keys { RelationExpr::Union { inputs } } else { inputs.pop()? },
                 distribution: Distribution::Split,

@@ -19,10 +19,15 @@ use tidemark_catalog::{Catalog, HotKeys, Item, PhysicalPlan, StagePlan};
 use tidemark_expr::{LocalId, RelationExpr, RouteId, ScalarExpr};
 use tidemark_repr::{CollectionId, planted};
 
+use super::growth::{CopyBudget, measure_plan_height};
 use super::{can_operator_fail, optimize};
+use crate::limits::MAX_PLAN_DEPTH;
 
 /// Each exchange costs every cut a hop, and a message for each pair of partitions. A plan with more is not split.
 const MAX_EXCHANGE_COUNT: usize = 64;
+/// The most nodes, about 32 MB, that planning one view copies or visits for keys. That is several times the largest
+/// stages that the coordinator stores. A plan that needs more is not split.
+const MAX_PLANNED_NODE_COUNT: usize = 500_000;
 
 /// For each part of a key, the columns that have its value.
 type KeyColumns = Vec<BTreeSet<usize>>;
@@ -90,6 +95,7 @@ struct Planner<'a> {
     exchange_keys: BTreeMap<CollectionId, Vec<usize>>,
     bindings: BTreeMap<LocalId, Fragment>,
     route_count: u32,
+    budget: CopyBudget,
 }
 
 /// Returns the stages of the materialized view `item`, or `None` if it must stay on one worker.
@@ -104,7 +110,9 @@ pub fn plan_stages(catalog: &Catalog, item: &Item, hot_keys: &HotKeys) -> Option
         exchange_keys: BTreeMap::new(),
         bindings: BTreeMap::new(),
         route_count: 0,
+        budget: CopyBudget::new(MAX_PLANNED_NODE_COUNT),
     };
+    planner.budget.charge_plan(&plan)?;
     let result = planner.plan_fragment(&plan)?;
     let output = planner.plan_output(result, item)?;
     let columns = output.find_key_columns();
@@ -127,7 +135,7 @@ impl Planner<'_> {
         match item.get_key_columns() {
             [] => self.split_rows(source),
             columns => Some(Fragment {
-                plan: source::select_range(source.plan, &to_expressions(columns.iter().copied()), None)?,
+                plan: self.select_range(source.plan, &to_expressions(columns.iter().copied()), None)?,
                 distribution: Distribution::Split,
                 key: build_key(columns.iter().copied()),
                 ..source
@@ -143,7 +151,11 @@ impl Planner<'_> {
                 self.plan_binding(*id, value)?;
                 self.plan_fragment(body)?
             }
-            LocalGet { id, .. } => self.bindings.get(id)?.clone(),
+            LocalGet { id, .. } => {
+                let value = self.bindings.get(id)?;
+                self.budget.charge_plan(&value.plan)?;
+                value.clone()
+            }
             Map { input, .. } | Filter { input, .. } | Project { input, .. } | FlatMap { input, .. } => {
                 let input = self.plan_fragment(input)?;
                 self.plan_row_operator(plan, input)?
@@ -195,11 +207,12 @@ impl Planner<'_> {
         if is_read { stored_key.to_vec() } else { (0..leaf.get_arity()).collect() }
     }
 
-    /// A binding is copied to its readers if that neither hides an error nor multiplies the size of the plan.
+    /// A binding is copied to its readers if that neither hides an error nor multiplies the size or the height of the plan.
     fn plan_binding(&mut self, id: LocalId, value: &RelationExpr) -> Option<()> {
         let mut value = self.plan_fragment(value)?;
         let has_union = source::contains_operator(&value.plan, |plan| matches!(plan, RelationExpr::Union { .. }));
-        if value.distribution != Distribution::Source || value.can_fail || has_union {
+        let is_too_high = measure_plan_height(&value.plan) > MAX_PLAN_DEPTH;
+        if value.distribution != Distribution::Source || value.can_fail || has_union || is_too_high {
             value = self.add_exchange(value)?;
         }
         self.bindings.insert(id, value);
