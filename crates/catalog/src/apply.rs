@@ -210,6 +210,8 @@ pub enum CatalogOp {
         /// The number, or `None` to let the coordinator choose.
         partition_count: Option<u32>,
     },
+    /// Fails unless a fact that the binder read still holds.
+    Require(CatalogCondition),
 }
 
 /// The object of a privilege.
@@ -249,8 +251,13 @@ impl Catalog {
     /// Validates and applies `operation` at `timestamp`. On an error the catalog is unchanged.
     pub fn apply(&mut self, operation: &CatalogOp, timestamp: Timestamp) -> SqlResult<()> {
         // The registration of a compute worker can create a cluster at any time.
-        if !matches!(operation, CatalogOp::Restore { .. } | CatalogOp::CreateCluster { .. } | CatalogOp::RequireRole(_))
-        {
+        if !matches!(
+            operation,
+            CatalogOp::Restore { .. }
+                | CatalogOp::CreateCluster { .. }
+                | CatalogOp::RequireRole(_)
+                | CatalogOp::Require(_)
+        ) {
             self.check_no_restore()?;
         }
         let may_invalidate_writes = self.may_invalidate_writes(operation);
@@ -259,6 +266,7 @@ impl Catalog {
                 self.apply_restore_step(*backup_timestamp, step, timestamp)?
             }
             CatalogOp::RequireRole(user) => return self.check_role_exists(user),
+            CatalogOp::Require(condition) => return self.check_condition(condition),
             CatalogOp::RequireColumnCount { table, column_count } => {
                 return self.check_no_added_column(*table, *column_count);
             }

@@ -97,3 +97,9 @@ pub fn build_failing_plan(arity: usize, error: SqlError) -> RelationExpr {
     let input = Box::new(RelationExpr::Values { rows: vec![vec![ScalarExpr::new_null(); arity]], arity });
     RelationExpr::Filter { input, predicates: vec![ScalarExpr::Error(error)] }
 }
+
+/// Returns whether `plan` has the form of a result of [`build_failing_plan`].
+pub fn is_failing_plan(plan: &RelationExpr) -> bool {
+    matches!(plan, RelationExpr::Filter { input, predicates }
+        if matches!((&**input, &predicates[..]), (RelationExpr::Values { .. }, [ScalarExpr::Error(_)])))
+}

@@ -9,10 +9,11 @@ use crate::*;
 
 impl CatalogOp {
     /// Returns whether the operation only checks the catalog.
-    pub(crate) fn is_guard(&self) -> bool {
+    pub fn is_guard(&self) -> bool {
         matches!(
             self,
             Self::RequireVersion(_)
+                | Self::Require(_)
                 | Self::RequireRole(_)
                 | Self::RequireColumnCount { .. }
                 | Self::RequireReaders { .. }
@@ -29,10 +30,13 @@ impl Catalog {
                 let readers = CatalogOp::RequireReaders { table: *table, views: self.list_readers(*table).collect() };
                 self.list_column_counts([*table]).map(to_guard).chain([readers]).collect()
             }
-            CatalogOp::CreateItem { kind, .. } if let ItemKind::MaterializedView(view) = kind.as_ref() => {
-                self.list_column_counts(view.plan.list_collections()).map(to_guard).collect()
+            CatalogOp::CreateItem { kind, .. } | CatalogOp::ReplaceView { kind, .. }
+                if let ItemKind::MaterializedView(MaterializedView { plan, .. })
+                | ItemKind::View(View { plan, .. }) = kind.as_ref() =>
+            {
+                self.list_column_counts(plan.list_collections()).map(to_guard).collect()
             }
-            _ => Vec::new(),
+            _ => self.list_cascade_conditions(operation).into_iter().map(CatalogOp::Require).collect(),
         }
     }
 

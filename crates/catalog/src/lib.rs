@@ -9,6 +9,7 @@
 mod apply;
 mod archives;
 mod collection_graph;
+mod conditions;
 mod copies;
 pub mod copy_selection;
 mod decode;
@@ -33,7 +34,8 @@ use tidemark_repr::{ClusterId, CollectionId, LogId, PartitionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub use apply::{SYSTEM_SCHEMAS, check_column_count};
-pub use decode::{build_failing_plan, decode_with_definitions};
+pub use conditions::{CatalogCondition, RelationScope};
+pub use decode::{build_failing_plan, decode_with_definitions, is_failing_plan};
 pub use dependencies::CatalogDependencies;
 pub use environment::{ViewEnvironment, ViewInput};
 pub use format::{format_name, format_options, format_retention};

@@ -288,6 +288,8 @@ pub enum ExplainPlan {
 pub struct DdlPlan {
     /// The operations, to be applied atomically. Empty if `IF [NOT] EXISTS` left nothing to do.
     pub operations: Vec<CatalogOp>,
+    /// What must hold before `operations`, so that they are permitted and are what the statement means.
+    pub conditions: BTreeSet<tidemark_catalog::CatalogCondition>,
     /// The command tag, such as `CREATE TABLE`.
     pub tag: &'static str,
     /// Notices for the client.

@@ -1,7 +1,8 @@
 //! DDL, from its execution to its commit.
 //!
 //! DDL changes only the transaction's own copy of the catalog. One cut then applies it together with the transaction's
-//! rows. Other DDL may commit in between if each statement still has the same effect.
+//! rows. Other DDL may commit in between if each statement still has the same effect. The cut decides that from the
+//! guards among the operations. The session also binds the statements again before, which gives their own errors.
 
 use tidemark_catalog::CatalogOp;
 use tidemark_client::ControlClient;
@@ -63,6 +64,8 @@ impl Session {
 
     /// Commits `ddl` together with `rows`. The client has seen its effect, so that must still be the same.
     pub(super) async fn commit_observed_ddl(&mut self, ddl: PendingDdl, rows: Option<CommitRequest>) -> SqlResult<()> {
+        // In a string of statements, the cached answer is the transaction's own snapshot.
+        self.timeline.discard_oracle_answer();
         ddl.check_statements(self.ask_oracle().await?.catalog)?;
         let operations = self.collect_operations(&ddl)?;
         let Some(mut request) = rows else { return self.commit_operations(operations).await? };
@@ -86,7 +89,7 @@ impl Session {
     }
 
     fn collect_operations(&self, ddl: &PendingDdl) -> SqlResult<Vec<CatalogOp>> {
-        let mut operations = Vec::from_iter(ddl.list_operations().cloned());
+        let mut operations = Vec::from_iter(ddl.list_guarded_operations().cloned());
         if !operations.is_empty() {
             operations.insert(0, CatalogOp::RequireRole(self.settings.bind_context.user.clone()));
         }
@@ -95,7 +98,8 @@ impl Session {
 
     /// Commits DDL without rows. The inner error is the coordinator's refusal of `operations`.
     async fn commit_operations(&mut self, operations: Vec<CatalogOp>) -> SqlResult<SqlResult<()>> {
-        if operations.is_empty() {
+        // A transaction that changes nothing is serialized at its snapshot.
+        if operations.iter().all(CatalogOp::is_guard) {
             return Ok(Ok(()));
         }
         self.connection.check_interruptions()?;

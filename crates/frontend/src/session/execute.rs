@@ -47,7 +47,7 @@ impl Session {
         let compiled = &portal.prepared.compiled;
         let command = compiled.as_session_command();
         self.check_transaction_usable(command)?;
-        if command.is_none() && matches!(portal.state, PortalState::Unstarted) && self.is_snapshot_catalog_outdated() {
+        if command.is_none() && matches!(portal.state, PortalState::Unstarted) && self.needs_revocation_check() {
             Box::pin(self.wait_and_fail_if_revoked(&portal.prepared)).await?;
         }
         if let (PortalState::Unstarted, Action::Select(select)) = (&portal.state, &compiled.action)
@@ -80,7 +80,7 @@ impl Session {
         if let Action::Execute { name, arguments } = &portal.prepared.compiled.action {
             (portal.prepared, portal.parameters) =
                 self.run_computation(|session| session.bind_arguments(name, arguments, &portal.parameters)).await??;
-            if self.is_snapshot_catalog_outdated() {
+            if self.needs_revocation_check() {
                 self.wait_and_fail_if_revoked(&portal.prepared).await?;
             }
         }

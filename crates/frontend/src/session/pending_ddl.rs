@@ -52,8 +52,25 @@ impl PendingDdl {
         Self { base_version: catalog.get_version(), catalog, statements: Vec::new(), unused_ids: BTreeMap::new() }
     }
 
+    /// Returns the operations that change the catalog.
     pub fn list_operations(&self) -> impl Iterator<Item = &CatalogOp> {
+        self.list_guarded_operations().filter(|operation| !operation.is_guard())
+    }
+
+    /// Returns what the commit applies: each operation after its guards.
+    pub fn list_guarded_operations(&self) -> impl Iterator<Item = &CatalogOp> {
         self.statements.iter().flat_map(|statement| &statement.operations)
+    }
+
+    /// Returns whether any statement has had an effect.
+    pub fn has_changes(&self) -> bool {
+        self.list_operations().next().is_some()
+    }
+
+    /// Returns what the commit would make of the later `catalog`, or why it would fail.
+    pub fn predict_catalog(&self, catalog: &Catalog) -> SqlResult<Catalog> {
+        let mut next_catalog = catalog.clone();
+        self.list_guarded_operations().try_for_each(|operation| next_catalog.apply(operation, 0)).map(|()| next_catalog)
     }
 
     /// Appends a statement whose `plan` is for `self.catalog`. Nothing can name the objects of the transaction's last
@@ -65,7 +82,10 @@ impl PendingDdl {
         is_last: bool,
         control: &ControlClient,
     ) -> SqlResult<Self> {
-        let (mut catalog, mut operations) = (Catalog::clone(&self.catalog), Vec::new());
+        let mut catalog = Catalog::clone(&self.catalog);
+        let restore_condition = self.statements.is_empty().then(|| catalog.build_restore_condition());
+        let conditions = restore_condition.into_iter().chain(plan.conditions.iter().cloned());
+        let mut operations = Vec::from_iter(conditions.map(CatalogOp::Require));
         for operation in &plan.operations {
             if catalog.is_skipped(operation) {
                 continue;

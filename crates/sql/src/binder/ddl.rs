@@ -74,6 +74,7 @@ pub(super) fn generate_name(stem: &str, suffix: &str, is_used: impl Fn(&str) -> 
 
 impl Binder<'_> {
     pub(super) fn bind_ddl(&mut self, ddl: &Ddl) -> SqlResult<DdlPlan> {
+        self.catalog.enable_conditions();
         let Changes { operations, notices } = self.bind_changes(ddl)?;
         if self.has_parameters {
             return Err(SqlError::new(
@@ -82,7 +83,7 @@ impl Binder<'_> {
             ));
         }
         check_definition_size(&operations, self.statement_text)?;
-        Ok(DdlPlan { operations, tag: get_tag(ddl), notices })
+        Ok(DdlPlan { operations, conditions: self.catalog.take_conditions(), tag: get_tag(ddl), notices })
     }
 
     fn bind_changes(&mut self, ddl: &Ddl) -> SqlResult<Changes> {
@@ -94,6 +95,9 @@ impl Binder<'_> {
             }
             Ddl::CreateSchema { name, if_not_exists } => {
                 self.check_superuser("create a schema")?;
+                if *if_not_exists {
+                    self.record_schema_name(name);
+                }
                 Ok(CatalogOp::CreateSchema {
                     name: name.clone(),
                     owner: self.context.user.name.clone(),
@@ -103,6 +107,9 @@ impl Binder<'_> {
             }
             &Ddl::CreateCluster { ref name, replication_factor, if_not_exists } => {
                 self.check_superuser("create a cluster")?;
+                if if_not_exists {
+                    self.find_cluster(name);
+                }
                 Ok(CatalogOp::CreateCluster { name: name.clone(), replication_factor, if_not_exists }.into())
             }
             &Ddl::AlterCluster { ref name, replication_factor } => {
@@ -134,6 +141,9 @@ impl Binder<'_> {
 
     /// Returns the operation that creates an item with the dependencies that were bound so far.
     pub(super) fn build_create_item(&self, name: QualifiedName, kind: ItemKind, if_not_exists: bool) -> Changes {
+        if if_not_exists {
+            self.catalog.record_item_name(&name.schema, &name.item);
+        }
         if if_not_exists && self.catalog.read_all().find_item(&name.schema, &name.item).is_some() {
             return Changes::new_skipped(format_args!("relation \"{}\" already exists", name.item));
         }
@@ -164,7 +174,10 @@ impl Binder<'_> {
         self.check_item_ownership(item)?;
         self.dependencies.insert(item.id);
         let schema = item.name.schema.clone();
-        let is_used = |name: &str| self.catalog.read_all().find_item(&schema, name).is_some();
+        let is_used = |name: &str| {
+            self.catalog.record_item_name(&schema, name);
+            self.catalog.read_all().find_item(&schema, name).is_some()
+        };
         let name = name.map_or_else(
             || generate_name(&format!("{}_{}", item.name.item, columns.join("_")), "idx", is_used),
             str::to_owned,
@@ -234,6 +247,7 @@ impl Binder<'_> {
     ) -> SqlResult<Changes> {
         let operation = match object_type {
             ObjectType::Schema => {
+                self.record_schema_name(name);
                 self.check_schema_ownership(name).map(|()| CatalogOp::DropSchema { name: name.to_owned(), cascade })
             }
             ObjectType::Cluster => {

@@ -10,7 +10,9 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_catalog::{Catalog, Item, ItemKind, Privilege, RequiredPrivileges, ViewEnvironment, ViewInput};
+use tidemark_catalog::{
+    Catalog, CatalogCondition, Item, ItemKind, Privilege, QualifiedName, RequiredPrivileges, ViewEnvironment, ViewInput,
+};
 use tidemark_repr::{CollectionId, SqlResult};
 
 use crate::BindContext;
@@ -33,6 +35,8 @@ pub(super) struct CatalogReader<'a> {
     /// The names that were looked up, or `None` once anything else was read.
     names: RefCell<Option<BTreeSet<ObjectName>>>,
     privileges: RefCell<RequiredPrivileges>,
+    /// While DDL is bound, the facts that its commit must check.
+    conditions: RefCell<Option<BTreeSet<CatalogCondition>>>,
     /// Inside a stored definition, the relations that take precedence over the search path.
     inputs: &'a [ViewInput],
 }
@@ -44,13 +48,15 @@ impl<'a> CatalogReader<'a> {
             context,
             names: RefCell::new(Some(BTreeSet::new())),
             privileges: RefCell::default(),
+            conditions: RefCell::default(),
             inputs: &[],
         }
     }
 
     /// Returns a reader for a stored definition with `inputs`. Pass it to [`Self::merge_nested`] afterwards.
     pub(super) fn create_nested(&self, context: &'a BindContext, inputs: &'a [ViewInput]) -> Self {
-        Self { inputs, ..Self::new(self.catalog, context) }
+        let conditions = RefCell::new(self.conditions.borrow().as_ref().map(|_| BTreeSet::new()));
+        Self { inputs, conditions, ..Self::new(self.catalog, context) }
     }
 
     /// Gives up the footprint if `nested` has. Its names need no record, because they are dependencies of its item.
@@ -58,6 +64,41 @@ impl<'a> CatalogReader<'a> {
         if nested.names.borrow().is_none() {
             self.names.take();
         }
+        nested.take_conditions().into_iter().for_each(|condition| self.record_condition(|| condition));
+    }
+
+    /// Makes [`Self::record_condition`] keep its conditions, until [`Self::take_conditions`].
+    pub(super) fn enable_conditions(&self) {
+        self.conditions.replace(Some(BTreeSet::new()));
+    }
+
+    /// Records a fact of the catalog that the statement depends on, if that is DDL.
+    pub(super) fn record_condition(&self, build_condition: impl FnOnce() -> CatalogCondition) {
+        if let Some(conditions) = &mut *self.conditions.borrow_mut() {
+            conditions.insert(build_condition());
+        }
+    }
+
+    pub(super) fn take_conditions(&self) -> BTreeSet<CatalogCondition> {
+        self.conditions.take().unwrap_or_default()
+    }
+
+    /// Records what the name `item` means in `schema`.
+    pub(super) fn record_item_name(&self, schema: &str, item: &str) {
+        let build_name = || QualifiedName { schema: schema.to_owned(), item: item.to_owned() };
+        self.record_condition(|| self.catalog.build_name_condition(build_name()));
+    }
+
+    /// Returns whether `schema` counts in the user's search path.
+    pub(super) fn may_search_schema(&self, schema: &str) -> bool {
+        let user = &self.context.user.name;
+        let is_searchable = self.catalog.may_search_schema(user, schema);
+        self.record_condition(|| CatalogCondition::SearchableSchema {
+            user: user.clone(),
+            schema: schema.to_owned(),
+            is_searchable,
+        });
+        is_searchable
     }
 
     /// Returns whether a relation name was looked up.
@@ -97,14 +138,33 @@ impl<'a> CatalogReader<'a> {
             names.insert(name.clone());
         }
         match self.find_input(name) {
-            Some(input) => find_relation(self.catalog, self.context, &ObjectName::from(&input.name)),
-            None => find_relation(self.catalog, self.context, name),
+            Some(input) => self.search_relation(&ObjectName::from(&input.name)),
+            None => self.search_relation(name),
         }
+    }
+
+    fn search_relation(&self, name: &ObjectName) -> Option<Relation<'a>> {
+        let find_in = |schema: &str| {
+            self.record_item_name(schema, &name.name);
+            match self.catalog.find_item(schema, &name.name) {
+                Some(item) => Some(Relation::Item(item)),
+                None => find_system_relation(schema, &name.name).map(Relation::System),
+            }
+        };
+        if let Some(schema) = &name.schema {
+            return find_in(schema);
+        }
+        let context = self.context;
+        let implicit = Some("pg_catalog").filter(|schema| context.list_schema_names().all(|listed| listed != *schema));
+        let mut schemas = implicit.into_iter().chain(context.list_schema_names());
+        schemas.find_map(|schema| find_in(schema).filter(|_| self.may_search_schema(schema)))
     }
 
     /// Checks one of [`ITEM_PRIVILEGES`] on an `item` that [`Self::find_relation`] returned.
     pub(super) fn check_item_privilege(&self, item: &Item, privilege: Privilege) -> SqlResult<()> {
         self.privileges.borrow_mut().insert((item.id, privilege));
+        let user = &self.context.user.name;
+        self.record_condition(|| CatalogCondition::ItemPrivilege { user: user.clone(), id: item.id, privilege });
         self.catalog.check_item_privilege(&self.context.user.name, item, privilege)
     }
 
@@ -125,24 +185,16 @@ impl<'a> CatalogReader<'a> {
     }
 }
 
-fn find_relation<'a>(catalog: &'a Catalog, context: &BindContext, name: &ObjectName) -> Option<Relation<'a>> {
-    let find_in = |schema: &str| match catalog.find_item(schema, &name.name) {
-        Some(item) => Some(Relation::Item(item)),
-        None => find_system_relation(schema, &name.name).map(Relation::System),
-    };
-    if let Some(schema) = &name.schema {
-        return find_in(schema);
-    }
-    let implicit = Some("pg_catalog").filter(|schema| context.list_schema_names().all(|listed| listed != *schema));
-    let mut schemas = implicit.into_iter().chain(context.list_schema_names());
-    schemas.find_map(|schema| find_in(schema).filter(|_| catalog.may_search_schema(&context.user.name, schema)))
-}
-
 /// The relation names of a statement, with what each resolved to.
 #[derive(Clone, Debug)]
 pub struct Footprint(Arc<[(ObjectName, Resolution)]>);
 
 impl Footprint {
+    /// Returns whether the statement looked up no name.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns whether the statement has the same plan in `catalog`. `context` must be the one that it was bound in.
     pub fn is_unchanged(&self, catalog: &Catalog, context: &BindContext) -> bool {
         catalog.contains_role(&context.user)
@@ -165,7 +217,7 @@ enum Resolution {
 
 impl Resolution {
     fn new(catalog: &Catalog, context: &BindContext, name: &ObjectName) -> Self {
-        match find_relation(catalog, context, name) {
+        match CatalogReader::new(catalog, context).search_relation(name) {
             None => Self::Undefined,
             Some(Relation::System(relation)) => Self::System { oid: relation.oid },
             Some(Relation::Item(item)) => Self::Item {

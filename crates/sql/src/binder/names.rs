@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_catalog::{Cluster, Item, ItemType, Privilege, QualifiedName};
+use tidemark_catalog::{CatalogCondition, Cluster, Item, ItemType, Privilege, QualifiedName};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
@@ -64,14 +64,28 @@ impl<'a> Binder<'a> {
         self.find_typed_item(name, item_type)?.ok_or_else(|| build_undefined_relation_error(name))
     }
 
-    pub(super) fn resolve_cluster(&self, name: &str) -> SqlResult<&'a Cluster> {
+    pub(super) fn find_cluster(&self, name: &str) -> Option<&'a Cluster> {
         let cluster = self.catalog.read_all().find_cluster(name);
+        let exists = cluster.is_some();
+        self.catalog.record_condition(|| CatalogCondition::ClusterName { name: name.to_owned(), exists });
+        cluster
+    }
+
+    /// Makes the statement depend on whether the schema `name` exists.
+    pub(super) fn record_schema_name(&self, name: &str) {
+        let exists = self.catalog.read_all().get_schema(name).is_some();
+        self.catalog.record_condition(|| CatalogCondition::SchemaName { name: name.to_owned(), exists });
+    }
+
+    pub(super) fn resolve_cluster(&self, name: &str) -> SqlResult<&'a Cluster> {
+        let cluster = self.find_cluster(name);
         cluster.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, format!("cluster \"{name}\" does not exist")))
     }
 
     /// Returns the full name of a new item, and checks that the user may create it.
     pub(super) fn resolve_new_name(&self, name: &ObjectName) -> SqlResult<QualifiedName> {
-        let schema = name.schema.as_deref().or_else(|| self.list_search_path().next());
+        let find_first_schema = || self.context.list_schema_names().find(|name| self.catalog.may_search_schema(name));
+        let schema = name.schema.as_deref().or_else(find_first_schema);
         let schema = schema
             .ok_or_else(|| SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))?;
         self.check_schema_privilege(schema, Privilege::Create)?;
@@ -79,6 +93,8 @@ impl<'a> Binder<'a> {
     }
 
     fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
+        let (user, schema) = (self.context.user.name.clone(), name.to_owned());
+        self.catalog.record_condition(|| CatalogCondition::SchemaPrivilege { user, schema, privilege });
         self.catalog.read_all().check_schema_privilege(&self.context.user.name, name, privilege)
     }
 
@@ -90,6 +106,8 @@ impl<'a> Binder<'a> {
                 item.name.item
             )));
         }
+        let (user, owner) = (self.context.user.name.clone(), item.owner.clone());
+        self.catalog.record_condition(|| CatalogCondition::Ownership { user, owner });
         Ok(())
     }
 
@@ -101,6 +119,8 @@ impl<'a> Binder<'a> {
         {
             return Err(build_permission_error(format!("must be owner of schema {name}")));
         }
+        let (user, schema) = (self.context.user.name.clone(), name.to_owned());
+        self.catalog.record_condition(|| CatalogCondition::SchemaOwnership { user, schema });
         Ok(())
     }
 
@@ -108,6 +128,7 @@ impl<'a> Binder<'a> {
         if !self.catalog.read_all().is_superuser(&self.context.user.name) {
             return Err(build_permission_error(format!("must be superuser to {action}")));
         }
+        self.catalog.record_condition(|| CatalogCondition::Superuser { user: self.context.user.name.clone() });
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_catalog::{CatalogOp, GrantTarget, Item, Privilege, RoleOptions};
+use tidemark_catalog::{CatalogCondition, CatalogOp, GrantTarget, Item, Privilege, RelationScope, RoleOptions};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
@@ -39,6 +39,8 @@ impl Binder<'_> {
 
     pub(super) fn bind_drop_role(&self, name: &str) -> SqlResult<CatalogOp> {
         self.check_superuser("drop a role")?;
+        let exists = self.catalog.read_all().get_role(name).is_some();
+        self.catalog.record_condition(|| CatalogCondition::RoleName { name: name.to_owned(), exists });
         self.catalog.read_all().require_role(name)?;
         if name == self.context.user.name {
             return Err(SqlError::new(SqlState(*b"55006"), "current user cannot be dropped"));
@@ -115,7 +117,12 @@ impl Binder<'_> {
                 .map(|name| self.check_schema_ownership(name).map(|()| GrantTarget::Schema(name.clone())))
                 .collect(),
             GrantObjects::AllRelationsInSchemas(names) => {
-                names.iter().try_for_each(|name| self.catalog.read_all().require_schema(name).map(drop))?;
+                for name in names {
+                    let catalog = self.catalog.read_all();
+                    catalog.require_schema(name)?;
+                    self.catalog
+                        .record_condition(|| catalog.build_scope_condition(RelationScope::Schema(name.clone())));
+                }
                 let items = self
                     .catalog
                     .read_all()

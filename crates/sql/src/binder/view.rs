@@ -1,8 +1,10 @@
 //! `CREATE VIEW` and `CREATE MATERIALIZED VIEW`.
 
-use tidemark_catalog::{CatalogOp, ItemKind, MaterializedView, RowOrder, View, ViewEnvironment};
+use std::collections::BTreeSet;
+
+use tidemark_catalog::{CatalogOp, Item, ItemKind, MaterializedView, RowOrder, View, ViewEnvironment, is_failing_plan};
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
-use tidemark_repr::{ClusterId, SqlError, SqlResult, SqlState};
+use tidemark_repr::{ClusterId, CollectionId, SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::ddl::Changes;
@@ -12,7 +14,8 @@ use super::scope::{list_ids, rename_columns};
 use super::statement::to_result_columns;
 use super::table::check_columns;
 use crate::BindContext;
-use crate::ast::{Alias, CreateView, ObjectName};
+use crate::ast::{Alias, CreateView, ObjectName, ViewOptions};
+use crate::optimizer::optimize;
 
 impl Binder<'_> {
     pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {
@@ -20,20 +23,12 @@ impl Binder<'_> {
         let options = &definition.options;
         let time_zone = options.time_zone.unwrap_or(self.context.time_zone);
         let context = BindContext { time_zone, ..self.context.clone() };
-        let (view, dependencies) =
-            self.bind_nested(&context, &ViewEnvironment { time_zone, inputs: options.inputs.clone() }, |binder| {
-                let mut bound = binder.bind_typed_query(&definition.query)?;
-                rename_columns(
-                    &mut bound.columns,
-                    &Alias { name: name.item.clone(), columns: definition.columns.clone() },
-                )?;
-                let environment = Some(ViewEnvironment { time_zone, inputs: binder.list_view_inputs()? });
-                let view = View { environment, ..binder.finish_view(bound, definition.is_materialized)? };
-                Ok((view, std::mem::take(&mut binder.dependencies)))
-            })?;
+        let environment = ViewEnvironment { time_zone, inputs: options.inputs.clone() };
+        let (view, dependencies) = self.bind_view_query(definition, &context, &environment)?;
         self.dependencies = dependencies;
         check_columns(&view.columns)?;
         let query_sql = definition.query_sql.clone();
+        let new_view = definition.or_replace.then(|| view.clone());
         let kind = if definition.is_materialized {
             ItemKind::MaterializedView(MaterializedView {
                 columns: view.columns,
@@ -51,13 +46,15 @@ impl Binder<'_> {
         };
         let mut changes = Changes::default();
         let qualified_name = ObjectName { schema: Some(name.schema.clone()), name: name.item.clone() };
-        if definition.or_replace
+        if let Some(new_view) = new_view
             && let Some(existing) = self.find_typed_item(&qualified_name, kind.get_type())?
         {
             self.check_item_ownership(existing)?;
-            if is_same_view(&existing.kind, &kind) {
+            if self.has_same_declaration(existing, &kind)
+                && self.has_same_meaning(existing, definition, &context, new_view)?
+            {
                 // An unchanged view keeps its history, its subscribers and its dependents.
-                return Ok(changes);
+                return Ok(Changes { operations: list_option_changes(existing, options), ..changes });
             }
             if !definition.is_materialized {
                 return Ok(Changes::from(CatalogOp::ReplaceView {
@@ -72,6 +69,70 @@ impl Binder<'_> {
         }
         changes.append(self.build_create_item(name, kind, definition.if_not_exists && !definition.or_replace));
         Ok(changes)
+    }
+
+    /// Binds the query of `definition`, and returns the view with its dependencies.
+    fn bind_view_query(
+        &mut self,
+        definition: &CreateView,
+        context: &BindContext,
+        environment: &ViewEnvironment,
+    ) -> SqlResult<(View, BTreeSet<CollectionId>)> {
+        self.bind_nested(context, environment, |binder| {
+            let mut bound = binder.bind_typed_query(&definition.query)?;
+            let alias = Alias { name: definition.name.name.clone(), columns: definition.columns.clone() };
+            rename_columns(&mut bound.columns, &alias)?;
+            let environment =
+                Some(ViewEnvironment { time_zone: environment.time_zone, inputs: binder.list_view_inputs()? });
+            let view = View { environment, ..binder.finish_view(bound, definition.is_materialized)? };
+            Ok((view, std::mem::take(&mut binder.dependencies)))
+        })
+    }
+
+    /// Returns whether the view `new` has the text, the inputs, the columns and the unalterable options of `existing`.
+    fn has_same_declaration(&self, existing: &Item, new: &ItemKind) -> bool {
+        let is_same = match (&existing.kind, new) {
+            (ItemKind::View(old), ItemKind::View(new)) => {
+                (&old.query_sql, &old.columns, old.is_security_barrier)
+                    == (&new.query_sql, &new.columns, new.is_security_barrier)
+            }
+            (ItemKind::MaterializedView(old), ItemKind::MaterializedView(new)) => {
+                (&old.query_sql, &old.columns, old.cluster) == (&new.query_sql, &new.columns, new.cluster)
+                    && (old.plan == new.plan || !is_failing_plan(&old.plan))
+            }
+            _ => false,
+        };
+        is_same && existing.dependencies == self.dependencies
+    }
+
+    /// Returns whether `new`, which is `definition` bound in `context`, computes what `existing` does. Both have one text.
+    ///
+    /// The stored plan also depends on the columns that the tables had, and on the build that bound it. So the text is
+    /// bound a second time, in the environment of `existing`.
+    fn has_same_meaning(
+        &self,
+        existing: &Item,
+        definition: &CreateView,
+        context: &BindContext,
+        new: View,
+    ) -> SqlResult<bool> {
+        let (Some((_, stored_plan, _)), Some((_, environment))) =
+            (existing.get_view_parts(), self.catalog.find_view_source(existing))
+        else {
+            return Ok(false);
+        };
+        if *stored_plan == new.plan {
+            return Ok(true);
+        }
+        // A plain view has only its literals in the zone of its creation.
+        let time_zone = if definition.is_materialized { environment.time_zone } else { context.time_zone };
+        let context = BindContext { time_zone, ..context.clone() };
+        let mut binder = Binder::new(self.catalog.create_nested(&context, &[]), &context, "");
+        let (old, _) = binder.bind_view_query(definition, &context, &environment)?;
+        // The optimizer removes an added column that only the `*` of a subquery includes.
+        let catalog = self.catalog.read_all();
+        Ok(old.order == new.order
+            && (old.plan == new.plan || optimize(old.plan, catalog) == optimize(new.plan, catalog)))
     }
 
     /// Returns the columns and the plan of a view whose query is `bound`.
@@ -104,18 +165,15 @@ impl Binder<'_> {
     }
 }
 
-/// Returns whether `new` equals `existing`, whose environment can be implicit in its plan.
-fn is_same_view(existing: &ItemKind, new: &ItemKind) -> bool {
-    match (existing, new.clone()) {
-        (ItemKind::View(old @ View { environment: None, .. }), ItemKind::View(new)) => {
-            *old == View { environment: None, ..new }
-        }
-        (
-            ItemKind::MaterializedView(old @ MaterializedView { environment: None, .. }),
-            ItemKind::MaterializedView(new),
-        ) => *old == MaterializedView { environment: None, ..new },
-        _ => existing == new,
-    }
+/// Returns the operations that give the materialized view `existing` the `options` that a statement specifies.
+fn list_option_changes(existing: &Item, options: &ViewOptions) -> Vec<CatalogOp> {
+    let Some(view) = existing.as_materialized_view() else { return Vec::new() };
+    let (id, &ViewOptions { retain_history_ms, partition_count, .. }) = (existing.id, options);
+    let retention = (retain_history_ms != 0 && retain_history_ms != view.retain_history_ms)
+        .then_some(CatalogOp::SetRetainHistory { id, retain_history_ms });
+    let partitioning = (partition_count.is_some() && partition_count != view.partition_count)
+        .then_some(CatalogOp::SetPartitionCount { id, partition_count });
+    retention.into_iter().chain(partitioning).collect()
 }
 
 /// Fails if the result of `plan`, which belongs to `subject`, is not a function of its collections and the

@@ -111,3 +111,38 @@ fn the_create_statement_of_an_altered_item_recreates_it() {
         assert_eq!(copy.get_item(name).kind, altered.kind);
     }
 }
+
+#[test]
+fn the_guards_of_a_statement_fail_once_it_would_have_another_effect() {
+    let setup = "CREATE ROLE team; CREATE ROLE ada IN ROLE team; CREATE ROLE chief SUPERUSER; CREATE SCHEMA lab;
+        GRANT CREATE ON SCHEMA public TO team; GRANT SELECT ON notes TO ada";
+    for (user, statement, concurrent_ddl, expected_state) in [
+        ("chief", "ALTER ROLE chief SUPERUSER", "ALTER ROLE chief NOSUPERUSER", "42501"),
+        ("chief", "DROP SCHEMA lab", "ALTER ROLE chief NOSUPERUSER", "42501"),
+        ("chief", "GRANT ALL ON notes TO team", "ALTER ROLE chief NOSUPERUSER", "42501"),
+        ("ada", "CREATE TABLE t (id int)", "REVOKE team FROM ada", "42501"),
+        ("ada", "CREATE VIEW v AS TABLE notes", "REVOKE SELECT ON notes FROM ada", "42501"),
+        ("chief", "CREATE VIEW v AS TABLE notes", "ALTER TABLE notes ADD author text", "40001"),
+        ("chief", "CREATE TABLE IF NOT EXISTS notes (id int)", "DROP TABLE notes", "40001"),
+        ("chief", "DROP TABLE IF EXISTS notes", "DROP TABLE notes; CREATE TABLE notes (id int)", "40001"),
+        ("chief", "DROP VIEW IF EXISTS v", "CREATE VIEW v AS SELECT 1", "40001"),
+        ("chief", "DROP CLUSTER IF EXISTS spare", "CREATE CLUSTER spare", "40001"),
+        ("chief", "DROP ROLE IF EXISTS intern", "CREATE ROLE intern", "40001"),
+        ("chief", "CREATE SCHEMA IF NOT EXISTS lab", "DROP SCHEMA lab", "40001"),
+        ("chief", "REVOKE ALL ON ALL TABLES IN SCHEMA lab FROM ada", "CREATE TABLE lab.t (id int)", "40001"),
+        ("chief", "DROP TABLE notes CASCADE", "CREATE VIEW v AS TABLE notes", "40001"),
+    ] {
+        let mut session = Session::new();
+        session.execute(setup).unwrap();
+        let operator = std::mem::replace(&mut session.context.user, session.catalog.identify_role(user).unwrap());
+        let Plan::Ddl(plan) = session.bind_statement(statement).plan else { panic!("{statement} is no DDL") };
+        let guards = plan.operations.iter().flat_map(|operation| session.catalog.list_guards(operation));
+        let guards = Vec::from_iter(plan.conditions.into_iter().map(CatalogOp::Require).chain(guards));
+        session.context.user = operator;
+        session.execute("CREATE TABLE unrelated (id int); GRANT ALL ON unrelated TO ada").unwrap();
+        session.catalog.apply_all(&guards, 0).unwrap();
+        session.execute(concurrent_ddl).unwrap();
+        let error = session.catalog.apply_all(&guards, 0).expect_err(statement);
+        assert_eq!(error.state.to_string(), expected_state, "{statement}");
+    }
+}

@@ -2,8 +2,11 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod concurrent_ddl;
 mod connections;
 mod ddl_transactions;
+mod replaced_views;
+mod revocation;
 mod roles;
 mod settings;
 mod stored_definitions;

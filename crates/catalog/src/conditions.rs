@@ -1,0 +1,142 @@
+//! The facts of a catalog that decide whether a DDL statement is permitted, and what it does.
+//!
+//! The binder records them, and [`CatalogOp::Require`] makes the cut that commits the statement check them again. A
+//! transaction therefore commits only if each statement would have the same effect at the commit timestamp.
+
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+
+use crate::*;
+
+/// A fact that a DDL statement depends on. Roles are names, because [`CatalogOp::RequireRole`] precedes all conditions.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the comment of each variant describes its fields")]
+pub enum CatalogCondition {
+    /// `name` refers to the item `id`, or to none.
+    ItemName { name: QualifiedName, id: Option<CollectionId> },
+    /// Whether the schema `name` exists.
+    SchemaName { name: String, exists: bool },
+    /// Whether the cluster `name` exists.
+    ClusterName { name: String, exists: bool },
+    /// Whether the role `name` exists.
+    RoleName { name: String, exists: bool },
+    /// Whether `schema` counts in the search path of `user`.
+    SearchableSchema { user: String, schema: String, is_searchable: bool },
+    /// `user` is a superuser.
+    Superuser { user: String },
+    /// `user` may alter and drop what `owner` owns.
+    Ownership { user: String, owner: String },
+    /// `user` may alter and drop `schema`.
+    SchemaOwnership { user: String, schema: String },
+    /// `user` has `privilege` on `schema`.
+    SchemaPrivilege { user: String, schema: String, privilege: Privilege },
+    /// `user` has `privilege` on the item `id`.
+    ItemPrivilege { user: String, id: CollectionId, privilege: Privilege },
+    /// `scope` has no other relations than `ids`.
+    Relations { scope: RelationScope, ids: BTreeSet<CollectionId> },
+    /// This many restores have started. A restore reassigns the identifiers that a transaction has reserved.
+    RestoreCount(u32),
+}
+
+/// A set of relations that a statement affects without naming each.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RelationScope {
+    /// Those of a schema.
+    Schema(String),
+    /// The materialized views of a cluster.
+    Cluster(ClusterId),
+    /// These items and, transitively, the views that depend on them.
+    Dependents(BTreeSet<CollectionId>),
+}
+
+impl Catalog {
+    /// Returns the condition that `name` keeps its present meaning.
+    pub fn build_name_condition(&self, name: QualifiedName) -> CatalogCondition {
+        CatalogCondition::ItemName { id: self.find_item(&name.schema, &name.item).map(|item| item.id), name }
+    }
+
+    /// Returns the condition that `scope` gains no relation.
+    pub fn build_scope_condition(&self, scope: RelationScope) -> CatalogCondition {
+        CatalogCondition::Relations { ids: self.list_relations(&scope), scope }
+    }
+
+    /// Returns the condition that no further restore starts.
+    pub fn build_restore_condition(&self) -> CatalogCondition {
+        CatalogCondition::RestoreCount(self.restores.count)
+    }
+
+    /// Returns the conditions under which `operation` drops no other relations than it would drop now.
+    pub(crate) fn list_cascade_conditions(&self, operation: &CatalogOp) -> Vec<CatalogCondition> {
+        let container = match operation {
+            CatalogOp::DropItems { ids, cascade: true, .. } => {
+                return vec![self.build_scope_condition(RelationScope::Dependents(ids.iter().copied().collect()))];
+            }
+            CatalogOp::DropSchema { name, cascade: true } => RelationScope::Schema(name.clone()),
+            CatalogOp::DropCluster { id, cascade: true } => RelationScope::Cluster(*id),
+            _ => return Vec::new(),
+        };
+        let dependents = RelationScope::Dependents(self.list_relations(&container));
+        vec![self.build_scope_condition(container), self.build_scope_condition(dependents)]
+    }
+
+    fn list_relations(&self, scope: &RelationScope) -> BTreeSet<CollectionId> {
+        let mut ids = BTreeSet::new();
+        // Dependencies have smaller identifiers, so one ascending pass finds all transitive dependents.
+        for item in self.list_items().filter(|item| item.as_index().is_none()) {
+            let is_member = match scope {
+                RelationScope::Schema(name) => item.name.schema == *name,
+                RelationScope::Cluster(id) => item.as_materialized_view().is_some_and(|view| view.cluster == *id),
+                RelationScope::Dependents(roots) => roots.contains(&item.id) || !item.dependencies.is_disjoint(&ids),
+            };
+            ids.extend(is_member.then_some(item.id));
+        }
+        ids
+    }
+
+    /// Fails with 42501 if `condition` is a privilege that was lost, and with 40001 if another one does not hold.
+    pub(crate) fn check_condition(&self, condition: &CatalogCondition) -> SqlResult<()> {
+        use CatalogCondition::*;
+        match condition {
+            ItemName { name, id } => {
+                check_unchanged(self.find_item(&name.schema, &name.item).map(|item| item.id) == *id, "relation", name)
+            }
+            SchemaName { name, exists } => check_unchanged(self.get_schema(name).is_some() == *exists, "schema", name),
+            ClusterName { name, exists } => {
+                check_unchanged(self.find_cluster(name).is_some() == *exists, "cluster", name)
+            }
+            RoleName { name, exists } => check_unchanged(self.get_role(name).is_some() == *exists, "role", name),
+            SearchableSchema { user, schema, is_searchable } => {
+                check_unchanged(self.may_search_schema(user, schema) == *is_searchable, "the access to schema", schema)
+            }
+            Superuser { user } => check_still_held(self.is_superuser(user), user, "a superuser"),
+            Ownership { user, owner } => {
+                check_still_held(self.has_ownership(user, owner), user, format_args!("a member of role \"{owner}\""))
+            }
+            SchemaOwnership { user, schema } => {
+                let is_owner = self.has_ownership(user, &self.require_schema(schema)?.owner);
+                check_still_held(is_owner, user, format_args!("an owner of schema {schema}"))
+            }
+            SchemaPrivilege { user, schema, privilege } => self.check_schema_privilege(user, schema, *privilege),
+            ItemPrivilege { user, id, privilege } => {
+                self.check_item_privilege(user, self.require_item(*id)?, *privilege)
+            }
+            Relations { scope, ids } => match self.list_relations(scope).difference(ids).next() {
+                Some(id) => check_unchanged(false, "relation", &self.require_item(*id)?.name),
+                None => Ok(()),
+            },
+            RestoreCount(count) if *count == self.restores.count => Ok(()),
+            RestoreCount(_) => Err(build_concurrent_ddl_error("a backup was restored")),
+        }
+    }
+}
+
+fn check_unchanged(is_unchanged: bool, subject: &str, name: impl std::fmt::Display) -> SqlResult<()> {
+    if is_unchanged { Ok(()) } else { Err(build_concurrent_ddl_error(format_args!("{subject} {name} changed"))) }
+}
+
+fn check_still_held(is_held: bool, user: &str, status: impl std::fmt::Display) -> SqlResult<()> {
+    if is_held {
+        return Ok(());
+    }
+    let message = format!("permission denied: role \"{user}\" is no longer {status}");
+    Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+}

@@ -1,0 +1,101 @@
+//! The commit of DDL checks what its statements read of the catalog, however the client sends them.
+
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
+use crate::{connect_as, fetch_result};
+
+const GATE_SCHEMA: &str = "CREATE TABLE ticks (id int); CREATE MATERIALIZED VIEW gate AS TABLE ticks;
+    GRANT SELECT ON gate TO PUBLIC";
+
+/// Runs each `(client, statements)` and its commit as one string, which waits for a paused worker until `concurrent_ddl`
+/// has committed. Returns the SQLSTATE of each string.
+async fn run_strings_around(cluster: &TestCluster, strings: &[(Client, &str)], concurrent_ddl: &str) -> Vec<String> {
+    let (operator, worker) = (cluster.connect(0).await, cluster.get_node("compute-0"));
+    query_rows(&operator, GATE_SCHEMA).await;
+    query_rows(&operator, "TABLE gate").await;
+    worker.send_signal(libc::SIGSTOP);
+    query_rows(&operator, "INSERT INTO ticks VALUES (1)").await;
+    let results = futures::future::join_all(strings.iter().map(async |(client, statements)| {
+        let script = format!("BEGIN; {statements}; SELECT count(*) FROM gate; COMMIT");
+        fetch_result(client, &script).await.err().unwrap_or_else(|| "00000".into())
+    }));
+    let commit_ddl = async {
+        let sql = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE '%FROM gate' AND state = 'active'";
+        wait_until_rows(&operator, sql, &[&strings.len().to_string()]).await;
+        query_rows(&operator, concurrent_ddl).await;
+        worker.send_signal(libc::SIGCONT);
+    };
+    tokio::join!(results, commit_ddl).0
+}
+
+#[tokio::test]
+async fn a_string_does_not_commit_ddl_with_a_revoked_privilege() {
+    let cluster = TestCluster::start_small();
+    let setup = "CREATE ROLE chief LOGIN SUPERUSER; CREATE ROLE team LOGIN; CREATE ROLE member LOGIN IN ROLE team;
+        CREATE ROLE guest LOGIN; CREATE SCHEMA lab; GRANT ALL ON SCHEMA lab TO team, guest";
+    query_rows(&cluster.connect(0).await, setup).await;
+    query_rows(&connect_as(&cluster, "team").await, "CREATE TABLE lab.samples (id int)").await;
+    let strings = [
+        (connect_as(&cluster, "chief").await, "CREATE ROLE backdoor LOGIN SUPERUSER"),
+        (connect_as(&cluster, "member").await, "ALTER TABLE lab.samples ADD note text"),
+        (connect_as(&cluster, "guest").await, "CREATE VIEW lab.one AS SELECT 1"),
+    ];
+    let revocations = "ALTER ROLE chief NOSUPERUSER; REVOKE team FROM member; REVOKE CREATE ON SCHEMA lab FROM guest";
+    assert_eq!(run_strings_around(&cluster, &strings, revocations).await, ["42501"; 3]);
+}
+
+#[tokio::test]
+async fn a_string_fails_if_concurrent_ddl_changes_its_effect() {
+    let cluster = TestCluster::start_small();
+    let setup = "CREATE TABLE audit (id int); CREATE SCHEMA lab; CREATE SCHEMA shared; CREATE ROLE reader";
+    query_rows(&cluster.connect(0).await, setup).await;
+    let mut strings = Vec::new();
+    for statements in [
+        "DROP ROLE IF EXISTS intern; INSERT INTO audit VALUES (1)",
+        "CREATE SCHEMA IF NOT EXISTS lab; INSERT INTO audit VALUES (2)",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA shared TO reader",
+        "CREATE TABLE unrelated (id int); INSERT INTO audit VALUES (3)",
+    ] {
+        strings.push((cluster.connect(0).await, statements));
+    }
+    let concurrent_ddl = "CREATE ROLE intern; DROP SCHEMA lab; CREATE TABLE shared.later (id int)";
+    assert_eq!(run_strings_around(&cluster, &strings, concurrent_ddl).await, ["40001", "40001", "40001", "00000"]);
+    assert_eq!(query_rows(&strings[3].0, "TABLE audit").await, ["3"]);
+}
+
+#[tokio::test]
+async fn cascade_drops_no_relation_that_was_created_after_the_statement() {
+    let cluster = TestCluster::start_small();
+    let (client, operator) = (cluster.connect(0).await, cluster.connect(0).await);
+    let setup = "CREATE SCHEMA lab; CREATE TABLE lab.samples (id int); CREATE VIEW recent AS TABLE lab.samples;
+        CREATE CLUSTER spare";
+    query_rows(&operator, setup).await;
+    for (statement, concurrent_ddl) in [
+        ("DROP TABLE lab.samples CASCADE", "CREATE VIEW first AS TABLE recent"),
+        ("DROP SCHEMA lab CASCADE", "CREATE VIEW second AS TABLE first"),
+        ("DROP SCHEMA lab CASCADE", "CREATE TABLE lab.results (id int)"),
+        ("DROP CLUSTER spare CASCADE", "CREATE MATERIALIZED VIEW third IN CLUSTER spare AS SELECT 1"),
+    ] {
+        query_rows(&client, &format!("BEGIN; {statement}")).await;
+        query_rows(&operator, concurrent_ddl).await;
+        assert_eq!(query_error(&client, "COMMIT").await.0, "40001", "{statement}");
+    }
+    query_rows(&client, "BEGIN; DROP SCHEMA lab CASCADE").await;
+    query_rows(&operator, "DROP VIEW second; CREATE INDEX ON lab.samples (id); CREATE TABLE other (id int)").await;
+    assert_eq!(query_rows(&client, "COMMIT; SHOW TABLES").await, ["other"]);
+}
+
+#[tokio::test]
+async fn ddl_that_is_open_across_a_restore_does_not_commit() {
+    let (source, target) = (TestCluster::start_small(), TestCluster::start_small());
+    query_rows(&source.connect(0).await, "CREATE SCHEMA restored").await;
+    let client = target.connect(0).await;
+    query_rows(&client, "BEGIN; CREATE SCHEMA pending").await;
+    let backup_path = source.get_directory().join("backup");
+    for (cluster, command) in [(&source, "backup"), (&target, "restore")] {
+        let output = cluster.run_tool(&[command, backup_path.to_str().unwrap()]);
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert_eq!(query_error(&client, "COMMIT").await.0, "40001");
+}

@@ -1,0 +1,51 @@
+//! `CREATE OR REPLACE` keeps a view whose meaning is unchanged.
+
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, query_integer, query_rows};
+
+/// Returns the creation time of the view `v` after `sql`.
+async fn run_and_get_creation_time(client: &Client, sql: &str) -> i64 {
+    query_rows(client, sql).await;
+    query_integer(client, "SELECT created_at FROM tidemark.objects WHERE name = 'v'").await
+}
+
+#[tokio::test]
+async fn a_repeated_definition_replaces_a_view_only_if_its_meaning_has_changed() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let (add_column, set_zone) = ("ALTER TABLE trips ADD fare int DEFAULT 3", "SET TimeZone = 'Asia/Tokyo'");
+    for kind in ["VIEW", "MATERIALIZED VIEW"] {
+        for (query, change, is_kept) in [
+            ("SELECT a.id, count(*) FROM trips a JOIN trips b ON a.id < b.id GROUP BY 1", add_column, true),
+            ("SELECT id FROM (SELECT * FROM trips) t WHERE id > 1", add_column, true),
+            ("SELECT * FROM trips", add_column, false),
+            ("SELECT count(*) FROM (SELECT DISTINCT * FROM trips) t", add_column, false),
+            ("SELECT max(at) FROM trips", set_zone, true),
+            ("SELECT id FROM trips WHERE at > '2020-01-01'", set_zone, false),
+            ("SELECT at::date FROM trips", set_zone, kind == "VIEW"),
+        ] {
+            let definition = format!("CREATE OR REPLACE {kind} v AS {query}");
+            query_rows(&client, "SET TimeZone = 'UTC'; CREATE TABLE trips (id int, at timestamptz)").await;
+            let created_at = run_and_get_creation_time(&client, &definition).await;
+            query_rows(&client, change).await;
+            assert_eq!(run_and_get_creation_time(&client, &definition).await == created_at, is_kept, "{definition}");
+            query_rows(&client, "DROP TABLE trips CASCADE").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn other_options_alter_a_materialized_view_in_place() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let define = |options| format!("CREATE OR REPLACE MATERIALIZED VIEW v {options} AS SELECT count(*) FROM trips");
+    query_rows(&client, "CREATE TABLE trips (id int)").await;
+    let created_at = run_and_get_creation_time(&client, &define("")).await;
+    query_rows(&client, "ALTER MATERIALIZED VIEW v SET (RETAIN HISTORY FOR '1s')").await;
+    for (options, retention_ms) in [("", 1000), ("WITH (RETAIN HISTORY FOR '2s')", 2000)] {
+        assert_eq!(run_and_get_creation_time(&client, &define(options)).await, created_at);
+        let sql = "SELECT retain_history_ms FROM tidemark.objects WHERE name = 'v'";
+        assert_eq!(query_integer(&client, sql).await, retention_ms);
+    }
+}

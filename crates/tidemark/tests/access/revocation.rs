@@ -1,0 +1,48 @@
+//! An acknowledged `REVOKE` applies to the next statement of an open transaction.
+
+use crate::common::proxied_frontend::ProxiedFrontend;
+use crate::common::{TestCluster, query_error, query_rows};
+use crate::{connect_as, connect_to};
+
+const SCHEMA: &str = "CREATE ROLE clerk LOGIN; GRANT CREATE ON SCHEMA public TO clerk;
+    CREATE TABLE wages (id int PRIMARY KEY, amount text); INSERT INTO wages VALUES (1, '5'), (2, 'secret');
+    CREATE VIEW lowest AS SELECT * FROM wages WHERE id IN (SELECT min(id) FROM wages);
+    CREATE VIEW replaced AS TABLE wages; CREATE VIEW dropped AS TABLE wages; CREATE VIEW kept AS SELECT 1 AS one;
+    GRANT ALL ON wages, lowest, replaced, dropped, kept TO clerk";
+
+#[tokio::test]
+async fn no_ddl_hides_a_revocation_from_an_open_transaction() {
+    let cluster = TestCluster::start_small();
+    let operator = cluster.connect(0).await;
+    query_rows(&operator, SCHEMA).await;
+    let clerk = connect_as(&cluster, "clerk").await;
+    query_rows(&clerk, "BEGIN; CREATE TABLE own (id int); INSERT INTO own VALUES (3); SAVEPOINT s").await;
+    let revocation = "REVOKE ALL ON wages, replaced, dropped FROM clerk; DROP VIEW dropped;
+        CREATE OR REPLACE VIEW replaced AS SELECT id FROM wages; CREATE OR REPLACE VIEW kept AS SELECT 2 AS one";
+    query_rows(&operator, revocation).await;
+    for (sql, expected_state) in [
+        ("INSERT INTO wages SELECT id FROM own", "42501"),
+        ("CREATE MATERIALIZED VIEW copied AS TABLE wages; TABLE copied", "42501"),
+        ("TABLE replaced", "42501"),
+        ("TABLE dropped", "42P01"),
+        ("SELECT * FROM lowest WHERE amount::int > 1", "40001"),
+    ] {
+        assert_eq!(query_error(&clerk, sql).await.0, expected_state, "{sql}");
+        query_rows(&clerk, "ROLLBACK TO s").await;
+    }
+    assert_eq!(query_rows(&clerk, "SELECT * FROM own, kept; ROLLBACK; TABLE lowest").await, ["3|1", "1|5"]);
+}
+
+#[tokio::test]
+async fn a_frontend_with_a_late_feed_uses_no_revoked_privilege() {
+    let cluster = TestCluster::start_small();
+    let (operator, frontend) = (cluster.connect(0).await, ProxiedFrontend::start(&cluster).await);
+    query_rows(&operator, SCHEMA).await;
+    let clerk = connect_to(&frontend.url.replace("postgres@", "clerk@")).await;
+    query_rows(&clerk, "BEGIN; TABLE lowest; SAVEPOINT s; SET LOCAL statement_timeout = '300ms'").await;
+    frontend.set_link_blocked(0, true);
+    query_rows(&operator, "REVOKE DELETE ON wages FROM clerk").await;
+    assert_eq!(query_error(&clerk, "DELETE FROM wages").await.0, "57014");
+    frontend.set_link_blocked(0, false);
+    assert_eq!(query_error(&clerk, "ROLLBACK TO s; DELETE FROM wages").await.0, "42501");
+}

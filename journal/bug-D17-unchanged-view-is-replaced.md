@@ -1,0 +1,21 @@
+# D17: an unchanged `CREATE OR REPLACE` deletes a view's history
+
+**Found by** the tester of the streams (`replace_unchanged_view.py`).
+
+**Symptom.** After `ADD COLUMN` on its table, after an `ALTER` of its options, or in another time zone, the original statement dropped and
+created a materialized view. Its history, grants and indexes were lost.
+
+**Cause.** The binder compared the new definition with the stored one, whose plan and environment record every column of each table.
+
+**Fix.** If the text, inputs, columns and cluster are equal, the binder binds that text a second time, in the stored environment and the
+current catalog, and compares the two plans. If they differ it compares them optimized, which removes a column that only the `*` of a
+subquery includes. Options that the statement specifies are altered in place, and omitted ones stay. A view whose stored plan could not
+be loaded is still replaced.
+
+**Rejected.** Ignoring `arity` and `padding` is not enough, because an added column shifts every column of a join's right side. Comparing
+only the text misses `DISTINCT *`, `NATURAL JOIN` and literals of another zone.
+
+**Cost.** The statement no longer resets an omitted option, and no longer gives a view the plan of a newer build. `ALTER ... RESET`, or `DROP`
+and `CREATE`, do that.
+
+**Tests.** The module `replaced_views` in `access`.
