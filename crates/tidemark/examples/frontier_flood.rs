@@ -77,6 +77,7 @@ async fn register_node(options: Options, name: String, role: Role) -> anyhow::Re
     let address = network.get_address().into();
     let registration = Some(Registration { name, role, address, coordinator_index: None, cluster });
     let config = ControlConfig { coordinator_addresses: list_addresses(options.port), registration };
+    network.set_deployment_identity(tidemark::fetch_identity(&network, &config.coordinator_addresses).await?);
     let control = ControlClient::start(&network, config).await?;
     if options.mode != Mode::Relayed {
         drop(network.listen::<(), ()>(Service::Feed));

@@ -3,12 +3,14 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tidemark_catalog::metadata::Role;
 use tidemark_client::{ControlClient, ControlConfig, NodeContext};
 use tidemark_protocol::control::Registration;
 use tidemark_protocol::node::Deployment;
-use tidemark_runtime::{Network, NetworkConfig, NodeCredentials, RpcClient, Service};
+use tidemark_runtime::{DeploymentIdentity, KnownEpochs, Network, NetworkConfig, NodeCredentials, RpcClient, Service};
+
+use crate::node::{fetch_identity, read_stored_identity, share_epochs};
 
 /// The default data directory of `tidemark up`.
 pub const DEFAULT_DATA_DIRECTORY: &str = "tidemark-data";
@@ -43,8 +45,8 @@ pub struct TargetOptions {
 }
 
 impl TargetOptions {
-    /// Finds the deployment, and opens a loopback port from which a tool can call its nodes.
-    pub async fn bind_network(&self) -> anyhow::Result<(Network, Deployment)> {
+    /// Finds the deployment, and opens a loopback port from which a tool can call its nodes and no others.
+    async fn bind_network(&self) -> anyhow::Result<(Network, Deployment, DeploymentIdentity)> {
         let credentials = self.certificates_dir.as_deref().map(NodeCredentials::load).transpose()?;
         let deployment = match &self.address {
             Some(address) => discover_deployment(address, credentials.clone()).await?,
@@ -52,43 +54,75 @@ impl TargetOptions {
                 .context("no deployment found; pass --data-dir or --address")?,
         };
         let config = NetworkConfig { credentials, ..NetworkConfig::for_loopback("tool", &deployment.deployment_id) };
-        Ok((Network::bind(config).await?, deployment))
+        let network = Network::bind(config).await?;
+        let addresses = &deployment.coordinator_addresses;
+        let identity = wait_for_coordinators(addresses, fetch_identity(&network, addresses)).await?;
+        network.set_deployment_identity(identity);
+        self.check_identity(&network, identity).await?;
+        Ok((network, deployment, identity))
+    }
+
+    /// Fails if the coordinators of the deployment `identity` have only taken over the addresses of the selected one's.
+    async fn check_identity(&self, network: &Network, identity: DeploymentIdentity) -> anyhow::Result<()> {
+        if let Some(address) = &self.address {
+            network.connect::<(), ()>(address, Service::Health).await?;
+        } else if let Some(stored) = read_stored_identity(&self.data_dir)? {
+            ensure!(
+                stored == identity,
+                "{} belongs to deployment {stored}, but the coordinators at its addresses run deployment {identity}",
+                self.data_dir.display()
+            );
+        }
+        Ok(())
     }
 
     /// Connects to the coordinators without registering a node.
     pub async fn connect(&self) -> anyhow::Result<(Network, ControlClient)> {
-        let (network, deployment) = self.bind_network().await?;
-        let control = start_control(&network, deployment.coordinator_addresses, None).await?;
+        let (network, deployment, _) = self.bind_network().await?;
+        let control = start_control(&network, &deployment.coordinator_addresses, None).await?;
         Ok((network, control))
     }
 
     /// Registers a draining frontend, which can take holds and is removed once this process has ended.
     pub async fn register_tool(&self, name: &str) -> anyhow::Result<NodeContext> {
-        let (network, Deployment { deployment_id, coordinator_addresses }) = self.bind_network().await?;
+        let (network, Deployment { deployment_id, coordinator_addresses }, deployment_identity) =
+            self.bind_network().await?;
         let address = network.get_address().into();
         let registration =
             Registration { name: name.into(), role: Role::Frontend, address, coordinator_index: None, cluster: None };
-        let control = start_control(&network, coordinator_addresses, Some(registration)).await?;
+        let control = start_control(&network, &coordinator_addresses, Some(registration)).await?;
         control.drain_node(name).await?;
-        let deployment_identity = crate::node::fetch_identity(&network, control.get_coordinator_addresses()).await?;
-        network.set_deployment_identity(deployment_identity);
         let data_directory = self.data_dir.clone();
         Ok(NodeContext { name: name.into(), data_directory, deployment_id, deployment_identity, network, control })
     }
 }
 
+/// Follows the coordinators at `addresses`, and shows their epoch to every worker that `network` dials.
 async fn start_control(
     network: &Network,
-    coordinator_addresses: Vec<String>,
+    addresses: &[String],
     registration: Option<Registration>,
 ) -> anyhow::Result<ControlClient> {
-    let addresses = coordinator_addresses.join(", ");
     let start = async {
-        let control = ControlClient::start(network, ControlConfig { coordinator_addresses, registration }).await?;
+        let config = ControlConfig { coordinator_addresses: addresses.into(), registration };
+        let control = ControlClient::start(network, config).await?;
         control.wait_until_published(1).await;
+        let mut lineage = control.watch_lineage();
+        let epochs = lineage.wait_for(|lineage| lineage.get_epoch().is_some()).await?.list_epochs();
+        // The task may first run after the tool has dialed a worker.
+        network.set_epochs(KnownEpochs { epochs, refuses_others: true });
+        tidemark_runtime::spawn(share_epochs(network.clone(), Role::Frontend, lineage));
         Ok(control)
     };
-    tokio::time::timeout(CONNECT_TIMEOUT, start).await.with_context(|| {
+    wait_for_coordinators(addresses, start).await
+}
+
+async fn wait_for_coordinators<T>(
+    addresses: &[String],
+    answer: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    tokio::time::timeout(CONNECT_TIMEOUT, answer).await.with_context(|| {
+        let addresses = addresses.join(", ");
         format!("no coordinator leader answered at {addresses} within {CONNECT_TIMEOUT:?}; {CERTIFICATES_HINT}")
     })?
 }

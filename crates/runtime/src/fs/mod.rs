@@ -2,6 +2,7 @@
 
 mod directory;
 mod file;
+mod full_disk;
 mod temporary;
 
 use std::io::{self, Read, Write};
@@ -9,6 +10,7 @@ use std::path::Path;
 
 pub use directory::{create_private_directory, list_directory, restrict_permissions, sync_directory};
 pub use file::{File, OpenOptions};
+pub use full_disk::{is_disk_full, retry_while_disk_is_full};
 pub use temporary::NamedTempFile;
 
 #[cfg(feature = "simulation")]

@@ -59,7 +59,7 @@ pub(super) struct Endpoint {
     pub versions: VersionRange,
     pub name: String,
     pub deployment_id: String,
-    /// `None` for a tool, and for a node that has not learned it yet.
+    /// `None` until the process has learned it.
     pub identity: Option<DeploymentIdentity>,
     /// The release of the compiled time zone rules. With different rules, the replicas of a view would diverge.
     pub zone_database: String,
@@ -120,10 +120,12 @@ impl Endpoint {
                 peer.name, peer.zone_database
             ));
         }
-        match identity.zip(peer.identity) {
-            Some((own, other)) if own != other && service_index != Service::Identity as u32 => Err(format!(
+        match (*identity, peer.identity) {
+            _ if service_index == Service::Identity as u32 => Ok(version),
+            (Some(own), Some(other)) if own != other => Err(format!(
                 "{name} belongs to deployment {own}, not {other}; check --coordinators and the data directories of both"
             )),
+            (Some(own), None) => Err(format!("{name} belongs to deployment {own}, and {} names none", peer.name)),
             _ => Ok(version),
         }
     }
@@ -151,6 +153,14 @@ mod tests {
         let expected = "a speaks protocol versions 3 to 5, and b speaks version 2; run the same release on both";
         assert_eq!(admit(2, 2).unwrap_err(), expected);
         assert!(admit(6, 7).is_err());
+    }
+
+    #[test]
+    fn a_peer_without_an_identity_may_only_ask_for_it() {
+        let node = Endpoint { identity: Some(DeploymentIdentity(7)), ..build_endpoint("a", 3, 3) };
+        let services = [Service::Discovery, Service::Identity, Service::Control, Service::Admin, Service::Peek];
+        let is_admitted = |service| node.admit_peer(&build_endpoint("b", 3, 3), service as u32).is_ok();
+        assert_eq!(services.map(is_admitted), [true, true, false, false, false]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_catalog::Item;
-use tidemark_client::{HistoryClient, PeekClient, ReadCoordinator};
+use tidemark_client::{HistoryClient, NodeContext, PeekClient, ReadCoordinator};
 use tidemark_expr::{Mfp, RelationExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::{Key, PartitionId, RowBatch, RowBatchBuilder, SqlError, SqlState, Timestamp};
@@ -27,6 +27,9 @@ const CONCURRENT_READ_COUNT: usize = 2;
 const RECORD_BYTES: usize = 1 << 20;
 /// The first page size for a partition that exceeds `--max-read-bytes`. It is halved until a page fits.
 const MAX_PAGE_ROW_COUNT: usize = 1 << 20;
+
+/// A backup starts again if a table is dropped before it is copied. Without that table it would be no state that ever existed.
+const MAX_ATTEMPTS: usize = 10;
 
 /// The options of `tidemark backup`.
 #[derive(clap::Args)]
@@ -51,6 +54,36 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     ensure!(tidemark_runtime::fs::list_directory(directory)?.is_empty(), "{} is not empty", directory.display());
     let node = options.target.register_tool(&format!("backup-{:08x}", rand::random::<u32>())).await?;
     let reads = ReadCoordinator::start(&node.network, &node.control);
+    let mut attempt = 1;
+    let manifest = loop {
+        match copy_snapshot(&options, directory, &node, &reads).await {
+            Err(error) if has_state(&error, SqlState::UNDEFINED_TABLE) && attempt < MAX_ATTEMPTS => {
+                eprintln!("warning: {error:#}; starting again at a later timestamp");
+                tidemark_runtime::fs::list_directory(directory)?
+                    .iter()
+                    .try_for_each(tidemark_runtime::fs::remove_file)?;
+                attempt += 1;
+            }
+            result => break result?,
+        }
+    };
+    println!(
+        "Backed up {} rows ({} bytes) at timestamp {} to {}",
+        manifest.row_count,
+        manifest.count_bytes(),
+        manifest.timestamp,
+        directory.display()
+    );
+    Ok(())
+}
+
+/// Writes a complete backup into the empty `directory`.
+async fn copy_snapshot(
+    options: &BackupOptions,
+    directory: &Path,
+    node: &NodeContext,
+    reads: &ReadCoordinator,
+) -> anyhow::Result<Manifest> {
     let snapshot = tokio::time::timeout(options.timeout, reads.acquire_read_snapshot()).await;
     let mut snapshot = snapshot.context("no majority of the coordinators answered")?;
     snapshot.catalog.check_no_restore()?;
@@ -59,8 +92,11 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     let mut catalog_file = RecordWriter::create(directory.join(CATALOG_FILE))?;
     catalog_file.write_record(&snapshot.catalog)?;
     manifest.files.insert(CATALOG_FILE.into(), catalog_file.finish()?);
-    let copier = Copier { options: &options, directory, peeks: PeekClient::new(&node), timestamp: snapshot.timestamp };
-    let copies = format::list_table_partitions(&snapshot.catalog).map(async |(table, partition)| {
+    let copier = Copier { options, directory, peeks: PeekClient::new(node), timestamp: snapshot.timestamp };
+    let mut partitions: Vec<_> = format::list_table_partitions(&snapshot.catalog).collect();
+    // The newest tables are the likeliest to be dropped, as a job's staging table is.
+    partitions.sort_by_key(|(table, _)| std::cmp::Reverse(table.created_at));
+    let copies = partitions.into_iter().map(async |(table, partition)| {
         let copy = copier.copy_partition(table, partition).await;
         copy.with_context(|| format!("cannot copy partition {} of {}", partition.index, table.name))
     });
@@ -71,18 +107,11 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     }
     drop(copies);
     snapshot.hold.release();
-    let client = HistoryClient::new((&node).into());
+    let client = HistoryClient::new(node.into());
     super::history::copy_archives(&client, &snapshot.catalog, snapshot.timestamp, directory).await?;
     manifest.add_other_files(directory)?;
     manifest.save(directory)?;
-    println!(
-        "Backed up {} rows ({} bytes) at timestamp {} to {}",
-        manifest.row_count,
-        manifest.count_bytes(),
-        manifest.timestamp,
-        directory.display()
-    );
-    Ok(())
+    Ok(manifest)
 }
 
 struct Copier<'a> {
@@ -98,7 +127,9 @@ impl Copier<'_> {
         let name = format::format_partition_file(partition);
         let mut file = RecordWriter::create(self.directory.join(&name))?;
         let row_count = match self.read_rows(partition, Selection::All, None).await {
-            Err(error) if is_too_large(&error) => self.copy_pages(table, partition, &mut file).await?,
+            Err(error) if has_state(&error, SqlState::OUT_OF_MEMORY) => {
+                self.copy_pages(table, partition, &mut file).await?
+            }
             rows => write_rows(&mut file, &rows?)?,
         };
         Ok((name, file.finish()?, row_count))
@@ -113,7 +144,7 @@ impl Copier<'_> {
             let range = KeyRange { columns: columns.into(), lower: lower.clone(), upper, order };
             let plan = PeekPlan { mfp: mfp.clone(), reduction: Reduction::Limit(page_row_count) };
             let rows = match self.read_rows(partition, Selection::Range(range.into()), Some(plan)).await {
-                Err(error) if is_too_large(&error) && page_row_count > 1 => {
+                Err(error) if has_state(&error, SqlState::OUT_OF_MEMORY) && page_row_count > 1 => {
                     page_row_count /= 2;
                     continue;
                 }
@@ -140,8 +171,8 @@ impl Copier<'_> {
     }
 }
 
-fn is_too_large(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<SqlError>().is_some_and(|error| error.state == SqlState::OUT_OF_MEMORY)
+fn has_state(error: &anyhow::Error, state: SqlState) -> bool {
+    error.downcast_ref::<SqlError>().is_some_and(|error| error.state == state)
 }
 
 /// Appends `rows` as records of bounded size, and returns their number.

@@ -91,12 +91,12 @@ impl Manifest {
 
     /// Completes the backup in `directory`.
     pub fn save(&self, directory: &Path) -> anyhow::Result<()> {
-        files::write_json(&directory.join(MANIFEST_FILE), self)
+        files::write_checked_json(&directory.join(MANIFEST_FILE), self)
     }
 
     /// Reads the manifest of the backup in `directory`.
     pub fn load(directory: &Path) -> anyhow::Result<Self> {
-        let manifest: serde_json::Value = files::read_json(&directory.join(MANIFEST_FILE))
+        let manifest: serde_json::Value = files::read_checked_json(&directory.join(MANIFEST_FILE))
             .with_context(|| format!("{} is not a complete backup", directory.display()))?;
         let version = &manifest["format_version"];
         ensure!(

@@ -30,7 +30,20 @@ pub(super) async fn copy_archives(
     for item in catalog.list_collections() {
         for archive in item.list_archives() {
             let mut copier = ArchiveCopier::new(client.clone(), files.clone(), archive);
-            let is_complete = copy_archive(&mut copier, timestamp, waits_for_views || item.as_table().is_some()).await;
+            let is_discarded = || {
+                let metadata = client.get_cluster().get_metadata();
+                metadata.catalog.get_item(item.id).is_none_or(|current| current.get_retain_history_ms() == 0)
+            };
+            let waits_for_replica = waits_for_views || item.as_table().is_some();
+            let is_complete = copy_archive(&mut copier, timestamp, waits_for_replica, is_discarded).await;
+            if !matches!(is_complete, Ok(true)) && is_discarded() {
+                let upper = copier.get_upper();
+                eprintln!(
+                    "warning: the history of {} was dropped during the backup; it is included below timestamp {upper}",
+                    item.name
+                );
+                continue;
+            }
             if !is_complete.with_context(|| format!("cannot copy the history of {}", item.name))? {
                 // A view that lags or has failed must not prevent a backup of the tables.
                 ensure!(item.as_table().is_none(), "no replica serves the history of {}", item.name);
@@ -47,11 +60,12 @@ pub(super) async fn copy_archives(
     Ok(())
 }
 
-/// Returns whether the copy has reached `timestamp`.
+/// Returns whether the copy has reached `timestamp`. It makes no further attempt once the archive `is_discarded`.
 async fn copy_archive(
     copier: &mut ArchiveCopier,
     timestamp: Timestamp,
     waits_for_replica: bool,
+    is_discarded: impl Fn() -> bool,
 ) -> anyhow::Result<bool> {
     let mut backoff = RETRY_BACKOFF;
     loop {
@@ -61,7 +75,7 @@ async fn copy_archive(
         if copier.get_upper() > previous_upper {
             backoff = RETRY_BACKOFF;
         }
-        let is_last_attempt = backoff.get_delay() == backoff.get_max_delay();
+        let is_last_attempt = backoff.get_delay() == backoff.get_max_delay() || is_discarded();
         match result {
             Ok(true) if has_reached_end || is_last_attempt || !waits_for_replica => return Ok(has_reached_end),
             Ok(_) => ensure!(!is_last_attempt, "an ingest worker that is up does not answer"),

@@ -19,9 +19,16 @@ use crate::files;
 const LINEAGE_FILE: &str = "lineage.json";
 const LAST_CUT_FILE: &str = "lineage.last";
 
+/// A corrupt file counts as absent, like that of a replaced disk: the other nodes have the same evidence.
 pub fn read_lineage(data_directory: &Path) -> anyhow::Result<Lineage> {
     let path = data_directory.join(LINEAGE_FILE);
-    let mut lineage = if fs::exists(&path) { files::read_json(&path)? } else { Lineage::default() };
+    let mut lineage = match fs::exists(&path).then(|| files::read_checked_json(&path)).transpose() {
+        Err(error) if error.is::<files::CorruptFile>() => {
+            tracing::error!("{error}; the node continues without it");
+            Lineage::default()
+        }
+        result => result?.unwrap_or_default(),
+    };
     if let Some([epoch, timestamp]) = read_last_cut(&data_directory.join(LAST_CUT_FILE)) {
         lineage.raise_last_cut(epoch, timestamp);
     }
@@ -48,7 +55,7 @@ pub async fn store_changes(data_directory: &Path, role: Role, mut lineage: watch
     while role != Role::Compute && lineage.changed().await.is_ok() {
         let (path, latest) = (data_directory.join(LINEAGE_FILE), lineage.borrow_and_update().clone());
         let epoch = latest.get_epoch();
-        if let Ok(Err(error)) = spawn_blocking(move || files::write_json(&path, &latest)).await {
+        if let Ok(Err(error)) = spawn_blocking(move || files::write_checked_json(&path, &latest)).await {
             tracing::warn!("{error:#}");
             lineage.mark_changed();
         }

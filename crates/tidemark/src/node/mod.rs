@@ -17,6 +17,7 @@ use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_client::{ControlClient, NodeContext};
 use tidemark_coordinator::CoordinatorContext;
 use tidemark_protocol::control::Registration;
+use tidemark_runtime::fs::retry_while_disk_is_full;
 use tidemark_runtime::{
     DeploymentIdentity, Network, NetworkConfig, NodeCredentials, Service, StopSignals, Superseded, serve_requests,
 };
@@ -24,8 +25,9 @@ use tracing_subscriber::EnvFilter;
 
 use crate::deployment::{discover_deployment, get_deployment_path};
 
-pub use identity::fetch_identity;
 use identity::{CoordinatorOptions, DirectoryIdentity};
+pub use identity::{fetch_identity, read_stored_identity};
+pub use lost_cuts::share_epochs;
 pub use options::parse_role;
 use options::{NodeCommand, NodeOptions};
 use standby::SupersededMarker;
@@ -59,7 +61,6 @@ fn run_role<RoleConfig: clap::Args>(
     let NodeCommand { options, role_config } =
         NodeCommand::parse_from([vec!["tidemark node".into()], arguments].concat());
     initialize_process(&options);
-    let _lock = files::lock_directory(&options.data_dir)?;
     let thread_count = options.threads.or((options.role == Role::Coordinator).then_some(NonZeroUsize::MIN));
     // The network threads of these roles answer reads. Those of the others mostly carry writes.
     let priority = match options.role {
@@ -73,8 +74,11 @@ fn run_role<RoleConfig: clap::Args>(
             exit_process()
         });
     }
+    // The directory stays locked until the marker is written.
+    let mut lock = None;
     let marker = SupersededMarker::new(&options.data_dir);
     let result = runtime.block_on(async {
+        lock = Some(retry_while_disk_is_full(|| async { files::lock_directory(&options.data_dir) }).await?);
         let mut signals = StopSignals::install()?;
         let shutdown_timeout = options.shutdown_timeout;
         let node = BoundNode::bind(options).await?;
@@ -222,7 +226,7 @@ impl BoundNode {
         // A deposed leader can send old metadata, but it publishes no cut.
         let published = control.wait_until_published(1).await;
         let metadata = control.wait_for_metadata(published.metadata_version).await;
-        directory.join_deployment(deployment_identity, &metadata)?;
+        directory.join_deployment(deployment_identity, &metadata).await?;
         let is_vacant = |metadata: &Arc<Metadata>| {
             metadata.find_node(&options.name).is_none_or(|node| node.status == NodeStatus::Down)
         };

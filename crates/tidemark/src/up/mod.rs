@@ -197,6 +197,7 @@ async fn wait_for_nodes(
 ) -> anyhow::Result<()> {
     let config = NetworkConfig { credentials, ..NetworkConfig::for_loopback("supervisor", &deployment_id) };
     let network = Network::bind(config).await?;
+    network.set_deployment_identity(crate::node::fetch_identity(&network, &coordinator_addresses).await?);
     let control = ControlClient::start(&network, ControlConfig { coordinator_addresses, registration: None }).await?;
     control.watch_metadata().wait_for(|metadata| metadata.catalog.list_clusters().next().is_some()).await?;
     has_default_cluster.set(())?;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 
 use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
@@ -199,13 +199,17 @@ impl Deployment {
         client
     }
 
+    /// Runs a subcommand against the deployment that the directory of `process` names.
+    pub async fn run_tool(&self, process: &str, arguments: &[&str]) -> Output {
+        let mut command = Command::new(get_binary_path());
+        command.args(arguments).args(["--data-dir", process]).current_dir(self.directory.path()).output().await.unwrap()
+    }
+
     /// Returns the leader of the coordinators or of the only log, depending on `role`.
     pub async fn wait_for_leader(&self, role: &str) -> String {
         let group = if role == "ingest" { "log-0" } else { "coordinators" };
         wait_until(async || {
-            let mut command = Command::new(get_binary_path());
-            let output = command.args(["status", "--data-dir"]).arg(self.get_path("frontend-0")).output().await;
-            let text = String::from_utf8(output.unwrap().stdout).unwrap();
+            let text = String::from_utf8(self.run_tool("frontend-0", &["status"]).await.stdout).unwrap();
             let is_leader = |name: &String| text.lines().any(|line| line.contains(name) && line.contains(group));
             self.list_nodes(role).into_iter().find(is_leader).ok_or(text)
         })

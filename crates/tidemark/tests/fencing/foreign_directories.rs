@@ -102,3 +102,39 @@ async fn a_clone_of_all_directories_does_not_disturb_its_original() {
         insert_and_check_items(&deployment.connect("frontend-0").await, 21).await;
     }
 }
+
+#[tokio::test]
+async fn a_tool_reaches_no_node_of_another_deployment_at_a_reused_address() {
+    let (mut own, other) = tokio::join!(Deployment::start(1, 1), Deployment::start(1, 1));
+    own.kill_processes("ingest-0").await;
+    own.get_proxy("ingest-0").set_target(&other.get_proxy("ingest-0").address);
+    let output = own.run_tool("frontend-0", &["logs"]).await;
+    assert!(!String::from_utf8_lossy(&output.stdout).contains("ingest-0"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("belongs to deployment"), "{output:?}");
+
+    own.kill_processes("").await;
+    own.get_proxy("coordinator-0").set_target(&other.get_proxy("coordinator-0").address);
+    let output = own.run_tool("frontend-0", &["drain", "compute-0", "--timeout=1s"]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("belongs to deployment"), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_backup_of_a_clone_reads_no_worker_of_the_original() {
+    let mut original = Deployment::start(1, 1).await;
+    let mut clone = Deployment::create(1, 1).await;
+    original.send_signal("", libc::SIGSTOP);
+    for name in original.list_nodes("") {
+        clone.replace_directory(&name, &original.get_path(&name));
+    }
+    original.send_signal("", libc::SIGCONT);
+    insert_and_check_items(&original.connect("frontend-0").await, 21).await;
+
+    clone.start_nodes("coordinator").await;
+    clone.wait_for_log_line("coordinator-0", "registered").await;
+    let output = clone.run_tool("coordinator-0", &["backup", "early", "--timeout=3s"]).await;
+    assert!(!output.status.success(), "{output:?}");
+    original.kill_processes("").await;
+    clone.start_nodes("ingest").await;
+    let output = clone.run_tool("coordinator-0", &["backup", "late"]).await;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("Backed up 20 rows"), "{output:?}");
+}

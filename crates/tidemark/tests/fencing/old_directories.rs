@@ -174,3 +174,34 @@ async fn a_log_behind_its_cuts_waits_until_one_current_directory_is_back() {
         insert_and_check_items(&client, 22).await;
     }
 }
+
+/// Flips the lowest bit of the last digit of the last value of `field` in the JSON file at `path`.
+fn damage_field(path: &std::path::Path, field: &str) {
+    let text = std::fs::read_to_string(path).unwrap();
+    let start = text.rfind(&format!("\"{field}\"")).unwrap();
+    let line = text[start..].lines().next().unwrap();
+    let offset = start + line.rfind(|character: char| character.is_ascii_digit()).unwrap();
+    let mut bytes = text.into_bytes();
+    bytes[offset] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_file_of_one_node_is_no_evidence_of_lost_cuts() {
+    let mut deployment = Deployment::start(3, 3).await;
+    for name in ["ingest-1", "coordinator-1", "frontend-0"] {
+        let path = deployment.get_path(name).join("lineage.json");
+        let has_epoch = || std::fs::read_to_string(&path).is_ok_and(|text| text.contains("\"id\""));
+        wait_until(async || has_epoch().then_some(()).ok_or("no epoch is stored".into())).await;
+        deployment.kill_processes(name).await;
+        damage_field(&path, "id");
+        deployment.start_nodes(name).await;
+        deployment.wait_for_log_line(name, "lineage.json is corrupt").await;
+        deployment.wait_until_all_ready().await;
+    }
+    deployment.kill_processes("ingest-2").await;
+    damage_field(&deployment.get_path("ingest-2").join("identity.json"), "name");
+    deployment.start_nodes("ingest-2").await;
+    deployment.wait_for_failure("ingest-2", "identity.json is corrupt").await;
+    insert_and_check_items(&deployment.connect("frontend-0").await, 21).await;
+}

@@ -137,6 +137,38 @@ async fn a_backup_under_load_has_one_timestamp() {
 }
 
 #[tokio::test]
+async fn a_backup_survives_the_ddl_that_ends_a_table_or_a_history() {
+    let source = TestCluster::start_small();
+    let client = source.connect(0).await;
+    let schema = "CREATE TABLE staging (id int PRIMARY KEY);
+        CREATE TABLE loads (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2;
+        CREATE MATERIALIZED VIEW load_count WITH (RETAIN HISTORY FOR '1h') AS SELECT count(*) FROM loads;
+        INSERT INTO staging VALUES (0); INSERT INTO loads SELECT generate_series(1, 1000)";
+    query_rows(&client, schema).await;
+    let statements = [
+        "INSERT INTO loads SELECT * FROM staging; DROP TABLE staging",
+        "CREATE OR REPLACE MATERIALIZED VIEW load_count WITH (RETAIN HISTORY FOR '1h') AS SELECT count(id) FROM loads",
+    ];
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    for (sql, directory) in statements.iter().zip(&directories) {
+        // Pages of a few rows keep the backup running until the statement has committed.
+        let backup = run_on_backup(&source, &["backup", "--max-read-bytes=10"], directory.path());
+        let (output, _) = tokio::join!(backup, async {
+            while !directory.path().join("catalog.bin").exists() {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            query_rows(&client, sql).await
+        });
+        assert!(expect_success(output).contains("Backed up 1001 rows"));
+    }
+    drop(source);
+
+    let target = TestCluster::start_small();
+    expect_success(run_on_backup(&target, &["restore"], directories[1].path()).await);
+    assert_eq!(query_rows(&target.connect(0).await, "TABLE load_count").await, ["1001"]);
+}
+
+#[tokio::test]
 async fn a_restore_refuses_a_damaged_backup_and_a_used_deployment() {
     let (cluster, directory) = (TestCluster::start_small(), tempfile::tempdir().unwrap());
     let (client, backup) = (cluster.connect(0).await, directory.path());
@@ -157,6 +189,11 @@ async fn a_restore_refuses_a_damaged_backup_and_a_used_deployment() {
         expect_failure(run_on_backup(&cluster, &["restore"], backup).await, "1-0.rows is corrupt");
     }
     std::fs::write(&rows_path, intact).unwrap();
+    let manifest_path = backup.join("manifest.json");
+    let intact = std::fs::read_to_string(&manifest_path).unwrap();
+    std::fs::write(&manifest_path, intact.replace("\"timestamp\": 1", "\"timestamp\": 5")).unwrap();
+    expect_failure(run_on_backup(&cluster, &["restore"], backup).await, "manifest.json is corrupt");
+    std::fs::write(&manifest_path, intact).unwrap();
     let flag = format!("--min-timestamp={}", u64::MAX);
     expect_failure(run_on_backup(&cluster, &["restore", &flag], backup).await, "exceeds the maximum");
     assert_eq!(query_error(&client, "SELECT * FROM t").await.0, "42P01");

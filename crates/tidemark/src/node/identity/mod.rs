@@ -11,6 +11,7 @@ use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, Role};
 use tidemark_protocol::node::{CoordinatorList, IdentityQuery, IdentityResponse, IdentityStatus};
+use tidemark_runtime::fs::retry_while_disk_is_full;
 use tidemark_runtime::timing::{RETRY_INTERVAL, WARNING_INTERVAL};
 use tidemark_runtime::{DeploymentIdentity, Network, RpcClient, Service, serve_requests};
 use tidemark_timeline::Lineage;
@@ -71,9 +72,7 @@ pub struct DirectoryIdentity {
 impl DirectoryIdentity {
     /// Reads the identity of `directory`. It fails if the directory has the replicas of a node other than `name`.
     pub fn read(directory: &Path, role: Role, name: &str) -> anyhow::Result<Self> {
-        let path = get_record_path(directory);
-        let record: Option<IdentityRecord> =
-            tidemark_runtime::fs::exists(&path).then(|| files::read_json(&path)).transpose()?;
+        let record = read_record(directory)?;
         let has_entries = |child: &str| {
             tidemark_runtime::fs::list_directory(directory.join(child)).is_ok_and(|paths| !paths.is_empty())
         };
@@ -114,7 +113,7 @@ impl DirectoryIdentity {
     }
 
     /// Writes only a change, so that a node can restart on a full disk.
-    fn store_record(&mut self, deployment: DeploymentIdentity, is_established: bool) -> anyhow::Result<()> {
+    async fn store_record(&mut self, deployment: DeploymentIdentity, is_established: bool) -> anyhow::Result<()> {
         let record = IdentityRecord {
             deployment,
             role: self.role,
@@ -127,7 +126,8 @@ impl DirectoryIdentity {
             upgrade::keep_replica_files(&self.directory);
         }
         if self.record.as_ref() != Some(&record) {
-            files::write_json(&get_record_path(&self.directory), &record)?;
+            let path = get_record_path(&self.directory);
+            retry_while_disk_is_full(|| async { files::write_checked_json(&path, &record) }).await?;
             self.status.send_modify(|status| status.state = record.get_state());
             self.record = Some(record);
         }
@@ -173,10 +173,10 @@ impl DirectoryIdentity {
     /// Makes the directory part of the running deployment `identity`. Call it before the node registers.
     ///
     /// Replicas without an identity are accepted only from a node that `metadata` lists and that has never had one.
-    pub fn join_deployment(&mut self, identity: DeploymentIdentity, metadata: &Metadata) -> anyhow::Result<()> {
+    pub async fn join_deployment(&mut self, identity: DeploymentIdentity, metadata: &Metadata) -> anyhow::Result<()> {
         let is_upgrading = metadata.find_node(&self.name).is_some_and(|node| !node.has_stored_identity);
         ensure!(self.get_state() != DirectoryState::Unidentified || is_upgrading, self.describe_refusal(identity));
-        self.store_record(identity, true)
+        self.store_record(identity, true).await
     }
 
     /// Waits until this coordinator shares an identity with a majority, and serves it from then on.
@@ -206,8 +206,8 @@ impl DirectoryIdentity {
                     self.status.send_modify(|status| status.confirmed = Some(identity));
                     return Ok(identity);
                 }
-                Decision::Adopt(identity) => self.store_record(identity, false)?,
-                Decision::Generate => self.store_record(DeploymentIdentity(rand::random()), false)?,
+                Decision::Adopt(identity) => self.store_record(identity, false).await?,
+                Decision::Generate => self.store_record(DeploymentIdentity(rand::random()), false).await?,
                 Decision::Refuse(identity) => bail!(self.describe_refusal(identity)),
                 Decision::Wait(reason) => retries.wait_for_next(reason).await,
             }
@@ -287,6 +287,16 @@ impl DirectoryIdentity {
 
 fn get_record_path(directory: &Path) -> PathBuf {
     directory.join("identity.json")
+}
+
+fn read_record(directory: &Path) -> anyhow::Result<Option<IdentityRecord>> {
+    let path = get_record_path(directory);
+    tidemark_runtime::fs::exists(&path).then(|| files::read_checked_json(&path)).transpose()
+}
+
+/// Returns the identity of the deployment that the node's data directory `directory` belongs to, if it has one.
+pub fn read_stored_identity(directory: &Path) -> anyhow::Result<Option<DeploymentIdentity>> {
+    Ok(read_record(directory)?.map(|record| record.deployment))
 }
 
 async fn query_coordinator(network: &Network, address: &str, query: IdentityQuery) -> anyhow::Result<IdentityResponse> {
