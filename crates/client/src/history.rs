@@ -1,5 +1,6 @@
 //! The client of [history requests](tidemark_protocol::history).
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +83,22 @@ impl HistoryClient {
         }
     }
 
+    /// See [`HistoryOperation::ListIntervals`].
+    pub async fn fetch_intervals(&self, source: HistorySource) -> Result<Vec<Range<Timestamp>>, Refusal> {
+        match self.call_source(source, HistoryOperation::ListIntervals).await? {
+            HistoryReply::Intervals(intervals) => Ok(intervals),
+            _ => Err(build_mismatch_error()),
+        }
+    }
+
+    /// See [`HistoryOperation::FindChanges`].
+    pub async fn fetch_since(&self, source: HistorySource, from: Timestamp) -> Result<Option<Timestamp>, Refusal> {
+        match self.call_source(source, HistoryOperation::FindChanges(from)).await? {
+            HistoryReply::Since(since) => Ok(since),
+            _ => Err(build_mismatch_error()),
+        }
+    }
+
     /// Returns the changes of at least one timestamp after `after`.
     pub async fn fetch_changes(&self, source: HistorySource, after: Timestamp) -> Result<Changes, Refusal> {
         match self.call_source(source, HistoryOperation::ReadChanges(after)).await? {
@@ -94,6 +111,11 @@ impl HistoryClient {
     /// Prepares to read `selection` at `timestamp`.
     pub fn create_scan(&self, source: HistorySource, timestamp: Timestamp, selection: Selection) -> RemoteScan<'_> {
         RemoteScan { client: self, source, next_operation: Some(HistoryOperation::OpenScan(timestamp, selection)) }
+    }
+
+    /// See [`HistoryOperation::OpenSnapshot`].
+    pub fn create_snapshot_scan(&self, source: HistorySource, timestamp: Timestamp) -> RemoteScan<'_> {
+        RemoteScan { client: self, source, next_operation: Some(HistoryOperation::OpenSnapshot(timestamp)) }
     }
 
     /// See [`HistoryOperation::WriteFile`].

@@ -1,5 +1,7 @@
 //! Requests for the history that one node has of a partition, in its memory or in its files.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
 use tidemark_store::Selection;
@@ -64,6 +66,12 @@ pub enum HistoryOperation {
         /// Completes the file.
         extent: Option<Extent>,
     },
+    /// Like `OpenScan` for all rows, without a limit on their size. The `Rows` need not be consolidated.
+    OpenSnapshot(Timestamp),
+    /// Returns the `Intervals` that the receiver's copy of an archive can read.
+    ListIntervals,
+    /// Returns the first `Since` at or after this time for which `ReadChanges` succeeds.
+    FindChanges(Timestamp),
 }
 
 /// The successful answers to a [`HistoryRequest`].
@@ -77,6 +85,10 @@ pub enum HistoryReply {
     Rows(UpdateBatch, Option<u64>),
     /// The cursor of an incomplete file.
     Written(Option<u64>),
+    /// Ascending intervals of readable times, within each of which no change is missing.
+    Intervals(Vec<Range<Timestamp>>),
+    /// `None` if the node has no changes after the requested time.
+    Since(Option<Timestamp>),
 }
 
 /// The answer to a [`HistoryRequest`].
@@ -110,6 +122,6 @@ pub struct ArchiveStatus {
     pub byte_count: u64,
     /// Whether the quota has removed history that `RETAIN HISTORY` still covers.
     pub is_truncated: bool,
-    /// Whether it had everything that the other copies had at its last comparison with them.
+    /// Whether it had every retained time of the other copies at its last comparison, and has lost no file since.
     pub is_complete: bool,
 }

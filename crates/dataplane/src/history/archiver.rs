@@ -1,72 +1,38 @@
-//! Keeps an ingest worker's copies of archives current, and reports them to the coordinator.
+//! Keeps one copy of an archive current, and compares it with the other copies.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_client::ControlClient;
-use tidemark_protocol::control::Report;
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::PartitionId;
-use tidemark_runtime::task::JoinSet;
+use tidemark_repr::{PartitionId, Timestamp};
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tidemark_timeline::{Backoff, HoldKind};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::ArchiveCopier;
+use super::completeness::{Completeness, Peers};
 use crate::host::HostState;
 
 /// The inputs of a view keep their changes until they are copied. At half of the default history that costs nothing.
 /// The interval doubles after each failure of the disk, because an attempt may write a whole snapshot.
-const COPY_INTERVAL: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(80));
+pub(super) const COPY_INTERVAL: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(80));
 /// How often a copy asks the others for the times that it lacks. A table is copied only then, because its log has made
 /// the changes durable already.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
-/// The archives that a worker copies at the same time, which bounds their load on the disk of the logs.
-const MAX_CONCURRENT_COPIES: usize = 4;
 
-struct RunningArchive {
-    is_complete: Arc<AtomicBool>,
-    _task: JoinSet<()>,
-}
-
-/// Runs until it is dropped.
-pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClient) {
-    let slots = Arc::new(Semaphore::new(MAX_CONCURRENT_COPIES));
-    let (mut archives, mut reported) = (BTreeMap::<PartitionId, RunningArchive>::new(), BTreeMap::new());
-    loop {
-        let metadata = host.cluster.get_metadata();
-        let is_local = |archive: &PartitionId| metadata.is_archiver(host.cluster.node_id, *archive);
-        archives.retain(|archive, _| is_local(archive));
-        for archive in metadata.catalog.list_archives().filter(is_local) {
-            archives.entry(archive).or_insert_with(|| {
-                let (is_complete, mut task) = (Arc::<AtomicBool>::default(), JoinSet::new());
-                task.spawn(follow_archive(host.clone(), archive, slots.clone(), is_complete.clone()));
-                RunningArchive { is_complete, _task: task }
-            });
-        }
-        let describe = |(archive, running): (&PartitionId, &RunningArchive)| {
-            (*archive, build_status(&host, *archive, running.is_complete.load(Ordering::Acquire)))
-        };
-        let statuses: BTreeMap<_, _> = archives.iter().map(describe).collect();
-        if statuses != reported {
-            reported.clone_from(&statuses);
-            control.send_report(Report::Archives(statuses));
-        }
-        tokio::time::sleep(BACKGROUND_INTERVAL).await;
-    }
-}
-
-fn build_status(host: &HostState, archive: PartitionId, is_complete: bool) -> ArchiveStatus {
+pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: bool) -> ArchiveStatus {
     let files = host.history.get_files(archive);
     let required_since = host.cluster.compaction.borrow().find_hold(HoldKind::Retention, archive.collection);
-    let intervals = files.list_intervals();
+    let mut intervals = files.list_intervals();
+    let upper = intervals.last().map_or(0, |interval| interval.end);
+    // The files of an expired interval stay until the gap after it has expired too.
+    intervals.retain(|interval| interval.end == upper || Some(interval.end) > required_since);
     ArchiveStatus {
         since: intervals.first().map_or(0, |interval| interval.start),
-        upper: intervals.last().map_or(0, |interval| interval.end),
+        upper,
         gap_count: intervals.len().saturating_sub(1) as u64,
         byte_count: files.count_bytes(),
         is_truncated: required_since.is_some_and(|since| since < files.truncated_since),
@@ -74,46 +40,94 @@ fn build_status(host: &HostState, archive: PartitionId, is_complete: bool) -> Ar
     }
 }
 
-async fn follow_archive(
+/// Runs until it is dropped.
+pub(super) async fn follow_archive(
     host: Arc<HostState>,
     archive: PartitionId,
     slots: Arc<Semaphore>,
-    is_complete: Arc<AtomicBool>,
+    completeness: Arc<Completeness>,
 ) {
     // Until then, the replicas may compact what follows a snapshot that is being copied.
     let mut compactions = host.cluster.compaction.clone();
     drop(compactions.wait_for(|holds| holds.find_hold(HoldKind::Retention, archive.collection).is_some()).await);
     let is_table = host.cluster.get_metadata().get_log(archive).is_some();
-    let mut copier = ArchiveCopier::new(host.history_client.clone(), host.history.clone(), archive);
-    let (mut interval, mut next_comparison_at, mut known_lost_file_count) = (COPY_INTERVAL, Instant::now(), 0);
+    let copier = ArchiveCopier::new(host.history_client.clone(), host.history.clone(), archive);
+    let mut archiver = Archiver { host, archive, copier, slots, completeness, next_comparison_at: Instant::now() };
+    let mut interval = COPY_INTERVAL;
     loop {
-        let (upper, required_since) = (copier.get_upper(), copier.get_required_since());
-        let lost_file_count = host.history.get_files(archive).lost_file_count;
-        if lost_file_count != known_lost_file_count {
-            (known_lost_file_count, next_comparison_at) = (lost_file_count, Instant::now());
+        let is_comparison = archiver.copier.get_upper() == 0
+            || Instant::now() >= archiver.next_comparison_at
+            || !archiver.completeness.is_complete(&archiver.host, archive);
+        let mut result = if is_comparison { archiver.compare_copies().await } else { Ok(()) };
+        // Old times that cannot be copied must not stop the new ones.
+        if result.is_err() || !(is_comparison || is_table) {
+            result = result.and(archiver.copy_new_times().await);
         }
-        let is_comparison = upper == 0 || Instant::now() >= next_comparison_at;
-        if is_comparison || !is_table {
-            let _slot = slots.acquire().await;
-            let last_timestamp = upper.checked_sub(1).unwrap_or(required_since);
-            let lower = if is_comparison { last_timestamp.min(required_since) } else { last_timestamp };
-            let result = copier.copy_missing_times(lower..host.cluster.get_published_timestamp() + 1).await;
-            if is_comparison && matches!(result, Ok(true)) {
-                is_complete.store(true, Ordering::Release);
-                next_comparison_at = Instant::now() + COMPARISON_INTERVAL;
-            }
-            match result {
-                Ok(_) => interval = COPY_INTERVAL,
-                // The source has stopped or compacted, and the next attempt chooses another.
-                Err(error)
-                    if matches!(error.downcast_ref(), Some(Refusal::Unavailable | Refusal::Compacted { .. })) => {}
-                Err(error) => {
-                    metrics::counter!("tidemark_history_write_failures_total").increment(1);
-                    tracing::warn!(collection = %archive.collection, "cannot archive retained history: {error:#}");
-                    interval.record_failure();
-                }
-            }
+        match result {
+            Ok(()) => interval = COPY_INTERVAL,
+            Err(error) => record_copy_error(archive, &error, &mut interval),
         }
-        tokio::time::sleep(interval.get_delay()).await;
+        let is_urgent = interval.get_delay() == COPY_INTERVAL.get_delay()
+            && !archiver.completeness.is_complete(&archiver.host, archive);
+        tokio::time::sleep(if is_urgent { BACKGROUND_INTERVAL } else { interval.get_delay() }).await;
     }
+}
+
+/// Reports `error` and lengthens `interval`, unless the source has stopped or compacted and another will be chosen.
+pub(super) fn record_copy_error(partition: PartitionId, error: &anyhow::Error, interval: &mut Backoff) {
+    if !matches!(error.downcast_ref(), Some(Refusal::Unavailable | Refusal::Compacted { .. })) {
+        metrics::counter!("tidemark_history_write_failures_total").increment(1);
+        tracing::warn!(collection = %partition.collection, "cannot archive retained history: {error:#}");
+        interval.record_failure();
+    }
+}
+
+struct Archiver {
+    host: Arc<HostState>,
+    archive: PartitionId,
+    copier: ArchiveCopier,
+    slots: Arc<Semaphore>,
+    completeness: Arc<Completeness>,
+    next_comparison_at: Instant,
+}
+
+impl Archiver {
+    async fn copy_new_times(&mut self) -> anyhow::Result<()> {
+        let Some(last_timestamp) = self.copier.get_upper().checked_sub(1) else { return Ok(()) };
+        let _slot = self.slots.acquire().await;
+        self.copier.copy_missing_times(last_timestamp..self.host.cluster.get_published_timestamp() + 1).await.map(drop)
+    }
+
+    /// Copies every missing time, and records whether the files then have all that the other copies had before.
+    async fn compare_copies(&mut self) -> anyhow::Result<()> {
+        let (host, archive) = (&*self.host, self.archive);
+        let peers = Peers::list(host, archive);
+        let (replies, is_conclusive) = peers.call_all(|source| host.history_client.fetch_intervals(source)).await;
+        let _slot = self.slots.acquire().await;
+        let (started_at, upper) = (Instant::now(), host.cluster.get_published_timestamp() + 1);
+        let last_timestamp = self.copier.get_upper().checked_sub(1).unwrap_or(Timestamp::MAX);
+        let result = self.copier.copy_missing_times(last_timestamp.min(self.copier.get_required_since())..upper).await;
+        let files = host.history.get_files(archive);
+        let times = self.copier.get_required_since().max(files.truncated_since)..upper;
+        let own_intervals = files.list_intervals();
+        // After a longer copy, the other copies are ahead by more than the holds cover.
+        let is_recent = started_at.elapsed() < COMPARISON_INTERVAL;
+        if !replies.iter().all(|(_, intervals)| contains_intervals(&own_intervals, intervals, &times)) {
+            self.completeness.clear();
+        } else if is_conclusive && is_recent {
+            self.completeness.record_comparison(peers);
+            if matches!(result, Ok(true)) {
+                self.next_comparison_at = Instant::now() + COMPARISON_INTERVAL;
+            }
+        }
+        result.map(drop)
+    }
+}
+
+/// Returns whether one of `outer` contains the part within `times` of each of `inner`. An interval that ends with the
+/// first of `times` is no span, so it cannot be copied and is ignored.
+fn contains_intervals(outer: &[Range<Timestamp>], inner: &[Range<Timestamp>], times: &Range<Timestamp>) -> bool {
+    let parts = inner.iter().map(|interval| interval.start.max(times.start)..interval.end.min(times.end));
+    let mut parts = parts.filter(|part| !part.is_empty() && part.end > times.start + 1);
+    parts.all(|part| outer.iter().any(|interval| interval.start <= part.start && part.end <= interval.end))
 }

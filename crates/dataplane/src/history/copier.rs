@@ -8,8 +8,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use tidemark_client::{HistoryClient, HistorySource};
 use tidemark_protocol::history::{Extent, HistorySpan};
+use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
-use tidemark_store::{Changes, Selection};
+use tidemark_store::Changes;
 
 use super::directory::{PartReader, count_batch_bytes};
 use super::{HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
@@ -25,19 +26,24 @@ struct SearchResult {
     has_silent_archiver: bool,
 }
 
+/// The source of the last copied changes, and their last time.
+type CopyPosition = Option<(HistorySource, Timestamp)>;
+
 /// Extends the copy of one archive in one directory.
 pub struct ArchiveCopier {
     client: HistoryClient,
     directory: Arc<HistoryDirectory>,
     archive: PartitionId,
-    /// The source of the last copied changes, and their last time.
-    last_copy: Option<(HistorySource, Timestamp)>,
+    /// Where the last copy to the end of the archive has stopped.
+    last_copy: CopyPosition,
+    /// The same for a copy of times before an interval, which must not cost the end of the archive a snapshot.
+    last_backfill: CopyPosition,
 }
 
 impl ArchiveCopier {
     /// Creates a copier that writes `archive` to `directory`.
     pub fn new(client: HistoryClient, directory: Arc<HistoryDirectory>, archive: PartitionId) -> Self {
-        Self { client, directory, archive, last_copy: None }
+        Self { client, directory, archive, last_copy: None, last_backfill: None }
     }
 
     /// Returns the time after the last one that the directory can read, or 0.
@@ -57,6 +63,7 @@ impl ArchiveCopier {
     /// Copies what other nodes have of `times`. Returns false if another copy of the archive may have more of them.
     pub async fn copy_missing_times(&mut self, times: Range<Timestamp>) -> anyhow::Result<bool> {
         let (mut cursor, mut is_complete) = (times.start, true);
+        let first_required = self.get_required_since();
         loop {
             let files = self.directory.get_files(self.archive);
             cursor = cursor.max(files.truncated_since);
@@ -69,7 +76,14 @@ impl ArchiveCopier {
             }
             let next_since = intervals.iter().map(|interval| interval.start).find(|since| *since > cursor);
             let gap_upper = next_since.map_or(times.end, |since| times.end.min(since + 1));
-            let SearchResult { best, has_silent_replica, has_silent_archiver } = self.search_sources(cursor).await;
+            let mut position = if next_since.is_some() { self.last_backfill } else { self.last_copy };
+            let SearchResult { best, has_silent_replica, has_silent_archiver } =
+                self.search_sources(cursor, position).await;
+            // Expired times are worth copying only to continue from a snapshot.
+            if cursor < first_required && best.is_none_or(|(_, span)| span.since > cursor) {
+                cursor = first_required;
+                continue;
+            }
             is_complete &= !has_silent_archiver;
             // Extending the archive releases the hold on the skipped times, so it needs proof that they are gone.
             let may_skip = next_since.is_some() || !(has_silent_replica || has_silent_archiver);
@@ -78,17 +92,21 @@ impl ArchiveCopier {
             let best = best.filter(|(source, span)| {
                 let is_archived =
                     !span.is_live && metadata.list_archivers(self.archive).any(|node| node == source.node);
-                span.since < gap_upper && (may_skip || is_archived)
+                span.since < next_since.unwrap_or(times.end).min(times.end) && (may_skip || is_archived)
             });
             cursor = match (best, next_since) {
-                (Some((source, span)), _) => self.copy_span(source, span, gap_upper).await?,
+                (Some((source, span)), _) => {
+                    let result = self.copy_span(source, span, gap_upper, &mut position).await;
+                    *if next_since.is_some() { &mut self.last_backfill } else { &mut self.last_copy } = position;
+                    result?
+                }
                 (None, Some(since)) => since,
                 (None, None) => return Ok(is_complete),
             };
         }
     }
 
-    async fn search_sources(&self, from: Timestamp) -> SearchResult {
+    async fn search_sources(&self, from: Timestamp, position: CopyPosition) -> SearchResult {
         let cluster = self.client.get_cluster();
         let metadata = cluster.get_metadata();
         let archivers: Vec<NodeId> = metadata.list_archivers(self.archive).collect();
@@ -99,8 +117,11 @@ impl ArchiveCopier {
             }
         }
         // The local replica of a table costs no network, and the previous source of a view no snapshot.
-        let last_node = self.last_copy.map(|(source, _)| source.node);
-        candidates.sort_by_key(|(_, node)| (*node != cluster.node_id, Some(*node) != last_node));
+        // A view's replica may compact the oldest retained time between two requests, which an archive does not.
+        let (last_node, is_expiring) = (position.map(|(source, _)| source.node), from <= self.get_required_since());
+        candidates.sort_by_key(|(_, node)| {
+            (*node != cluster.node_id, Some(*node) != last_node, is_expiring && !archivers.contains(node))
+        });
         let mut result = SearchResult::default();
         for (partition, node) in candidates {
             match self.client.fetch_span(HistorySource::new(node, partition), from).await {
@@ -122,43 +143,55 @@ impl ArchiveCopier {
 
     /// Copies one file of the changes of `span` below `upper`, after a snapshot if one is due. Returns their last time.
     async fn copy_span(
-        &mut self,
+        &self,
         source: HistorySource,
         span: HistorySpan,
         upper: Timestamp,
+        position: &mut CopyPosition,
     ) -> anyhow::Result<Timestamp> {
         let (since, upper) = (span.since, upper.min(span.upper));
         let is_view = self.client.get_cluster().get_metadata().get_log(self.archive).is_none();
-        let may_be_other_build = is_view && (span.has_snapshot || self.last_copy != Some((source, since)));
+        let may_be_other_build = is_view && (span.has_snapshot || *position != Some((source, since)));
         if may_be_other_build
             || self.directory.get_files(self.archive).is_snapshot_due(since, self.get_required_since())
         {
             self.copy_snapshot(source, since).await?;
         }
-        self.last_copy = Some((source, since));
-        let (mut changes, mut byte_count) = (Changes { batches: Vec::new(), upper: since + 1 }, 0);
-        while changes.upper < upper && byte_count < HISTORY_FILE_BYTES as u64 {
-            let next = self.client.fetch_changes(source, changes.upper - 1).await?;
-            byte_count += count_batch_bytes(&next.batches);
-            changes.batches.extend(next.batches.into_iter().filter(|batch| batch.timestamp < upper));
-            changes.upper = next.upper.min(upper);
-        }
+        *position = Some((source, since));
+        let changes = fetch_file_changes(&self.client, source, since, upper).await?;
         let last_timestamp = changes.upper - 1;
         if last_timestamp > since {
             self.directory.write_changes(self.archive, since, changes).await?;
         }
-        self.last_copy = Some((source, last_timestamp));
+        *position = Some((source, last_timestamp));
         Ok(last_timestamp)
     }
 
     async fn copy_snapshot(&self, source: HistorySource, timestamp: Timestamp) -> anyhow::Result<()> {
-        let (mut scan, mut writer) = (self.client.create_scan(source, timestamp, Selection::All), None);
+        let (mut scan, mut writer) = (self.client.create_snapshot_scan(source, timestamp), None);
         while let Some(batch) = scan.fetch_batch().await? {
             writer = Some(self.directory.write_batches(writer, vec![batch]).await?);
         }
         let writer = writer.context("a scan has no reply")?;
         Ok(self.directory.finish_file(writer, self.archive, Extent::new_snapshot(timestamp)).await?)
     }
+}
+
+/// Returns the changes of `source` after `since` and below `upper`, as far as they fit one file.
+pub(super) async fn fetch_file_changes(
+    client: &HistoryClient,
+    source: HistorySource,
+    since: Timestamp,
+    upper: Timestamp,
+) -> Result<Changes, Refusal> {
+    let (mut changes, mut byte_count) = (Changes { batches: Vec::new(), upper: since + 1 }, 0);
+    while changes.upper < upper && byte_count < HISTORY_FILE_BYTES as u64 {
+        let next = client.fetch_changes(source, changes.upper - 1).await?;
+        byte_count += count_batch_bytes(&next.batches);
+        changes.batches.extend(next.batches.into_iter().filter(|batch| batch.timestamp < upper));
+        changes.upper = next.upper.min(upper);
+    }
+    Ok(changes)
 }
 
 /// Adds the updates of `file` to the archive `target`.

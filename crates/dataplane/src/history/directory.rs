@@ -143,8 +143,8 @@ impl HistoryDirectory {
         self.finish_file(writer, partition, extent).await
     }
 
-    pub(super) fn create_reader(&self, parts: Vec<FilePart>) -> PartReader<'_> {
-        PartReader { directory: Some(self), parts: parts.into(), current: None }
+    pub(super) fn create_reader(self: &Arc<Self>, parts: Vec<FilePart>) -> PartReader {
+        PartReader { directory: Some(self.clone()), parts: parts.into(), current: None }
     }
 
     /// Reads all files now and then daily, so that a damaged one is replaced while the other copies are intact.
@@ -153,7 +153,7 @@ impl HistoryDirectory {
             let partitions = Vec::from_iter(self.state.lock().partitions.keys().copied());
             for file in partitions.into_iter().flat_map(|partition| self.get_files(partition).list_weak_files()) {
                 let Some(file) = file.upgrade() else { continue };
-                let mut reader = PartReader { directory: Some(&self), ..PartReader::from_file(file) };
+                let mut reader = PartReader { directory: Some(self.clone()), ..PartReader::from_file(file) };
                 while let Ok(Some(_)) = reader.read_block().await {
                     tokio::time::sleep(VERIFICATION_PAUSE).await;
                 }
@@ -235,7 +235,7 @@ fn truncate_files(files: &mut FileSet, partition: PartitionId, is_archive: bool)
     } else {
         metrics::counter!("tidemark_hold_revocations_total").increment(1);
     }
-    files.expire_files(since, is_archive)
+    files.remove_files_before(since, is_archive)
 }
 
 pub(crate) fn count_batch_bytes(batches: &[UpdateBatch]) -> u64 {
@@ -243,15 +243,15 @@ pub(crate) fn count_batch_bytes(batches: &[UpdateBatch]) -> u64 {
 }
 
 /// Reads parts of files in order.
-pub(super) struct PartReader<'a> {
+pub(super) struct PartReader {
     /// `None` for the files of a backup, which stay unchanged.
-    directory: Option<&'a HistoryDirectory>,
+    directory: Option<Arc<HistoryDirectory>>,
     parts: std::collections::VecDeque<FilePart>,
     /// The reader of the first part.
     current: Option<FileReader>,
 }
 
-impl PartReader<'_> {
+impl PartReader {
     /// Creates a reader of all of `file`, which belongs to no open directory.
     pub fn from_file(file: Arc<HistoryFile>) -> Self {
         let times = file.extent.lower..file.extent.upper;

@@ -77,6 +77,12 @@ impl FileSet {
         })
     }
 
+    /// Returns the first time at or after `from` that changes follow.
+    pub(super) fn find_changes_since(&self, from: Timestamp) -> Option<Timestamp> {
+        let file = self.changes.get(self.changes.partition_point(|file| file.extent.upper <= from + 1))?;
+        Some(from.max(file.extent.lower - 1))
+    }
+
     /// Returns the changes at `times`, unless some are missing.
     pub(super) fn find_changes(&self, times: Range<Timestamp>) -> Option<Vec<FilePart>> {
         let parts = self.list_changes_from(times.start).take_while(|(_, part)| part.start < times.end);
@@ -152,16 +158,24 @@ impl FileSet {
     }
 
     /// Removes and returns the files that reads from `since` onwards do not need. Only an archive needs snapshots.
+    ///
+    /// The files of a copy or a restore arrive in any order, while `since` advances. An archive therefore keeps the
+    /// latest snapshot through `since` even if its changes are missing, and all changes if that snapshot is missing.
     pub(super) fn expire_files(&mut self, since: Timestamp, is_archive: bool) -> Vec<Arc<HistoryFile>> {
-        let base = self.find_contents(since).filter(|_| is_archive);
-        let since = base.map_or(since, |parts| parts[0].0.extent.get_last_timestamp());
+        let base = self.snapshots[..self.count_snapshots_through(since)].last();
+        let since = if is_archive { base.map_or(0, |file| file.extent.get_last_timestamp()) } else { since };
+        self.remove_files_before(since, is_archive)
+    }
+
+    /// Removes and returns the snapshots before `since`, or all unless `is_archive`, and the changes through `since`.
+    pub(super) fn remove_files_before(&mut self, since: Timestamp, is_archive: bool) -> Vec<Arc<HistoryFile>> {
         self.remove_files(|file| match file.extent.is_snapshot() {
             true => !is_archive || file.extent.get_last_timestamp() < since,
             false => file.extent.get_last_timestamp() <= since,
         })
     }
 
-    /// Returns the least since at which [`Self::expire_files`] removes a file. The set must not be empty.
+    /// Returns the least since at which [`Self::remove_files_before`] removes a file. The set must not be empty.
     pub(super) fn find_next_expiry(&self, is_archive: bool) -> Timestamp {
         let boundary = if is_archive { self.snapshots.get(1) } else { self.changes.first() };
         let upper = self.snapshots.last().into_iter().chain(self.changes.last()).map(|file| file.extent.upper).max();
@@ -214,8 +228,28 @@ mod tests {
             assert!((since..END).all(|time| files.find_contents(time).is_some() == is_readable(time)), "seed {seed}");
             let is_archive = random.random();
             while !files.is_empty() {
-                assert!(!files.expire_files(files.find_next_expiry(is_archive), is_archive).is_empty(), "seed {seed}");
+                let since = files.find_next_expiry(is_archive);
+                assert!(!files.remove_files_before(since, is_archive).is_empty(), "seed {seed}");
             }
+        }
+    }
+
+    #[test]
+    fn expiry_during_an_upload_in_any_order_keeps_every_retained_time() {
+        for seed in 0..500 {
+            let (mut random, mut files) = (StdRng::seed_from_u64(seed), FileSet::default());
+            let changes = (2..END - 2).step_by(4).map(|lower| Extent { lower, upper: lower + 4 });
+            let mut extents = Vec::from_iter([1, 21, 41].map(Extent::new_snapshot).into_iter().chain(changes));
+            rand::seq::SliceRandom::shuffle(&mut extents[..], &mut random);
+            let mut since = random.random_range(1..30);
+            for extent in extents {
+                add_file(&mut files, extent, 1);
+                since += random.random_range(0..2);
+                files.expire_files(since, true);
+            }
+            let base = (since - 1) / 20 * 20 + 1;
+            assert_eq!(files.list_intervals().as_slice(), std::slice::from_ref(&(base..END - 2)), "seed {seed}");
+            assert_eq!(files.changes[0].extent.lower, base + 1, "seed {seed}: expired changes remain");
         }
     }
 

@@ -14,23 +14,28 @@
 //! next one come from one process.
 
 mod archiver;
+mod completeness;
 mod copier;
 mod directory;
 mod file;
 mod file_set;
+mod held_changes;
 mod reader;
 mod server;
+mod supervisor;
+#[cfg(test)]
+mod tests;
 
 use tidemark_repr::work;
 use tidemark_runtime::pool::{self, Priority};
 
-pub(crate) use archiver::maintain_archives;
 pub use copier::{ArchiveCopier, upload_file};
 pub use directory::HistoryDirectory;
 pub(crate) use directory::count_batch_bytes;
 pub use file::HistoryFile;
 pub(crate) use reader::ReadLimits;
 pub(crate) use server::HistoryServer;
+pub(crate) use supervisor::maintain_archives;
 
 /// The size at which a file of changes ends. It is also the unit in which history expires, and the least between two
 /// snapshots. Larger files would make reads of a small view slower, and smaller ones more numerous.

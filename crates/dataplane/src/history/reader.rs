@@ -22,7 +22,7 @@ const MIN_SCAN_MEMORY_BYTES: usize = 1 << 30;
 pub(crate) struct ReadLimits {
     loading_slots: Semaphore,
     /// The rows that those scans have read and not returned.
-    account: Arc<MemoryAccount>,
+    pub(super) account: Arc<MemoryAccount>,
     limit_bytes: usize,
 }
 
@@ -52,6 +52,13 @@ impl ReadLimits {
         };
         Ok(pool::run_job(Priority::Background, add_batches).await)
     }
+}
+
+/// The rows at one time, as the sum of `scan` and of `sign` times the updates in `parts`.
+pub(super) struct ScanPlan {
+    pub scan: Scan,
+    pub parts: Vec<FilePart>,
+    pub sign: Diff,
 }
 
 /// Returns a scan whose result is what is added to it.
@@ -148,27 +155,40 @@ impl HostState {
         timestamp: Timestamp,
         selection: &Selection,
     ) -> Result<Scan, Refusal> {
+        self.load_parts(self.plan_local_scan(partition, replica, timestamp, selection)?).await
+    }
+
+    /// Chooses the cheapest way to read `selection` at `timestamp` from what this worker has of `partition`.
+    pub(super) fn plan_local_scan(
+        &self,
+        partition: PartitionId,
+        replica: Option<&Replica>,
+        timestamp: Timestamp,
+        selection: &Selection,
+    ) -> Result<ScanPlan, Refusal> {
         let memory_since = match read_memory(replica, |replica| replica.start_scan(timestamp, selection.clone()))? {
-            Ok(scan) => return Ok(scan),
+            Ok(scan) => return Ok(ScanPlan { scan, parts: Vec::new(), sign: 1 }),
             Err(since) => since,
         };
         let files = self.history.get_files(partition);
         let undo = replica.and_then(|replica| Some((replica, files.find_changes(timestamp + 1..memory_since + 1)?)));
         let undo_bytes = undo.as_ref().map_or(u64::MAX, |(_, parts)| count_part_bytes(parts));
         if let Some(parts) = files.find_contents(timestamp).filter(|parts| count_part_bytes(parts) < undo_bytes) {
-            drop(files);
             metrics::counter!("tidemark_history_reads_total", "source" => "snapshot").increment(1);
-            return self.load_parts(create_empty_scan(timestamp, selection.clone()), parts, 1).await;
+            return Ok(ScanPlan { scan: create_empty_scan(timestamp, selection.clone()), parts, sign: 1 });
         }
         let (replica, parts) = undo.ok_or_else(|| build_refusal(&files, timestamp, memory_since))?;
-        drop(files);
         // If a compaction has intervened, a retry finds the files that replace its changes.
         let scan = replica.start_scan(memory_since, selection.clone()).map_err(|_| Refusal::Unavailable)?;
         metrics::counter!("tidemark_history_reads_total", "source" => "changes").increment(1);
-        self.load_parts(scan, parts, -1).await
+        Ok(ScanPlan { scan, parts, sign: -1 })
     }
 
-    async fn load_parts(&self, mut scan: Scan, parts: Vec<FilePart>, sign: Diff) -> Result<Scan, Refusal> {
+    /// Sums the files of a plan into its scan, within the [`ReadLimits`].
+    pub(super) async fn load_parts(&self, ScanPlan { mut scan, parts, sign }: ScanPlan) -> Result<Scan, Refusal> {
+        if parts.is_empty() {
+            return Ok(scan);
+        }
         let _slot = self.read_limits.loading_slots.acquire().await;
         let mut reader = self.history.create_reader(parts);
         while let Some(changes) = reader.read_block().await.map_err(|_| Refusal::Unavailable)? {

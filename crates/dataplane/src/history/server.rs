@@ -11,20 +11,26 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{Diff, PartitionId, RowBatchBuilder, SqlError, SqlState, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_runtime::timing::OPERATION_TIMEOUT;
-use tidemark_store::Scan;
+use tidemark_store::{Scan, Selection};
 use tokio::time::Instant;
 
+use super::directory::PartReader;
 use super::file::FileWriter;
-use super::file_set::FileSet;
+use super::file_set::{FileSet, count_part_bytes};
 use crate::host::{HostState, Replica};
 
 /// The size of the rows or changes in one reply.
 const REPLY_BYTES: usize = 1 << 20;
 const MAX_CURSOR_COUNT: usize = 1024;
+/// A snapshot from files of up to this size is consolidated in memory, which takes a few percent of the `ReadLimits`.
+/// From larger files it is streamed, and then has the size of those files.
+const MAX_CONSOLIDATED_SNAPSHOT_BYTES: u64 = 32 << 20;
 
 /// An operation that takes several requests.
 enum Cursor {
     Scan(Box<Scan>, Timestamp),
+    /// The updates of files with their sign, which precede the rows of the scan in a snapshot.
+    Snapshot(Box<PartReader>, Diff, Box<Scan>, Timestamp),
     File(Box<FileWriter>),
 }
 
@@ -73,11 +79,27 @@ impl HistoryServer {
             }
             HistoryOperation::OpenScan(timestamp, selection) => {
                 let scan = host.open_local_scan(partition, replica, timestamp, &selection).await?;
-                let errors = scan.get_errors().to_vec();
-                server.continue_scan(Box::new(scan), timestamp, errors).await
+                server.start_scan(Box::new(scan), timestamp).await
+            }
+            HistoryOperation::OpenSnapshot(timestamp) => {
+                let plan = host.plan_local_scan(partition, replica, timestamp, &Selection::All)?;
+                if count_part_bytes(&plan.parts) > MAX_CONSOLIDATED_SNAPSHOT_BYTES {
+                    let reader = Box::new(host.history.create_reader(plan.parts));
+                    return server.continue_snapshot(reader, plan.sign, Box::new(plan.scan), timestamp).await;
+                }
+                server.start_scan(Box::new(host.load_parts(plan).await?), timestamp).await
+            }
+            HistoryOperation::ListIntervals => {
+                Ok(HistoryReply::Intervals(host.history.get_files(partition).list_intervals()))
+            }
+            HistoryOperation::FindChanges(from) => {
+                find_changes_since(&host, partition, replica, from).map(HistoryReply::Since)
             }
             HistoryOperation::ContinueScan(cursor) => match server.remove_cursor(cursor)? {
                 Cursor::Scan(scan, timestamp) => server.continue_scan(scan, timestamp, Vec::new()).await,
+                Cursor::Snapshot(reader, sign, scan, timestamp) => {
+                    server.continue_snapshot(reader, sign, scan, timestamp).await
+                }
                 Cursor::File(_) => Err(Refusal::Unavailable),
             },
             HistoryOperation::WriteFile { cursor, batches, extent } => {
@@ -133,6 +155,41 @@ impl HistoryServer {
         Some(HistorySpan { since, upper, is_live: false, has_snapshot, process_nonce: self.process_nonce })
     }
 
+    async fn continue_snapshot(
+        &self,
+        mut reader: Box<PartReader>,
+        sign: Diff,
+        scan: Box<Scan>,
+        timestamp: Timestamp,
+    ) -> HistoryResponse {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        while byte_count < REPLY_BYTES as u64
+            && let Some(changes) = reader.read_block().await.map_err(|_| Refusal::Unavailable)?
+        {
+            byte_count += super::count_batch_bytes(&changes.batches);
+            batches.extend(changes.batches);
+        }
+        if batches.is_empty() {
+            return self.start_scan(scan, timestamp).await;
+        }
+        let merge_batches = move || {
+            let rows = batches.iter().flat_map(|batch| {
+                work::charge_rows(batch.rows.len());
+                batch.rows.iter().map(|(row, diff)| (row, sign * diff))
+            });
+            let errors = batches.iter().flat_map(|batch| &batch.errors);
+            let errors = errors.map(|(error, diff)| (error.clone(), sign * diff)).collect();
+            UpdateBatch { timestamp, rows: rows.collect(), errors }
+        };
+        let batch = pool::run_job(Priority::Background, merge_batches).await;
+        Ok(HistoryReply::Rows(batch, Some(self.insert_cursor(Cursor::Snapshot(reader, sign, scan, timestamp))?)))
+    }
+
+    async fn start_scan(&self, scan: Box<Scan>, timestamp: Timestamp) -> HistoryResponse {
+        let errors = scan.get_errors().to_vec();
+        self.continue_scan(scan, timestamp, errors).await
+    }
+
     async fn continue_scan(
         &self,
         mut scan: Box<Scan>,
@@ -168,7 +225,7 @@ impl HistoryServer {
         }
         let writer = match cursor.map(|cursor| self.remove_cursor(cursor)).transpose()? {
             Some(Cursor::File(writer)) => Some(*writer),
-            Some(Cursor::Scan(..)) => return Err(Refusal::Unavailable),
+            Some(Cursor::Scan(..) | Cursor::Snapshot(..)) => return Err(Refusal::Unavailable),
             None => None,
         };
         let describe_error = |error| {
@@ -182,4 +239,22 @@ impl HistoryServer {
             None => self.insert_cursor(Cursor::File(Box::new(writer))).map(Some),
         }
     }
+}
+
+/// See [`HistoryOperation::FindChanges`].
+fn find_changes_since(
+    host: &HostState,
+    partition: PartitionId,
+    replica: Option<&Replica>,
+    from: Timestamp,
+) -> Result<Option<Timestamp>, Refusal> {
+    // Its checkpoint may have the changes. A retiring replica is not waited for, because it may never catch up.
+    if replica.is_none() && host.cluster.get_metadata().get_archive_replicas(partition).contains(&host.cluster.node_id)
+    {
+        return Err(Refusal::Unavailable);
+    }
+    let memory_since = replica.and_then(|replica| {
+        Some(from.max(replica.store.get_since())).filter(|since| since + 1 < replica.store.get_upper())
+    });
+    Ok(host.history.get_files(partition).find_changes_since(from).into_iter().chain(memory_since).min())
 }

@@ -5,6 +5,7 @@ mod eviction;
 mod maintenance;
 mod replica;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use tidemark_client::{ControlClient, HistoryClient, NodeContext};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_repr::{LogId, PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::fs;
 use tidemark_runtime::pool::{self, AdmissionQueue, Priority, TaskControl};
 use tidemark_runtime::task::JoinSet;
@@ -88,6 +89,8 @@ pub(crate) struct HostState {
     pub history_client: HistoryClient,
     pub history_server: HistoryServer,
     pub read_limits: ReadLimits,
+    /// See [`PartitionHost::has_complete_history`].
+    pub complete_logs: Mutex<BTreeSet<LogId>>,
 }
 
 impl HostState {
@@ -118,7 +121,7 @@ impl HostState {
 /// The services stop when the last clone is dropped.
 #[derive(Clone)]
 pub struct PartitionHost {
-    state: Arc<HostState>,
+    pub(crate) state: Arc<HostState>,
     _services: Arc<JoinSet<()>>,
 }
 
@@ -155,6 +158,7 @@ impl PartitionHost {
             history,
             history_server: HistoryServer::new(),
             read_limits: ReadLimits::new(config.history_budget_bytes),
+            complete_logs: Mutex::default(),
             config,
         });
         let network = &state.cluster.network;
@@ -243,6 +247,12 @@ impl PartitionHost {
     pub fn flush_streams(&self) {
         let mut connections = self.state.delayed_connections.lock();
         batch_writes(move || connections.retain(|sender| sender.upgrade().inspect(|sender| sender.flush()).is_some()));
+    }
+
+    /// Returns whether this worker has the archives of `log` and the held changes of its tables, as far as the other
+    /// replicas have them.
+    pub fn has_complete_history(&self, log: LogId) -> bool {
+        self.state.complete_logs.lock().contains(&log)
     }
 
     /// Returns the state of every registered partition.

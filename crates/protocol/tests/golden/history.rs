@@ -18,6 +18,9 @@ fn history_messages_keep_their_bytes() {
             batches: vec![batch.clone()],
             extent: Some(Extent { lower: 3, upper: 4 }),
         },
+        HistoryOperation::OpenSnapshot(2),
+        HistoryOperation::ListIntervals,
+        HistoryOperation::FindChanges(2),
     ];
     let replies = [
         HistoryReply::Span(Some(HistorySpan {
@@ -30,6 +33,8 @@ fn history_messages_keep_their_bytes() {
         HistoryReply::Changes(vec![batch.clone()], 3),
         HistoryReply::Rows(batch, Some(3)),
         HistoryReply::Written(Some(2)),
+        HistoryReply::Intervals(vec![2..3, 5..7]),
+        HistoryReply::Since(Some(2)),
     ];
     let mut encodings = Encodings::default();
     let requests =

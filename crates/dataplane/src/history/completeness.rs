@@ -1,0 +1,83 @@
+//! Whether a worker has all history of a partition that the other replicas of its log have.
+//!
+//! A comparison establishes it. It ends when a file is lost, or when a peer returns that no comparison has reached.
+
+use parking_lot::Mutex;
+use tidemark_client::HistorySource;
+use tidemark_protocol::replica::Refusal;
+use tidemark_repr::{NodeId, PartitionId};
+use tidemark_runtime::timing::LONG_CALL_TIMEOUT;
+
+use crate::host::HostState;
+
+/// The other workers that keep the history of a partition, at the start of a comparison.
+#[derive(Default)]
+pub(super) struct Peers {
+    up_sources: Vec<HistorySource>,
+    down_nodes: Vec<NodeId>,
+    /// A majority has each archived time, so the peers that are up cannot show that one is gone.
+    is_majority_down: bool,
+    /// The number of local files of the partition that were found damaged.
+    lost_file_count: u64,
+}
+
+impl Peers {
+    pub fn list(host: &HostState, partition: PartitionId) -> Self {
+        let metadata = host.cluster.get_metadata();
+        let nodes = metadata.list_archivers(partition).filter(|node| *node != host.cluster.node_id);
+        let (down_nodes, up_nodes): (Vec<_>, Vec<_>) = nodes.partition(|node| host.history_client.is_node_down(*node));
+        Self {
+            up_sources: up_nodes.into_iter().map(|node| HistorySource::new(node, partition)).collect(),
+            is_majority_down: down_nodes.len() > metadata.get_archive_replicas(partition).len() / 2,
+            down_nodes,
+            lost_file_count: host.history.get_files(partition).lost_file_count,
+        }
+    }
+
+    /// Returns the replies of the peers that are up, and whether they stand for all copies.
+    pub async fn call_all<Reply, Call: Future<Output = Result<Reply, Refusal>>>(
+        &self,
+        call: impl Fn(HistorySource) -> Call,
+    ) -> (Vec<(HistorySource, Reply)>, bool) {
+        let calls = self.up_sources.iter().map(|source| tokio::time::timeout(LONG_CALL_TIMEOUT, call(*source)));
+        let results = futures::future::join_all(calls).await;
+        let replies = self.up_sources.iter().zip(results);
+        let replies = Vec::from_iter(replies.filter_map(|(source, result)| Some((*source, result.ok()?.ok()?))));
+        let is_conclusive = replies.len() == self.up_sources.len() && !self.is_majority_down;
+        (replies, is_conclusive)
+    }
+}
+
+/// The peers of the last comparison that found nothing missing. Its `down_nodes` were down in all such comparisons.
+#[derive(Default)]
+pub(super) struct Completeness(Mutex<Option<Peers>>);
+
+impl Completeness {
+    pub fn is_complete(&self, host: &HostState, partition: PartitionId) -> bool {
+        let lost_file_count = host.history.get_files(partition).lost_file_count;
+        let mut comparison = self.0.lock();
+        comparison.take_if(|peers| {
+            peers.lost_file_count != lost_file_count
+                || peers.down_nodes.iter().any(|node| !host.history_client.is_node_down(*node))
+        });
+        comparison.is_some()
+    }
+
+    pub fn record_comparison(&self, mut peers: Peers) {
+        let mut comparison = self.0.lock();
+        if let Some(previous) = comparison.as_ref().filter(|other| other.lost_file_count == peers.lost_file_count) {
+            peers.down_nodes.retain(|node| previous.down_nodes.contains(node));
+        }
+        *comparison = Some(peers);
+    }
+
+    /// Records that no peer can have a time that is missing now.
+    pub fn record_full_coverage(&self, host: &HostState, partition: PartitionId) {
+        let lost_file_count = host.history.get_files(partition).lost_file_count;
+        *self.0.lock() = Some(Peers { lost_file_count, ..Peers::default() });
+    }
+
+    pub fn clear(&self) {
+        *self.0.lock() = None;
+    }
+}

@@ -1,0 +1,92 @@
+//! Copies the held changes of a table that a replica lacks from the other replicas of its log.
+//!
+//! A checkpoint has only the changes that were in memory. A replica that starts from another one's checkpoint therefore
+//! lacks those that were spilled, which a view that is down or a subscriber that is away still needs.
+
+use std::sync::Arc;
+
+use tidemark_protocol::replica::Refusal;
+use tidemark_repr::Timestamp;
+use tidemark_runtime::timing::BACKGROUND_INTERVAL;
+use tokio::sync::Semaphore;
+
+use super::archiver::{COPY_INTERVAL, record_copy_error};
+use super::completeness::{Completeness, Peers};
+use super::copier::fetch_file_changes;
+use crate::host::{HostState, Replica};
+
+/// A hold that moves with the clock overtakes a copy that starts at it. This much later, there is time for a request.
+const EXPIRY_MARGIN_MS: u64 = 2000;
+
+/// Returns the time after which the holds need every change of the table `replica`.
+fn get_held_since(host: &HostState, replica: &Replica) -> Timestamp {
+    let created_at = host.cluster.get_metadata().catalog.get_item(replica.id.collection).map(|item| item.created_at);
+    host.cluster.compaction.borrow().get_partition_since(replica.id).max(created_at.unwrap_or(Timestamp::MAX))
+}
+
+/// Returns whether `replica` has every held change, in memory or in files.
+pub(super) fn has_held_changes(host: &HostState, replica: &Replica) -> bool {
+    let memory_since = replica.store.get_since();
+    host.history.get_files(replica.id).extend_since(memory_since) <= get_held_since(host, replica)
+}
+
+/// Returns once no peer has a held change that `replica` lacks, and `completeness` says so.
+pub(super) async fn copy_held_changes(
+    host: Arc<HostState>,
+    replica: Arc<Replica>,
+    slots: Arc<Semaphore>,
+    completeness: Arc<Completeness>,
+) {
+    let mut interval = COPY_INTERVAL;
+    loop {
+        let (slot, peers) = (slots.acquire().await, Peers::list(&host, replica.id));
+        let mut result = copy_changes_after(&host, &replica, &peers, get_held_since(&host, &replica)).await;
+        if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Refusal::Compacted { .. }))) {
+            let since = get_held_since(&host, &replica).saturating_add(EXPIRY_MARGIN_MS);
+            result = copy_changes_after(&host, &replica, &peers, since).await.map(|_| false);
+        }
+        drop(slot);
+        match result {
+            Ok(true) => return completeness.record_comparison(peers),
+            Ok(false) => interval = COPY_INTERVAL,
+            Err(error) => record_copy_error(replica.id, &error, &mut interval),
+        }
+        let has_disk_failed = interval.get_delay() > COPY_INTERVAL.get_delay();
+        tokio::time::sleep(if has_disk_failed { interval.get_delay() } else { BACKGROUND_INTERVAL }).await;
+    }
+}
+
+/// Copies the missing changes after `cursor`. Returns false if a peer that did not answer may have more of them.
+async fn copy_changes_after(
+    host: &HostState,
+    replica: &Replica,
+    peers: &Peers,
+    mut cursor: Timestamp,
+) -> anyhow::Result<bool> {
+    let (client, mut is_complete) = (&host.history_client, true);
+    loop {
+        let (memory_since, files) = (replica.store.get_since(), host.history.get_files(replica.id));
+        cursor = cursor.max(files.truncated_since);
+        if cursor >= memory_since {
+            return Ok(is_complete);
+        }
+        cursor = files.list_changes_from(cursor + 1).last().map_or(cursor, |(_, times)| times.end - 1);
+        let own_since = files.find_changes_since(cursor).map_or(memory_since, |since| since.min(memory_since));
+        drop(files);
+        if cursor >= own_since {
+            continue;
+        }
+        let (replies, is_conclusive) = peers.call_all(|source| client.fetch_since(source, cursor)).await;
+        let best = replies.into_iter().filter_map(|(source, since)| Some((since?, source))).min_by_key(|best| best.0);
+        is_complete &= is_conclusive || best.is_some_and(|(since, _)| since == cursor);
+        cursor = match best.filter(|(since, _)| *since < own_since) {
+            Some((since, source)) => {
+                let changes = fetch_file_changes(client, source, since, own_since + 1).await?;
+                let last_timestamp = changes.upper - 1;
+                host.history.write_changes(replica.id, since, changes).await?;
+                last_timestamp
+            }
+            None => own_since,
+        };
+    }
+}

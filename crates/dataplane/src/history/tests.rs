@@ -1,0 +1,70 @@
+use tidemark_client::ClusterView;
+use tidemark_protocol::history::{Extent, HistoryOperation, HistoryReply, HistoryRequest};
+use tidemark_repr::{CollectionId, Datum, NodeId, PartitionId, Row, SqlError, SqlState, UpdateBatch};
+use tidemark_runtime::{Network, NetworkConfig};
+use tidemark_store::{Changes, Selection};
+use tokio::sync::watch;
+
+use super::*;
+use crate::{HostConfig, PartitionHost};
+
+const PARTITION: PartitionId = PartitionId::new(CollectionId(1), 0);
+
+/// Returns a batch with `diff` times one error and a row of 1 MB for each of `keys`.
+fn build_batch(timestamp: u64, keys: std::ops::Range<i64>, diff: i64) -> UpdateBatch {
+    let text = "x".repeat(1_000_000);
+    let rows = keys.map(|key| (Row::pack([Datum::Int(key), Datum::Text(&text)]), diff)).collect();
+    UpdateBatch { timestamp, rows, errors: vec![(SqlError::internal("e"), diff)] }
+}
+
+/// Returns the keys in the snapshot at `timestamp`, and its number of errors.
+async fn read_snapshot(host: &PartitionHost, timestamp: u64) -> (Vec<i64>, i64) {
+    let (mut keys, mut error_count, mut next) = (Vec::new(), 0, Some(HistoryOperation::OpenSnapshot(timestamp)));
+    while let Some(operation) = next {
+        let request = HistoryRequest { partition: PARTITION, process_nonce: None, operation };
+        let reply = HistoryServer::handle_request(host.state.clone(), request).await.unwrap();
+        let HistoryReply::Rows(batch, cursor) = reply else { panic!("unexpected reply {reply:?}") };
+        assert_eq!(batch.timestamp, timestamp);
+        keys.extend(batch.rows.iter().map(|(row, diff)| (row.iter().next().unwrap().as_int().unwrap(), diff)));
+        error_count += batch.errors.iter().map(|(_, diff)| diff).sum::<i64>();
+        next = cursor.map(HistoryOperation::ContinueScan);
+    }
+    tidemark_repr::consolidate(&mut keys);
+    assert!(keys.iter().all(|(_, diff)| *diff == 1), "{keys:?}");
+    (keys.into_iter().map(|(key, _)| key).collect(), error_count)
+}
+
+#[tokio::test]
+async fn a_large_snapshot_is_served_without_the_memory_of_reads() {
+    let cluster = ClusterView {
+        node_id: NodeId(1),
+        network: Network::bind(NetworkConfig::for_loopback("node", "test")).await.unwrap(),
+        metadata: watch::Sender::default().subscribe(),
+        published: watch::Sender::default().subscribe(),
+        compaction: watch::Sender::default().subscribe(),
+        summary: watch::Sender::default().subscribe(),
+        pace: watch::Sender::default().subscribe(),
+        fallbacks: Default::default(),
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let host = PartitionHost::start(cluster, HostConfig::default(), directory.path()).unwrap();
+    let files = &host.state.history;
+    let writer = files.write_batches(None, vec![build_batch(10, 0..34, 1)]).await.unwrap();
+    files.finish_file(writer, PARTITION, Extent::new_snapshot(10)).await.unwrap();
+    let batches = vec![build_batch(12, 0..2, -1), build_batch(14, 34..36, 1), build_batch(16, 2..3, -1)];
+    files.write_changes(PARTITION, 10, Changes { batches, upper: 20 }).await.unwrap();
+    host.state.read_limits.account.set_adopted_bytes(3 << 30);
+    let refusal = host.state.open_local_scan(PARTITION, None, 15, &Selection::All).await.err();
+    assert!(
+        matches!(refusal, Some(tidemark_protocol::replica::Refusal::Failed(error)) if error.state == SqlState::OUT_OF_MEMORY)
+    );
+    assert_eq!(read_snapshot(&host, 15).await, (Vec::from_iter(2..36), 1));
+
+    // Before a replica's since and without a snapshot file, the spilled changes are undone.
+    let batches = vec![build_batch(32, 0..36, -1), build_batch(34, 50..51, 1)];
+    files.write_changes(PARTITION, 30, Changes { batches, upper: 41 }).await.unwrap();
+    let hosted = host.create_partition(PARTITION, vec![0], 40);
+    hosted.append(build_batch(40, 50..52, 1));
+    hosted.advance_upper(41);
+    assert_eq!(read_snapshot(&host, 31).await, (Vec::from_iter((0..36).chain([51])), 1));
+}
