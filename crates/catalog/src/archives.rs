@@ -5,6 +5,7 @@
 
 use tidemark_repr::{LogId, NodeId, PartitionId, Stage};
 
+use crate::layout::Generation;
 use crate::metadata::Metadata;
 use crate::{Catalog, Item};
 
@@ -30,6 +31,17 @@ impl Metadata {
         let item = self.catalog.get_item(partition.collection).filter(|_| partition.stage == Stage::Output)?;
         let is_known = partition.generation == 0 || self.get_generation(partition).is_some();
         item.list_archives().nth(partition.index as usize).filter(|_| is_known && !is_split)
+    }
+
+    /// Returns the first later generation that reads the archive, if `partition` is an output that is split and so cannot.
+    /// Such an output remains for a while after `SET (RETAIN HISTORY ...)`.
+    pub fn find_archived_successor(&self, partition: PartitionId) -> Option<&Generation> {
+        self.catalog.get_item(partition.collection)?.list_archives().next()?;
+        let generations = self.layouts.get(&partition.collection)?.list_generations().iter();
+        let mut generations = generations.skip_while(|generation| generation.id != partition.generation);
+        let is_split = |generation: &Generation| generation.count_partitions(Stage::Output) > 1;
+        generations.next().filter(|generation| partition.stage == Stage::Output && is_split(generation))?;
+        generations.find(|generation| !is_split(generation))
     }
 
     /// Returns the log whose replicas keep `archive`.

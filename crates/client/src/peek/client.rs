@@ -45,6 +45,7 @@ impl PeekClient {
         PeekCall {
             client: self.0.clone(),
             timestamp,
+            routing_timestamp: timestamp,
             mailbox: Arc::new(Mailbox::new(peeks.len())),
             peeks: Arc::new(peeks),
             split: None,
@@ -85,6 +86,8 @@ struct Retry {
 pub struct PeekCall {
     client: Arc<ClientState>,
     timestamp: Timestamp,
+    /// Selects the generations of views. It exceeds `timestamp` if only a later generation can read that from an archive.
+    routing_timestamp: Timestamp,
     peeks: Arc<Vec<Peek>>,
     /// Set if `peeks` are the parts of the caller's peeks.
     split: Option<SplitPeeks>,
@@ -155,7 +158,7 @@ impl PeekCall {
     /// Returns the start time of the call.
     fn send_first_requests(&mut self) -> Instant {
         let (routing, started_at) = (self.client.cluster.load_routing(), Instant::now());
-        if let Some((split, parts)) = SplitPeeks::split_call(&routing.metadata, self.timestamp, &self.peeks) {
+        if let Some((split, parts)) = SplitPeeks::split_call(&routing.metadata, self.routing_timestamp, &self.peeks) {
             self.split = Some(split);
             self.replace_peeks(Arc::new(parts));
         }
@@ -196,7 +199,16 @@ impl PeekCall {
         events.into_iter().for_each(|event| self.apply_event(event, now));
         let routing = self.client.cluster.load_routing();
         let is_retired = |index: u32| routing.metadata.is_retired(self.peeks[index as usize].partition);
-        if self.mailbox.list_missing_indexes().into_iter().any(is_retired) {
+        let missing_indexes = self.mailbox.list_missing_indexes();
+        let successor_starts = missing_indexes.iter().filter_map(|index| {
+            let partition = self.peeks[*index as usize].partition;
+            let refusal = find_final_refusal(&routing.metadata, partition, &self.retries[*index as usize].refusals);
+            refusal.filter(|refusal| matches!(refusal, Refusal::Compacted { .. }))?;
+            routing.metadata.find_archived_successor(partition)?.valid_from
+        });
+        let routing_timestamp = successor_starts.fold(self.routing_timestamp, Ord::max);
+        if routing_timestamp > self.routing_timestamp || missing_indexes.into_iter().any(is_retired) {
+            self.routing_timestamp = routing_timestamp;
             self.restart_call();
             return Ok(());
         }
@@ -264,6 +276,9 @@ impl PeekCall {
             }
         }
         match find_final_refusal(metadata, peek.partition, &retry.refusals) {
+            // The successor reads the archive once it has hydrated.
+            Some(Refusal::Compacted { .. })
+                if metadata.find_archived_successor(peek.partition).is_some_and(|next| next.valid_from.is_none()) => {}
             Some(Refusal::Compacted { since }) => {
                 return Err(build_compacted_error(
                     &metadata.catalog,

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamRequest, StreamSource, StreamStart, measure_credit_bytes};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{NodeId, Timestamp, UpdateBatch, planted, prefetch_value};
+use tidemark_repr::{NodeId, PartitionId, Timestamp, UpdateBatch, planted, prefetch_value};
 
 use super::generations::InputResolver;
 use super::merger::Merger;
@@ -320,10 +320,14 @@ impl ConsumerState {
             return None;
         }
         if let Some(refusal) = find_final_refusal(&context.routing.metadata, *partition, refusals) {
+            let (refusal, partition) = (refusal.clone(), *partition);
+            if matches!(refusal, Refusal::Compacted { .. }) && self.defer_compacted_error(index, partition, context) {
+                return None;
+            }
             let timestamp = self.merger.get_resume_point(index).get_since();
             self.failure = match refusal {
-                &Refusal::Compacted { since } => Some(StreamError::Compacted { collection, timestamp, since }),
-                Refusal::Failed(error) => Some(StreamError::Failed(error.clone())),
+                Refusal::Compacted { since } => Some(StreamError::Compacted { collection, timestamp, since }),
+                Refusal::Failed(error) => Some(StreamError::Failed(error)),
                 Refusal::Unavailable => None,
             };
             return None;
@@ -332,6 +336,16 @@ impl ConsumerState {
         // `refusals` has the latest last, so the replicas take turns.
         let find_refusal = |node| refusals.iter().position(|(refuser, _)| *refuser == node);
         replicas.min_by_key(|(rank, node)| (find_refusal(*node), *rank)).map(|(_, node)| node)
+    }
+
+    /// Returns whether the stream continues for now, although the source at `index` has reached a compacted time.
+    fn defer_compacted_error(&mut self, index: usize, partition: PartitionId, context: &CheckContext<'_>) -> bool {
+        // The times before a gap are readable, so the other sources first get as far as this one.
+        if self.merger.find_received_upper() < Some(self.merger.get_frontier(index)) {
+            return true;
+        }
+        let Some(successor) = context.routing.metadata.find_archived_successor(partition) else { return false };
+        successor.valid_from.is_none_or(|start| self.resolver.skip_generations(self.sources[index].input_index, start))
     }
 
     /// Counts this check, and returns a replica to switch to if the current one is silent, lags or is in the other lane.

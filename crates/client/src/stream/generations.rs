@@ -11,16 +11,27 @@ pub(super) struct InputResolver {
     inputs: Vec<StreamSource>,
     /// The metadata version in which the last result holds for all later times.
     settled_version: Option<u64>,
+    /// For each input, the time before which no generation's interval is used.
+    min_frontiers: Vec<Timestamp>,
 }
 
 impl InputResolver {
     pub fn new(inputs: Vec<StreamSource>) -> Self {
-        Self { inputs, settled_version: None }
+        Self { min_frontiers: vec![0; inputs.len()], inputs, settled_version: None }
     }
 
     /// Returns whether [`Self::resolve_inputs`] would repeat its last result.
     pub fn is_settled(&self, metadata: &Metadata) -> bool {
         self.settled_version == Some(metadata.version)
+    }
+
+    /// Resolves the input at `input_index` to the generation that starts at `valid_from` also for earlier times. Returns
+    /// false if the input names one generation.
+    pub fn skip_generations(&mut self, input_index: usize, valid_from: Timestamp) -> bool {
+        self.min_frontiers[input_index] = valid_from.max(self.min_frontiers[input_index]);
+        self.settled_version = None;
+        let partition = self.inputs[input_index].partition;
+        partition == partition.get_logical_id()
     }
 
     /// Returns the sources of the updates from `frontier` on, each with the index of its input.
@@ -30,7 +41,7 @@ impl InputResolver {
         self.settled_version = is_current.then_some(metadata.version);
         let mut sources = Vec::new();
         for (index, input) in self.inputs.iter().enumerate() {
-            let partitions = metadata.resolve_partition(input.partition, frontier);
+            let partitions = metadata.resolve_partition(input.partition, frontier.max(self.min_frontiers[index]));
             sources.extend(partitions.map(|partition| (StreamSource { partition, ..input.clone() }, index)));
         }
         sources

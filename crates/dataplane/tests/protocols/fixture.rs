@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
+use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
 use tidemark_catalog::{CatalogOp, ItemKind, MaterializedView, QualifiedName};
 use tidemark_client::ClusterView;
 use tidemark_dataplane::{HostConfig, HostedPartition, PartitionHost};
@@ -180,6 +180,16 @@ impl Deployment {
     pub fn publish_timestamp(&self, timestamp: Timestamp) {
         self.published.send_modify(|published| published.timestamp = timestamp);
         self.pace.send_modify(|pace| (pace.latest, pace.overdue) = (timestamp, timestamp.saturating_sub(100)));
+    }
+
+    /// Gives the view `partition` an archive on `nodes`, and holds its times from `since` on.
+    pub fn retain_history(&self, partition: PartitionId, nodes: &[u32], since: Timestamp) {
+        self.apply_operation(CatalogOp::SetRetainHistory { id: partition.collection, retain_history_ms: 1000 });
+        let log = LogDescriptor { replicas: nodes.iter().copied().map(NodeId).collect(), ..LogDescriptor::default() };
+        self.apply_change(MetadataChange::SetLog(Metadata::DEFAULT_LOG, log));
+        let retention = Hold::new(HoldKind::Retention, partition.collection, since);
+        let holds = vec![Hold::new_global(HoldKind::Standing, since), retention];
+        self.compaction.send_replace(Arc::new(Compaction::new(holds, 0)));
     }
 
     pub fn allow_compaction(&self, since: Timestamp, index_since: Timestamp, snapshots: Vec<Timestamp>) {

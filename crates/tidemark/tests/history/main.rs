@@ -4,6 +4,7 @@ mod archives;
 #[path = "../common/mod.rs"]
 mod common;
 mod limits;
+mod replacements;
 
 use std::path::PathBuf;
 
