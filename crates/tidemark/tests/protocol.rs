@@ -231,18 +231,21 @@ async fn the_error_of_a_changed_result_type_names_the_routine_that_drivers_expec
 
 #[tokio::test]
 async fn an_interrupted_commit_shows_no_unpublished_timestamp() {
-    let flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
-    let cluster = TestCluster::start(&[&flags[..], &["--set=coordinator.tick=200ms"]].concat());
+    let cluster = TestCluster::start_small();
     let (writer, reader) = (cluster.connect(0).await, cluster.connect(0).await);
     common::query_rows(&writer, "CREATE TABLE gates (id int); CREATE MATERIALIZED VIEW open AS TABLE gates").await;
-    common::query_rows(&writer, "TABLE open").await;
-    // The publication of each cut waits for this worker.
-    cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
-    writer.simple_query("SET statement_timeout = 500").await.unwrap();
-    if let Err(error) = writer.simple_query("INSERT INTO gates VALUES (1)").await {
-        assert!(matches!(error.code().unwrap().code(), "40003" | "57014"), "{error:?}");
+    let worker = cluster.get_node("compute-0");
+    for _ in 0..4 {
+        // Once the worker has kept up for a while, the publication of a cut waits about 100 ms for it.
+        common::query_rows(&writer, "TABLE open").await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        common::query_rows(&writer, "BEGIN; INSERT INTO gates VALUES (1); SET LOCAL statement_timeout = 50").await;
+        worker.send_signal(libc::SIGSTOP);
+        if let Err(error) = writer.simple_query("COMMIT").await {
+            assert!(matches!(error.code().unwrap().code(), "40003" | "57014"), "{error:?}");
+        }
+        let commit_timestamp = common::query_integer(&writer, "SHOW last_commit_timestamp").await;
+        assert!(commit_timestamp <= common::query_integer(&reader, "SELECT mz_now()").await);
+        worker.send_signal(libc::SIGCONT);
     }
-    common::query_rows(&writer, "SET statement_timeout = 0").await;
-    let commit_timestamp = common::query_integer(&writer, "SHOW last_commit_timestamp").await;
-    assert!(commit_timestamp <= common::query_integer(&reader, "SELECT mz_now()").await);
 }
