@@ -113,3 +113,13 @@ async fn an_omitted_added_column_keeps_its_value_whatever_the_default_is_in_the_
     let hours = query_rows(&client, "SELECT id, extract(hour FROM c) FROM t ORDER BY id").await;
     assert_eq!(hours, ["1|21", "2|12", "3|21", "4|12"]);
 }
+
+#[tokio::test]
+async fn values_of_any_size_count_toward_the_row_limit() {
+    let (_cluster, client) = start_with_table("a text, b text, c text").await;
+    copy_changes(&client, "t (id, a)", &format!("U,1,{}", "x".repeat(13 << 20))).await.unwrap();
+    let change = format!("U,1,{}", "x".repeat(2 << 20));
+    copy_changes(&client, "t (id, b)", &change).await.unwrap();
+    assert_eq!(copy_changes(&client, "t (id, c)", &change).await.unwrap_err(), "54000");
+    assert_eq!(common::query_error(&client, "UPDATE t SET c = b").await.0, "54000");
+}

@@ -17,7 +17,7 @@ use tidemark_sql::plan::CopyFromPlan;
 
 use super::Transaction;
 use super::copy::RowCompleter;
-use super::table_writer::{TableWriter, get_small_value_bytes, get_table, measure_large_values};
+use super::table_writer::{SMALL_VALUE_BYTES, TableWriter, get_table, list_value_sizes};
 use crate::{ReadSource, StatementContext};
 
 impl Transaction {
@@ -32,7 +32,7 @@ impl Transaction {
         let table = get_table(&plan.table)?;
         let kept_columns: Vec<usize> =
             (0..table.columns.len()).filter(|column| !plan.columns.contains(column)).collect();
-        let may_exceed_row_limit = !kept_columns.is_empty() && has_large_value(table, rows);
+        let may_exceed_row_limit = !kept_columns.is_empty() && has_large_value(rows);
         if !may_exceed_row_limit
             && are_defaults_padding(table, &kept_columns, context)
             && !table.checks.iter().any(|check| needs_old_row(check, &kept_columns))
@@ -122,10 +122,9 @@ fn are_defaults_padding(table: &Table, kept_columns: &[usize], context: &Stateme
     })
 }
 
-fn has_large_value(table: &Table, rows: &RowBatch) -> bool {
-    let small_bytes = get_small_value_bytes(table);
-    rows.get_byte_size() > small_bytes
-        && rows.iter().any(|(row, _)| row.as_bytes().len() > small_bytes && measure_large_values(table, row) > 0)
+fn has_large_value(rows: &RowBatch) -> bool {
+    let mut large_rows = rows.iter().filter(|(row, _)| row.as_bytes().len() > SMALL_VALUE_BYTES);
+    large_rows.any(|(row, _)| list_value_sizes(row).any(|size| size > SMALL_VALUE_BYTES))
 }
 
 /// Returns whether `check` can fail for a merged row although the old row passed it when it was written.

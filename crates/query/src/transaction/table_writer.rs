@@ -12,8 +12,11 @@ use tidemark_repr::{
 
 use crate::StatementContext;
 
-/// The largest size of a row, as [`measure_large_values`] counts it.
+/// The largest size of a row, in which each value counts as at least [`SMALL_VALUE_BYTES`].
 const MAX_ROW_BYTES: usize = 16 << 20;
+/// The size that every row reserves for each value, so that an upsert of such values keeps it within the limit whatever
+/// the other columns hold. It covers the usual values of a feed, and a fifth of the limit in the widest table.
+pub(super) const SMALL_VALUE_BYTES: usize = 2 << 10;
 /// Values in error details are cut to this many characters.
 const MAX_DETAIL_VALUE_LENGTH: usize = 64;
 
@@ -66,11 +69,7 @@ impl<'a> TableWriter<'a> {
     /// Checks and writes `row`, which decodes to `datums`.
     pub(super) fn upsert_row(&mut self, row: &RowRef, datums: &[Datum<'_>]) -> SqlResult<()> {
         self.check_row(datums)?;
-        let byte_size = row.as_bytes().len();
-        if byte_size > MAX_ROW_BYTES && measure_large_values(self.table, row) > MAX_ROW_BYTES {
-            let message = format!("a row of {byte_size} bytes exceeds the limit of {MAX_ROW_BYTES} bytes");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
+        check_row_size(row, datums.len())?;
         push_change(&mut self.partitions, self.table, datums, row, UPSERT);
         Ok(())
     }
@@ -112,17 +111,24 @@ impl<'a> TableWriter<'a> {
     }
 }
 
-/// Returns the size up to which a value of `table` is small. A row of only small values is within the limit.
-pub(super) fn get_small_value_bytes(table: &Table) -> usize {
-    MAX_ROW_BYTES / table.columns.len()
+#[inline]
+fn check_row_size(row: &RowRef, column_count: usize) -> SqlResult<()> {
+    if row.as_bytes().len() + column_count * SMALL_VALUE_BYTES <= MAX_ROW_BYTES {
+        return Ok(());
+    }
+    let byte_size: usize = list_value_sizes(row).map(|size| size.max(SMALL_VALUE_BYTES)).sum();
+    if byte_size <= MAX_ROW_BYTES {
+        return Ok(());
+    }
+    let message = format!("a row of {byte_size} bytes exceeds the limit of {MAX_ROW_BYTES} bytes");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+        .with_detail(format!("Each value counts as at least {SMALL_VALUE_BYTES} bytes.")))
 }
 
-/// Returns the size of the values of `row` that are not small. Only they count toward the limit, so an upsert of small
-/// values keeps a row within it, whatever the other columns hold.
-pub(super) fn measure_large_values(table: &Table, row: &RowRef) -> usize {
+/// Returns the encoded size of each value of `row`.
+pub(super) fn list_value_sizes(row: &RowRef) -> impl Iterator<Item = usize> {
     let mut values = row.iter();
-    let sizes = std::iter::from_fn(|| values.next_encoded()).map(|value| value.as_bytes().len());
-    sizes.filter(|size| *size > get_small_value_bytes(table)).sum()
+    std::iter::from_fn(move || values.next_encoded()).map(|value| value.as_bytes().len())
 }
 
 #[inline]
