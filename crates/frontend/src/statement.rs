@@ -202,9 +202,14 @@ impl Compiled {
 
     /// Returns whether the result is the same for every catalog and timestamp, as for `SELECT 1`.
     pub fn is_constant(&self) -> bool {
+        // The binder folds `current_schema()` and casts to `regnamespace` or `regclass` to constants.
+        let ignores_catalog = self.footprint.as_ref().is_some_and(Footprint::is_empty);
         match &self.action {
-            Action::Empty | Action::Session(_) | Action::Execute { .. } => true,
-            Action::Select(select) => !self.needs_timestamp() && select.query.get_system_relations().is_empty(),
+            Action::Empty | Action::Session(_) => true,
+            Action::Execute { .. } => ignores_catalog,
+            Action::Select(select) => {
+                ignores_catalog && !self.needs_timestamp() && select.query.get_system_relations().is_empty()
+            }
             _ => false,
         }
     }

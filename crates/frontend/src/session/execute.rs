@@ -56,12 +56,17 @@ impl Session {
         {
             return self.defer_read(portal).await;
         }
-        self.run_pending_reads(matches!(command, Some(SessionCommand::Commit | SessionCommand::Rollback))).await?;
+        let ends_transaction = matches!(command, Some(SessionCommand::Commit | SessionCommand::Rollback));
+        self.run_pending_reads(ends_transaction).await?;
+        if !ends_transaction {
+            self.start_bound_queries().await?;
+        }
         self.mark_active(compiled);
         let source = match (std::mem::replace(&mut portal.state, PortalState::Finished(None)), command) {
             (PortalState::Unstarted, Some(command)) => self.execute_command(command, compiled).await?,
             (PortalState::Unstarted, None) => Box::pin(self.start_statement(portal, position)).await?,
             (PortalState::Running(source), _) => Some(source),
+            (PortalState::Failed(error), _) => return Err(error),
             (PortalState::Finished(Some(tag)), _) => Some(RowSource::new(None, [], tag)),
             (PortalState::Finished(None), _) => {
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run"));
@@ -94,7 +99,7 @@ impl Session {
             Action::Mutate { mutation, tag } => {
                 return self.execute_mutation(prepared, parameters, mutation, *tag, position).await;
             }
-            Action::CopyFrom(plan) => self.execute_copy_from(prepared, plan, position).await?,
+            Action::CopyFrom(_) => self.execute_copy_from(prepared, position).await?,
             Action::CopyTo { options, .. } => {
                 let source = self.open_rows(prepared, parameters).await?;
                 self.copy_rows(source, options).await?;

@@ -134,7 +134,13 @@ impl Session {
                 self.run_pending_reads(false).await?;
                 self.statements.remove_statement(name);
             }
-            Target::Portal(name) => drop(self.portals.take_portal(name)),
+            Target::Portal(name) => {
+                // A named portal can outlive the failure of a pending read, by `ROLLBACK TO`.
+                if !name.is_empty() {
+                    self.run_pending_reads(false).await?;
+                }
+                drop(self.portals.take_portal(name));
+            }
         }
         self.connection.output.write_signal(Signal::CloseComplete);
         Ok(())

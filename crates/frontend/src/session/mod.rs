@@ -170,8 +170,8 @@ impl Session {
         self.is_skipping = false;
         let is_implicit = self.transaction.block == Block::Implicit;
         let mut result = self.run_pending_reads(is_implicit).await;
-        if result.is_ok() && is_implicit {
-            result = self.commit_transaction().await;
+        if result.is_ok() {
+            result = if is_implicit { self.commit_transaction().await } else { self.start_bound_queries().await };
         }
         if let Err(error) = result {
             Box::pin(self.report_error(error)).await?;

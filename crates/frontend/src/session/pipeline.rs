@@ -30,6 +30,8 @@ pub struct PendingRead {
     formats: Formats,
     /// The size of the output that precedes the result.
     output_offset: usize,
+    /// The unnamed statement at that point. If the query fails, a later `Parse` must not have replaced it.
+    unnamed_statement: Option<Arc<Prepared>>,
 }
 
 impl PendingRead {
@@ -53,6 +55,7 @@ impl Session {
             parameters: std::mem::take(&mut portal.parameters),
             formats: std::mem::take(&mut portal.formats),
             output_offset: self.connection.output.get_byte_size(),
+            unnamed_statement: self.statements.find_unnamed_statement(),
         });
         if self.pending_reads.len() == MAX_PENDING_READ_COUNT || self.connection.is_output_full() {
             Box::pin(self.run_pending_reads(false)).await?;
@@ -73,13 +76,18 @@ impl Session {
             return Ok(());
         }
         let mut reads = std::mem::take(&mut self.pending_reads);
-        let result = Box::pin(self.run_reads(&mut reads, is_final)).await;
+        let mut sent_count = 0;
+        let result = Box::pin(self.run_reads(&mut reads, is_final, &mut sent_count)).await;
+        if let Some(failed_read) = reads.get_mut(sent_count) {
+            self.statements.restore_unnamed_statement(failed_read.unnamed_statement.take());
+        }
         reads.clear();
         self.pending_reads = reads;
         result
     }
 
-    async fn run_reads(&mut self, reads: &mut [PendingRead], is_final: bool) -> SqlResult<()> {
+    /// Runs `reads`, and counts in `sent_count` those whose results it has written.
+    async fn run_reads(&mut self, reads: &mut [PendingRead], is_final: bool, sent_count: &mut usize) -> SqlResult<()> {
         let start = Instant::now();
         self.mark_active(&reads[0].prepared.compiled);
         let base_offset = reads[0].output_offset;
@@ -88,12 +96,20 @@ impl Session {
         self.send_prefetch(reads.iter().map(PendingRead::as_request), is_final);
         let mut retries = self.count_snapshot_retries();
         let (results, failure, catalog) = loop {
-            let plans = reads.iter().map(|read| read.prepared.compiled.as_ref());
-            let snapshot = self.select_read_snapshot(plans, is_final).await?;
+            let snapshot = self.select_read_snapshot(reads.iter().map(PendingRead::get_plan), is_final).await?;
             let failure = self.run_computation(|session| session.recompile_reads(reads, &snapshot.catalog)).await?;
             let valid_reads = &reads[..failure.as_ref().map_or(reads.len(), |(index, _)| *index)];
+            // A new plan can read other kinds of relations than the first one. The next iteration pins a snapshot.
+            if self.transaction.snapshot.is_none() && valid_reads.iter().any(|read| read.get_plan().needs_timestamp()) {
+                continue;
+            }
+            let mut system_rows = Vec::new();
+            for compiled in valid_reads.iter().filter_map(|read| read.recompiled.as_ref()) {
+                let query = &compiled.as_select()?.query;
+                system_rows.extend(Box::pin(self.load_system_rows(query, &snapshot.catalog)).await?);
+            }
             let requests = valid_reads.iter().map(PendingRead::as_request);
-            let results = self.run_queries(requests, &snapshot, &[], scope).await;
+            let results = self.run_queries(requests, &snapshot, &system_rows, scope).await;
             if !self.discard_lost_snapshot(&mut retries, results.iter().find_map(|result| result.as_ref().err())) {
                 break (results, failure, snapshot.catalog);
             }
@@ -108,6 +124,7 @@ impl Session {
             copied_size = end;
             let rows = result.map_err(|error| self.redact_error(error, read.get_plan(), &catalog))?;
             self.send_result(read, rows).await?;
+            *sent_count += 1;
         }
         let end = failure.as_ref().map_or(later_output.len(), |(index, _)| reads[*index].output_offset - base_offset);
         self.connection.output.write_encoded(&later_output[copied_size..end]);

@@ -13,9 +13,11 @@ use tidemark_repr::{Column, Row, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::prepare::Prepared;
+use super::transaction::Block;
 use crate::build_limit_error;
 use crate::copy::CopyEncoder;
 use crate::protocol::{CommandTag, Formats, RowEncoding, Signal};
+use crate::statement::Action;
 use crate::subscribe::{Subscription, SubscriptionEncoder};
 use crate::threads::move_task;
 
@@ -36,6 +38,8 @@ pub struct Portal {
 pub enum PortalState {
     Unstarted,
     Running(RowSource),
+    /// A query that ran before its first `Execute`, which reports the error.
+    Failed(SqlError),
     /// A statement that returned rows has the tag that a further `Execute` repeats.
     Finished(Option<CommandTag>),
 }
@@ -44,6 +48,12 @@ impl Portal {
     /// Creates a portal that has not started.
     pub fn new(prepared: Arc<Prepared>, parameters: Row, formats: Formats) -> Self {
         Self { prepared, parameters, formats, state: PortalState::Unstarted }
+    }
+
+    /// Returns whether the portal has a query without side effects that has not run.
+    fn is_unstarted_query(&self) -> bool {
+        matches!((&self.state, &self.prepared.compiled.action),
+            (PortalState::Unstarted, Action::Select(select)) if select.effects.is_empty())
     }
 }
 
@@ -130,6 +140,13 @@ impl Portals {
         self.named.keys().cloned().collect()
     }
 
+    /// Returns the name of a query that has been bound and has not run.
+    pub fn find_unstarted_query(&self) -> Option<&str> {
+        let named = self.named.iter().map(|(name, portal)| (name.as_str(), portal));
+        let mut portals = self.unnamed.iter().map(|portal| ("", portal)).chain(named);
+        portals.find(|(_, portal)| portal.is_unstarted_query()).map(|(name, _)| name)
+    }
+
     /// Closes the named portals other than `names`.
     pub fn retain_named(&mut self, names: &[String]) {
         self.named.retain(|name, _| names.contains(name));
@@ -147,6 +164,32 @@ fn build_missing_error(name: &str) -> SqlError {
 }
 
 impl Session {
+    /// Runs the queries that have been bound and not executed. As in PostgreSQL, their rows must be those at `Bind`, so this
+    /// precedes every statement that can change them, and the `Sync` after which the client can start another session's.
+    pub(super) async fn start_bound_queries(&mut self) -> SqlResult<()> {
+        while self.transaction.block != Block::Failed
+            && let Some(name) = self.portals.find_unstarted_query().map(str::to_owned)
+        {
+            let mut portal = self.portals.take_portal(&name)?;
+            let result = Box::pin(self.open_bound_query(&portal.prepared, &portal.parameters)).await;
+            let is_interruption =
+                |error: &&SqlError| error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal();
+            let interruption = result.as_ref().err().filter(is_interruption).cloned();
+            portal.state = result.map_or_else(PortalState::Failed, PortalState::Running);
+            self.portals.restore_portal(&name, portal);
+            interruption.map_or(Ok(()), Err)?;
+        }
+        Ok(())
+    }
+
+    async fn open_bound_query(&mut self, prepared: &Prepared, parameters: &Row) -> SqlResult<RowSource> {
+        if self.needs_revocation_check() {
+            self.wait_and_fail_if_revoked(prepared).await?;
+        }
+        self.mark_active(&prepared.compiled);
+        self.open_rows(prepared, parameters).await
+    }
+
     /// Sends up to `row_limit` rows and the message that follows them. Returns whether the result has ended.
     pub(super) async fn send_rows(
         &mut self,
@@ -252,6 +295,7 @@ impl Session {
         let source = match &mut portal.state {
             PortalState::Running(source) => source,
             PortalState::Finished(_) => return Ok(VecDeque::new()),
+            PortalState::Failed(error) => return Err(error.clone()),
             PortalState::Unstarted => {
                 return Err(SqlError::unsupported("FETCH from a portal that has not been executed"));
             }

@@ -87,6 +87,17 @@ impl PreparedStatements {
         self.0.remove(name);
     }
 
+    /// Returns the unnamed statement, if it exists.
+    pub fn find_unnamed_statement(&self) -> Option<Arc<Prepared>> {
+        self.0.get("").cloned()
+    }
+
+    /// Undoes the changes to the unnamed statement since [`Self::find_unnamed_statement`] returned `prepared`.
+    pub fn restore_unnamed_statement(&mut self, prepared: Option<Arc<Prepared>>) {
+        self.remove_statement("");
+        self.0.extend(prepared.map(|prepared| (String::new(), prepared)));
+    }
+
     /// Removes all named statements.
     pub fn remove_named(&mut self) {
         self.0.retain(|name, _| name.is_empty());
@@ -153,7 +164,7 @@ impl Session {
                 let is_published = metadata.version <= self.frontend.node.control.get_published().metadata_version;
                 match self.compile_statement(parsed, &metadata.catalog, parameter_hints).await? {
                     Ok(compiled) if compiled.is_constant() => compiled,
-                    // This plan fixes no types, and is resolved again when the input has arrived.
+                    // This plan fixes no types, and is resolved again when the statement starts.
                     Ok(compiled) if is_published && matches!(compiled.action, Action::CopyFrom(_)) => compiled,
                     _ => {
                         let catalog = self.ask_oracle().await?.catalog;

@@ -138,7 +138,7 @@ impl Session {
             None => {
                 let compiled = prepared.compiled.get_row_source();
                 self.send_prefetch(std::iter::once(QueryRequest { compiled, parameters }), false);
-                (self.select_read_snapshot(std::iter::once(compiled), false).await?, None, ReadScope::Transaction)
+                (self.select_statement_snapshot(prepared).await?, None, ReadScope::Transaction)
             }
         };
         let compiled = self.run_computation(|session| session.resolve_plan(prepared, &snapshot.catalog)).await??;
@@ -156,6 +156,19 @@ impl Session {
             }
         }
         Ok(rows)
+    }
+
+    /// Returns the transaction's snapshot for the query of `prepared`, whose first plan may not have needed a timestamp.
+    async fn select_statement_snapshot(&mut self, prepared: &Prepared) -> SqlResult<StatementSnapshot> {
+        let snapshot = self.select_read_snapshot(std::iter::once(prepared.compiled.get_row_source()), false).await?;
+        if self.transaction.snapshot.is_some() {
+            return Ok(snapshot);
+        }
+        let compiled = self.run_computation(|session| session.resolve_plan(prepared, &snapshot.catalog)).await??;
+        match compiled.get_row_source() {
+            source if source.needs_timestamp() => self.select_read_snapshot(std::iter::once(source), false).await,
+            _ => Ok(snapshot),
+        }
     }
 
     /// Selects the time of a statement that reads outside the transaction's snapshot.

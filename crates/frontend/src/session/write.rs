@@ -3,6 +3,7 @@
 //! A write that is its own transaction commits before anything of its response is written, so a
 //! conflict can be retried without the client noticing.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::ReadReservation;
@@ -12,7 +13,7 @@ use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
 use tidemark_timeline::Backoff;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Session;
 use super::context::borrow_context;
@@ -24,10 +25,13 @@ use super::transaction::Block;
 use crate::build_limit_error;
 use crate::copy::{CopyInput, decode_rows, get_wire_format, resolve_encoding};
 use crate::protocol::{CommandTag, Request, build_violation};
-use crate::statement::Action;
+use crate::statement::{Action, Compiled};
 
 /// An autocommit statement that still conflicts after this time fails with 40001.
 pub(super) const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
+/// After this wait for the oracle, a `COPY` starts with the plan that it has, and fails at its end if its table is another.
+/// That is far above a round trip, and its commit needs no oracle.
+const COPY_ORACLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A statement that has conflicted for this long reserves its reads for each further attempt.
 const RESERVATION_DELAY: Duration = Duration::from_millis(500);
 /// A reservation lasts this long, plus twice the execution time of the last attempt. It ends earlier with its statement.
@@ -59,14 +63,11 @@ impl Session {
         Ok(Some(RowSource { has_taken_effect: true, ..RowSource::new(columns, result.returning, tag) }))
     }
 
-    /// Runs `COPY FROM STDIN`. It takes its snapshot only after all input has arrived.
-    pub(super) async fn execute_copy_from(
-        &mut self,
-        prepared: &Prepared,
-        plan: &CopyFromPlan,
-        position: Position,
-    ) -> SqlResult<()> {
+    /// Runs `COPY FROM STDIN`. Its start fixes the table and the columns. It takes its snapshot only after all input has arrived.
+    pub(super) async fn execute_copy_from(&mut self, prepared: &Prepared, position: Position) -> SqlResult<()> {
         self.check_writable("COPY FROM")?;
+        let prepared = &Prepared::new(prepared.parsed.clone(), self.resolve_copy_plan(prepared).await?);
+        let plan = get_copy_plan(&prepared.compiled)?;
         resolve_encoding(&plan.options)?;
         let field_count = plan.columns.len() + usize::from(plan.is_changes);
         self.connection.output.write_copy_in_response(get_wire_format(&plan.options), field_count);
@@ -76,6 +77,18 @@ impl Session {
         let result = self.execute_write(prepared, &Row::EMPTY, &data, position).await?;
         self.connection.output.write_counted_completion("COPY", result.row_count);
         Ok(())
+    }
+
+    /// Returns the plan of a `COPY FROM` that starts now.
+    async fn resolve_copy_plan(&mut self, prepared: &Prepared) -> SqlResult<Arc<Compiled>> {
+        if let Some(catalog) = self.find_catalog() {
+            return self.resolve_plan(prepared, catalog);
+        }
+        let reads = &self.frontend.reads;
+        match self.connection.wait_for(timeout(COPY_ORACLE_TIMEOUT, reads.acquire_read_snapshot())).await? {
+            Ok(snapshot) => self.resolve_plan(prepared, &snapshot.catalog),
+            Err(_) => Ok(prepared.get_replacement().unwrap_or_else(|| prepared.compiled.clone())),
+        }
     }
 
     async fn receive_copy_data(&mut self, memory: &MemoryReservation) -> SqlResult<Vec<u8>> {
@@ -219,6 +232,7 @@ impl Session {
                 self.connection.wait_for(work.execute_mutation(mutation, &context, source)).await
             }
             (Action::CopyFrom(plan), Some(work)) => {
+                let plan = &merge_copy_plans(get_copy_plan(&prepared.compiled)?, plan)?;
                 let time_zone = self.settings.bind_context.time_zone;
                 let rows = self.connection.run_interruptibly(|| decode_copy_data(plan, copy_data, time_zone))??;
                 let outcome = self.connection.wait_for(work.copy_rows(plan, &rows, &context, source)).await;
@@ -229,6 +243,22 @@ impl Session {
         let result = outcome.map_err(|error| add_wait_cause(error, &report))?;
         result.map_err(|error| self.redact_error(error, &compiled, &snapshot.catalog))
     }
+}
+
+fn get_copy_plan(compiled: &Compiled) -> SqlResult<&CopyFromPlan> {
+    match &compiled.action {
+        Action::CopyFrom(plan) => Ok(plan),
+        _ => Err(SqlError::internal("COPY FROM was compiled to another statement")),
+    }
+}
+
+/// Returns the plan that loads the fields of `initial` into the table of `latest`. An added column takes its default.
+fn merge_copy_plans(initial: &CopyFromPlan, latest: &CopyFromPlan) -> SqlResult<CopyFromPlan> {
+    if initial.table.id != latest.table.id {
+        let message = format!("table {} was dropped or hidden by another one during COPY", initial.table.name);
+        return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
+    }
+    Ok(CopyFromPlan { table: latest.table.clone(), ..initial.clone() })
 }
 
 fn decode_copy_data(plan: &CopyFromPlan, copy_data: &[u8], time_zone: TimeZone) -> SqlResult<RowBatch> {
