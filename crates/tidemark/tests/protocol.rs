@@ -249,3 +249,66 @@ async fn an_interrupted_commit_shows_no_unpublished_timestamp() {
         worker.send_signal(libc::SIGCONT);
     }
 }
+
+fn encode_parse(name: &str, sql: &str) -> Vec<u8> {
+    encode_message(b'P', &[name.as_bytes(), b"\0", sql.as_bytes(), &[0; 3]])
+}
+
+fn encode_bind(portal: &str, statement: &str) -> Vec<u8> {
+    encode_message(b'B', &[portal.as_bytes(), b"\0", statement.as_bytes(), &[0; 7]])
+}
+
+fn encode_execute(portal: &str) -> Vec<u8> {
+    encode_message(b'E', &[portal.as_bytes(), &[0; 5]])
+}
+
+impl<S: Read + Write> RawClient<S> {
+    /// Sends `messages` and `Sync`. Returns the last byte of each row, and the SQLSTATE of an error.
+    fn list_results(&mut self, messages: &[Vec<u8>]) -> Vec<String> {
+        let responses = self.exchange_messages(&[messages.concat(), encode_message(b'S', &[])].concat());
+        let to_result = |response: &String| match response.as_bytes()[0] {
+            b'D' => Some(response[response.len() - 1..].to_owned()),
+            b'E' => Some(response[3..].to_owned()),
+            _ => None,
+        };
+        responses.iter().filter_map(to_result).collect()
+    }
+}
+
+#[test]
+fn a_portal_returns_the_rows_at_its_bind() {
+    let cluster = TestCluster::start_small();
+    let (mut client, mut writer) = (connect_raw(&cluster), connect_raw(&cluster));
+    client.exchange_messages(&encode_query("CREATE TABLE tasks (n int); INSERT INTO tasks VALUES (1), (2)"));
+    client.list_results(&[
+        encode_parse("sum", "SELECT sum(n) FROM tasks"),
+        encode_parse("failing", "SELECT 1 / (n - 2) FROM tasks"),
+        encode_parse("delete", "DELETE FROM tasks"),
+    ]);
+    client.exchange_messages(&encode_query("BEGIN"));
+    assert!(client.list_results(&[encode_bind("first", "sum")]).is_empty());
+    writer.exchange_messages(&encode_query("INSERT INTO tasks VALUES (4)"));
+    assert_eq!(client.list_results(&[encode_execute("first")]), ["3"]);
+
+    client.exchange_messages(&encode_query("COMMIT"));
+    let binds = [encode_bind("second", "sum"), encode_bind("third", "failing"), encode_bind("", "delete")];
+    let executes = ["", "second", "third"].map(encode_execute);
+    assert_eq!(client.list_results(&[binds, executes].concat()), ["7", "22012"]);
+}
+
+#[test]
+fn the_messages_after_a_failing_query_of_a_pipeline_have_no_effect() {
+    let cluster = TestCluster::start_small();
+    let mut client = connect_raw(&cluster);
+    client.exchange_messages(&encode_query("CREATE TABLE tasks (n int); INSERT INTO tasks VALUES (0)"));
+    client.list_results(&[encode_parse("failing", "SELECT 1 / n FROM tasks")]);
+    let run = |statement| [encode_bind("", statement), encode_execute("")].concat();
+    let parse = |number| encode_parse("", &format!("SELECT n + {number} FROM tasks"));
+    assert_eq!(client.list_results(&[parse(1), run(""), parse(2), run("failing"), parse(3), run("")]), ["1", "22012"]);
+    assert_eq!(client.list_results(&[run("")]), ["2"]);
+
+    client.exchange_messages(&encode_query("BEGIN; DECLARE pending CURSOR FOR VALUES (5); SAVEPOINT s"));
+    assert_eq!(client.list_results(&[run("failing"), encode_message(b'C', &[b"Ppending\0"])]), ["22012"]);
+    client.exchange_messages(&encode_query("ROLLBACK TO s"));
+    assert_eq!(client.list_results(&[encode_execute("pending")]), ["5"]);
+}
