@@ -109,9 +109,11 @@ impl NodeDescriptor {
 /// The placement of a log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LogDescriptor {
-    /// The target membership. The first member is the preferred leader.
+    /// The target membership. The first member is the preferred leader. It does not change before `is_initialized`.
+    /// While a member retires, the last one is its replacement.
     pub replicas: Vec<NodeId>,
-    /// Former members. They keep running until the log's leader reports `replicas` as its voters.
+    /// Former members. They keep running until the log's leader confirms `replicas` as its committed voters. The first
+    /// is the voter that the last of `replicas` replaces.
     pub retiring: Vec<NodeId>,
     /// The timestamp of the cut that created the log. The log is empty at that time.
     pub created_at: Timestamp,
@@ -123,6 +125,35 @@ pub struct LogDescriptor {
     /// The latest exclusion. It holds until its node registers again.
     #[serde(default)]
     pub exclusion: Option<Exclusion>,
+    /// Increases with each replacement of a member, so that a confirmation of an earlier, equal target does not count.
+    #[serde(default)]
+    pub membership_version: u64,
+}
+
+impl LogDescriptor {
+    /// Lists the nodes that run a replica: the target members, and then the retiring ones.
+    pub fn list_members(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.replicas.iter().chain(&self.retiring).copied()
+    }
+
+    /// Returns the voters before the pending replacement, or `replicas` if there is none. They have the data and the
+    /// quorum until the replacement is committed.
+    pub fn list_previous_voters(&self) -> Vec<NodeId> {
+        match (self.replicas.split_last(), self.retiring.first()) {
+            (Some((_, staying)), Some(leaving)) => [staying, &[*leaving]].concat(),
+            _ => self.replicas.clone(),
+        }
+    }
+
+    /// Returns whether the members that `is_available` selects are a majority before or after the pending replacement.
+    pub fn may_have_quorum(&self, is_available: impl Fn(NodeId) -> bool) -> bool {
+        has_majority(&self.replicas, &is_available) || has_majority(&self.list_previous_voters(), &is_available)
+    }
+}
+
+/// Returns whether `is_available` selects more than half of `voters`.
+pub fn has_majority(voters: &[NodeId], is_available: impl Fn(NodeId) -> bool) -> bool {
+    voters.iter().filter(|voter| is_available(**voter)).count() > voters.len() / 2
 }
 
 /// One version of the metadata. A clone shares most of its memory.
@@ -271,6 +302,18 @@ impl Metadata {
         let view = self.get_generation(partition).and_then(|view| view.replicas.get(partition.index as usize));
         let replicas = view.or_else(|| Some(&self.logs.get(&self.get_log(partition)?)?.replicas));
         replicas.map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the nodes that still serve the table `partition` while their replacements in [`Self::get_replicas`] catch up.
+    pub fn get_retiring_replicas(&self, partition: PartitionId) -> &[NodeId] {
+        let log =
+            self.get_log(partition).filter(|_| partition.stage == Stage::Output).and_then(|log| self.logs.get(&log));
+        log.map_or(&[], |log| &log.retiring)
+    }
+
+    /// Lists the nodes that may answer a read of `partition`: its replicas, and then the retiring ones.
+    pub fn list_readable_replicas(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> + Clone {
+        self.get_replicas(partition).iter().chain(self.get_retiring_replicas(partition)).copied()
     }
 
     /// Returns the number of view replicas, log replicas and serving ranges on `node`, retiring ones included.

@@ -60,7 +60,7 @@ pub(crate) struct Routing {
 impl Routing {
     pub fn are_all_replicas_lagging(&self, partition: PartitionId) -> bool {
         let is_lagging = |part| {
-            self.metadata.get_replicas(part).iter().all(|node| self.summary.get_lagging_upper(part, *node).is_some())
+            self.metadata.list_readable_replicas(part).all(|node| self.summary.get_lagging_upper(part, node).is_some())
         };
         !self.summary.is_empty() && self.metadata.resolve_partition(partition, Timestamp::MAX).all(is_lagging)
     }
@@ -129,7 +129,7 @@ pub(crate) fn find_final_refusal<'a>(
         let mut refusals = refusals.iter().filter(|(refuser, _)| *refuser == node).map(|(_, refusal)| refusal);
         refusals.find(|refusal| **refusal != Refusal::Unavailable)
     };
-    let replicas = metadata.get_replicas(partition).iter().copied();
+    let replicas = metadata.list_readable_replicas(partition);
     let is_final = replicas.clone().all(|node| find_refusal(node).is_some() || is_node_down(metadata, node));
     replicas.filter_map(find_refusal).min().filter(|_| is_final)
 }

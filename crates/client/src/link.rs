@@ -152,6 +152,8 @@ pub(crate) struct ReplicaRank {
     /// How far the replica is known to be from completing the timestamp.
     lag_ms: u64,
     is_suspect: bool,
+    /// A retiring replica stops receiving entries once its replacement is a voter.
+    is_retiring: bool,
     is_in_other_lane: bool,
     /// Spreads clients and partitions over equally good replicas.
     rotation: usize,
@@ -171,7 +173,7 @@ impl ReplicaRank {
     pub fn is_clearly_better(&self, current: &Self) -> bool {
         // Two replicas that lag alike must not take turns.
         let lags_less = !self.is_down && !self.is_suspect && self.lag_ms < current.lag_ms / 2;
-        lags_less || self.is_healthy() && current.is_in_other_lane && !self.is_in_other_lane
+        lags_less || self.is_healthy() && !self.is_retiring && current.is_in_other_lane && !self.is_in_other_lane
     }
 }
 
@@ -245,12 +247,13 @@ impl<R: Route> LinkPool<R> {
         // A client reads all tables of a log from one replica, which then sends it one packet per cut.
         let group = metadata.get_log(partition).map_or(partition.collection.0, |log| log.0);
         let offset = group as usize + self.node_id.0 as usize;
-        replicas.iter().enumerate().map(move |(position, &node)| {
+        metadata.list_readable_replicas(partition).enumerate().map(move |(position, node)| {
             let upper = summary.get_lagging_upper(partition, node).unwrap_or(Timestamp::MAX);
             let rank = ReplicaRank {
                 is_down: is_node_down(metadata, node),
                 lag_ms: timestamp.saturating_add(1).saturating_sub(upper),
                 is_suspect: self.get_link(metadata, node).is_none_or(|link| link.is_suspect()),
+                is_retiring: position >= replicas.len(),
                 is_in_other_lane: lane.is_some() && metadata.get_lane(node) != *lane,
                 rotation: (position + offset) % replicas.len(),
             };

@@ -33,7 +33,9 @@ async fn start_groups(directory: &std::path::Path) -> anyhow::Result<Vec<Group>>
             id: GroupId::Coordinator,
             directory: directory.join(node_id.to_string()),
             members: members.to_vec(),
+            former_members: Vec::new(),
             may_initialize: true,
+            is_founder: false,
             known_committed: None,
             options: GroupOptions::default(),
         };

@@ -32,13 +32,19 @@ pub struct GroupConfig {
     pub id: GroupId,
     /// A directory for this replica alone. It is created if it does not exist.
     pub directory: PathBuf,
-    /// The target membership. See [`Group::set_members`](crate::Group::set_members).
+    /// The target membership. See [`Group::set_members`](crate::Group::set_members). It must be the same list on
+    /// every replica, and must not change, while the group may be created.
     pub members: Vec<NodeId>,
+    /// The nodes outside `members` that may still be voters, and may be the only ones with entries.
+    pub former_members: Vec<NodeId>,
     /// Whether the group may be created. If so, `members[0]` creates it, and becomes its first
     /// leader, once every member has reported an empty log. One empty disk therefore never starts
     /// a second group. Pass `false` once the group is known to have committed an entry, so that
     /// the loss of all disks stops the group instead of resetting it.
     pub may_initialize: bool,
+    /// Whether `members` are the group's first voters, and no earlier process of this node can have had a replica. Such a
+    /// replica has forgotten no vote and no entry, so it needs no report, and a majority of them starts the group.
+    pub is_founder: bool,
     /// An entry that is known from outside the group to be committed. The replica does not run Raft
     /// while neither it nor any peer has reached it.
     pub known_committed: Option<LogPosition>,

@@ -11,8 +11,10 @@ use futures::future::BoxFuture;
 use tidemark_repr::{Exclusion, Incarnation, LogPosition, NodeId};
 use tidemark_runtime::fs::File;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::proposal::ProposalQueue;
+use crate::rejoin::Members;
 use crate::replica::{Replica, run_blocking};
 use crate::snapshot::StagedSnapshot;
 use crate::transport::{Request, Response};
@@ -245,9 +247,29 @@ impl Group {
     }
 
     /// Sets the target membership; call it on every replica. The leader adds new members as
-    /// learners and switches the voters once they have caught up.
-    pub fn set_members(&self, members: Vec<NodeId>) {
-        *self.replica.members.lock() = members;
+    /// learners and switches the voters once they have caught up. A rejoin also asks `former_members`.
+    pub fn set_members(&self, members: Vec<NodeId>, former_members: Vec<NodeId>) {
+        *self.replica.members.lock() = Members { target: members, former: former_members };
+    }
+
+    /// Notes that the group has committed an entry, so that this replica no longer creates it.
+    pub fn mark_initialized(&self) {
+        self.replica.may_initialize.store(false, Ordering::Relaxed);
+    }
+
+    /// Returns whether the target membership is the latest one and is committed, as confirmed by this replica, which must
+    /// lead, with a quorum during the call. Only then are the former members dispensable.
+    pub async fn confirm_members(&self) -> Result<bool> {
+        let replica = self.replica.clone();
+        self.run_on_host(async move { replica.confirm_members().await }).await
+    }
+
+    /// Returns whether this replica leads, and a majority has answered it within the election timeout. Raft itself keeps a
+    /// leader without a quorum until it learns of a later term.
+    pub fn is_leading_quorum(&self) -> bool {
+        let status = self.get_status();
+        status.leading_term.is_some()
+            && self.replica.liveness.lock().measure_quorum_overdue(&status.voters, Instant::now()).is_none()
     }
 
     /// Asks the leader, which must be this replica, to hand leadership to `target`. It fails without

@@ -96,14 +96,19 @@ impl Liveness {
     /// campaigning. So once it has had no answer from a majority of `voters` for the election timeout, it sends for only
     /// one shortest timeout after each silence.
     pub fn may_send_appends(&self, voters: &[NodeId], now: Instant) -> bool {
+        let Some(overdue) = self.measure_quorum_overdue(voters, now) else { return true };
+        let slot = overdue.as_micros() / self.min_timeout.as_micros();
+        slot % u128::from(SILENCE_FACTOR + 1) == u128::from(SILENCE_FACTOR)
+    }
+
+    /// Returns how long beyond the election timeout this leader has had no answer from a majority of `voters`.
+    pub fn measure_quorum_overdue(&self, voters: &[NodeId], now: Instant) -> Option<Duration> {
         let mut waits: Vec<_> =
             voters.iter().filter_map(|voter| Some(now - *self.unanswered_since.get(voter)?)).collect();
         waits.sort_unstable();
         let tolerated_count = voters.len().saturating_sub(1) / 2;
         let quorum_wait = waits.into_iter().nth_back(tolerated_count).unwrap_or_default();
-        let Some(overdue) = quorum_wait.checked_sub(self.get_election_timeout(now)) else { return true };
-        let slot = overdue.as_micros() / self.min_timeout.as_micros();
-        slot % u128::from(SILENCE_FACTOR + 1) == u128::from(SILENCE_FACTOR)
+        quorum_wait.checked_sub(self.get_election_timeout(now))
     }
 }
 

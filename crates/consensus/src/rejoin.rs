@@ -13,6 +13,9 @@
 //! may be stale too. Every membership change is committed by a majority of the old voters, so
 //! following the reports leads to the current membership.
 //!
+//! During a change of the membership, all target members may be empty. So a group counts as uninitialized only if
+//! its former members are empty too.
+//!
 //! A report may come from a superseded process, which does not know what its successor has done since.
 //! That successor has announced itself to the other voters, so the reports must agree on who sent them.
 //!
@@ -41,11 +44,26 @@ pub struct Report {
 /// The reports by node, the local one included.
 pub type Reports = BTreeMap<NodeId, Report>;
 
+/// The nodes that are configured to have a replica.
+#[derive(Clone, Debug, Default)]
+pub struct Members {
+    /// The target membership.
+    pub target: Vec<NodeId>,
+    /// The nodes outside `target` that may still be voters.
+    pub former: Vec<NodeId>,
+}
+
+impl Members {
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.target.iter().chain(&self.former).copied()
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Decision {
     /// These peers must report first.
     Wait(Vec<NodeId>),
-    /// All members have reported an empty log.
+    /// All target and former members have reported an empty log.
     Uninitialized,
     /// The reports cover every vote and entry that the replica may have forgotten.
     Rejoin,
@@ -74,22 +92,21 @@ fn has_undisputed_report(node: NodeId, reports: &Reports) -> bool {
     known.all(|incarnation| Some(incarnation) == report.incarnations.get(&node))
 }
 
-/// Decides for the replica `node_id`, whose configured target membership is `members`.
-pub fn decide_rejoin(node_id: NodeId, members: &[NodeId], reports: &Reports) -> Decision {
+/// Decides for the replica `node_id`.
+pub fn decide_rejoin(node_id: NodeId, members: &Members, reports: &Reports) -> Decision {
     let find_missing = |nodes: &BTreeSet<NodeId>| -> Vec<NodeId> {
         nodes.iter().copied().filter(|node| !has_undisputed_report(*node, reports)).collect()
     };
-    let members = members.iter().copied().collect();
     let latest = reports.values().filter(|report| report.last.is_some()).max_by_key(|report| report.last);
     let Some(Report { membership, .. }) = latest else {
-        let missing = find_missing(&members);
+        let missing = find_missing(&members.list_nodes().collect());
         return if missing.is_empty() { Decision::Uninitialized } else { Decision::Wait(missing) };
     };
     let voters = membership.get_voters();
     let has_majority = |set: &BTreeSet<NodeId>| find_missing(set).len() * 2 < set.len();
     let missing = if voters == BTreeSet::from([node_id]) {
         // A group of one may have grown since this disk was written, and only `members` shows it.
-        find_missing(&members)
+        find_missing(&members.target.iter().copied().collect())
     } else if !voters.contains(&node_id) && membership.voter_sets.iter().all(has_majority) {
         // No membership with this replica as a voter has been committed, so no decision depended on
         // it. This lets a new member replace a dead one.
@@ -124,7 +141,7 @@ mod tests {
             let membership = Membership { voter_sets: voter_sets.collect(), ..Default::default() };
             (NodeId(node), Report { last, membership, ..Report::default() })
         });
-        let members: Vec<_> = members.iter().copied().map(NodeId).collect();
+        let members = Members { target: members.iter().copied().map(NodeId).collect(), former: Vec::new() };
         assert_eq!(decide_rejoin(NodeId(specs[0].0), &members, &reports.collect()), expected);
     }
 
@@ -166,7 +183,7 @@ mod tests {
                 let last = Some(LogPosition::default());
                 (NodeId(node), Report { term: None, last, membership: membership.clone(), incarnations })
             });
-            decide_rejoin(NodeId(1), &[], &reports.collect())
+            decide_rejoin(NodeId(1), &Members::default(), &reports.collect())
         };
         assert_eq!(decide([4, 4, 4]), Decision::Rejoin);
         assert_eq!([decide([4, 4, 5]), decide([4, 4, 3])], [wait_for(2), wait_for(2)]);

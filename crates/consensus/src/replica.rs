@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use openraft::ReadPolicy;
-use openraft::raft::{SnapshotResponse, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest};
 use openraft::type_config::alias::VoteOf;
 use parking_lot::Mutex;
 use tidemark_repr::{Exclusion, LogPosition, NodeId, planted};
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::disk_space::DiskSpace;
 use crate::liveness::Liveness;
 use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot, to_term};
-use crate::rejoin::Report;
+use crate::rejoin::{Members, Report};
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
 use crate::succession::Advice;
 use crate::transport::{Request, Response, Transport};
@@ -28,7 +28,10 @@ pub struct Replica {
     pub id: GroupId,
     pub node_id: NodeId,
     pub options: GroupOptions,
-    pub may_initialize: bool,
+    /// Cleared once the group is known to have committed an entry.
+    pub may_initialize: AtomicBool,
+    /// The group's first voters, if this replica is a [founder](GroupConfig::is_founder).
+    pub founding_members: Option<Vec<NodeId>>,
     pub known_committed: Option<LogPosition>,
     pub wal: Arc<Wal>,
     pub snapshots: SnapshotStore,
@@ -36,8 +39,7 @@ pub struct Replica {
     pub is_snapshot_requested: AtomicBool,
     /// No entry below this index is kept for lagging followers.
     pub first_retained_index: AtomicU64,
-    /// The target membership.
-    pub members: Mutex<Vec<NodeId>>,
+    pub members: Mutex<Members>,
     /// Set from the end of the rejoin until the replica is closed.
     pub raft: watch::Sender<Option<Raft>>,
     /// The replica supports no candidate, itself included, whose log is below this position.
@@ -74,7 +76,17 @@ impl Replica {
         transport: Arc<Transport>,
         disk_space: Arc<DiskSpace>,
     ) -> io::Result<Self> {
-        let GroupConfig { id, directory, members, may_initialize, known_committed, options } = config;
+        let GroupConfig {
+            id,
+            directory,
+            members,
+            former_members,
+            may_initialize,
+            is_founder,
+            known_committed,
+            options,
+        } = config;
+        let members = Members { target: members, former: former_members };
         create_private_directory(&directory)?;
         let lock_file = File::create(directory.join("lock"))?;
         lock_file.try_lock().map_err(|error| io::Error::other(format!("cannot lock the directory: {error}")))?;
@@ -87,7 +99,7 @@ impl Replica {
             identity: FileIdentity::new(deployment_id, id),
             options: options.clone(),
             disk_space,
-            has_peers: members.iter().any(|member| *member != node_id),
+            has_peers: members.list_nodes().any(|member| member != node_id),
         };
         let snapshots = SnapshotStore::open(&wal_config)?;
         let snapshot = snapshots.get_position();
@@ -97,7 +109,8 @@ impl Replica {
             exclusion: Mutex::default(),
             liveness: Mutex::new(Liveness::new(options.election_timeout)),
             options,
-            may_initialize,
+            may_initialize: AtomicBool::new(may_initialize),
+            founding_members: is_founder.then(|| members.target.clone()),
             known_committed,
             wal: Wal::open(wal_config, snapshot)?,
             snapshots,
@@ -174,7 +187,33 @@ impl Replica {
 
     /// Returns the last entry that is known from outside the group to be committed.
     pub fn get_known_committed(&self) -> Option<LogPosition> {
-        self.known_committed.max(self.exclusion.lock().as_ref().map(|exclusion| exclusion.position))
+        self.known_committed.max(self.exclusion.lock().as_ref().and_then(get_excluded_position))
+    }
+
+    /// Fails if the leader of `vote` has another entry than this replica at a committed index, among its ascending
+    /// `positions`. Raft would replace the committed entry. Only a second group, or one that has lost entries, has such a
+    /// leader.
+    fn check_committed_prefix(&self, vote: &VoteOf<Types>, positions: impl Iterator<Item = LogPosition>) -> Result<()> {
+        let (committed, known_committed) = (*self.committed.borrow(), self.get_known_committed());
+        let index = self.wal.lock_index();
+        let is_held = |position: &LogPosition| index.get_position(position.index) == Some(*position);
+        let Some(committed) = committed.max(known_committed.filter(is_held)) else { return Ok(()) };
+        // Raft rejects the request of a deposed leader, which must learn the later term from that.
+        if index.vote.is_some_and(|own| own.term > to_term(vote.leader_id)) {
+            return Ok(());
+        }
+        let is_conflict = |position: &LogPosition| {
+            *position > committed || index.get_position(position.index).is_some_and(|held| held != *position)
+        };
+        match positions.take_while(|position| position.index <= committed.index).find(is_conflict) {
+            Some(conflict) => Err(Error::Diverged { expected: conflict, committed }),
+            None => Ok(()),
+        }
+    }
+
+    fn check_append(&self, request: &AppendEntriesRequest<Types>) -> Result<()> {
+        let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+        self.check_committed_prefix(&request.vote, log_ids.map(to_position))
     }
 
     /// Fails if the candidate's log is below the floor.
@@ -219,7 +258,9 @@ impl Replica {
         Ok(match request {
             Request::Append(request) | Request::AppendNext(request) => {
                 self.liveness.lock().record_received_append(to_term(request.vote.leader_id), Instant::now());
-                let result = self.get_raft().await?.append_entries(request).await?;
+                let raft = self.get_raft().await?;
+                self.check_append(&request)?;
+                let result = raft.append_entries(request).await?;
                 Response::Append(result.map_err(Into::into), self.take_advice(sender))
             }
             Request::Vote { request, is_pre_vote } => {
@@ -260,6 +301,18 @@ impl Replica {
         Err(Error::Unavailable(format!("cannot confirm the leadership of {}: {cause}", self.id)))
     }
 
+    /// See [`Group::confirm_members`](crate::Group::confirm_members).
+    pub async fn confirm_members(&self) -> Result<bool> {
+        let is_target = |(_, membership): &MembershipEntry| {
+            let target = self.members.lock().target.iter().copied().collect();
+            membership.voter_sets == [target] && membership.learners.is_empty()
+        };
+        let Some((position, _)) = self.find_membership(u64::MAX).filter(is_target) else { return Ok(false) };
+        self.confirm_as_leader().await?;
+        let is_latest = self.find_membership(u64::MAX).is_some_and(|(latest, _)| latest == position);
+        Ok(is_latest && *self.committed.borrow() >= Some(position))
+    }
+
     /// See [`Group::transfer_leadership`](crate::Group::transfer_leadership).
     pub async fn transfer_leadership(&self, target: NodeId) -> Result<()> {
         let status = self.status.borrow().clone();
@@ -289,6 +342,7 @@ impl Replica {
     ) -> anyhow::Result<SnapshotResponse<Types>> {
         let raft = self.get_raft().await?;
         let _guard = self.install_lock.try_lock()?;
+        self.check_committed_prefix(&vote, std::iter::once(descriptor.position))?;
         let staged = self.download_snapshot(vote.leader_id.node_id, descriptor).await?;
         tracing::info!(group = %self.id, position = ?staged.descriptor.position, "installing a snapshot");
         metrics::counter!("tidemark_raft_snapshot_installs_total").increment(1);
@@ -320,6 +374,11 @@ impl Replica {
         }
         Ok(staged)
     }
+}
+
+/// Returns the last entry that a cut had named at `exclusion`, if there was one.
+pub fn get_excluded_position(exclusion: &Exclusion) -> Option<LogPosition> {
+    Some(exclusion.position).filter(|position| *position != LogPosition::default())
 }
 
 /// Runs file I/O outside the runtime's worker threads.

@@ -1,6 +1,11 @@
 //! Collects the reports that a starting replica needs, and applies the rule of [`crate::rejoin`] to them.
+//!
+//! The first entry is a function of the first members alone. So whichever replicas write it, they start one group, and
+//! Raft elects its leader. A replica writes it only if it cannot have forgotten an earlier one: because it is a founder, or
+//! because the reports show that the group has no entry.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -9,17 +14,17 @@ use tidemark_runtime::timing::{BACKGROUND_INTERVAL, RETRY_INTERVAL, WARNING_INTE
 use tokio::time::{Instant, sleep};
 
 use crate::rejoin::{
-    Decision, Report, Reports, decide_rejoin, find_unreported_nodes, get_floor, get_highest_term,
+    Decision, Members, Report, Reports, decide_rejoin, find_unreported_nodes, get_floor, get_highest_term,
     is_covered_by_exclusion,
 };
-use crate::replica::Replica;
+use crate::replica::{Replica, get_excluded_position};
 use crate::transport::{Request, Response};
 use crate::wal::{Body, LogEntry, Membership, Vote};
 use crate::{Result, Term};
 
 /// The result of [`rejoin_group`].
 pub struct Rejoin {
-    /// Whether this replica has created the group.
+    /// Whether this replica has created the group, and campaigns at once.
     pub is_creator: bool,
     /// The nodes that have recorded this process as the current one.
     pub informed_nodes: BTreeSet<NodeId>,
@@ -30,6 +35,11 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
     if planted::is_active("stale-disk-vote") && replica.build_report().last.is_some() {
         return Ok(Rejoin { is_creator: false, informed_nodes: [replica.node_id].into() });
     }
+    if let Some(members) = &replica.founding_members
+        && replica.build_report().last.is_none()
+    {
+        return found_group(replica, members).await;
+    }
     let mut warning_time = Instant::now() + WARNING_INTERVAL;
     loop {
         let members = replica.members.lock().clone();
@@ -38,7 +48,9 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
         if replica.transport.incarnations.get_own() != incarnation {
             continue;
         }
-        let may_create = replica.may_initialize && members.first() == Some(&replica.node_id);
+        let excluded = replica.exclusion.lock().as_ref().map(|exclusion| exclusion.node);
+        let creator = members.target.iter().copied().find(|member| Some(*member) != excluded);
+        let may_create = replica.may_initialize.load(Ordering::Relaxed) && creator == Some(replica.node_id);
         let is_creator = decision == Decision::Uninitialized && may_create;
         let is_forced = replica.is_rejoin_forced.initialized();
         let awaited_peers = if let Decision::Wait(peers) = &decision { peers.clone() } else { Vec::new() };
@@ -50,7 +62,7 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
             replica.has_rejoined.set(()).ok();
             adopt_reports(replica, &reports).await?;
             if is_creator {
-                create_group(replica, &members).await?;
+                create_group(replica, &members.target).await?;
             }
             replica.update_status(|status| status.awaited_peers.clear());
             return Ok(Rejoin { is_creator, informed_nodes: reports.into_keys().collect() });
@@ -63,6 +75,28 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
             warning_time = Instant::now() + WARNING_INTERVAL;
         }
         replica.update_status(|status| (status.awaited_peers, status.storage_error) = (awaited_peers, loss));
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Starts a founder, which needs no report.
+async fn found_group(replica: &Replica, members: &[NodeId]) -> Result<Rejoin> {
+    replica.has_rejoined.set(()).ok();
+    create_group(replica, members).await?;
+    let is_creator = members.first() == Some(&replica.node_id);
+    if is_creator {
+        // An election before the peers have opened their replicas would fail, and cost an election timeout.
+        let peers = members.iter().filter(|member| **member != replica.node_id);
+        let mut answers: FuturesUnordered<_> = peers.map(|peer| wait_for_replica(replica, *peer)).collect();
+        let majority = answers.by_ref().take(members.len() / 2).count();
+        tokio::time::timeout(replica.options.election_timeout, majority).await.ok();
+    }
+    Ok(Rejoin { is_creator, informed_nodes: [replica.node_id].into() })
+}
+
+/// Waits until `peer` has opened its replica, and this process is announced there.
+async fn wait_for_replica(replica: &Replica, peer: NodeId) {
+    while replica.call_peer(peer, Request::Announce).await.is_err() {
         sleep(RETRY_INTERVAL).await;
     }
 }
@@ -81,9 +115,10 @@ fn describe_lost_entries(replica: &Replica, reports: &Reports) -> Option<String>
 }
 
 /// Asks each relevant peer once, and returns as soon as the reports suffice.
-async fn collect_reports(replica: &Replica, members: &[NodeId], build_request: fn() -> Request) -> (Decision, Reports) {
+async fn collect_reports(replica: &Replica, members: &Members, build_request: fn() -> Request) -> (Decision, Reports) {
     let exclusion = replica.exclusion.lock().clone();
-    let relevant_nodes = [members, exclusion.as_ref().map_or(&[], |exclusion| &exclusion.remaining)].concat();
+    let remaining = exclusion.iter().flat_map(|exclusion| exclusion.remaining.iter().copied());
+    let relevant_nodes: Vec<_> = members.list_nodes().chain(remaining).collect();
     let mut reports = Reports::new();
     let mut asked_peers = BTreeSet::new();
     let mut calls = FuturesUnordered::new();
@@ -94,11 +129,14 @@ async fn collect_reports(replica: &Replica, members: &[NodeId], build_request: f
         let Decision::Wait(awaited) = &decision else { return (decision, reports) };
         if let Some(exclusion) = &exclusion
             && is_covered_by_exclusion(exclusion, awaited, &reports)
-            && get_floor(&reports) >= replica.known_committed.max(Some(exclusion.position))
+            && let floor = get_floor(&reports)
+            && floor >= replica.known_committed.max(get_excluded_position(exclusion))
+            // Otherwise the excluded node may have a first entry with other voters.
+            && (floor.is_some() || members.former.is_empty())
         {
             let term = Some(Term { number: exclusion.min_term, leader: NodeId(0) });
             reports.insert(exclusion.node, Report { term, ..Report::default() });
-            return (Decision::Rejoin, reports);
+            return (if floor.is_some() { Decision::Rejoin } else { Decision::Uninitialized }, reports);
         }
         for peer in find_unreported_nodes(&relevant_nodes, &reports) {
             if asked_peers.insert(peer) {
@@ -123,14 +161,13 @@ async fn adopt_reports(replica: &Replica, reports: &Reports) -> Result<()> {
 }
 
 /// Writes the first entry. `openraft`'s own initialization refuses a replica that has a vote, which
-/// this one has if it has adopted the term of an earlier, lost attempt.
+/// this one has if it has adopted the term of an earlier, lost attempt. The entry is durable before any later vote or entry.
 async fn create_group(replica: &Replica, members: &[NodeId]) -> Result<()> {
     tracing::info!(group = %replica.id, ?members, "creating the group");
     let voter_sets = vec![members.iter().copied().collect()];
     let body = Body::Membership(Membership { voter_sets, learners: BTreeSet::new() });
-    let position = LogPosition { term: 0, leader: replica.node_id, index: 0 };
-    replica.wal.append_entries(vec![LogEntry { position, body }], || ()).await?;
-    Ok(replica.wal.flush_records().await?)
+    let position = LogPosition { term: 0, leader: members[0], index: 0 };
+    Ok(replica.wal.append_entries(vec![LogEntry { position, body }], || ()).await?)
 }
 
 pub fn has_reached_floor(replica: &Replica) -> bool {

@@ -118,7 +118,7 @@ async fn maintain_membership(replica: &Replica, raft: &Raft) -> anyhow::Result<(
         let metrics = raft.metrics().borrow_watched().clone();
         // A learner that holds what was committed one interval ago has caught up.
         let required = std::mem::replace(&mut previous_applied, metrics.last_applied);
-        let members = replica.members.lock().iter().copied().collect();
+        let members = replica.members.lock().target.iter().copied().collect();
         if replica.wal.get_error().is_some() {
             if let Some(successor) = find_successor(&metrics) {
                 raft.trigger().transfer_leader(successor).await?;

@@ -1,12 +1,14 @@
 //! Excludes a dead ingest worker that a restarted replica waits for. `tidemark_consensus` has the argument.
 
-use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus};
-use tidemark_repr::{Exclusion, LogId, LogPosition, NodeId};
+use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, has_majority};
+use tidemark_repr::{Exclusion, LogId, LogPosition};
 
 use crate::node_monitor::NodeMonitor;
+use crate::placement::is_up;
 
 /// Returns the changes that exclude the one member of `id` that is down, if another waits for it.
-/// `metadata` is the next version, and `position` is the log's in the cut of that version.
+/// `metadata` is the next version, and `position` is the log's in the cut of that version, or the default if no cut
+/// has named the log.
 pub(crate) fn exclude_awaited_member(
     metadata: &Metadata,
     monitor: &NodeMonitor,
@@ -14,15 +16,16 @@ pub(crate) fn exclude_awaited_member(
     position: LogPosition,
 ) -> Option<[MetadataChange; 2]> {
     let log = &metadata.logs[&id];
-    let is_up = |node: &NodeId| metadata.get_node(*node).is_some_and(|node| node.status == NodeStatus::Up);
-    let (remaining, down): (Vec<_>, Vec<_>) = log.replicas.iter().chain(&log.retiring).copied().partition(is_up);
+    let (remaining, down): (Vec<_>, Vec<_>) = log.list_members().partition(|node| is_up(metadata, *node));
     let [node] = down[..] else { return None };
     let mut statuses = remaining.iter().filter_map(|member| monitor.get_log_status(*member, id));
     let is_awaited = statuses.any(|status| status.awaited_peers.contains(&node));
     let is_excluded = metadata
         .find_exclusion(id)
         .is_some_and(|exclusion| (exclusion.node, &exclusion.remaining) == (node, &remaining));
-    if !is_awaited || is_excluded || remaining.len() <= log.replicas.len() / 2 {
+    let has_quorum =
+        [&log.replicas, &log.list_previous_voters()].iter().all(|voters| has_majority(voters, |voter| voter != node));
+    if !is_awaited || is_excluded || !has_quorum {
         return None;
     }
     let previous_term = log.exclusion.as_ref().map_or(0, |exclusion| exclusion.min_term);

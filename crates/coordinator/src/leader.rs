@@ -209,6 +209,7 @@ impl Leader {
             self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;
             let timeout_ms = to_millis(self.config.node_timeout);
             draft.push_changes(self.monitor.update_statuses(draft.get_metadata(), timeout_ms, self.active_ms));
+            self.monitor.remove_former_replicas(&state.metadata);
             self.exclude_awaited_members(&state.metadata, &mut draft);
             draft.push_changes(self.log_leaders.record_sample(&Observations {
                 metadata: draft.get_metadata(),
@@ -235,7 +236,7 @@ impl Leader {
 
     fn exclude_awaited_members(&self, metadata: &Metadata, draft: &mut MetadataDraft) {
         for &log in metadata.logs.keys() {
-            let Some(position) = self.cut_builder.get_cut_position(log) else { continue };
+            let position = self.cut_builder.get_cut_position(log).unwrap_or_default();
             let changes = exclude_awaited_member(draft.get_metadata(), &self.monitor, log, position);
             draft.push_changes(changes.into_iter().flatten());
         }
@@ -352,9 +353,8 @@ impl Leader {
 
     pub(crate) fn describe_cluster(&self, state: &State, leader: NodeId, term: u64) -> ClusterDescription {
         let nodes = self.monitor.nodes.iter().map(|(&id, record)| {
-            let is_replica = |log| state.metadata.logs.get(log).is_some_and(|log| log.replicas.contains(&id));
             let is_alive = self.monitor.get_silence_ms(id, self.active_ms) < to_millis(self.config.node_timeout);
-            let led = record.logs.iter().filter(|(log, status)| status.leader_voters.is_some() && is_replica(log));
+            let led = record.logs.iter().filter(|(_, status)| status.is_leader);
             NodeDescription {
                 id,
                 memory_bytes: record.memory_bytes,
@@ -427,9 +427,7 @@ impl WorkerHealth for ReportedHealth<'_> {
         !archives.any(|archive| self.monitor.is_archive_moving(self.metadata, archive))
     }
 
-    fn has_voters(&self, log: LogId, replicas: &[NodeId]) -> bool {
-        let statuses = replicas.iter().filter_map(|node| self.monitor.get_log_status(*node, log));
-        let mut voters = statuses.filter_map(|status| status.leader_voters.as_ref());
-        voters.any(|voters| voters.len() == replicas.len() && voters.iter().all(|node| replicas.contains(node)))
+    fn has_voters(&self, id: LogId, log: &LogDescriptor) -> bool {
+        self.monitor.is_membership_confirmed(id, log)
     }
 }

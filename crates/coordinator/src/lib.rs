@@ -8,6 +8,7 @@
 
 mod config;
 mod copies;
+mod drains;
 mod exclusions;
 mod generations;
 mod history;
@@ -169,7 +170,9 @@ async fn start_machine(
             id: GroupId::Coordinator,
             directory: context.data_directory.join("coordinator"),
             members,
+            former_members: Vec::new(),
             may_initialize: config.initialize,
+            is_founder: false,
             known_committed: None,
             options: GroupOptions { segment_bytes: 4 << 20, retained_bytes: 4 << 20, ..GroupOptions::default() },
         })

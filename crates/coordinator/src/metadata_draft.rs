@@ -6,6 +6,8 @@ use tidemark_protocol::control::Registration;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_timeline::LostCuts;
 
+use crate::drains::check_drain;
+
 /// Lower identifiers are reserved for coordinators.
 const FIRST_ASSIGNED_NODE_ID: u32 = 16;
 
@@ -76,6 +78,7 @@ impl MetadataDraft {
                     let message = format!("node \"{name}\" is a coordinator and cannot be drained");
                     return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
                 }
+                check_drain(&self.metadata, node)?;
                 self.try_push_change(MetadataChange::SetNode(NodeDescriptor { is_draining: true, ..node.clone() }))
             }
         }

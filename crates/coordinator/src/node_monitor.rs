@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
+use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
 use tidemark_protocol::control::LogStatus;
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 
+use crate::placement::is_up;
 use crate::state::State;
 
 /// Past this many retained cuts of a log, a live replica that has not stored them no longer keeps them. It finds them in
@@ -113,18 +114,38 @@ impl NodeMonitor {
         self.nodes.get(&node)?.logs.get(&log)
     }
 
-    /// Returns, for each log, the cuts that a majority and all live replicas have stored.
+    /// Forgets the reports of log replicas that no longer exist. A later replica on the same node starts empty.
+    pub(crate) fn remove_former_replicas(&mut self, metadata: &Metadata) {
+        for (node, record) in &mut self.nodes {
+            let is_member = |log: &LogDescriptor| log.list_members().any(|member| member == *node);
+            record.logs.retain(|id, _| metadata.logs.get(id).is_some_and(is_member));
+        }
+    }
+
+    /// Returns whether a leader of the log `id` has confirmed that the present `log.replicas` are its committed voters.
+    pub(crate) fn is_membership_confirmed(&self, id: LogId, log: &LogDescriptor) -> bool {
+        let mut statuses = log.replicas.iter().filter_map(|node| self.get_log_status(*node, id));
+        statuses.any(|status| status.confirmed_version == Some(log.membership_version))
+    }
+
+    /// Returns, for each log, the cuts that a majority and all live replicas have stored, before and after a pending
+    /// replacement.
     pub(crate) fn find_truncations(&self, state: &State) -> Vec<(LogId, Timestamp)> {
         let truncations = state.logs.iter().filter_map(|(&id, cuts)| {
             let log = state.metadata.logs.get(&id)?;
-            let is_up = |node: &&NodeId| state.metadata.get_node(**node).is_some_and(|n| n.status == NodeStatus::Up);
+            let is_up = |node: &&NodeId| is_up(&state.metadata, **node);
             let get_timestamp =
                 |node: &NodeId| self.get_log_status(*node, id).map_or(0, |status| status.recoverable_timestamp);
-            let mut timestamps: Vec<Timestamp> = log.replicas.iter().filter(is_up).map(get_timestamp).collect();
-            timestamps.sort_unstable_by(|left, right| right.cmp(left));
-            let of_majority = *timestamps.get(log.replicas.len() / 2)?;
-            let is_over_limit = cuts.advances.len() > MAX_RETAINED_CUTS;
-            let through = if is_over_limit { of_majority } else { *timestamps.last()? };
+            let find_stored_timestamp = |voters: &[NodeId]| {
+                let mut timestamps: Vec<Timestamp> = voters.iter().filter(is_up).map(get_timestamp).collect();
+                timestamps.sort_unstable_by(|left, right| right.cmp(left));
+                let of_majority = *timestamps.get(voters.len() / 2)?;
+                if cuts.advances.len() > MAX_RETAINED_CUTS { Some(of_majority) } else { timestamps.last().copied() }
+            };
+            let mut through = find_stored_timestamp(&log.replicas)?;
+            if !log.retiring.is_empty() && !self.is_membership_confirmed(id, log) {
+                through = through.min(find_stored_timestamp(&log.list_previous_voters())?);
+            }
             (cuts.advances.front()?.0 <= through).then_some((id, through))
         });
         truncations.collect()

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
+use tidemark_catalog::metadata::{
+    LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role, has_majority,
+};
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 
 /// A replica that is at most this far behind another one has caught up. Their reports arrive at different times.
@@ -23,8 +25,8 @@ pub(crate) trait WorkerHealth {
     fn is_lost(&self, node: NodeId) -> bool;
     /// Returns whether each replica of `log` has copied its archives from the former ones.
     fn are_archives_complete(&self, log: LogId) -> bool;
-    /// Returns whether the leader of `log` reports exactly `replicas` as its voters.
-    fn has_voters(&self, log: LogId, replicas: &[NodeId]) -> bool;
+    /// Returns whether a leader of the log `id` has confirmed that the present `log.replicas` are its committed voters.
+    fn has_voters(&self, id: LogId, log: &LogDescriptor) -> bool;
 }
 
 pub(crate) fn is_eligible(node: &&NodeDescriptor) -> bool {
@@ -66,8 +68,12 @@ impl<'a> Loads<'a> {
     /// Chooses a worker for another replica with [`choose_worker`], by its load.
     fn add_replica(&mut self, candidates: &[NodeId], replicas: &[NodeId]) -> Option<NodeId> {
         let node = choose_worker(self.metadata, candidates, replicas, |node| self.get_load(node))?;
-        *self.counts.entry(node).or_default() += 1;
+        self.count_replica(node);
         Some(node)
+    }
+
+    fn count_replica(&mut self, node: NodeId) {
+        *self.counts.entry(node).or_default() += 1;
     }
 }
 
@@ -92,22 +98,21 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
     let mut leaders = Loads::new(metadata, metadata.logs.values().filter_map(|log| log.replicas.first()));
     let mut changes = Vec::new();
     for id in (0..=metadata.catalog.get_max_partition_count()).map(LogId) {
-        if metadata.logs.contains_key(&id) || workers.len() < replica_count {
+        if metadata.logs.contains_key(&id) {
             continue;
         }
-        let mut replicas = Vec::new();
-        for _ in 0..replica_count {
-            replicas.extend(loads.add_replica(&workers, &replicas));
-        }
-        let leader = leaders.add_replica(&replicas, &[]);
+        let Some(mut replicas) = choose_first_members(&workers, replica_count, &mut loads) else { break };
+        let live_replicas: Vec<_> = replicas.iter().copied().filter(|node| is_up(metadata, *node)).collect();
+        let leader = leaders.add_replica(&live_replicas, &[]);
         replicas.sort_by_key(|node| Some(*node) != leader);
         let log = LogDescriptor { replicas, created_at: metadata.timestamp, ..LogDescriptor::default() };
         changes.push(MetadataChange::SetLog(id, log));
     }
     for (&id, log) in metadata.logs.iter() {
-        if !log.retiring.is_empty() && health.has_voters(id, &log.replicas) && health.are_archives_complete(id) {
+        let is_committed = log.retiring.is_empty() || health.has_voters(id, log);
+        if !log.retiring.is_empty() && is_committed && health.are_archives_complete(id) {
             changes.push(MetadataChange::SetLog(id, LogDescriptor { retiring: Vec::new(), ..log.clone() }));
-        } else if let Some(log) = replace_log_replica(log, &workers, &mut loads, health) {
+        } else if let Some(log) = replace_log_replica(log, is_committed, &workers, &mut loads, health) {
             changes.push(MetadataChange::SetLog(id, log));
         }
     }
@@ -115,6 +120,26 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
         changes.extend(rebalance_log_leaders(&workers, &leaders));
     }
     changes
+}
+
+/// Chooses the `replica_count` members of a new log, of which a majority is up. If the eligible `workers` are too few, it
+/// adds workers that are down, and then draining ones that are still members of other logs.
+fn choose_first_members(workers: &[NodeId], replica_count: usize, loads: &mut Loads) -> Option<Vec<NodeId>> {
+    let metadata = loads.metadata;
+    let list_workers = |is_selected: &dyn Fn(&NodeDescriptor) -> bool| -> Vec<NodeId> {
+        metadata.list_nodes(Role::Ingest).filter(|node| is_selected(node)).map(|node| node.id).collect()
+    };
+    let down = list_workers(&|node| node.status == NodeStatus::Down && !node.is_draining);
+    let draining = list_workers(&|node| node.is_draining && loads.get_load(node.id) > 0);
+    let mut replicas = Vec::new();
+    for _ in 0..replica_count {
+        let choose_from = |candidates| choose_worker(metadata, candidates, &replicas, |node| loads.get_load(node));
+        replicas.push([workers, &down, &draining].into_iter().find_map(choose_from)?);
+    }
+    has_majority(&replicas, |node| is_up(metadata, node)).then(|| {
+        replicas.iter().for_each(|node| loads.count_replica(*node));
+        replicas
+    })
 }
 
 /// Makes another member the preferred leader of one log, if its host leads at least two logs fewer, or it does so
@@ -138,25 +163,33 @@ fn rebalance_log_leaders(workers: &[NodeId], leaders: &Loads) -> Option<Metadata
     })
 }
 
+/// Replaces one lost or draining member. Until `log.replicas` are the committed voters (`is_committed`), the data and the
+/// quorum are with the previous voters, and only the joining member can be replaced.
 fn replace_log_replica(
     log: &LogDescriptor,
+    is_committed: bool,
     workers: &[NodeId],
     loads: &mut Loads,
     health: &impl WorkerHealth,
 ) -> Option<LogDescriptor> {
     let metadata = loads.metadata;
+    let voters = if is_committed { log.replicas.clone() } else { log.list_previous_voters() };
+    // The first members may have formed the group before a cut shows it, and other members could form a second one.
     // Without a majority the group cannot change its membership.
-    if log.replicas.iter().filter(|node| is_up(metadata, **node)).count() <= log.replicas.len() / 2 {
+    if !log.is_initialized || !has_majority(&voters, |node| is_up(metadata, node)) {
         return None;
     }
-    let is_draining = |node| log.retiring.is_empty() && metadata.get_node(node).is_some_and(|node| node.is_draining);
-    let replicas = log.replicas.iter().copied();
-    let leaving = replicas.clone().find(|node| health.is_lost(*node)).or(replicas.clone().find(|n| is_draining(*n)))?;
-    let staying: Vec<NodeId> = replicas.filter(|node| *node != leaving).collect();
+    let may_drain = log.retiring.is_empty() || !is_committed;
+    let is_draining = |node: &NodeId| may_drain && metadata.get_node(*node).is_some_and(|node| node.is_draining);
+    let replaceable = log.replicas.iter().copied().skip(if is_committed { 0 } else { log.replicas.len() - 1 });
+    let leaving = replaceable.clone().find(|node| health.is_lost(*node)).or(replaceable.clone().find(is_draining))?;
+    let staying: Vec<NodeId> = log.replicas.iter().copied().filter(|node| *node != leaving).collect();
     let candidates: Vec<NodeId> = workers.iter().copied().filter(|node| *node != leaving).collect();
     let joining = loads.add_replica(&candidates, &staying)?;
-    let retiring = log.retiring.iter().copied().filter(|node| *node != joining).chain([leaving]).collect();
-    Some(LogDescriptor { replicas: [staying, vec![joining]].concat(), retiring, ..log.clone() })
+    let mut retiring: Vec<NodeId> = log.retiring.iter().copied().filter(|node| *node != joining).collect();
+    retiring.insert(if is_committed { 0 } else { retiring.len() }, leaving);
+    let (replicas, membership_version) = ([staying, vec![joining]].concat(), log.membership_version + 1);
+    Some(LogDescriptor { replicas, retiring, membership_version, ..log.clone() })
 }
 
 /// Returns the removal of each drained node that holds nothing and has stopped.

@@ -44,6 +44,8 @@ struct Worker {
     /// Holds one directory per replica, named after the log's identifier.
     log_directory: PathBuf,
     replicas: RwLock<BTreeMap<LogId, ReplicaHandle>>,
+    /// The logs that existed once this process had registered. No earlier process of the node has had any other.
+    preexisting_logs: BTreeSet<LogId>,
 }
 
 /// Runs the worker until a replica fails or another process supersedes it.
@@ -60,12 +62,20 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         network: node.network.clone(),
         resolve_address: Arc::new(move |id| resolver.get_metadata().get_node(id).map(|node| node.address.clone())),
     })?;
+    control.wait_for_metadata(control.get_incarnation()).await;
+    let preexisting_logs = control.get_metadata().logs.keys().copied().collect();
     let host = PartitionHost::start_with_archives(&node, config.host.clone())?;
     let (failures, mut failure) = mpsc::channel(1);
     let frontiers = FrontierReporter::new(control.clone(), host.clone());
     let context = Arc::new(WorkerContext { config, control, host, frontiers, failures });
     let log_directory = node.data_directory.join("logs");
-    let worker = Arc::new(Worker { context: context.clone(), raft, log_directory, replicas: RwLock::default() });
+    let worker = Arc::new(Worker {
+        context: context.clone(),
+        raft,
+        log_directory,
+        replicas: RwLock::default(),
+        preexisting_logs,
+    });
     let (router, administered) = (worker.clone(), worker.clone());
     let handle_admin_request = move |request| std::future::ready(administered.handle_admin_request(&request));
     tokio::select! {
@@ -160,7 +170,9 @@ impl Worker {
             id: GroupId::Log(log),
             directory: self.log_directory.join(log.to_string()),
             members: descriptor.replicas.clone(),
+            former_members: descriptor.retiring.clone(),
             may_initialize: !descriptor.is_initialized,
+            is_founder: !descriptor.is_initialized && !self.preexisting_logs.contains(&log),
             known_committed: if descriptor.is_initialized { self.fetch_cut_position(log).await } else { None },
             // The sequencer bounds the uncommitted bytes, and admits one transaction of any valid size.
             options: GroupOptions { pending_bytes: 2 * MAX_SUBMISSION_BYTES as u64, ..GroupOptions::default() },

@@ -293,8 +293,10 @@ pub struct LogStatus {
     pub log: LogId,
     /// Its checkpoint and its log hold every cut through this time.
     pub recoverable_timestamp: Timestamp,
-    /// The voters, if this replica leads.
-    pub leader_voters: Option<Vec<NodeId>>,
+    /// Whether this replica leads, and a majority answers it.
+    pub is_leader: bool,
+    /// The last `membership_version` of the log whose target this replica, as the leader, has confirmed as committed.
+    pub confirmed_version: Option<u64>,
     /// The peers without which this replica cannot rejoin.
     pub awaited_peers: Vec<NodeId>,
 }

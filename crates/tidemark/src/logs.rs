@@ -47,13 +47,21 @@ pub async fn force_rejoin(ForceRejoinOptions { without, target }: ForceRejoinOpt
         ensure!(node.status == NodeStatus::Down, "{name} is up; the override is only for a worker that is down");
         Ok(node.id)
     };
-    let lost_nodes = without.iter().map(find_lost_node).collect::<Result<_, _>>()?;
+    let lost_nodes: Vec<_> = without.iter().map(find_lost_node).collect::<Result<_, _>>()?;
+    let stopped_logs = metadata.logs.iter().filter(|(_, log)| !log.may_have_quorum(|node| !lost_nodes.contains(&node)));
+    let stopped_logs: Vec<_> = stopped_logs.map(|(id, _)| format!("log {id}")).collect();
     let replicas = call_workers(&network, &metadata, &LogAdminRequest::ForceRejoin { lost_nodes }).await;
     let lost_names = without.join(", ");
-    ensure!(!replicas.is_empty(), "no log replica waits only for {lost_names}; see `tidemark logs`");
-    for (worker, replica) in replicas {
+    for (worker, replica) in &replicas {
         println!("log {} on {} rejoins without {lost_names}", replica.log, worker.name);
     }
+    ensure!(
+        stopped_logs.is_empty(),
+        "without {lost_names}, no majority is left of {}; start these workers under their names, with empty data \
+         directories if their disks are lost",
+        stopped_logs.join(", ")
+    );
+    ensure!(!replicas.is_empty(), "no log replica waits only for {lost_names}; see `tidemark logs`");
     Ok(())
 }
 

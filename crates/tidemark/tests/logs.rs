@@ -222,23 +222,30 @@ async fn replicas_move_off_a_dead_and_off_a_drained_worker() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_replica_waits_for_two_lost_peers_until_the_override() {
-    let cluster = start_cluster(&["--restart-delay=100ms"]);
-    let workload = Workload::start(&cluster).await;
-    for name in ["ingest-0", "ingest-2"] {
+    // The lost peers are a retiring member and its replacement, so a majority is left, and no exclusion applies.
+    let flags = ["--restart-delay=100ms", "--ingest-workers=4", "--set=coordinator.node-timeout=5s"];
+    let cluster = start_cluster(&flags);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE scans (id int PRIMARY KEY); INSERT INTO scans VALUES (1)").await;
+    let members = wait_until_replicated(&cluster).await;
+    let spare = (0..4).map(|index| format!("ingest-{index}")).find(|name| !members.contains(name)).unwrap();
+    let (restarted, drained) = (&members[1], &members[2]);
+    for name in [&spare, drained] {
         cluster.get_node(name).send_signal(libc::SIGSTOP);
     }
-    restart_node(&cluster, "ingest-1", |_| {}).await;
-    let is_waiting = |(node, state): &(String, String)| node == "ingest-1" && state.starts_with("ingest-");
-    wait_until("ingest-1 waits for a peer", || list_replicas(&cluster).iter().any(is_waiting)).await;
-    common::http::HttpClient::new(&cluster.get_node("ingest-1").http_address)
+    let drain = cluster.run_tool(&["drain", drained, "--timeout=1ms"]);
+    assert!(String::from_utf8_lossy(&drain.stderr).contains("still holds"), "{drain:?}");
+    restart_node(&cluster, restarted, |_| {}).await;
+    let is_waiting = |(node, state): &(String, String)| node == restarted && state.starts_with("ingest-");
+    wait_until("the replica waits for a peer", || list_replicas(&cluster).iter().any(is_waiting)).await;
+    common::http::HttpClient::new(&cluster.get_node(restarted).http_address)
         .wait_for_response("/readyz", 503, "")
         .await;
-    let arguments = ["force-rejoin", "--without=ingest-0", "--without=ingest-2"];
+    let arguments = ["force-rejoin", "--without", drained, "--without", &spare];
     wait_until("the override succeeds", || cluster.run_tool(&arguments).status.success()).await;
-    wait_until("ingest-1 has rejoined", || !list_replicas(&cluster).iter().any(is_waiting)).await;
-    cluster.get_node("ingest-0").send_signal(libc::SIGCONT);
-    workload.wait_for_commits().await;
-    workload.stop_and_verify(&cluster).await;
+    wait_until("the replica has rejoined", || !list_replicas(&cluster).iter().any(is_waiting)).await;
+    query_rows(&client, "INSERT INTO scans VALUES (2)").await;
+    assert_eq!(query_rows(&client, "SELECT id FROM scans ORDER BY id").await, ["1", "2"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

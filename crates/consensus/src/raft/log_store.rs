@@ -95,7 +95,14 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogIdOf<Types>>) -> io::Result<()> {
-        self.0.wal.truncate_entries(last_log_id.next_index());
+        let first_index = last_log_id.next_index();
+        // `Replica::handle_request` refuses the requests that would lead here.
+        if let Some(committed) = self.0.committed.borrow().filter(|committed| committed.index >= first_index) {
+            return Err(io::Error::other(format!(
+                "a truncation from index {first_index} would remove the committed entry {committed:?}"
+            )));
+        }
+        self.0.wal.truncate_entries(first_index);
         Ok(())
     }
 

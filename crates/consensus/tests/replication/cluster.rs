@@ -31,7 +31,9 @@ pub struct Cluster {
     pub groups: BTreeMap<u32, Group>,
     pub members: Vec<u32>,
     pub options: GroupOptions,
+    pub former_members: Vec<u32>,
     pub may_initialize: bool,
+    pub is_founder: bool,
     pub known_committed: Option<LogPosition>,
     pub deployment_id: &'static str,
     hosts: BTreeMap<u32, RaftHost>,
@@ -52,7 +54,9 @@ impl Cluster {
                 retained_bytes: 0,
                 ..GroupOptions::default()
             },
+            former_members: Vec::new(),
             may_initialize: true,
+            is_founder: false,
             known_committed: None,
             deployment_id: "test",
             hosts: BTreeMap::new(),
@@ -97,7 +101,9 @@ impl Cluster {
             id: GroupId::Coordinator,
             directory: self.get_directory(node),
             members: to_node_ids(&self.members),
+            former_members: to_node_ids(&self.former_members),
             may_initialize: self.may_initialize,
+            is_founder: self.is_founder,
             known_committed: self.known_committed,
             options: self.options.clone(),
         };
@@ -133,7 +139,9 @@ impl Cluster {
 
     pub fn set_members(&mut self, members: &[u32]) {
         self.members = members.to_vec();
-        self.groups.values().for_each(|group| group.set_members(to_node_ids(members)));
+        self.groups
+            .values()
+            .for_each(|group| group.set_members(to_node_ids(members), to_node_ids(&self.former_members)));
     }
 
     pub fn block_requests(&self, source: u32, target: u32) {

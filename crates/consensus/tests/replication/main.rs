@@ -5,4 +5,5 @@ mod disks;
 mod duplicates;
 mod leadership;
 mod machine;
+mod membership;
 mod snapshots;

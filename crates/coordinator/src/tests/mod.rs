@@ -3,6 +3,7 @@
 mod copies;
 
 mod generations;
+mod log_membership;
 mod requests;
 
 use std::collections::BTreeSet;
@@ -175,6 +176,7 @@ fn a_pause_of_the_leader_marks_no_node_as_down() {
 #[test]
 fn a_lost_log_replica_retires_once_the_new_voters_are_reported() {
     let (mut harness, [a, b, c]) = start_with_log();
+    harness.report_head(a, 1, &[]);
     let spare = harness.register_node("d", Role::Ingest);
     harness.silent.insert(b);
     harness.run_for(7000);
@@ -184,7 +186,8 @@ fn a_lost_log_replica_retires_once_the_new_voters_are_reported() {
         awaited_peers: Vec::new(),
         log: LogId(0),
         recoverable_timestamp: 0,
-        leader_voters: Some(vec![spare, c, a]),
+        is_leader: true,
+        confirmed_version: Some(log.membership_version),
     };
     harness.send_report(a, Report::LogStatus(status));
     harness.run_for(600);
@@ -214,6 +217,7 @@ fn preferred_leaders_spread_again_after_replacements() {
     let (mut harness, [a, b, _]) = start_with_log();
     harness.register_node("d", Role::Ingest);
     harness.execute_ddl("CREATE TABLE t (a int PRIMARY KEY) PARTITION BY HASH (a) PARTITIONS 3");
+    harness.initialize_logs();
     for lost in [a, b] {
         harness.silent.insert(lost);
         harness.run_for(7000);
@@ -224,10 +228,9 @@ fn preferred_leaders_spread_again_after_replacements() {
                 awaited_peers: Vec::new(),
                 log,
                 recoverable_timestamp: 0,
-                leader_voters: Some(descriptor.replicas.clone()),
+                is_leader: true,
+                confirmed_version: Some(descriptor.membership_version),
             };
-            harness
-                .send_report(leader, Report::LogHead(LogHead { log, position: build_position(1), tables: Vec::new() }));
             harness.send_report(leader, Report::LogStatus(status));
         }
         harness.run_for(2000);
@@ -296,7 +299,8 @@ fn cuts_are_discarded_only_once_every_live_replica_has_stored_them() {
                 awaited_peers: Vec::new(),
                 log: LogId(0),
                 recoverable_timestamp: through,
-                leader_voters: None,
+                is_leader: false,
+                confirmed_version: None,
             }),
         );
         harness.run_for(200);

@@ -28,7 +28,7 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
     let mut status_updates = context.group.watch_status();
     let mut recoverable_updates = context.recoverable_timestamp.subscribe();
     let mut handover = Handover { candidate: None, backoff: HANDOVER_BACKOFF, attempted_at: Instant::now() };
-    let (mut members, mut reported) = (Vec::new(), None);
+    let (mut confirmed_version, mut reported) = (None, None);
     let (mut takeover, mut applied_timestamp) = (Takeover::default(), 0);
     // Unlike a sleep in the loop, an interval is not postponed by frequent changes to the metadata.
     let mut checks = tokio::time::interval(CHECK_INTERVAL);
@@ -36,17 +36,23 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
     loop {
         let metadata = metadata_updates.borrow_and_update().clone();
         let status = status_updates.borrow_and_update().clone();
-        if let Some(descriptor) = metadata.logs.get(&context.log).filter(|log| log.replicas != members) {
-            members.clone_from(&descriptor.replicas);
-            context.group.set_members(members.clone());
+        if let Some(log) = metadata.logs.get(&context.log) {
+            if log.is_initialized {
+                context.group.mark_initialized();
+            }
+            context.group.set_members(log.replicas.clone(), log.retiring.clone());
+            let is_pending = !log.retiring.is_empty() && confirmed_version != Some(log.membership_version);
+            if is_pending && status.leading_term.is_some() && context.group.confirm_members().await.unwrap_or(false) {
+                confirmed_version = Some(log.membership_version);
+            }
         }
         context.group.set_exclusion(metadata.find_exclusion(context.log).cloned());
         let awaited_peers = status.awaited_peers.clone();
-        let leader_voters = status.leading_term.map(|_| status.voters.clone());
         let report = LogStatus {
             log: context.log,
             recoverable_timestamp: *recoverable_updates.borrow_and_update(),
-            leader_voters,
+            is_leader: context.group.is_leading_quorum(),
+            confirmed_version,
             awaited_peers,
         };
         if reported.as_ref() != Some(&report) {

@@ -109,10 +109,15 @@ impl ReplicaHandle {
         }
     }
 
-    /// Ends the replica's wait for its peers if all of them are in `lost_nodes`. Returns whether it did.
+    /// Ends the replica's wait for its peers if all of them are in `lost_nodes`, and the other members are a majority.
+    /// Returns whether it did.
     pub fn force_rejoin(&self, lost_nodes: &[NodeId]) -> bool {
         let awaited_peers = self.context.group.get_status().awaited_peers;
-        let is_forced = !awaited_peers.is_empty() && awaited_peers.iter().all(|peer| lost_nodes.contains(peer));
+        let metadata = self.context.worker.control.get_metadata();
+        let log = metadata.logs.get(&self.context.log);
+        let has_quorum = log.is_some_and(|log| log.may_have_quorum(|member| !lost_nodes.contains(&member)));
+        let is_forced =
+            has_quorum && !awaited_peers.is_empty() && awaited_peers.iter().all(|peer| lost_nodes.contains(peer));
         if is_forced {
             self.context.group.force_rejoin();
         }

@@ -77,6 +77,7 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
         }),
         is_initialized: true,
         avoided_leaders: vec![NODE],
+        membership_version: 5,
     };
     let stage = StagePlan { relation: RelationExpr::new_get(COLLECTION, 2), is_split: true };
     let hot_keys = [(RouteId(3), [4].into())].into();
@@ -150,7 +151,8 @@ fn feed_messages_keep_their_bytes() {
             awaited_peers: Vec::new(),
             log: LogId(1),
             recoverable_timestamp: 2,
-            leader_voters: Some(vec![NODE]),
+            is_leader: true,
+            confirmed_version: Some(5),
         }),
         Report::Holds(holds),
         Report::Archives([(PARTITION, ARCHIVE)].into()),

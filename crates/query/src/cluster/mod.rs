@@ -79,10 +79,10 @@ impl LaggingReplicas {
     }
 
     fn has_ready_replica(&self, partition: PartitionId, time: Timestamp) -> bool {
-        self.metadata.get_replicas(partition).iter().any(|node| {
+        self.metadata.list_readable_replicas(partition).any(|node| {
             // A worker that is far behind as a whole may be paused. It then answers nothing, not even at an old time.
-            let is_silent = self.summary.lagging_nodes.get(node).is_some_and(|upper| *upper < self.recent_time);
-            !is_silent && self.summary.get_lagging_upper(partition, *node).is_none_or(|upper| upper > time)
+            let is_silent = self.summary.lagging_nodes.get(&node).is_some_and(|upper| *upper < self.recent_time);
+            !is_silent && self.summary.get_lagging_upper(partition, node).is_none_or(|upper| upper > time)
         })
     }
 }

@@ -5,6 +5,7 @@ mod command_line;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
+mod log_membership;
 mod membership;
 mod monitoring;
 mod page;
