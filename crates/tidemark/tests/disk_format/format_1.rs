@@ -35,9 +35,9 @@ pub async fn connect_as(cluster: &TestCluster, user: &str, password: &str) -> Re
     Ok(client)
 }
 
-async fn check_views(client: &Client) {
+async fn check_views(client: &Client, expected_file: &str) {
     let mut mismatches = Vec::new();
-    for line in std::fs::read_to_string(Path::new(FIXTURE_DIRECTORY).join("expected.tsv")).unwrap().lines() {
+    for line in std::fs::read_to_string(Path::new(FIXTURE_DIRECTORY).join(expected_file)).unwrap().lines() {
         let (name, expected_rows) = line.split_once('\t').expect("every view has a row");
         let mut rows = query_rows(client, &format!("TABLE {name}")).await;
         rows.sort();
@@ -95,8 +95,13 @@ async fn check_roles(cluster: &TestCluster) {
 }
 
 pub async fn check_deployment(cluster: &TestCluster) {
+    check_objects(cluster, "expected.tsv").await;
+}
+
+/// Checks the objects of a fixture, whose views have the rows in `expected_file`.
+pub async fn check_objects(cluster: &TestCluster, expected_file: &str) {
     let client = cluster.connect(0).await;
-    check_views(&client).await;
+    check_views(&client, expected_file).await;
     check_tables(&client).await;
     check_writes(&client).await;
     check_roles(cluster).await;

@@ -6,6 +6,7 @@ mod definitions;
 #[cfg(target_os = "linux")]
 mod durability;
 mod format_1;
+mod format_2;
 mod permissions;
 mod recovery;
 mod restore;
