@@ -40,6 +40,8 @@ pub struct Connection {
     statement_timeout: Option<Duration>,
     /// The end of the statement's time, once the statement has waited.
     deadline: Option<Instant>,
+    /// The end of the statement's time, once it has found the stream closed. It spans all its waits and attempts.
+    disconnect_deadline: Option<Instant>,
     /// Whether the last error ends the session.
     is_fatal: bool,
     /// Whether a send was abandoned, possibly in the middle of a message.
@@ -59,6 +61,7 @@ impl Connection {
             registration,
             statement_timeout: None,
             deadline: None,
+            disconnect_deadline: None,
             is_fatal: false,
             is_desynchronized: false,
             is_on_session_thread: false,
@@ -106,7 +109,7 @@ impl Connection {
 
     /// Gives the waits from now on a common time limit.
     pub fn restart_timeout(&mut self, statement_timeout: Option<Duration>) {
-        (self.statement_timeout, self.deadline) = (statement_timeout, None);
+        (self.statement_timeout, self.deadline, self.disconnect_deadline) = (statement_timeout, None, None);
     }
 
     /// Returns the next frame if it has already been received.
@@ -161,9 +164,12 @@ impl Connection {
         }
     }
 
-    /// Fails if the statement is cancelled or timed out, or the session is terminated.
+    /// Fails if the statement is cancelled or timed out, or the session is terminated or its client has gone.
     pub fn check_interruptions(&mut self) -> SqlResult<()> {
         check_termination(&self.registration, self.is_drainable).inspect_err(|_| self.is_fatal = true)?;
+        if self.disconnect_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            return Err(self.report_disconnect());
+        }
         take_cancel_error(&self.registration)?;
         if let Some(timeout) = self.statement_timeout {
             let now = Instant::now();
@@ -172,6 +178,11 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    fn report_disconnect(&mut self) -> SqlError {
+        self.is_fatal = true;
+        SqlError::new(SqlState::CONNECTION_FAILURE, "the client disconnected")
     }
 
     /// Runs `compute`, and abandons it at the end of a quota if the statement is interrupted. A session thread does not
@@ -216,11 +227,11 @@ impl Connection {
                 return Poll::Ready(Err(build_timeout_error()));
             }
             if disconnect_timer.is_none() && self.socket.poll_closed(context).is_ready() {
-                disconnect_timer.set(Some(sleep(DISCONNECT_DELAY)));
+                let deadline = self.disconnect_deadline.get_or_insert(Instant::now() + DISCONNECT_DELAY);
+                disconnect_timer.set(Some(sleep_until(*deadline)));
             }
             if has_elapsed(disconnect_timer.as_mut(), context) {
-                self.is_fatal = true;
-                return Poll::Ready(Err(SqlError::new(SqlState::CONNECTION_FAILURE, "the client disconnected")));
+                return Poll::Ready(Err(self.report_disconnect()));
             }
             Poll::Pending
         })

@@ -1,10 +1,10 @@
-//! Writes whose connection to the log fails.
+//! Writes whose connection to the log or to the client fails.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 
-use crate::common::{query_error, query_integer, query_rows, wait_until};
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
 use crate::deployment::Deployment;
 
 #[tokio::test]
@@ -58,4 +58,27 @@ async fn a_reset_connection_only_delays_conflicting_writes() {
     };
     let (update_counts, ()) = tokio::join!(join_all(writers), reset_connections);
     assert_eq!(query_integer(&operator, "SELECT count FROM stock").await, update_counts.iter().sum::<i64>());
+}
+
+#[tokio::test]
+async fn a_statement_is_not_retried_after_its_client_has_gone() {
+    let cluster = TestCluster::start_small();
+    let (operator, frontend) = (cluster.connect(0).await, cluster.get_node("frontend-0"));
+    query_rows(&operator, "CREATE TABLE slots (starts_at bigint); CREATE TABLE tallies (count bigint)").await;
+    let now = query_integer(&operator, "SELECT mz_now()").await;
+    query_rows(&operator, &format!("INSERT INTO slots SELECT generate_series({now}, {now} + 20000)")).await;
+    let (writer, connection) = tokio_postgres::connect(&cluster.get_url(0), tokio_postgres::NoTls).await.unwrap();
+    let wait_for_retry = wait_until(async || {
+        let retry_count = frontend.fetch_metric("tidemark_sql_commit_retries_total").await;
+        (retry_count > 0.0).then_some(()).ok_or("no statement has conflicted".into())
+    });
+    // What it reads changes every millisecond, so each attempt conflicts until the last slot has started.
+    let write = query_rows(&writer, "INSERT INTO tallies SELECT count(*) FROM slots WHERE mz_now() >= starts_at");
+    tokio::select! {
+        _ = write => panic!("the write has committed"),
+        result = connection => panic!("the connection has ended: {result:?}"),
+        () = wait_for_retry => {}
+    }
+    wait_until_rows(&operator, "SELECT count(*) FROM pg_stat_activity", &["1"]).await;
+    assert_eq!(query_integer(&operator, "SELECT count(*) FROM tallies").await, 0);
 }
