@@ -230,9 +230,12 @@ pub struct RoleOptions {
     pub can_login: Option<bool>,
     /// `SUPERUSER` or `NOSUPERUSER`.
     pub is_superuser: Option<bool>,
-    /// The new SCRAM verifier. `Some(None)` removes the password. The binder stores the `PASSWORD` literal here,
+    /// The new SCRAM verifier. The binder stores the `PASSWORD` literal here,
     /// and the frontend replaces it with its verifier before it submits the operation.
-    pub password_verifier: Option<Option<String>>,
+    pub password_verifier: Option<String>,
+    /// `PASSWORD NULL`. It is no nested `Option`, because MessagePack writes `Some(None)` as `None`.
+    #[serde(default)]
+    pub removes_password: bool,
 }
 
 impl Catalog {
@@ -541,7 +544,8 @@ impl Catalog {
             oid: self.allocate_oid(),
             can_login: options.can_login.unwrap_or(false),
             is_superuser: options.is_superuser.unwrap_or(false),
-            password_verifier: options.password_verifier.clone().flatten(),
+            password_verifier: options.password_verifier.clone(),
+            is_password_removed: options.removes_password,
             member_of: BTreeSet::new(),
         };
         self.roles.insert(name.to_owned(), Arc::new(role));
@@ -555,8 +559,9 @@ impl Catalog {
         let role = self.modify_role(name)?;
         role.can_login = options.can_login.unwrap_or(role.can_login);
         role.is_superuser = options.is_superuser.unwrap_or(role.is_superuser);
-        if let Some(verifier) = &options.password_verifier {
-            role.password_verifier.clone_from(verifier);
+        if options.password_verifier.is_some() || options.removes_password {
+            role.password_verifier.clone_from(&options.password_verifier);
+            role.is_password_removed = options.removes_password;
         }
         Ok(())
     }

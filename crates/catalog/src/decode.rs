@@ -2,7 +2,8 @@
 //!
 //! A definition can hold a function or a plan node that this build lacks. That must fail the statements that use the
 //! definition, and not the coordinator or the restore, without which nobody could replace it. So a scalar call, or else
-//! a whole plan, that does not decode becomes one that raises an error.
+//! a whole plan, that does not decode becomes one that raises an error. The text of the definition stays, so a build
+//! that has the missing part binds it again.
 
 use rmpv::Value;
 use serde::Serialize;
@@ -10,18 +11,22 @@ use serde::de::DeserializeOwned;
 use tidemark_expr::{Function, RelationExpr, ScalarExpr};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
-/// The binder limits the nesting of plans, and a plan level takes several levels of MessagePack.
+use crate::stage_limits::remove_unusable_stages;
+
+/// The start of the message of each error that replaces a part of a definition. Stored plans contain it.
+pub(crate) const LOAD_ERROR_PREFIX: &str = "this build cannot load a stored definition: ";
+/// The decoder of plans limits their nesting, and a plan level takes several levels of MessagePack.
 const MAX_DEPTH: usize = u16::MAX as usize;
 
 /// Decodes MessagePack with named fields. Also returns the error of each part of a definition that was replaced.
 pub fn decode_with_definitions<T: DeserializeOwned>(bytes: &[u8]) -> SqlResult<(T, Vec<SqlError>)> {
-    let mut errors = Vec::new();
+    let (bytes, mut errors) = (&remove_unusable_stages(bytes), Vec::new());
     if let Ok(value) = decode_bytes(bytes) {
         return Ok((value, errors));
     }
     let mut tree: Value = decode_bytes(bytes)?;
     replace_unloadable_parts(&mut tree, &mut errors)?;
-    Ok((convert_value(&tree)?, errors))
+    Ok((decode_bytes(&remove_unusable_stages(&encode_value(&tree)?))?, errors))
 }
 
 fn decode_bytes<T: DeserializeOwned>(bytes: &[u8]) -> SqlResult<T> {
@@ -31,7 +36,11 @@ fn decode_bytes<T: DeserializeOwned>(bytes: &[u8]) -> SqlResult<T> {
 }
 
 fn convert_value<T: DeserializeOwned>(value: &impl Serialize) -> SqlResult<T> {
-    decode_bytes(&rmp_serde::to_vec_named(value).map_err(|error| SqlError::internal(error.to_string()))?)
+    decode_bytes(&encode_value(value)?)
+}
+
+fn encode_value(value: &impl Serialize) -> SqlResult<Vec<u8>> {
+    rmp_serde::to_vec_named(value).map_err(|error| SqlError::internal(error.to_string()))
 }
 
 /// Visits the innermost values first, so that as much of a definition as possible is kept.
@@ -64,7 +73,7 @@ fn replace_unloadable_parts(value: &mut Value, errors: &mut Vec<SqlError>) -> Sq
         set_field(value, "order", None);
         errors.push(error);
     }
-    // A `StagePlan`. It has no rows, so its arity does not matter.
+    // A `StagePlan`. Its error makes `remove_unusable_stages` remove all stages of its generation.
     if value["is_split"].is_bool()
         && let Some(error) = find_load_error::<RelationExpr>(&value["relation"])
     {
@@ -79,9 +88,17 @@ fn find_load_error<T: DeserializeOwned>(value: &Value) -> Option<SqlError> {
     if value.is_nil() {
         return None;
     }
-    let message = format!("this build cannot load a stored definition: {}", convert_value::<T>(value).err()?.message);
+    let message = format!("{LOAD_ERROR_PREFIX}{}", convert_value::<T>(value).err()?.message);
     let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
     Some(error.with_hint("Create the view or the table again. SHOW CREATE has its definition."))
+}
+
+/// Returns whether some build has replaced a part of `plan` that it could not load.
+pub fn has_load_error(plan: &RelationExpr) -> bool {
+    let is_load_error =
+        |node: &ScalarExpr| matches!(node, ScalarExpr::Error(error) if error.message.starts_with(LOAD_ERROR_PREFIX));
+    plan.list_scalars().into_iter().any(|scalar| scalar.contains(is_load_error))
+        || plan.list_inputs().into_iter().any(has_load_error)
 }
 
 /// `None` gives the field its default.

@@ -339,6 +339,9 @@ pub struct Role {
     pub is_superuser: bool,
     /// The SCRAM verifier in PostgreSQL's format: `SCRAM-SHA-256$iterations:salt$stored_key:server_key`.
     pub password_verifier: Option<String>,
+    /// Whether the last change to the password removed it. A password file then no longer applies.
+    #[serde(default)]
+    pub is_password_removed: bool,
     /// The roles whose privileges this role inherits.
     pub member_of: BTreeSet<String>,
 }

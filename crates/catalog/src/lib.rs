@@ -8,6 +8,7 @@
 
 mod apply;
 mod archives;
+mod capacity;
 mod collection_graph;
 mod conditions;
 mod copies;
@@ -25,6 +26,7 @@ mod privileges;
 mod reservations;
 mod restore;
 mod row_order;
+mod stage_limits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,8 +36,9 @@ use tidemark_repr::{ClusterId, CollectionId, LogId, PartitionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub use apply::{SYSTEM_SCHEMAS, check_column_count};
+pub use capacity::{CatalogCapacity, count_message_bytes};
 pub use conditions::{CatalogCondition, RelationScope};
-pub use decode::{build_failing_plan, decode_with_definitions, is_failing_plan};
+pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is_failing_plan};
 pub use dependencies::CatalogDependencies;
 pub use environment::{ViewEnvironment, ViewInput};
 pub use format::{format_name, format_options, format_retention};
@@ -110,6 +113,7 @@ impl Default for Catalog {
                     can_login: is_superuser,
                     is_superuser,
                     password_verifier: None,
+                    is_password_removed: false,
                     member_of: BTreeSet::new(),
                 };
                 (name.to_owned(), Arc::new(role))

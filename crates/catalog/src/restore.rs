@@ -116,8 +116,9 @@ impl Catalog {
         };
         // Without a password in the backup, the superuser keeps the one that it has in the target.
         if source.require_role(DEFAULT_ROLE)?.password_verifier.is_none() {
-            next.modify_role(DEFAULT_ROLE)?.password_verifier =
-                self.require_role(DEFAULT_ROLE)?.password_verifier.clone();
+            let (role, target_role) = (next.modify_role(DEFAULT_ROLE)?, self.require_role(DEFAULT_ROLE)?);
+            role.password_verifier.clone_from(&target_role.password_verifier);
+            role.is_password_removed = target_role.is_password_removed;
         }
         for Cluster { name, replication_factor, .. } in source.list_clusters() {
             match next.clusters.values_mut().find(|cluster| cluster.name == *name) {

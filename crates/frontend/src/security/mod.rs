@@ -39,8 +39,11 @@ impl Security {
         let superuser_verifier = config.superuser_password_file.as_deref().map(load_verifier).transpose()?;
         let address = config.sql_listen;
         let requires_tls = !address.ip().is_loopback();
+        // A removed password admits nobody, and must not keep the frontend from serving the other roles.
         let has_password = superuser_verifier.is_some()
-            || catalog.get_role(DEFAULT_ROLE).is_some_and(|role| role.password_verifier.is_some());
+            || catalog
+                .get_role(DEFAULT_ROLE)
+                .is_some_and(|role| role.password_verifier.is_some() || role.is_password_removed);
         ensure!(
             !requires_tls || (tls_acceptor.is_some() && has_password),
             "--sql-listen {address} is not a loopback address, so it requires --sql-tls-certificate, \
@@ -51,9 +54,11 @@ impl Security {
 
     /// Returns the verifier that `user` must satisfy, or `None` if it needs no password.
     pub fn find_verifier(&self, catalog: &Catalog, user: &str) -> Option<Verifier> {
-        let verifier = match catalog.get_role(user).and_then(|role| role.password_verifier.as_deref()) {
+        let role = catalog.get_role(user);
+        let verifier = match role.and_then(|role| role.password_verifier.as_deref()) {
             Some(text) => Verifier::parse(text),
             None if !self.requires_tls && self.superuser_verifier.is_none() => return None,
+            None if role.is_some_and(|role| role.is_password_removed) => None,
             None => self.superuser_verifier.clone().filter(|_| user == DEFAULT_ROLE),
         };
         Some(verifier.unwrap_or_else(|| Verifier::build_decoy(&self.decoy_secret, user)))
@@ -72,7 +77,7 @@ pub fn hash_passwords(operations: &mut [CatalogOp]) -> SqlResult<bool> {
     let mut has_password = false;
     for operation in operations {
         if let CatalogOp::CreateRole { options, .. } | CatalogOp::AlterRole { options, .. } = operation
-            && let Some(Some(password)) = &mut options.password_verifier
+            && let Some(password) = &mut options.password_verifier
         {
             if is_md5_hash(password) {
                 let hint = "Give the password itself, or a SCRAM-SHA-256 verifier.";

@@ -4,7 +4,7 @@
 //! rows. Other DDL may commit in between if each statement still has the same effect. The cut decides that from the
 //! guards among the operations. The session also binds the statements again before, which gives their own errors.
 
-use tidemark_catalog::CatalogOp;
+use tidemark_catalog::{CatalogCapacity, CatalogOp};
 use tidemark_client::ControlClient;
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::WaitReport;
@@ -69,6 +69,9 @@ impl Session {
         ddl.check_statements(self.ask_oracle().await?.catalog)?;
         let operations = self.collect_operations(&ddl)?;
         let Some(mut request) = rows else { return self.commit_operations(operations).await? };
+        // The coordinator refuses a transaction with rows without a reason.
+        let catalog = self.frontend.node.control.get_metadata().catalog.clone();
+        CatalogCapacity::default().admit_operations(&catalog, &operations)?;
         request.dependencies.operations = operations;
         self.commit_request(request).await
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidemark_catalog::{Catalog, CatalogOp, IdKind, build_concurrent_ddl_error};
 use tidemark_client::ControlClient;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
@@ -13,7 +14,16 @@ use tidemark_sql::plan::DdlPlan;
 use crate::statement::{Action, Parsed};
 
 /// A reservation costs a cut, and an unused identifier nearly nothing. This many cover most transactions.
-const MIN_RESERVED_ID_COUNT: usize = 8;
+const MIN_RESERVED_ID_COUNT: u32 = 8;
+/// Identifiers are never reused, so this bounds the rate at which a session can use them up.
+const MAX_RESERVED_ID_COUNT: u32 = 64;
+
+/// The identifiers of one kind that a transaction has reserved.
+#[derive(Default)]
+struct ReservedIds {
+    unused: Range<u32>,
+    total_count: u32,
+}
 
 /// A DDL statement with the settings that it ran with.
 #[derive(Clone)]
@@ -44,12 +54,13 @@ pub struct PendingDdl {
     /// The version of the catalog before the first statement.
     pub base_version: u64,
     statements: Vec<Arc<DdlStatement>>,
-    unused_ids: BTreeMap<IdKind, Range<u32>>,
+    /// Shared with the copies in savepoints, so that `ROLLBACK TO` loses no reservation.
+    reserved_ids: Arc<Mutex<BTreeMap<IdKind, ReservedIds>>>,
 }
 
 impl PendingDdl {
     pub fn new(catalog: Arc<Catalog>) -> Self {
-        Self { base_version: catalog.get_version(), catalog, statements: Vec::new(), unused_ids: BTreeMap::new() }
+        Self { base_version: catalog.get_version(), catalog, statements: Vec::new(), reserved_ids: Arc::default() }
     }
 
     /// Returns the operations that change the catalog.
@@ -103,13 +114,21 @@ impl PendingDdl {
         Ok(self)
     }
 
-    async fn take_or_reserve_id(&mut self, kind: IdKind, control: &ControlClient) -> SqlResult<u32> {
-        let ids = self.unused_ids.entry(kind).or_default();
-        if Range::is_empty(ids) {
-            // Doubling keeps the number of reservations logarithmic.
-            *ids = reserve_ids(kind, self.statements.len().max(MIN_RESERVED_ID_COUNT) as u32, control).await?;
-        }
-        ids.next().ok_or_else(|| SqlError::internal("a reservation has no identifier"))
+    async fn take_or_reserve_id(&self, kind: IdKind, control: &ControlClient) -> SqlResult<u32> {
+        let total_count = {
+            let mut reserved_ids = self.reserved_ids.lock();
+            let ids = reserved_ids.entry(kind).or_default();
+            if let Some(id) = ids.unused.next() {
+                return Ok(id);
+            }
+            ids.total_count
+        };
+        // Doubling leaves at most half of the identifiers unused.
+        let count = total_count.clamp(MIN_RESERVED_ID_COUNT, MAX_RESERVED_ID_COUNT);
+        let mut unused = reserve_ids(kind, count, control).await?;
+        let id = unused.next();
+        self.reserved_ids.lock().insert(kind, ReservedIds { unused, total_count: total_count.saturating_add(count) });
+        id.ok_or_else(|| SqlError::internal("a reservation has no identifier"))
     }
 
     /// Runs the statements again on the later `catalog`, where they can have another effect.

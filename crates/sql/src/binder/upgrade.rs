@@ -1,11 +1,14 @@
-//! Binds the materialized views of format 1 again, because their stored plans can give other answers than their queries.
+//! Binds the materialized views of format 1 again, because their stored plans can give other answers than their queries,
+//! and those whose plans some build could not load.
 //!
 //! A view keeps its identifier, columns, grants, indexes and dependents. Its rows and its retained history are derived
 //! from its inputs, so both follow the new plan.
 
 use std::collections::HashSet;
 
-use tidemark_catalog::{Catalog, CatalogOp, Item, ItemKind, MaterializedView, ViewEnvironment, build_failing_plan};
+use tidemark_catalog::{
+    Catalog, CatalogOp, Item, ItemKind, MaterializedView, ViewEnvironment, build_failing_plan, has_load_error,
+};
 use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState};
 
@@ -15,24 +18,58 @@ use super::view::check_maintainable;
 use crate::BindContext;
 use crate::definition::{find_view_source, list_candidate_zones, list_distant_zones};
 
-/// Returns the operations that give each materialized view of format 1 the plan of this build.
+/// Returns the operations that give each materialized view of format 1 the plan of this build, and also each one
+/// whose plan has a load error and whose query this build can bind.
 ///
 /// They must be applied before any worker maintains such a view, because a dataflow never changes.
 pub fn list_upgrade_operations(catalog: &Catalog) -> Vec<CatalogOp> {
     let (mut upgraded, mut operations) = (catalog.clone(), Vec::new());
     for item in catalog.list_items() {
-        let Some(stored) = item.as_materialized_view().filter(|view| view.environment.is_none()) else { continue };
-        let (_, environment) = find_view_source(catalog, item).expect("the item is a view");
-        let stored = MaterializedView { environment: Some(environment.as_ref().clone()), ..stored.clone() };
-        let view = rebind_in_matching_zone(&upgraded, item, &stored, &environment);
-        let mut view = view.unwrap_or_else(|cause| build_failing_definition(item, &stored, &cause));
-        mark_read_inputs(catalog, &mut view);
+        let Some(stored) = item.as_materialized_view() else { continue };
+        let view = match &stored.environment {
+            None => Some(upgrade_definition(catalog, &upgraded, item, stored)),
+            Some(environment) => repair_definition(&upgraded, item, stored, environment),
+        };
+        let Some(view) = view else { continue };
         let operation = CatalogOp::RebindView { id: item.id, view: Box::new(view) };
         // The plans of later views rely on the key of this one.
         upgraded.apply(&operation, item.created_at).expect("a catalog of format 1 has no incomplete restore");
         operations.push(operation);
     }
     operations
+}
+
+/// `upgraded` is `catalog` with the new plans of the earlier views.
+fn upgrade_definition(
+    catalog: &Catalog,
+    upgraded: &Catalog,
+    item: &Item,
+    stored: &MaterializedView,
+) -> MaterializedView {
+    let (_, environment) = find_view_source(catalog, item).expect("the item is a view");
+    let stored = MaterializedView { environment: Some(environment.as_ref().clone()), ..stored.clone() };
+    let view = rebind_in_matching_zone(upgraded, item, &stored, &environment);
+    let mut view = view.unwrap_or_else(|cause| build_failing_definition(item, &stored, &cause));
+    mark_read_inputs(catalog, &mut view);
+    view
+}
+
+/// Returns the definition of a view whose `stored` plan has a load error, if its query determines one.
+fn repair_definition(
+    catalog: &Catalog,
+    item: &Item,
+    stored: &MaterializedView,
+    environment: &ViewEnvironment,
+) -> Option<MaterializedView> {
+    if !has_load_error(&stored.plan) || catalog.check_no_restore().is_err() {
+        return None;
+    }
+    // The lost part can be the only record of what `current_schema()` was.
+    let rebind = |search_path| rebind_with_search_path(catalog, item, stored, environment.clone(), search_path).ok();
+    let view = rebind(vec![item.name.schema.clone()])?;
+    let is_determined = rebind(Vec::new())?.plan == view.plan && !has_load_error(&view.plan);
+    // Readers and dependent views rely on the stored key.
+    is_determined.then(|| MaterializedView { key_columns: stored.key_columns.clone(), ..view })
 }
 
 /// A plan without calls can have folded its zone into constants such as `'2024-10-01 02:00Z'::timestamptz::date`.
@@ -78,14 +115,23 @@ fn rebind_definition(
     stored: &MaterializedView,
     environment: ViewEnvironment,
 ) -> SqlResult<MaterializedView> {
-    let user = catalog.identify_role(&item.owner).expect("the owner of an item cannot be dropped");
-    let mut context = BindContext { user, time_zone: environment.time_zone, ..BindContext::default() };
     // Only a constant of the stored plan says what `current_schema()` was.
     let stored_literals = collect_literals(&stored.plan);
     let mut schemas = std::iter::once(item.name.schema.as_str()).chain(catalog.list_schemas().map(|(name, _)| name));
-    if let Some(schema) = schemas.find(|name| stored_literals.contains(&Row::pack([Datum::Text(name)]))) {
-        context.search_path = vec![schema.to_owned()];
-    }
+    let schema = schemas.find(|name| stored_literals.contains(&Row::pack([Datum::Text(name)])));
+    let search_path = schema.map_or_else(|| BindContext::default().search_path, |schema| vec![schema.to_owned()]);
+    rebind_with_search_path(catalog, item, stored, environment, search_path)
+}
+
+fn rebind_with_search_path(
+    catalog: &Catalog,
+    item: &Item,
+    stored: &MaterializedView,
+    environment: ViewEnvironment,
+    search_path: Vec<String>,
+) -> SqlResult<MaterializedView> {
+    let user = catalog.identify_role(&item.owner).expect("the owner of an item cannot be dropped");
+    let context = BindContext { user, time_zone: environment.time_zone, search_path, ..BindContext::default() };
     let view = MaterializedView { environment: Some(environment), ..stored.clone() };
     let item = Item { kind: ItemKind::MaterializedView(view.clone()), ..item.clone() };
     let bound = Binder::new(CatalogReader::new(catalog, &context), &context, "").rebind_view_query(&item)?;

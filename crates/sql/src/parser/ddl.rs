@@ -111,10 +111,10 @@ impl Parser<'_> {
             match self.advance() {
                 word @ ("login" | "nologin") => options.can_login = Some(word == "login"),
                 word @ ("superuser" | "nosuperuser") => options.is_superuser = Some(word == "superuser"),
-                "password" if self.accept("null") => options.password_verifier = Some(None),
                 "password" => {
-                    options.password_verifier =
-                        Some(Some(self.parse_string()?).filter(|password| !password.is_empty()));
+                    let password = if self.accept("null") { String::new() } else { self.parse_string()? };
+                    options.removes_password = password.is_empty();
+                    options.password_verifier = Some(password).filter(|password| !password.is_empty());
                 }
                 // Every role has these attributes.
                 "encrypted" | "inherit" | "nocreatedb" | "nocreaterole" | "noreplication" | "nobypassrls" => {}

@@ -6,6 +6,7 @@ mod environments;
 mod extensions;
 mod footprints;
 mod limits;
+mod load_errors;
 mod optimizer_growth;
 mod plans;
 mod privileges;

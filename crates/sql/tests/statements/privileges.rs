@@ -106,7 +106,7 @@ fn ddl_that_a_dropped_role_bound_does_not_apply_to_a_later_role_of_its_name() {
     session.execute_as("postgres", "CREATE USER ada");
     let dropped = session.catalog.identify_role("ada").unwrap();
     session.execute_as("postgres", "DROP ROLE ada; CREATE USER ada");
-    let options = RoleOptions { password_verifier: Some(None), ..RoleOptions::default() };
+    let options = RoleOptions { removes_password: true, ..RoleOptions::default() };
     let operations = [CatalogOp::RequireRole(dropped), CatalogOp::AlterRole { name: "ada".to_owned(), options }];
     assert_eq!(session.catalog.apply_all(&operations, 1).unwrap_err().state.to_string(), "42501");
 }

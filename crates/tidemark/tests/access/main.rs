@@ -5,6 +5,8 @@ mod common;
 mod concurrent_ddl;
 mod connections;
 mod ddl_transactions;
+mod identifiers;
+mod passwords;
 mod replaced_views;
 mod revocation;
 mod roles;
