@@ -7,18 +7,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange, Role};
-use tidemark_catalog::{Catalog, HotKeys, Item, MAX_PARTITION_COUNT, PhysicalPlan};
+use tidemark_catalog::{HotKeys, Item, MAX_PARTITION_COUNT, PhysicalPlan, count_message_bytes};
 use tidemark_repr::{CollectionId, Stage, Timestamp};
 use tidemark_timeline::{Compaction, HoldKind};
 
 use crate::loads::{Period, ViewLoads};
 use crate::partition_count::{CountPolicy, is_skewed};
 use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
+use crate::stage_planning::{PlanQueue, PlanRequest};
 use crate::view_placement::ClusterWorkers;
 
-/// Splits a view into stages, if it can be split. The coordinator has no optimizer.
-pub type PlanStages = fn(&Catalog, &Item, &HotKeys) -> Option<PhysicalPlan>;
-
+/// The size of the stages of all views, which every node receives with the catalog. Usual stages take a few KB.
+const MAX_TOTAL_STAGE_BYTES: usize = 64 << 20;
 /// Each generation costs as much as the view, so a further one waits until the oldest is removed.
 const MAX_GENERATION_COUNT: usize = 3;
 /// The policy repartitions one view at a time for this many compute workers, because each reads snapshots of its inputs.
@@ -50,7 +50,9 @@ struct Shape {
 impl Shape {
     fn from_generation(generation: &Generation) -> Self {
         let hot_keys = generation.plan.as_ref().map(|plan| plan.hot_keys.clone()).unwrap_or_default();
-        Self { range_count: generation.get_range_count(), hot_keys }
+        // A generation whose stored stages were unusable keeps its ranges, but runs only the first one.
+        let range_count = if generation.plan.is_some() { generation.get_range_count() } else { 1 };
+        Self { range_count, hot_keys }
     }
 }
 
@@ -62,19 +64,20 @@ struct ViewState {
 }
 
 /// The leader's decisions about generations. Its state is volatile.
+#[derive(Default)]
 pub(crate) struct GenerationPolicy {
-    plan_stages: PlanStages,
+    pub plans: PlanQueue,
+    /// The size of all stages, once the current review has needed it.
+    stage_bytes: Option<usize>,
     views: BTreeMap<CollectionId, ViewState>,
 }
 
 impl GenerationPolicy {
-    pub(crate) fn new(plan_stages: PlanStages) -> Self {
-        Self { plan_stages, views: BTreeMap::new() }
-    }
-
     /// Returns the next change of each view's layout that needs one.
     pub(crate) fn review_layouts(&mut self, review: &Review<impl WorkerHealth>) -> Vec<MetadataChange> {
         let metadata = review.metadata;
+        self.plans.start_review(review.now_ms);
+        self.stage_bytes = None;
         self.views.retain(|view, _| metadata.catalog.get_item(*view).is_some());
         let dropped = metadata.layouts.keys().filter(|view| metadata.catalog.get_item(**view).is_none());
         let mut changes: Vec<_> = dropped.map(|view| MetadataChange::ChangeLayout(*view, LayoutChange::Drop)).collect();
@@ -89,7 +92,7 @@ impl GenerationPolicy {
                 None => Some(Shape { range_count: view.partition_count.unwrap_or(1), hot_keys: HotKeys::new() }),
                 Some(layout) => self.find_next_shape(item, layout, review).filter(|_| may_repartition),
             };
-            let planned = shape.map(|shape| (self.plan_shape(&metadata.catalog, item, &shape), shape.range_count));
+            let planned = shape.map(|shape| (self.take_stages(metadata, item, &shape), shape.range_count));
             let change = match (planned, layout) {
                 (Some((None, _)), None) => Some(LayoutChange::Add { generation: 0, range_count: 1, plan: None }),
                 (Some((plan, range_count)), _) if plan.is_some() || range_count == 1 => {
@@ -105,15 +108,28 @@ impl GenerationPolicy {
         changes
     }
 
-    /// Returns the stages for `shape`, or `None` if the view is to run as one partition.
-    fn plan_shape(&mut self, catalog: &Catalog, item: &Item, shape: &Shape) -> Option<Arc<PhysicalPlan>> {
+    /// Returns the stages for `shape`, or `None` if the view is to run as one partition or they are not planned yet.
+    fn take_stages(&mut self, metadata: &Metadata, item: &Arc<Item>, shape: &Shape) -> Option<Arc<PhysicalPlan>> {
         if shape.range_count == 1 {
             return None;
         }
-        let plan = (self.plan_stages)(catalog, item, &shape.hot_keys);
+        let request =
+            PlanRequest { catalog: metadata.catalog.clone(), item: item.clone(), hot_keys: shape.hot_keys.clone() };
+        let plan = self.plans.take_or_request(request)?.plan.filter(|plan| self.reserve_stage_bytes(metadata, plan));
+        if plan.is_none() {
+            tracing::info!(view = %item.name, "the view cannot be split, or its stages exceed a size limit");
+        }
         self.views.entry(item.id).or_default().unsplittable_retention_ms =
             plan.is_none().then(|| item.get_retain_history_ms());
-        plan.map(Arc::new)
+        plan
+    }
+
+    /// Counts `plan` among the stages of `metadata`, unless that exceeds [`MAX_TOTAL_STAGE_BYTES`].
+    fn reserve_stage_bytes(&mut self, metadata: &Metadata, plan: &PhysicalPlan) -> bool {
+        let stage_bytes = self.stage_bytes.get_or_insert_with(|| count_message_bytes(&metadata.layouts));
+        let total_bytes =
+            Some(*stage_bytes + count_message_bytes(plan)).filter(|total| *total <= MAX_TOTAL_STAGE_BYTES);
+        total_bytes.map(|total_bytes| *stage_bytes = total_bytes).is_some()
     }
 
     /// Returns the shape that the view `item` should have, if its newest generation has another one.

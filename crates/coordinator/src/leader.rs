@@ -19,8 +19,9 @@ use tidemark_timeline::{
 
 use crate::config::{Config, to_millis};
 use crate::copies::{CopyPolicy, list_paced_copies};
+use crate::ddl_admission::DdlAdmission;
 use crate::exclusions::exclude_awaited_member;
-use crate::generations::{GenerationPolicy, PlanStages, Review};
+use crate::generations::{GenerationPolicy, Review};
 use crate::history::HistoryPolicy;
 use crate::lanes::assign_lanes;
 use crate::loads::ViewLoads;
@@ -28,6 +29,7 @@ use crate::log_leaders::{LogLeaders, Observations};
 use crate::metadata_draft::{ChangeRequest, MetadataDraft};
 use crate::node_monitor::NodeMonitor;
 use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
+use crate::stage_planning::{PlanRequest, PlanResult};
 use crate::state::{Command, RequestStatus, State};
 use crate::view_placement::place_views;
 
@@ -52,6 +54,7 @@ pub(crate) struct Leader {
     history: HistoryPolicy,
     copies: CopyPolicy,
     generations: GenerationPolicy,
+    admission: DdlAdmission,
     loads: ViewLoads,
     /// The last compaction command.
     compaction: Arc<Compaction>,
@@ -71,7 +74,7 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(config: &Config, plan_stages: PlanStages, state: &State, now_ms: u64) -> Self {
+    pub(crate) fn new(config: &Config, state: &State, now_ms: u64) -> Self {
         let mut leader = Self {
             config: config.clone(),
             clock: CutClock::new(state.last_cut, now_ms),
@@ -83,7 +86,8 @@ impl Leader {
             log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
             copies: CopyPolicy::new(&state.metadata),
-            generations: GenerationPolicy::new(plan_stages),
+            generations: GenerationPolicy::default(),
+            admission: DdlAdmission::default(),
             loads: ViewLoads::default(),
             compaction: Arc::default(),
             requests: BTreeMap::new(),
@@ -175,6 +179,21 @@ impl Leader {
         self.schedule.record_work(now_ms);
     }
 
+    pub(crate) fn has_plan_requests(&self) -> bool {
+        self.generations.plans.has_requests()
+    }
+
+    /// Returns the next view whose stages are to be planned.
+    pub(crate) fn take_plan_request(&mut self) -> Option<PlanRequest> {
+        self.generations.plans.take_request()
+    }
+
+    /// Makes the next cut review the placement with `result`.
+    pub(crate) fn record_plan(&mut self, result: PlanResult, now_ms: u64) {
+        self.generations.plans.record_result(result, self.active_ms);
+        self.next_placement_ms = now_ms;
+    }
+
     pub(crate) fn get_cut_deadline_ms(&self) -> u64 {
         self.schedule.get_deadline_ms()
     }
@@ -192,16 +211,31 @@ impl Leader {
         let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
         let min_catalog_version = state.metadata.catalog.get_last_invalidation_version();
+        self.admission.start_command();
         let logs = self.cut_builder.build_advances(time.timestamp, min_catalog_version, |decision| {
-            state.find_outcome(decision.id).is_none()
-                && draft
-                    .commit_transaction(&decision.dependencies)
-                    .map_err(|_| command.refusals.push(decision.id))
-                    .is_ok()
+            let operations = &decision.dependencies.operations;
+            if state.find_outcome(decision.id).is_some() {
+                return false;
+            }
+            // The client repeats a transaction that a full command has refused.
+            let is_committed = !self.admission.must_defer(operations)
+                && self.admission.admit_operations(&draft.get_metadata().catalog, operations).is_ok()
+                && draft.commit_transaction(&decision.dependencies).is_ok();
+            if !is_committed {
+                command.refusals.push(decision.id);
+            }
+            is_committed
         });
         for (request_id, request) in std::mem::take(&mut self.requests) {
             if time.timestamp <= request_id.deadline && state.get_request_status(request_id) == RequestStatus::Pending {
-                command.results.push((request_id.nonce, draft.handle_request(request)));
+                let operations =
+                    if let ChangeRequest::ExecuteDdl(operations) = &request { &operations[..] } else { &[] };
+                if self.admission.must_defer(operations) {
+                    self.submit_request(request_id, request, now_ms);
+                    continue;
+                }
+                let admission = self.admission.admit_operations(&draft.get_metadata().catalog, operations);
+                command.results.push((request_id.nonce, admission.and_then(|()| draft.handle_request(request))));
             }
         }
         draft.push_changes(mark_logs_initialized(&state.metadata, &logs));

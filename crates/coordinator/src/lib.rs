@@ -8,6 +8,7 @@
 
 mod config;
 mod copies;
+mod ddl_admission;
 mod drains;
 mod exclusions;
 mod generations;
@@ -24,6 +25,7 @@ mod placement;
 mod register;
 mod serving_ranges;
 mod slow_replicas;
+mod stage_planning;
 mod state;
 mod stored;
 mod term;
@@ -48,7 +50,8 @@ use tidemark_runtime::{Network, Service, serve_requests};
 use tokio::time::Instant;
 
 pub use config::Config;
-pub use generations::PlanStages;
+pub use stage_planning::PlanStages;
+use stage_planning::StagePlanner;
 use state::State;
 use term::LeaderTerm;
 
@@ -84,7 +87,7 @@ struct Coordinator {
     /// A random number, from which the epochs of this process are derived.
     epoch_seed: u64,
     list_upgrade_operations: fn(&Catalog) -> Vec<CatalogOp>,
-    plan_stages: PlanStages,
+    planner: StagePlanner,
 }
 
 impl Coordinator {
@@ -113,7 +116,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         started_at: Instant::now(),
         epoch_seed: rand::random(),
         list_upgrade_operations: context.list_upgrade_operations,
-        plan_stages: context.plan_stages,
+        planner: StagePlanner::new(context.plan_stages),
     });
     let current = CurrentTerm::default();
     let (for_reports, for_requests) = (current.clone(), current.clone());

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_catalog::CatalogOp;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_consensus::Term;
 use tidemark_protocol::control::{
@@ -17,9 +18,12 @@ use crate::Coordinator;
 use crate::config::to_millis;
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
+use crate::stage_planning::{PlanRequest, list_creation_requests};
 use crate::state::{Command, RequestStatus};
 
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// DDL waits this long for the stages of its views, which usually take a millisecond. Later ones are a second generation.
+const MAX_PLANNING_WAIT_MS: u64 = 1_000;
 /// The start of the year 3000. A greater value is most likely in another unit than milliseconds.
 const MAX_REQUESTED_TIMESTAMP: Timestamp = 32_503_680_000_000;
 
@@ -32,6 +36,7 @@ pub(crate) struct LeaderTerm {
     broadcast_metadata: Mutex<Arc<Metadata>>,
     has_earlier_cut_deadline: Notify,
     has_pending_cut: Notify,
+    has_plan_requests: Notify,
     released: watch::Sender<OracleValue>,
     /// The published value, marked as changed after every cut too. `None` once the term has ended.
     progress: watch::Sender<Option<OracleValue>>,
@@ -40,7 +45,7 @@ pub(crate) struct LeaderTerm {
 impl LeaderTerm {
     pub(crate) fn new(coordinator: Arc<Coordinator>, term: Term) -> Self {
         let state = coordinator.state.read();
-        let leader = Leader::new(&coordinator.config, coordinator.plan_stages, &state, coordinator.get_now_ms());
+        let leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
         Self {
@@ -50,6 +55,7 @@ impl LeaderTerm {
             broadcast_metadata,
             has_earlier_cut_deadline: Notify::new(),
             has_pending_cut: Notify::new(),
+            has_plan_requests: Notify::new(),
             released: watch::Sender::default(),
             progress: watch::Sender::new(Some(OracleValue::default())),
         }
@@ -66,6 +72,7 @@ impl LeaderTerm {
             result = self.commit_cuts() => result,
             result = self.publish_cuts() => result,
             result = self.resign_when_isolated() => result,
+            result = self.plan_requested_views() => result,
         }
     }
 
@@ -156,7 +163,43 @@ impl LeaderTerm {
         let command = Command { epoch: Some(self.get_epoch()), ..leader.build_command(&state, wall_clock_ms, now_ms) };
         // Once in the log, an invalid command would stop every coordinator at every start.
         state.check_command(&command).expect("the leader builds only valid commands");
+        if leader.has_plan_requests() {
+            self.has_plan_requests.notify_one();
+        }
         command
+    }
+
+    async fn plan_requested_views(&self) -> anyhow::Result<()> {
+        loop {
+            let request = self.leader.lock().take_plan_request();
+            match request {
+                Some(request) => self.plan_view(request).await,
+                None => self.has_plan_requests.notified().await,
+            }
+        }
+    }
+
+    async fn plan_view(&self, request: PlanRequest) {
+        let result = self.coordinator.planner.plan_view(request).await;
+        self.update_leader(|leader, now_ms| leader.record_plan(result, now_ms));
+    }
+
+    /// Plans the partitioned views that `operations` create, within half the time until their `deadline`.
+    async fn plan_created_views(&self, operations: &[CatalogOp], deadline: Timestamp) {
+        if operations.is_empty() {
+            return;
+        }
+        let (catalog, last_cut) = {
+            let state = self.coordinator.state.read();
+            (state.metadata.catalog.clone(), state.last_cut)
+        };
+        let planning = async {
+            for request in list_creation_requests(&catalog, operations) {
+                self.plan_view(request).await;
+            }
+        };
+        let timeout_ms = MAX_PLANNING_WAIT_MS.min(deadline.saturating_sub(last_cut) / 2);
+        tokio::time::timeout(Duration::from_millis(timeout_ms), planning).await.ok();
     }
 
     fn read_wall_clock_ms(&self) -> u64 {
@@ -213,6 +256,7 @@ impl LeaderTerm {
                 self.change_metadata(request_id, ChangeRequest::Register(registration)).await
             }
             ControlRequest::ExecuteDdl { request_id, operations } => {
+                self.plan_created_views(&operations, request_id.deadline).await;
                 self.change_metadata(request_id, ChangeRequest::ExecuteDdl(operations)).await
             }
             ControlRequest::Drain { request_id, name } => {
@@ -275,6 +319,7 @@ impl LeaderTerm {
 
     async fn commit_transaction(&self, decision: CommitDecision) -> Option<ControlResponse> {
         let id = decision.id;
+        self.plan_created_views(&decision.dependencies.operations, id.deadline).await;
         self.update_leader(|leader, now_ms| leader.submit_decision(decision, now_ms));
         self.wait_for_response(|_| self.coordinator.state.read().find_outcome(id).map(ControlResponse::Commit)).await
     }

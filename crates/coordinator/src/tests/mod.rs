@@ -1,5 +1,6 @@
 //! The leader against the replicated state, with simulated workers and time.
 
+mod command_limits;
 mod copies;
 
 mod generations;
@@ -32,16 +33,25 @@ struct Harness {
     now_ms: u64,
     silent: BTreeSet<NodeId>,
     next_request_id: u128,
+    /// Runs between two cuts. `None` stands for a planner that does not finish.
+    plan_stages: Option<crate::PlanStages>,
 }
 
 fn create_leader(state: &State, now_ms: u64) -> Leader {
-    Leader::new(&Options::parse_from(["test"]).config, tidemark_sql::optimizer::plan_stages, state, now_ms)
+    Leader::new(&Options::parse_from(["test"]).config, state, now_ms)
 }
 
 impl Harness {
     fn new() -> Self {
         let state = State::default();
-        Self { leader: create_leader(&state, 0), state, now_ms: 0, silent: BTreeSet::new(), next_request_id: 0 }
+        Self {
+            leader: create_leader(&state, 0),
+            state,
+            now_ms: 0,
+            silent: BTreeSet::new(),
+            next_request_id: 0,
+            plan_stages: Some(tidemark_sql::optimizer::plan_stages),
+        }
     }
 
     /// Lets every live node report as caught up, and commits one cut through its encoding.
@@ -56,6 +66,11 @@ impl Harness {
         };
         for node in metadata.nodes.keys().filter(|node| !self.silent.contains(node)).copied().collect::<Vec<_>>() {
             self.send_report(node, Report::Frontiers(frontiers.clone()));
+        }
+        while let Some(plan_stages) = self.plan_stages
+            && let Some(request) = self.leader.take_plan_request()
+        {
+            self.leader.record_plan(request.compute_result(plan_stages), self.now_ms);
         }
         let command = self.leader.build_command(&self.state, 1_000_000 + self.now_ms, self.now_ms);
         let decoded: Command = decode_named(&rmp_serde::to_vec_named(&command).unwrap()).unwrap();

@@ -1,0 +1,143 @@
+//! The planning of stages, which can take seconds and so never runs in the loop of cuts.
+//!
+//! A review of the layouts takes a finished plan from the [`PlanQueue`] or requests it there, and the [`StagePlanner`]
+//! handles one view at a time on another thread. A view that is created with partitions is planned before its DDL is
+//! submitted, so that its first generation has them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidemark_catalog::{Catalog, CatalogOp, HotKeys, Item, ItemKind, PhysicalPlan, RestoreStep, count_message_bytes};
+use tokio::sync::Mutex;
+
+/// Splits a view into stages, if it can be split. The coordinator has no optimizer.
+pub type PlanStages = fn(&Catalog, &Item, &HotKeys) -> Option<PhysicalPlan>;
+
+/// A result that no review has taken for this long belongs to DDL that failed, or to a shape that is no longer needed.
+const RESULT_TIMEOUT_MS: u64 = 10_000;
+/// The size of all waiting results with their definitions. It also bounds the stages in one command.
+const MAX_RESULT_BYTES: usize = 16 << 20;
+
+/// The arguments of [`PlanStages`].
+pub(crate) struct PlanRequest {
+    pub catalog: Arc<Catalog>,
+    pub item: Arc<Item>,
+    pub hot_keys: HotKeys,
+}
+
+impl PlanRequest {
+    pub(crate) fn compute_result(self, plan_stages: PlanStages) -> PlanResult {
+        let Self { catalog, item, hot_keys } = self;
+        let plan = plan_stages(&catalog, &item, &hot_keys).filter(PhysicalPlan::is_storable).map(Arc::new);
+        PlanResult { byte_count: count_message_bytes(&(&item, &plan)), item, hot_keys, plan }
+    }
+}
+
+/// The stages for a [`PlanRequest`].
+pub(crate) struct PlanResult {
+    item: Arc<Item>,
+    hot_keys: HotKeys,
+    /// `None` if the view cannot be split.
+    pub plan: Option<Arc<PhysicalPlan>>,
+    byte_count: usize,
+}
+
+impl PlanResult {
+    /// Stages depend on the definition and on properties of its inputs that never change, not on the view's identifier.
+    fn is_valid_for(&self, item: &Item, hot_keys: &HotKeys) -> bool {
+        self.hot_keys == *hot_keys && self.item.kind == item.kind
+    }
+}
+
+/// The requests of the last review, and the results for the next one.
+#[derive(Default)]
+pub(crate) struct PlanQueue {
+    /// At most one for each view.
+    requests: VecDeque<PlanRequest>,
+    /// Each with the time at which it was recorded, oldest first.
+    results: VecDeque<(u64, PlanResult)>,
+}
+
+impl PlanQueue {
+    /// Forgets the requests, because the review repeats those that it still needs.
+    pub(crate) fn start_review(&mut self, now_ms: u64) {
+        self.requests.clear();
+        self.results.retain(|(recorded_at_ms, _)| now_ms < recorded_at_ms + RESULT_TIMEOUT_MS);
+    }
+
+    /// Returns the result for `request`, or queues the request if there is none.
+    pub(crate) fn take_or_request(&mut self, request: PlanRequest) -> Option<PlanResult> {
+        let index = self.results.iter().position(|(_, result)| result.is_valid_for(&request.item, &request.hot_keys));
+        if index.is_none() {
+            self.requests.push_back(request);
+        }
+        self.results.remove(index?).map(|(_, result)| result)
+    }
+
+    pub(crate) fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// Returns the next request, unless the results wait for a review to make room.
+    pub(crate) fn take_request(&mut self) -> Option<PlanRequest> {
+        if self.count_result_bytes() > MAX_RESULT_BYTES / 2 { None } else { self.requests.pop_front() }
+    }
+
+    pub(crate) fn record_result(&mut self, result: PlanResult, now_ms: u64) {
+        self.requests.retain(|request| request.item.id != result.item.id);
+        while !self.results.is_empty() && self.count_result_bytes() + result.byte_count > MAX_RESULT_BYTES {
+            self.results.pop_front();
+        }
+        self.results.push_back((now_ms, result));
+    }
+
+    fn count_result_bytes(&self) -> usize {
+        self.results.iter().map(|(_, result)| result.byte_count).sum()
+    }
+}
+
+/// Returns a request for each view that `operations` create in `catalog` with several partitions.
+pub(crate) fn list_creation_requests(catalog: &Catalog, operations: &[CatalogOp]) -> Vec<PlanRequest> {
+    if !operations.iter().any(creates_partitioned_view) {
+        return Vec::new();
+    }
+    let mut next = catalog.clone();
+    if operations.iter().try_for_each(|operation| next.apply(operation, 0)).is_err() {
+        return Vec::new();
+    }
+    let next = Arc::new(next);
+    let items = next.list_items().filter(|item| is_partitioned_view(&item.kind) && catalog.get_item(item.id).is_none());
+    items.map(|item| PlanRequest { catalog: next.clone(), item: item.clone(), hot_keys: HotKeys::new() }).collect()
+}
+
+fn creates_partitioned_view(operation: &CatalogOp) -> bool {
+    match operation {
+        CatalogOp::CreateItem { kind, .. } => is_partitioned_view(kind),
+        CatalogOp::Restore { step: RestoreStep::AddItem(item), .. } => is_partitioned_view(&item.kind),
+        CatalogOp::CreateWithId { operation, .. } => creates_partitioned_view(operation),
+        _ => false,
+    }
+}
+
+fn is_partitioned_view(kind: &ItemKind) -> bool {
+    matches!(kind, ItemKind::MaterializedView(view) if view.partition_count > Some(1))
+}
+
+/// Plans one view at a time, also across terms and after a caller has gone.
+pub(crate) struct StagePlanner(Arc<Mutex<PlanStages>>);
+
+impl StagePlanner {
+    pub(crate) fn new(plan_stages: PlanStages) -> Self {
+        Self(Arc::new(Mutex::new(plan_stages)))
+    }
+
+    pub(crate) async fn plan_view(&self, request: PlanRequest) -> PlanResult {
+        let (item, hot_keys) = (request.item.clone(), request.hot_keys.clone());
+        let plan_stages = self.0.clone().lock_owned().await;
+        let planning = tidemark_runtime::task::spawn_blocking(move || request.compute_result(*plan_stages));
+        planning.await.unwrap_or_else(|error| {
+            tracing::error!(view = %item.name, %error, "cannot plan the stages of the view; it is not split");
+            PlanResult { byte_count: count_message_bytes(&item), item, hot_keys, plan: None }
+        })
+    }
+}

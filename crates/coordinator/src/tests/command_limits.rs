@@ -1,0 +1,82 @@
+//! A command is bounded in size, and building it plans nothing.
+
+use super::*;
+use crate::stage_planning::list_creation_requests;
+
+const DEFINITION: &str =
+    "CREATE MATERIALIZED VIEW docks WITH (PARTITIONS = 2) AS SELECT dock, count(*) FROM scans GROUP BY 1";
+
+fn start_with_table() -> Harness {
+    let mut harness = Harness::new();
+    harness.register_node("w", Role::Compute);
+    harness.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY, dock int, note text)");
+    harness
+}
+
+fn list_range_counts(harness: &Harness) -> Vec<u32> {
+    let generations = harness.state.metadata.layouts.values().flat_map(|layout| layout.list_generations());
+    generations.map(|generation| generation.get_range_count()).collect()
+}
+
+/// Runs `sql` and returns the SQLSTATE of its refusal.
+fn find_refusal(harness: &mut Harness, sql: &str) -> Option<String> {
+    let request_id = harness.create_request_id();
+    harness.leader.submit_request(request_id, harness.bind_ddl(sql), harness.now_ms);
+    harness.commit_cut();
+    let RequestStatus::Handled(_, result) = harness.state.get_request_status(request_id) else { panic!("{sql}") };
+    result.as_ref().err().map(|error| error.state.to_string())
+}
+
+#[test]
+fn cuts_commit_while_a_view_is_planned_and_also_after_a_change_of_leader() {
+    let mut harness = start_with_table();
+    harness.plan_stages = None;
+    harness.execute_ddl(DEFINITION);
+    harness.leader = create_leader(&harness.state, harness.now_ms);
+    harness.run_for(2_000);
+    assert_eq!(list_range_counts(&harness), [1]);
+    harness.plan_stages = Some(tidemark_sql::optimizer::plan_stages);
+    harness.commit_cut();
+    assert_eq!(list_range_counts(&harness), [1, 2]);
+}
+
+#[test]
+fn a_view_that_is_planned_before_its_creation_starts_with_its_partitions() {
+    let mut harness = start_with_table();
+    let ChangeRequest::ExecuteDdl(operations) = harness.bind_ddl(DEFINITION) else { unreachable!() };
+    let request = list_creation_requests(&harness.state.metadata.catalog, &operations).remove(0);
+    harness.execute_ddl("CREATE TABLE concurrent (n int)");
+    harness.leader.record_plan(request.compute_result(tidemark_sql::optimizer::plan_stages), harness.now_ms);
+    harness.submit_request(ChangeRequest::ExecuteDdl(operations));
+    assert_eq!(list_range_counts(&harness), [2]);
+}
+
+#[test]
+fn oversized_stages_are_not_proposed() {
+    let mut harness = start_with_table();
+    let readers = ["TABLE long"; 10].join(" UNION ALL ");
+    let query = format!("WITH long AS (SELECT id FROM scans WHERE note <> repeat('y', 1000000)) {readers}");
+    harness.execute_ddl(&format!("CREATE MATERIALIZED VIEW wide WITH (PARTITIONS = 4) AS {query}"));
+    harness.run_for(1_000);
+    assert_eq!(list_range_counts(&harness), [1]);
+    assert!(harness.leader.take_plan_request().is_none());
+}
+
+#[test]
+fn concurrent_ddl_is_spread_over_commands_and_a_full_catalog_can_only_shrink() {
+    let mut harness = Harness::new();
+    let format_definition = |index| format!("CREATE VIEW v{index} AS SELECT repeat('y', 4100000) AS text");
+    for index in 0..32 {
+        let request_id = harness.create_request_id();
+        harness.leader.submit_request(request_id, harness.bind_ddl(&format_definition(index)), harness.now_ms);
+    }
+    let mut item_counts = Vec::new();
+    for _ in 0..7 {
+        harness.commit_cut();
+        item_counts.push(harness.state.metadata.catalog.list_items().count());
+    }
+    assert_eq!(item_counts, [5, 10, 15, 20, 25, 30, 32]);
+    assert_eq!(find_refusal(&mut harness, &format_definition(32)).as_deref(), Some("54000"));
+    assert_eq!(find_refusal(&mut harness, "DROP VIEW v7"), None);
+    assert_eq!(find_refusal(&mut harness, &format_definition(32)), None);
+}
