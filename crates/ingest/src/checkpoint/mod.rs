@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use tidemark_consensus::disk::{Format, Stored, encode_value};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp, UpdateBatch};
 use tidemark_store::{Change, Partition, Scan, Selection};
-use tidemark_timeline::Compaction;
+use tidemark_timeline::{Compaction, HoldKind};
 
 use self::stored::{HistoryHeader, StoredChanges, StoredHeader, StoredRows, TableHeader};
 use crate::protocol::LogState;
@@ -51,7 +51,8 @@ impl PinnedCheckpoint {
     }
 
     /// Writes the file. Each list in it is a run of `Some` frames that ends with a `None` frame. It omits the
-    /// changes that `compaction` leaves to archives, and the oldest ones beyond `history_limit_bytes`.
+    /// changes that `compaction` leaves to archives, and the oldest ones beyond `history_limit_bytes` unless an
+    /// `archive` hold needs them.
     pub fn write_to(self, output: impl Write, compaction: &Compaction, history_limit_bytes: u64) -> anyhow::Result<()> {
         let as_of = self.header.state.get_upper() - 1;
         let mut writer = FrameWriter { output, buffer: Vec::new() };
@@ -59,16 +60,19 @@ impl PinnedCheckpoint {
         let CheckpointHeader { metadata_version, ref state } = self.header;
         writer.write_frame(&StoredHeader { metadata_version, state: state.into() })?;
         // All rows precede all history, because a pin slows compaction until its scan ends.
-        let mut stores = Vec::new();
+        let (mut stores, mut archive_holds) = (Vec::new(), Vec::new());
         for (partition, Table { store, key_columns, last_write, .. }, scan) in self.tables {
             writer.write_frame(&Some(TableHeader { partition: partition.into(), key_columns, last_write }))?;
             writer
                 .write_list(scan.filter(|rows| !rows.is_empty()).map(|rows| StoredRows { rows: rows.into_parts() }))?;
             stores.push((store, compaction.get_partition_since(partition)));
+            // Before the leader's holds are known, any change may be under an `archive` hold.
+            let default_hold = if compaction.get_index_since() == 0 { 0 } else { Timestamp::MAX };
+            archive_holds.push(compaction.find_hold(HoldKind::Archive, partition.collection).unwrap_or(default_hold));
         }
         writer.write_frame(&None::<TableHeader>)?;
         let mut histories: Vec<_> = stores.iter().map(|(store, since)| read_history(store, *since, as_of)).collect();
-        let omitted_bytes = limit_histories(&mut histories, history_limit_bytes);
+        let omitted_bytes = limit_histories(&mut histories, &archive_holds, history_limit_bytes);
         if omitted_bytes > 0 {
             metrics::counter!("tidemark_history_write_failures_total").increment(1);
             tracing::warn!(omitted_bytes, "the disk is nearly full, so a checkpoint omits history; a restart loses it");
@@ -98,17 +102,22 @@ fn read_history(store: &Partition, required_since: Timestamp, as_of: Timestamp) 
 }
 
 /// Removes the oldest changes of the largest `histories`, until all fit in `limit_bytes`. Returns their size.
-fn limit_histories(histories: &mut [(Timestamp, Vec<UpdateBatch>)], mut limit_bytes: u64) -> u64 {
+/// The changes of each history after its time in `archive_holds` stay: once the log is truncated, they have no other copy.
+fn limit_histories(
+    histories: &mut [(Timestamp, Vec<UpdateBatch>)],
+    archive_holds: &[Timestamp],
+    mut limit_bytes: u64,
+) -> u64 {
     let count_bytes =
         |batches: &[UpdateBatch]| batches.iter().map(|batch| batch.rows.get_byte_size() as u64).sum::<u64>();
-    let mut remaining = Vec::from_iter(histories);
-    remaining.sort_by_cached_key(|(_, batches)| std::cmp::Reverse(count_bytes(batches)));
+    let mut remaining = Vec::from_iter(histories.iter_mut().zip(archive_holds));
+    remaining.sort_by_cached_key(|((_, batches), _)| std::cmp::Reverse(count_bytes(batches)));
     let mut omitted_bytes = 0;
-    while let Some((since, batches)) = remaining.pop() {
+    while let Some(((since, batches), archive_hold)) = remaining.pop() {
         let share_bytes = limit_bytes / (remaining.len() as u64 + 1);
         let mut kept_bytes = count_bytes(batches);
         for changes in batches.chunk_by(|left, right| left.timestamp == right.timestamp) {
-            if kept_bytes <= share_bytes {
+            if kept_bytes <= share_bytes || changes[0].timestamp > *archive_hold {
                 break;
             }
             kept_bytes -= count_bytes(changes);
@@ -116,7 +125,7 @@ fn limit_histories(histories: &mut [(Timestamp, Vec<UpdateBatch>)], mut limit_by
             *since = changes[0].timestamp;
         }
         batches.retain(|batch| batch.timestamp > *since);
-        limit_bytes -= kept_bytes;
+        limit_bytes = limit_bytes.saturating_sub(kept_bytes);
     }
     omitted_bytes
 }

@@ -93,7 +93,24 @@ fn a_limit_on_history_removes_whole_timestamps_of_the_largest_table() {
         |since, timestamps: &[Timestamp]| (since, Vec::from_iter(timestamps.iter().copied().map(build_batch)));
     let batch_bytes = build_batch(0).rows.get_byte_size() as u64;
     let mut histories = [build_history(1, &[2, 4, 4, 6, 8]), build_history(1, &[2, 4])];
-    assert_eq!(limit_histories(&mut histories, 7 * batch_bytes), 0);
-    assert_eq!(limit_histories(&mut histories, 5 * batch_bytes), 3 * batch_bytes);
+    assert_eq!(limit_histories(&mut histories, &[Timestamp::MAX; 2], 7 * batch_bytes), 0);
+    assert_eq!(limit_histories(&mut histories, &[Timestamp::MAX; 2], 5 * batch_bytes), 3 * batch_bytes);
     assert_eq!(histories, [build_history(4, &[6, 8]), build_history(1, &[2, 4])]);
+}
+
+#[test]
+fn a_checkpoint_without_space_keeps_the_changes_that_an_archive_lacks() {
+    let archive_hold = |timestamp| tidemark_timeline::Hold::new(HoldKind::Archive, PARTITION.collection, timestamp);
+    // The row was inserted at 15, and the since is 10. Unknown holds may include an `archive` hold.
+    for (standing_since, hold, expected_since) in
+        [(5, None, 15), (5, Some(archive_hold(15)), 15), (5, Some(archive_hold(14)), 10), (0, None, 10)]
+    {
+        let holds = [tidemark_timeline::Hold::new_global(HoldKind::Standing, standing_since)].into_iter().chain(hold);
+        let load_tables = |bytes: &[u8]| CheckpointReader::open(bytes).unwrap().load_tables().unwrap();
+        let ((header, tables), mut output) = (load_tables(&build_format_1_checkpoint()), Vec::new());
+        let checkpoint = PinnedCheckpoint::new(header, &tables).unwrap();
+        checkpoint.write_to(&mut output, &Compaction::new(holds.collect(), 0), 0).unwrap();
+        let sinces = Vec::from_iter(load_tables(&output).1.iter().map(|(_, table)| table.store.get_since()));
+        assert_eq!(sinces, [expected_since], "standing hold {standing_since}, {hold:?}");
+    }
 }

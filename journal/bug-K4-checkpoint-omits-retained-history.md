@@ -1,0 +1,32 @@
+# K4: a checkpoint on a nearly full disk omits retained history
+
+## How it showed
+
+It was a known limit, which a tester reproduced. With 40 MiB free on each ingest worker, a retained table received 60 updates of 1 MB. All 60 times were
+readable. After a restart of the three workers, 52 gave 72000.
+
+## Cause
+
+No history file may use the logs' reserve, so the changes stayed in memory and in the log. A checkpoint kept only as many as fit half of the spare space, and the
+log was then truncated. That rule had been chosen to keep writes running.
+
+## Fix
+
+A checkpoint never omits changes under an `archive` hold, nor any before the holds are known. The disk then fills up and the log refuses writes, as for any
+other data that does not fit.
+
+## What else was considered
+
+Failing `/readyz` after an omission would protect a rolling restart, but not a loss of power. No fix can accept all 60 updates: their 120 MB of changes do not
+fit 40 MiB. The original reproduction therefore now stops at a refused update. A variant that accepts the refusal loses no time.
+
+A worker still drops changes from memory once more than 512 MiB wait for a file. That needs a disk with less free space than the logs' reserve but more than
+512 MiB, and is counted in `tidemark_hold_revocations_total`.
+
+## Cost
+
+On disks that are nearly full, retained history now stops writes until space is freed.
+
+## Test
+
+`a_checkpoint_without_space_keeps_the_changes_that_an_archive_lacks` in `ingest/src/checkpoint/tests.rs`.
