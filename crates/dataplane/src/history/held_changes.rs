@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::Timestamp;
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
+use tidemark_timeline::HoldKind;
 use tokio::sync::Semaphore;
 
 use super::archiver::{COPY_INTERVAL, record_copy_error};
@@ -26,8 +27,19 @@ fn get_held_since(host: &HostState, replica: &Replica) -> Timestamp {
 
 /// Returns whether `replica` has every held change, in memory or in files.
 pub(super) fn has_held_changes(host: &HostState, replica: &Replica) -> bool {
-    let memory_since = replica.store.get_since();
-    host.history.get_files(replica.id).extend_since(memory_since) <= get_held_since(host, replica)
+    get_readable_since(host, replica) <= get_held_since(host, replica)
+}
+
+fn get_readable_since(host: &HostState, replica: &Replica) -> Timestamp {
+    host.history.get_files(replica.id).extend_since(replica.store.get_since())
+}
+
+/// Returns whether `replica` lacks changes that an archive is still to be computed from, or the holds are unknown.
+fn lacks_unarchived_changes(host: &HostState, replica: &Replica) -> bool {
+    let compaction = host.cluster.compaction.borrow().clone();
+    let hold = compaction.find_hold(HoldKind::Archive, replica.id.collection);
+    let since = get_readable_since(host, replica);
+    compaction.get_index_since() == 0 || hold.is_some_and(|hold| hold < since && !has_held_changes(host, replica))
 }
 
 /// Returns once no peer has a held change that `replica` lacks, and `completeness` says so.
@@ -49,7 +61,14 @@ pub(super) async fn copy_held_changes(
         match result {
             Ok(true) => return completeness.record_comparison(peers),
             Ok(false) => interval = COPY_INTERVAL,
-            Err(error) => record_copy_error(replica.id, &error, &mut interval),
+            Err(error) => {
+                record_copy_error(replica.id, &error, &mut interval);
+                // A full disk revokes the holds that retained history does not depend on.
+                if error.is::<std::io::Error>() && !lacks_unarchived_changes(&host, &replica) {
+                    metrics::counter!("tidemark_hold_revocations_total").increment(1);
+                    return completeness.record_comparison(peers);
+                }
+            }
         }
         let has_disk_failed = interval.get_delay() > COPY_INTERVAL.get_delay();
         tokio::time::sleep(if has_disk_failed { interval.get_delay() } else { BACKGROUND_INTERVAL }).await;

@@ -106,6 +106,7 @@ impl ReplicaHandle {
             applied_timestamp: context.applied_timestamp.load(Ordering::Relaxed),
             checkpoint_timestamp: context.checkpoint_timestamp.load(Ordering::Relaxed),
             storage_error: status.storage_error,
+            has_complete_history: context.worker.host.has_complete_history(context.log),
         }
     }
 

@@ -32,4 +32,6 @@ pub struct LogReplicaStatus {
     pub checkpoint_timestamp: Timestamp,
     /// The error that blocks its disk writes.
     pub storage_error: Option<String>,
+    /// Whether its worker has the log's archives and held changes, as far as the other members have them.
+    pub has_complete_history: bool,
 }
