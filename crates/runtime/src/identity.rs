@@ -42,8 +42,7 @@ impl TryFrom<String> for DeploymentIdentity {
 /// The error with which a process stops once another runs as the same node.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
-    "this process was superseded by a later one that runs as the same node, or excluded from a log while it was \
-     silent; if two processes are meant to run, give each \
-     its own --name and address"
+    "this process was superseded by a later one that runs as the same node; if two processes are meant to run, give \
+     each its own --name and address"
 )]
 pub struct Superseded;

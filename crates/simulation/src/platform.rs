@@ -3,8 +3,8 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -42,12 +42,32 @@ impl Dialer for SimulatedPlatform {
     }
 }
 
+/// The simulated process behind one process identifier. A restart of the program replaces it.
+#[derive(Default)]
+struct CurrentImage(Mutex<Option<&'static simulation::Process>>);
+
+impl CurrentImage {
+    fn get(&self) -> &'static simulation::Process {
+        self.0.lock().unwrap().expect("it is set before the process first runs")
+    }
+
+    fn set(&self, process: &'static simulation::Process) {
+        *self.0.lock().unwrap() = Some(process);
+    }
+}
+
 /// The `main` function of a simulated process.
-fn run_command(arguments: Vec<String>, log_path: PathBuf) -> i32 {
-    logs::set_log_path(log_path);
-    let arguments = ["tidemark".into()].into_iter().chain(arguments).map(Into::into);
-    let Err(error) = tidemark::run_command(arguments) else { return 0 };
-    tracing::error!("exiting: {error:#}");
+fn run_command(arguments: Vec<String>, log_path: PathBuf, image: Arc<CurrentImage>) -> i32 {
+    logs::set_log_path(log_path.clone());
+    let command_line = ["tidemark".into()].into_iter().chain(arguments.clone()).map(Into::into);
+    let Err(error) = tidemark::run_command(command_line) else { return 0 };
+    if error.is::<tidemark::RestartRequired>() {
+        tracing::warn!("{error}; restarting");
+        let shared = image.clone();
+        image.set(image.get().start_successor(move || run_command(arguments, log_path, shared)));
+    } else {
+        tracing::error!("exiting: {error:#}");
+    }
     1
 }
 
@@ -55,8 +75,11 @@ impl Platform for SimulatedPlatform {
     fn spawn_process(&self, spec: ProcessSpec) -> anyhow::Result<Arc<dyn Process>> {
         let ProcessSpec { name, ip, arguments, log_path } = spec;
         let id = self.process_count.fetch_add(1, Ordering::Relaxed);
-        let process = simulation::Process::start(format!("{name}[{id}]"), ip, move || run_command(arguments, log_path));
-        Ok(Arc::new(SimulatedProcess { id, process }))
+        let image = Arc::new(CurrentImage::default());
+        let shared = image.clone();
+        let main = move || run_command(arguments, log_path, shared);
+        image.set(simulation::Process::start(format!("{name}[{id}]"), ip, main));
+        Ok(Arc::new(SimulatedProcess { id, image }))
     }
 
     fn start_network(&self, node_count: usize) -> BoxFuture<'_, anyhow::Result<Box<dyn Network>>> {
@@ -106,12 +129,12 @@ impl Platform for SimulatedPlatform {
 
 struct SimulatedProcess {
     id: u32,
-    process: &'static simulation::Process,
+    image: Arc<CurrentImage>,
 }
 
 impl Drop for SimulatedProcess {
     fn drop(&mut self) {
-        self.process.exit(None);
+        self.image.get().exit(None);
     }
 }
 
@@ -121,31 +144,39 @@ impl Process for SimulatedProcess {
     }
 
     fn wait_for_exit(&self) -> BoxFuture<'_, Option<i32>> {
-        Box::pin(self.process.wait_for_exit())
+        Box::pin(async {
+            loop {
+                let process = self.image.get();
+                let status = process.wait_for_exit().await;
+                if std::ptr::eq(process, self.image.get()) {
+                    return status;
+                }
+            }
+        })
     }
 
     fn kill(&self) -> BoxFuture<'_, anyhow::Result<()>> {
-        self.process.exit(None);
+        self.image.get().exit(None);
         Box::pin(async { Ok(()) })
     }
 
     fn pause(&self) -> BoxFuture<'_, anyhow::Result<()>> {
-        self.process.pause();
+        self.image.get().pause();
         Box::pin(async { Ok(()) })
     }
 
     fn resume(&self) -> anyhow::Result<()> {
-        self.process.resume();
+        self.image.get().resume();
         Ok(())
     }
 
     fn set_disk_full(&self, is_full: bool) -> anyhow::Result<()> {
-        self.process.set_disk_full(is_full);
+        self.image.get().set_disk_full(is_full);
         Ok(())
     }
 
     fn set_overloaded(&self, is_overloaded: bool) -> anyhow::Result<()> {
-        self.process.set_task_delay(is_overloaded.then_some(OVERLOAD));
+        self.image.get().set_task_delay(is_overloaded.then_some(OVERLOAD));
         Ok(())
     }
 }

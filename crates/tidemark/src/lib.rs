@@ -24,7 +24,7 @@ mod status;
 mod up;
 
 use clap::Parser;
-pub use node::fetch_identity;
+pub use node::{RestartRequired, fetch_identity};
 pub use runtime::run_with_large_stack;
 
 /// A distributed streaming SQL database on the PostgreSQL wire protocol.

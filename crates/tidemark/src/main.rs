@@ -1,6 +1,12 @@
 //! The `tidemark` command.
 
-use std::process::ExitCode;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode};
+
+/// Replaces this process with the same command line, which keeps its identifier. It returns only an error.
+fn restart_program() -> std::io::Result<std::convert::Infallible> {
+    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec())
+}
 
 fn main() -> ExitCode {
     // Thousands of client and peer sockets exceed the usual soft limit of 1,024 files.
@@ -8,6 +14,11 @@ fn main() -> ExitCode {
     match tidemark::run_with_large_stack(|| tidemark::run_command(std::env::args_os())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
+            if error.is::<tidemark::RestartRequired>() {
+                tracing::warn!("{error}; restarting");
+                let Err(cause) = restart_program();
+                tracing::error!(%cause, "cannot restart the program");
+            }
             anstream::eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }

@@ -48,8 +48,6 @@ pub struct Cluster {
     directory: PathBuf,
     processes: Vec<Mutex<Option<Arc<dyn Process>>>>,
     clock_offsets_ms: Mutex<Vec<i64>>,
-    /// The logged exclusions of each node that an exit has already been attributed to.
-    exclusion_counts: Mutex<Vec<usize>>,
     pub topology: Topology,
     pub platform: Arc<dyn Platform>,
     pub network: Box<dyn Network>,
@@ -63,7 +61,6 @@ impl Cluster {
             directory: directory.into(),
             processes: topology.list_nodes().map(|_| Mutex::default()).collect(),
             clock_offsets_ms: Mutex::new(vec![0; topology.coordinator_count]),
-            exclusion_counts: Mutex::new(vec![0; topology.list_nodes().len()]),
             topology,
             platform: options.platform.clone(),
             network: options.platform.start_network(topology.list_nodes().len()).await?,
@@ -223,18 +220,6 @@ impl Cluster {
         let status = self.processes[node].lock().as_ref().and_then(|process| process.wait_for_exit().now_or_never());
         let Some(status) = status else { return Ok(()) };
         let (name, log) = (self.topology.get_node_name(node), self.read_log(node));
-        // A service manager restarts a worker that the coordinators have excluded from a log.
-        let is_exclusion = |line: &str| line.contains("excluding a member") && line.contains(&format!("\"{name}\""));
-        let coordinator_logs = self.topology.list_coordinators().map(|coordinator| self.read_log(coordinator));
-        let exclusion_count: usize =
-            coordinator_logs.map(|log| log.lines().filter(|line| is_exclusion(line)).count()).sum();
-        let is_newly_excluded = exclusion_count > self.exclusion_counts.lock()[node];
-        let last_error = log.lines().rfind(|line| line.to_lowercase().contains("error"));
-        if status == Some(1) && last_error.is_some_and(|line| line.contains("excluded from a log")) && is_newly_excluded
-        {
-            self.exclusion_counts.lock()[node] = exclusion_count;
-            return self.start_node(node);
-        }
         anyhow::bail!("{name} exited by itself with {status:?}: {}", log.lines().last().unwrap_or_default())
     }
 

@@ -82,6 +82,14 @@ impl Process {
         process
     }
 
+    /// Starts the process that replaces this one as `exec` does: the faults of its machine remain. This one must exit next.
+    pub fn start_successor(&self, main: impl FnOnce() -> i32 + Send + 'static) -> &'static Self {
+        let successor = Self::start(self.name.clone(), self.ip, main);
+        successor.set_disk_full(self.is_disk_full());
+        successor.set_task_delay(self.state.lock().task_delay);
+        successor
+    }
+
     pub(super) fn has_current() -> bool {
         CURRENT.get().is_some()
     }

@@ -1,5 +1,6 @@
 //! `tidemark node`: the process of one node.
 
+mod exclusion;
 mod identity;
 mod lineage_file;
 mod log_fields;
@@ -25,6 +26,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::deployment::{discover_deployment, get_deployment_path};
 
+pub use exclusion::RestartRequired;
 use identity::{CoordinatorOptions, DirectoryIdentity};
 pub use identity::{fetch_identity, read_stored_identity};
 pub use lost_cuts::share_epochs;
@@ -95,7 +97,7 @@ fn run_role<RoleConfig: clap::Args>(
         }
         exit_process()
     });
-    if result.as_ref().is_err_and(anyhow::Error::is::<Superseded>) {
+    if result.as_ref().is_err_and(|error| error.is::<Superseded>() || error.is::<RestartRequired>()) {
         marker.create_file();
     }
     // Other threads still use the runtime. Its shutdown would make them panic, and so hide `result`.
@@ -195,11 +197,18 @@ impl BoundNode {
             let context = self.register_process(control.clone(), identity, coordinator_index).await?;
             let is_fenced = !tidemark_repr::planted::is_active("unchecked-incarnation");
             let registered = context.control.clone();
-            tokio::select! {
+            let result = tokio::select! {
                 biased;
                 superseded = registered.wait_until_superseded(&name), if is_fenced => Err(superseded.into()),
                 result = run_role(context) => result,
+            };
+            if role == Role::Ingest
+                && result.as_ref().is_err_and(anyhow::Error::is::<Superseded>)
+                && !exclusion::has_running_successor(&registered, &name).await
+            {
+                return Err(RestartRequired.into());
             }
+            result
         };
         let result = tokio::select! {
             biased;

@@ -59,3 +59,19 @@ async fn a_superseded_worker_that_is_restarted_stands_by_until_its_successor_is_
     deployment.kill_processes("ingest-1").await;
     insert_and_check_items(&client, 22).await;
 }
+
+#[tokio::test]
+async fn an_excluded_worker_returns_without_a_service_manager() {
+    let mut deployment = Deployment::start(1, 3).await;
+    let client = deployment.connect("frontend-0").await;
+    deployment.send_signal("ingest-2", libc::SIGSTOP);
+    deployment.kill_processes("ingest-1").await;
+    deployment.start_nodes("ingest-1").await;
+    deployment.wait_for_log_line("coordinator-0", "excluding a member").await;
+    deployment.send_signal("ingest-2", libc::SIGCONT);
+    deployment.wait_for_log_line("ingest-2", "restarting").await;
+    deployment.wait_until_all_ready().await;
+    // The log now needs the worker that has returned.
+    deployment.kill_processes("ingest-0").await;
+    insert_and_check_items(&client, 21).await;
+}
