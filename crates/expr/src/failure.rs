@@ -5,9 +5,7 @@ use tidemark_repr::{Datum, ScalarType};
 use crate::{Function, ScalarExpr};
 
 /// Functions and operators that return a value for all arguments, in every overload.
-const TOTAL_FUNCTIONS: [&str; 17] = [
-    "->",
-    "->>",
+const TOTAL_FUNCTIONS: [&str; 15] = [
     "?",
     "?&",
     "?|",
@@ -24,6 +22,8 @@ const TOTAL_FUNCTIONS: [&str; 17] = [
     "char_length",
     "cardinality",
 ];
+/// Operators that return a value for every `jsonb`. Their `json` overloads parse the text, which can have invalid escapes.
+const TOTAL_JSONB_OPERATORS: [&str; 2] = ["->", "->>"];
 const LIKE_OPERATORS: [&str; 4] = ["~~", "~~*", "!~~", "!~~*"];
 /// Functions and operators that fail only if the result is out of range, or for an invalid pattern or unit, which is
 /// almost always a constant.
@@ -75,6 +75,11 @@ impl ScalarExpr {
         self.contains(|node| node.can_root_fail() && node.is_root_partial() && node.reads_column())
     }
 
+    /// Returns a predicate that accepts the rows of this one, and those for which this one fails.
+    pub fn ignore_errors(self) -> Self {
+        if self.can_fail() { Self::TrueOnError(Box::new(self)) } else { self }
+    }
+
     fn reads_column(&self) -> bool {
         self.contains(|node| node.as_column().is_some())
     }
@@ -101,7 +106,11 @@ impl ScalarExpr {
                 let pattern = arguments.last().and_then(|pattern| pattern.as_literal()?.as_text());
                 pattern.is_none_or(|pattern| pattern.contains('\\'))
             }
-            Self::Call { function: Function::Builtin(builtin), .. } => !TOTAL_FUNCTIONS.contains(&builtin.get_name()),
+            Self::Call { function: Function::Builtin(builtin), .. } => {
+                let is_total_for_jsonb = TOTAL_JSONB_OPERATORS.contains(&builtin.get_name())
+                    && builtin.get_declaration().contains("(jsonb,");
+                !is_total_for_jsonb && !TOTAL_FUNCTIONS.contains(&builtin.get_name())
+            }
             Self::Call { function, .. } => function.can_fail(),
             other => matches!(other, Self::Error(_)),
         }

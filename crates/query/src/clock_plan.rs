@@ -11,7 +11,7 @@ use tidemark_catalog::Catalog;
 use tidemark_expr::clock::{ClockComparison, uses_mz_now};
 use tidemark_expr::{ColumnOrder, ContextValue, Finishing, Function, JoinKind, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Datum, SqlError, SqlResult};
-use tidemark_sql::optimizer::optimize;
+use tidemark_sql::optimizer::optimize_with_barriers;
 
 use crate::PreparedQuery;
 use crate::view_definition::find_definition;
@@ -65,11 +65,16 @@ impl ClockPlan {
     }
 
     fn plan_bound_queries(&self, catalog: &Catalog) -> SqlResult<Vec<BoundQuery>> {
-        let plan = optimize(expand_temporal_views(self.relation.clone(), catalog), catalog);
+        let plan = optimize_with_barriers(expand_temporal_views(self.relation.clone(), catalog), catalog);
         let mut analysis = Analysis::default();
         analysis.find_clock_columns(&plan);
         analysis.check_uses()?;
-        let plan_query = |(comparison, plan)| {
+        let plan_query = |(comparison, mut plan): (_, RelationExpr)| {
+            plan.visit_mut(&mut |operator| {
+                if let RelationExpr::Barrier { input } = operator {
+                    *operator = input.take();
+                }
+            });
             let finishing = Finishing {
                 order: vec![ColumnOrder { column: 0, descending: false, nulls_first: false }],
                 limit: Some(ScalarExpr::new_literal(Datum::Int(1))),
@@ -92,7 +97,7 @@ pub(crate) fn list_clock_comparisons<'a>(
     analysis.check_uses().map(|()| comparisons)
 }
 
-/// Replaces each view that a temporal filter feeds with a binding of its definition.
+/// Replaces each view that a temporal filter feeds with a binding of its definition, behind a barrier.
 fn expand_temporal_views(mut plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
     let find_view = |plan: &RelationExpr| -> Option<(CollectionId, &RelationExpr)> {
         // A view's inputs have lower identifiers, so each is bound once, outside all its readers.
@@ -108,7 +113,8 @@ fn expand_temporal_views(mut plan: RelationExpr, catalog: &Catalog) -> RelationE
             }
             _ => {}
         });
-        plan = RelationExpr::Let { id, value: Box::new(definition.clone()), body: Box::new(plan) };
+        let value = Box::new(RelationExpr::Barrier { input: Box::new(definition.clone()) });
+        plan = RelationExpr::Let { id, value, body: Box::new(plan) };
     }
     plan
 }
@@ -278,12 +284,8 @@ fn compares_columns(operator: &RelationExpr, columns: &ClockColumns) -> bool {
 /// Returns a superset of the rows for which the scalar at `index` of `operator` affects the result.
 fn build_scalar_input(operator: &RelationExpr, index: usize) -> Option<RelationExpr> {
     // The predicates on the clock, which are left out, may reject a row for which another predicate fails.
-    let ignore_errors = |predicate: &ScalarExpr| match predicate.can_fail() {
-        true => ScalarExpr::TrueOnError(Box::new(predicate.clone())),
-        false => predicate.clone(),
-    };
     let list_stable = |predicates: &[ScalarExpr]| -> Vec<ScalarExpr> {
-        predicates.iter().filter(|predicate| is_stable(predicate)).map(ignore_errors).collect()
+        predicates.iter().filter(|predicate| is_stable(predicate)).cloned().map(ScalarExpr::ignore_errors).collect()
     };
     Some(match (operator, operator.list_inputs().as_slice()) {
         (RelationExpr::Values { .. }, _) => RelationExpr::new_unit(),

@@ -12,7 +12,7 @@ use tidemark_expr::{ContextValue, Finishing, Mfp, MfpEvaluator, RelationExpr, Sc
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{CollectionId, Datum, PartitionId, Row, RowBatch, SqlError, SqlResult};
-use tidemark_sql::optimizer::optimize;
+use tidemark_sql::optimizer::optimize_subset;
 use tidemark_store::Selection;
 
 use crate::executor::{LoweringMode, Program, execute_program, lower_query};
@@ -23,14 +23,14 @@ pub(crate) fn find_definition(catalog: &Catalog, collection: CollectionId) -> Op
     Some(&catalog.get_item(collection)?.as_materialized_view()?.plan)
 }
 
-/// Plans the rows of `definition` that pass `predicates`.
+/// Plans the rows of `definition` that pass `predicates`, which compare its columns with constants.
 pub(crate) fn plan_definition(
     definition: &RelationExpr,
     predicates: Vec<ScalarExpr>,
     catalog: &Catalog,
     mode: LoweringMode,
 ) -> SqlResult<Arc<Program>> {
-    let plan = optimize(definition.clone().filter(predicates), catalog);
+    let plan = optimize_subset(definition.clone(), predicates, catalog);
     lower_query(plan, Finishing::new_identity(definition.get_arity()), catalog, mode).map(Arc::new)
 }
 

@@ -122,6 +122,10 @@ impl Builtin {
         strip_parameters(self.definition.declaration)
     }
 
+    pub(crate) fn get_declaration(&self) -> &'static str {
+        self.definition.declaration
+    }
+
     pub(crate) fn is_strict(&self) -> bool {
         self.definition.is_strict
     }

@@ -198,8 +198,10 @@ pub(super) fn change_case(character: char, is_upper: bool) -> char {
     .unwrap_or(character)
 }
 
+/// The result has as many characters as the argument, so it needs no check of its size. Planners rely on that.
 fn map_characters<'a>(call: &Call<'a, '_>, mapping: impl FnMut(char) -> char) -> SqlResult<Datum<'a>> {
-    call.store_text(&list_charged_characters(call.get_text(0)?).map(mapping).collect::<String>())
+    let text: String = list_charged_characters(call.get_text(0)?).map(mapping).collect();
+    Ok(Datum::Text(call.arena.store_text(&text)))
 }
 
 /// Splits `text` after `count` characters, or at its nearest end.

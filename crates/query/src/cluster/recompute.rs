@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, Item};
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, Timestamp, planted};
 use tidemark_store::Columns;
@@ -50,14 +50,22 @@ enum Task {
 }
 
 type SharedResult = Arc<OnceCell<Option<RowBatch>>>;
-/// A view, the looked-up columns and the catalog version, which determines the indexes.
-type PlanKey = (CollectionId, Columns, u64);
+/// A view and the looked-up columns.
+type PlanKey = (CollectionId, Columns);
+
+struct CachedPlan {
+    /// The result of [`list_plan_inputs`]. A version would not do: a transaction's own DDL shares it with a later catalog.
+    inputs: Vec<Arc<Item>>,
+    /// `None` if some input cannot be read by key.
+    plan: Option<Arc<LookupPlan>>,
+}
 
 /// How lookups of some columns of a view are recomputed.
 pub(super) struct LookupPlan {
     /// Computes the rows whose columns equal the parameters.
     program: Arc<Program>,
     error_check: ErrorCheck,
+    key_permits: Arc<Semaphore>,
 }
 
 struct Suspension {
@@ -72,11 +80,12 @@ impl Suspension {
 }
 
 pub(super) struct Recomputer {
-    /// `None` if some input cannot be read by key.
-    plans: Mutex<HashMap<PlanKey, Option<Arc<LookupPlan>>>>,
+    plans: Mutex<HashMap<PlanKey, CachedPlan>>,
     results: Mutex<BTreeMap<Timestamp, HashMap<Task, SharedResult>>>,
     suspensions: Mutex<HashMap<Task, Suspension>>,
-    key_permits: Semaphore,
+    /// By the number of views that a view depends on. A key holds its permit while it waits for keys of its inputs, which
+    /// depend on fewer, so no wait forms a cycle.
+    key_permits: Mutex<HashMap<usize, Arc<Semaphore>>>,
     view_permits: Semaphore,
 }
 
@@ -87,8 +96,21 @@ fn insert_bounded<K: std::hash::Hash + Eq, V>(cache: &mut HashMap<K, V>, key: K,
     cache.insert(key, value);
 }
 
+/// Lists the collections that `view` reads and their indexes, which determine its plans.
+fn list_plan_inputs(catalog: &Catalog, view: &Item) -> Vec<Arc<Item>> {
+    let collections =
+        find_definition(catalog, view.id).into_iter().flat_map(|definition| definition.list_collections());
+    let list_items = |id| catalog.get_item(id).into_iter().chain(catalog.list_indexes(id).map(|(index, _)| index));
+    collections.flat_map(list_items).cloned().collect()
+}
+
 /// Plans lookups of `columns` in `view`, if every input is read by an index.
-fn plan_lookup(catalog: &Catalog, view: CollectionId, columns: &[usize]) -> Option<Arc<LookupPlan>> {
+fn plan_lookup(
+    catalog: &Catalog,
+    view: CollectionId,
+    columns: &[usize],
+    key_permits: Arc<Semaphore>,
+) -> Option<Arc<LookupPlan>> {
     let definition = find_definition(catalog, view)?;
     let compare = |(index, column): (usize, &usize)| {
         ScalarExpr::new_equality(ScalarExpr::Column(*column), ScalarExpr::Parameter(index))
@@ -97,7 +119,7 @@ fn plan_lookup(catalog: &Catalog, view: CollectionId, columns: &[usize]) -> Opti
     let program = plan_definition(definition, predicates, catalog, LoweringMode::Deterministic).ok()?;
     // A probe for errors has no columns and no keys, so it never runs the program.
     let is_keyed = columns.is_empty() || program.list_fetches().all(|(_, fetch)| fetch.access.is_keyed());
-    is_keyed.then(|| Arc::new(LookupPlan { program, error_check: ErrorCheck::new(definition, catalog) }))
+    is_keyed.then(|| Arc::new(LookupPlan { program, error_check: ErrorCheck::new(definition, catalog), key_permits }))
 }
 
 impl Recomputer {
@@ -106,7 +128,7 @@ impl Recomputer {
             plans: Mutex::default(),
             results: Mutex::default(),
             suspensions: Mutex::default(),
-            key_permits: Semaphore::new(MAX_CONCURRENT_KEY_COUNT),
+            key_permits: Mutex::default(),
             view_permits: Semaphore::new(MAX_CONCURRENT_VIEW_COUNT),
         }
     }
@@ -120,13 +142,22 @@ impl Recomputer {
         if context.timestamp < view.created_at || keys.len() > MAX_KEY_COUNT || has_null {
             return None;
         }
-        let key = (view.id, columns.clone(), context.catalog.get_version());
-        if let Some(plan) = self.plans.lock().get(&key) {
-            return plan.clone();
+        let (key, inputs) = ((view.id, columns.clone()), list_plan_inputs(context.catalog, view));
+        let is_current =
+            |cached: &&CachedPlan| cached.inputs.iter().map(Arc::as_ptr).eq(inputs.iter().map(Arc::as_ptr));
+        if let Some(cached) = self.plans.lock().get(&key).filter(is_current) {
+            return cached.plan.clone();
         }
-        let plan = plan_lookup(context.catalog, view.id, columns);
-        insert_bounded(&mut self.plans.lock(), key, plan.clone());
+        let plan = plan_lookup(context.catalog, view.id, columns, self.get_key_permits(context.catalog, view.id));
+        insert_bounded(&mut self.plans.lock(), key, CachedPlan { inputs, plan: plan.clone() });
         plan
+    }
+
+    fn get_key_permits(&self, catalog: &Catalog, view: CollectionId) -> Arc<Semaphore> {
+        let dependencies = catalog.list_transitive_dependencies(view);
+        let view_count = dependencies.iter().filter(|item| item.as_materialized_view().is_some()).count();
+        let create_permits = || Arc::new(Semaphore::new(MAX_CONCURRENT_KEY_COUNT));
+        self.key_permits.lock().entry(view_count).or_insert_with(create_permits).clone()
     }
 
     /// Answers `peek` with `plan`. Returns `None` on any failure; the view itself then decides.
@@ -143,7 +174,7 @@ impl Recomputer {
         let context = &StatementContext { memory_limit_bytes: MEMORY_LIMIT_BYTES, wait_report, ..*context };
         let evaluations = keys.iter().map(|key| {
             let task = Task::Key(view, columns.clone(), key.clone());
-            self.run_shared_task(task, timestamp, self.evaluate_key(&plan.program, key, context, source))
+            self.run_shared_task(task, timestamp, self.evaluate_key(plan, key, context, source))
         });
         let check = self.check_errors(&plan.error_check, context, source);
         let check = self.run_shared_task(Task::ErrorCheck(view), timestamp, check);
@@ -216,14 +247,14 @@ impl Recomputer {
 
     async fn evaluate_key(
         &self,
-        program: &Arc<Program>,
+        plan: &LookupPlan,
         key: &Row,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<RowBatch> {
-        let _permit = self.key_permits.acquire().await;
+        let _permit = plan.key_permits.acquire().await;
         let context = StatementContext { parameters: &key.unpack(), ..*context };
-        evaluate_definition(program, &Transaction::new(true), &context, source).await
+        evaluate_definition(&plan.program, &Transaction::new(true), &context, source).await
     }
 
     async fn check_errors(

@@ -26,7 +26,10 @@ fn list_conjuncts(branch: &ScalarExpr) -> Vec<ScalarExpr> {
 pub(super) fn list_splits(mfp: &Mfp) -> impl Iterator<Item = Vec<Mfp>> {
     let reject =
         |branch: &ScalarExpr| ScalarExpr::new_not(ScalarExpr::new_call(Function::IsTrue, vec![branch.clone()]));
-    let disjunctions = list_disjunctions(mfp).filter(|(_, branches)| branches.len() <= MAX_BRANCH_COUNT);
+    // A part would raise the error of its branch for a row that a later branch accepts.
+    let disjunctions = list_disjunctions(mfp).filter(|(_, branches)| {
+        branches.len() <= MAX_BRANCH_COUNT && !branches.iter().any(ScalarExpr::can_fail_for_row)
+    });
     // Each split copies the whole filter.
     disjunctions.take(MAX_BRANCH_COUNT).map(move |(predicate_index, branches)| {
         let build_part = |index: usize| {

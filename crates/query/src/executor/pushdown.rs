@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tidemark_catalog::Item;
-use tidemark_expr::{AggregateExpr, AggregateKind, Function, Mfp, RelationExpr, ScalarExpr};
+use tidemark_expr::{AggregateExpr, AggregateKind, Comparison, Function, Mfp, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::{PeekPlan, Reduction};
 use tidemark_repr::{CollectionId, SqlError, SqlResult};
 use tidemark_sql::optimizer::scalar::{Constraint, is_unbound, reads_only, remap_columns};
@@ -14,6 +14,7 @@ use tidemark_sql::optimizer::scalar::{Constraint, is_unbound, reads_only, remap_
 use super::access::{Access, AccessRequest, KeyPart, Rank};
 use super::disjunction::{KeyList, list_splits};
 use super::fetch::{Fetch, list_plan_scalars};
+use super::finishing::RowLimit;
 use super::lower::{Hints, Lowering, LoweringMode, Restriction};
 use super::program::{Operation, Slot};
 use super::stream::Stream;
@@ -50,6 +51,18 @@ fn extract_filter(mfp: &Mfp) -> Mfp {
 pub(super) fn find_constraint(predicate: &ScalarExpr, input_arity: usize) -> Option<(usize, Constraint)> {
     let (subject, constraint) = Constraint::from_predicate(predicate)?;
     Some((subject.as_column().filter(|column| *column < input_arity)?, constraint))
+}
+
+/// Returns `limit` without the sort columns that an equality of `mfp` fixes.
+///
+/// An index is chosen for the remaining ones, and a worker ends an ordered scan by the first sort column that it is given.
+fn remove_fixed_columns(mut limit: RowLimit, mfp: &Mfp) -> RowLimit {
+    for predicate in &mfp.predicates {
+        if let Some((column, Constraint::Compare(Comparison::Eq, _))) = find_constraint(predicate, mfp.input_arity) {
+            limit.order.retain(|item| mfp.projection[item.column] != column);
+        }
+    }
+    limit
 }
 
 fn find_non_null_column(predicate: &ScalarExpr) -> Option<usize> {
@@ -129,7 +142,7 @@ impl<'a> Lowering<'a> {
 
     /// Returns the parts of `mfp` for the branches of an `OR`, if each of them has a better access path than the whole.
     fn find_split(&self, item: &Item, mfp: &Mfp, hints: &Hints<'_>) -> Option<Vec<Mfp>> {
-        // A part can raise an error that a later branch suppresses in a dataflow.
+        // A part can raise the error of a constant that a later branch suppresses in a dataflow.
         list_splits(mfp).take_while(|_| !self.mode.is_deterministic()).find(|parts| {
             let rank = self.choose_access(item, mfp, hints).rank;
             !rank.is_unique && parts.iter().all(|part| self.choose_access(item, part, hints).rank > rank)
@@ -140,12 +153,15 @@ impl<'a> Lowering<'a> {
         let has_own_writes = self.has_own_writes(collection);
         let mut fetch = self.build_fetch(collection, &mfp, hints)?;
         if has_own_writes {
-            let filter = extract_filter(&mfp);
+            // The worker also sees the committed rows that the transaction has replaced, which must raise no error.
+            let mut filter = extract_filter(&mfp);
+            filter.predicates = filter.predicates.into_iter().map(ScalarExpr::ignore_errors).collect();
             if !filter.is_identity() {
                 fetch.set_plan(filter, Reduction::None);
             }
             return Ok(apply_locally(self.add_fetch(fetch), mfp, false));
         }
+        let limit = hints.limit.clone().map(|limit| remove_fixed_columns(limit, &mfp));
         fetch.remove_implied_predicates(&mut mfp);
         if fetch.is_unique_lookup() && mfp.padding.iter().all(|datum| datum.is_null()) {
             let is_view = fetch.item.as_table().is_none();
@@ -154,9 +170,9 @@ impl<'a> Lowering<'a> {
         let arity = mfp.get_output_arity();
         // A view's stored plan has the arity that the table had before any later `ADD COLUMN`.
         let has_extra_columns = mfp.input_arity != fetch.item.get_columns().len();
-        if !mfp.is_identity() || has_extra_columns || hints.limit.is_some() {
+        if !mfp.is_identity() || has_extra_columns || limit.is_some() {
             fetch.set_plan(mfp, Reduction::None);
-            fetch.limit = hints.limit.clone();
+            fetch.limit = limit;
         }
         Ok(Stream::new(self.add_fetch(fetch), arity))
     }

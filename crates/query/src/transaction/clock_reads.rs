@@ -50,6 +50,15 @@ impl ClockReads {
     }
 }
 
+/// A bound query can run in a later statement, whose privileges say nothing about the rows that it reads.
+fn omit_values(error: SqlError) -> SqlError {
+    const DATA_EXCEPTION_CLASS: &[u8] = b"22";
+    if !error.state.0.starts_with(DATA_EXCEPTION_CLASS) {
+        return error;
+    }
+    SqlError::new(error.state, "a comparison with mz_now() that this transaction has read fails for a row")
+}
+
 impl Transaction {
     /// Records that the query of `plan` was executed with `parameters`.
     pub(super) async fn record_clock_read(
@@ -96,7 +105,7 @@ impl Transaction {
         let parameters = &read.parameters.unpack();
         let context = StatementContext { parameters, values: &values, system_rows: &read.system_rows, ..*context };
         for bounds in read.plan.get_bound_queries(context.catalog)? {
-            for row in self.run_query(&bounds.query, &context, source).await? {
+            for row in self.run_query(&bounds.query, &context, source).await.map_err(omit_values)? {
                 self.clock_reads.record_bound(&bounds.comparison, row.get_datum(0), context.timestamp);
             }
         }

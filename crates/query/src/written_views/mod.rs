@@ -6,11 +6,12 @@
 //! is answered in the same way, and a table that it has created has no stored rows.
 //!
 //! A view fails as a whole, so a read of some rows also evaluates those that the writes can make fail. If the stored
-//! view fails, the whole definition is evaluated, because the writes may have corrected every failing row.
+//! view fails, the whole definition is evaluated, because the writes may have corrected every failing row. A view also
+//! has the errors of each view that it reads, even if a join needs none of that view's rows.
 
 mod affected_rows;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join, try_join_all};
@@ -20,6 +21,7 @@ use tidemark_expr::{Comparison, ScalarExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{CollectionId, Datum, Row, RowBatch, SqlError, SqlResult, planted};
+use tidemark_sql::optimizer::optimize;
 use tidemark_sql::optimizer::scalar::Constraint;
 use tokio::sync::OnceCell;
 
@@ -39,6 +41,8 @@ pub(crate) struct WrittenViewSource<'a, S> {
     transaction: &'a Transaction,
     /// Without it, a view would be evaluated once for each path to it, of which there can be exponentially many.
     results: Mutex<HashMap<ViewSubset, SharedResult>>,
+    /// The views whose errors some evaluation of this statement has already looked for.
+    checked_views: Mutex<BTreeSet<CollectionId>>,
 }
 
 impl<S: ReadSource> ReadSource for WrittenViewSource<'_, S> {
@@ -59,7 +63,7 @@ impl<S: ReadSource> ReadSource for WrittenViewSource<'_, S> {
 
 impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
     pub(crate) fn new(stored: &'a S, transaction: &'a Transaction) -> Self {
-        Self { stored, transaction, results: Mutex::default() }
+        Self { stored, transaction, results: Mutex::default(), checked_views: Mutex::default() }
     }
 
     fn has_written_any(&self, tables: impl IntoIterator<Item = CollectionId>) -> bool {
@@ -107,9 +111,64 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
     async fn answer_peek(&self, context: &StatementContext<'_>, keyed: KeyedPeek) -> SqlResult<RowBatch> {
         let predicates = list_implied_predicates(&keyed);
         let mut peek = keyed.peek;
-        let rows = self.read_view(context, peek.partition.collection, predicates).await?;
+        let view = peek.partition.collection;
+        let rows = self.read_view(context, view, predicates).await?;
+        self.check_input_views(context, view).await?;
         peek.selection.sort_keys();
         apply_peek_plan(&peek, rows.iter().filter(|(row, _)| peek.selection.matches_row(row)).collect())
+    }
+
+    /// Fails if a view below `view` has an error. The evaluation of `view` has read only those from which it needed rows.
+    async fn check_input_views(&self, context: &StatementContext<'_>, view: CollectionId) -> SqlResult<()> {
+        let catalog = context.catalog;
+        let (mut pending, mut visited, mut stored_views) = (vec![view], BTreeSet::from([view]), Vec::new());
+        while let Some(reader) = pending.pop() {
+            let is_view = |id: &CollectionId| find_definition(catalog, *id).is_some();
+            let Some(definition) = find_definition(catalog, reader) else { continue };
+            if self.checked_views.lock().contains(&reader) || !definition.list_collections().iter().any(is_view) {
+                continue;
+            }
+            for input in optimize(definition.clone(), catalog).list_collections().into_iter().filter(is_view) {
+                if self.checked_views.lock().contains(&input) || !visited.insert(input) {
+                    continue;
+                }
+                if self.transaction.has_created(input) || self.is_written(catalog, input) {
+                    let columns = (0..find_definition(catalog, input).map_or(0, |plan| plan.get_arity())).collect();
+                    self.check_rows(context, input, columns).await?;
+                    pending.push(input);
+                } else {
+                    stored_views.push(input);
+                }
+            }
+        }
+        if !stored_views.is_empty() {
+            probe_views(stored_views.into_iter(), context, self.stored).await?;
+        }
+        self.checked_views.lock().extend(visited);
+        Ok(())
+    }
+
+    /// Evaluates the rows of `view` that can have an error, if possible by their values in one of `columns`. Returns
+    /// all rows of the view if it had to evaluate them.
+    async fn check_rows(
+        &self,
+        context: &StatementContext<'_>,
+        view: CollectionId,
+        columns: BTreeSet<usize>,
+    ) -> SqlResult<Option<RowBatch>> {
+        let has_healthy_stored_rows = !self.transaction.has_created(view)
+            && probe_views(std::iter::once(view), context, self.stored).await.is_ok();
+        let affected_rows = match has_healthy_stored_rows {
+            true => self.fetch_affected_rows(context, view, columns).await?,
+            false => AffectedRows::All,
+        };
+        match affected_rows {
+            AffectedRows::None => Ok(None),
+            AffectedRows::Matching(predicate) => {
+                self.evaluate_subset(context, view, vec![predicate]).await.map(|_| None)
+            }
+            AffectedRows::All => self.evaluate_subset(context, view, Vec::new()).await.map(Some),
+        }
     }
 
     /// Returns at least the rows of `view` that pass `predicates`, or the error of any of its rows.
@@ -119,20 +178,14 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
         view: CollectionId,
         predicates: Vec<ScalarExpr>,
     ) -> SqlResult<RowBatch> {
-        if self.transaction.has_created(view) {
-            return match find_definition(context.catalog, view) {
-                Some(_) => self.evaluate_subset(context, view, Vec::new()).await,
-                None => Ok(RowBatch::default()),
-            };
-        }
-        if predicates.is_empty() || probe_views(std::iter::once(view), context, self.stored).await.is_err() {
-            return self.evaluate_subset(context, view, Vec::new()).await;
+        if self.transaction.has_created(view) && find_definition(context.catalog, view).is_none() {
+            return Ok(RowBatch::default());
         }
         let columns = predicates.iter().flat_map(ScalarExpr::list_columns).collect();
-        match self.fetch_affected_rows(context, view, columns).await? {
-            AffectedRows::None => {}
-            AffectedRows::Matching(predicate) => drop(self.evaluate_subset(context, view, vec![predicate]).await?),
-            AffectedRows::All => return self.evaluate_subset(context, view, Vec::new()).await,
+        if !predicates.is_empty()
+            && let Some(all_rows) = self.check_rows(context, view, columns).await?
+        {
+            return Ok(all_rows);
         }
         self.evaluate_subset(context, view, predicates).await
     }

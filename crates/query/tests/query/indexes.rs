@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tidemark_query::Transaction;
-use tidemark_repr::Datum;
+use tidemark_repr::{Datum, SqlState};
 
 use crate::database::Database;
 
@@ -105,6 +105,39 @@ async fn random_queries_have_the_rows_of_a_plan_without_indexes() {
         nonempty_count += usize::from(!expected.is_empty());
     }
     assert!(nonempty_count > 1000, "{nonempty_count}");
+}
+
+/// Returns the rows or the SQLSTATE of `sql`, after asserting that a plan without indexes has the same.
+async fn compare_without_indexes(database: &Database, sql: &str) -> Result<Vec<String>, SqlState> {
+    let run_query = async |sql: &str| {
+        database.execute_statement(&mut Transaction::new(true), sql, &[]).await.map_err(|error| error.state)
+    };
+    let expected = run_query(&format!("WITH t AS (TABLE t LIMIT 999) {sql}")).await;
+    assert_eq!(run_query(sql).await, expected, "{sql}\n{}", database.explain_query(sql).join("\n"));
+    expected
+}
+
+#[tokio::test]
+async fn a_sort_column_that_an_equality_fixes_changes_no_result() {
+    let database = Database::new(SCHEMA).await;
+    for (fixed, indexed) in [("b", "c"), ("b", "a"), ("a", "c"), ("a", "b"), ("b", "code")] {
+        for (first, second) in [("", ""), ("DESC", ""), ("", "DESC"), ("NULLS FIRST", "DESC")] {
+            for limit in [1, 2, 7] {
+                let order = format!("{fixed} {first}, {indexed} {second}, id DESC");
+                let sql = format!("SELECT id FROM t WHERE {fixed} = 3 ORDER BY {order} LIMIT {limit}");
+                assert_eq!(compare_without_indexes(&database, &sql).await.unwrap().len(), limit);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_true_operand_of_or_suppresses_the_error_of_an_indexed_one() {
+    let database = Database::new(SCHEMA).await;
+    let sql = "SELECT count(*) FROM t WHERE (a = 2 AND 100 / c > 20) OR c = 0";
+    assert!(compare_without_indexes(&database, sql).await.is_ok());
+    let sql = "SELECT id FROM t WHERE (a = 2 AND 100 / c > 20) OR c = 1 ORDER BY id";
+    assert_eq!(compare_without_indexes(&database, sql).await, Err(SqlState::DIVISION_BY_ZERO));
 }
 
 #[tokio::test]

@@ -3,13 +3,36 @@
 //! Invariant: whether a statement fails, and with which error, does not depend on how a predicate above the barrier
 //! evaluates on a row that is discarded below it.
 
+use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::{Function, JoinKind, RelationExpr, ScalarExpr};
 
-use super::predicates::Pushdown;
+use super::predicates::{Pushdown, has_conversion};
 use super::properties::trace_column;
 use super::scalar::Constraint;
 
 impl Pushdown<'_> {
+    /// Returns a plan for the rows of `plan` that pass `comparisons`, which compare its columns with constants.
+    ///
+    /// A comparison of a computed column stays on top. Below, its expression could fail on a row that a join discards, or
+    /// split a group of equal values such as `1.5` and `1.50`.
+    pub(super) fn push_comparisons(&mut self, plan: RelationExpr, comparisons: Vec<ScalarExpr>) -> RelationExpr {
+        let is_unsafe = |definition: &ScalarExpr| definition.can_fail() || has_conversion(definition);
+        let (remaining, pushed) = comparisons
+            .into_iter()
+            .partition(|comparison| self.has_definition(&plan, Vec::from_iter(comparison.list_columns()), is_unsafe));
+        self.push_predicates(plan, pushed).filter(remaining)
+    }
+
+    /// Returns a plan for the rows of the barrier around `input` that pass `predicates`.
+    pub(super) fn push_into_barrier(&mut self, input: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
+        if !self.keeps_barriers {
+            return self.push_through_barrier(input, predicates, Self::push_predicates);
+        }
+        let (remaining, pushed) = predicates.into_iter().partition(uses_mz_now);
+        let input = Box::new(self.push_through_barrier(input, pushed, Self::push_predicates));
+        RelationExpr::Barrier { input }.filter(remaining)
+    }
+
     /// Passes the `predicates` that cannot fail to `push`, and applies the others to the rows of `plan`.
     pub(super) fn push_through_barrier(
         &mut self,
@@ -39,10 +62,12 @@ impl Pushdown<'_> {
 
     /// Returns whether `expression` can fail once its columns are replaced with their definitions in `plan`.
     fn can_fail_when_inlined(&self, plan: &RelationExpr, expression: &ScalarExpr) -> bool {
-        expression.can_fail() || self.has_fallible_definition(plan, Vec::from_iter(expression.list_columns()))
+        expression.can_fail()
+            || self.has_definition(plan, Vec::from_iter(expression.list_columns()), ScalarExpr::can_fail)
     }
 
-    fn has_fallible_definition(&self, plan: &RelationExpr, mut columns: Vec<usize>) -> bool {
+    /// Returns whether an expression that pushdown would substitute for one of `columns` of `plan` satisfies `is_unsafe`.
+    fn has_definition(&self, plan: &RelationExpr, mut columns: Vec<usize>, is_unsafe: fn(&ScalarExpr) -> bool) -> bool {
         columns.sort_unstable();
         columns.dedup();
         match plan {
@@ -53,29 +78,30 @@ impl Pushdown<'_> {
                     if !columns.contains(&(input_arity + index)) {
                         continue;
                     }
-                    if expression.can_fail() {
+                    if is_unsafe(expression) {
                         return true;
                     }
                     columns.extend(expression.list_columns());
                 }
                 columns.retain(|column| *column < input_arity);
-                self.has_fallible_definition(input, columns)
+                self.has_definition(input, columns, is_unsafe)
             }
             RelationExpr::Reduce { input, group_key, .. } => {
                 let keys = columns.iter().filter_map(|column| group_key.get(*column));
-                keys.clone().any(ScalarExpr::can_fail)
-                    || self.has_fallible_definition(input, keys.flat_map(ScalarExpr::list_columns).collect())
+                keys.clone().any(is_unsafe)
+                    || self.has_definition(input, keys.flat_map(ScalarExpr::list_columns).collect(), is_unsafe)
             }
             RelationExpr::Let { id, value, body } if self.correlated_inputs.contains(id) => {
                 let (value_columns, body_columns) = columns.iter().partition(|column| **column < value.get_arity());
-                self.has_fallible_definition(value, value_columns) || self.has_fallible_definition(body, body_columns)
+                self.has_definition(value, value_columns, is_unsafe)
+                    || self.has_definition(body, body_columns, is_unsafe)
             }
             RelationExpr::Join { inputs, .. } => {
                 let mut start = 0;
                 for input in inputs {
                     let range = start..start + input.get_arity();
                     let own_columns = columns.iter().filter(|column| range.contains(column));
-                    if self.has_fallible_definition(input, own_columns.map(|column| column - start).collect()) {
+                    if self.has_definition(input, own_columns.map(|column| column - start).collect(), is_unsafe) {
                         return true;
                     }
                     start = range.end;
@@ -83,12 +109,12 @@ impl Pushdown<'_> {
                 false
             }
             RelationExpr::Union { .. } | RelationExpr::Negate { .. } | RelationExpr::Threshold { .. } => {
-                plan.list_inputs().into_iter().any(|input| self.has_fallible_definition(input, columns.clone()))
+                plan.list_inputs().into_iter().any(|input| self.has_definition(input, columns.clone(), is_unsafe))
             }
             _ => plan.list_inputs().into_iter().any(|input| {
                 let origins = columns.iter().filter_map(|column| trace_column(plan, *column));
                 let origins = origins.filter(|origin| std::ptr::eq(origin.input, input));
-                self.has_fallible_definition(input, origins.map(|origin| origin.column).collect())
+                self.has_definition(input, origins.map(|origin| origin.column).collect(), is_unsafe)
             }),
         }
     }

@@ -23,7 +23,7 @@ mod simplify;
 mod stages;
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::RelationExpr;
+use tidemark_expr::{RelationExpr, ScalarExpr};
 
 pub use failures::can_operator_fail;
 pub use failures::{can_plan_fail, copies_stored_column};
@@ -40,14 +40,37 @@ pub fn find_unique_key(plan: &RelationExpr, catalog: &Catalog) -> Option<Vec<usi
 /// Returns a plan with the same result as `plan` that is cheaper to execute and to maintain.
 ///
 /// `plan` must come from the binder, with at most further operators above it. It must not be optimized already.
-pub fn optimize(mut plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+pub fn optimize(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    run_passes(plan, catalog, |pushdown, plan| pushdown.push_predicates(plan, Vec::new()))
+}
+
+/// Optimizes the rows of a view's `definition` that pass `comparisons` of its columns with constants. They are exactly
+/// rows of the whole view, and raise no error that it lacks.
+pub fn optimize_subset(definition: RelationExpr, comparisons: Vec<ScalarExpr>, catalog: &Catalog) -> RelationExpr {
+    run_passes(definition, catalog, |pushdown, plan| pushdown.push_comparisons(plan, comparisons))
+}
+
+/// Like [`optimize`], but keeps each `Barrier` below the comparisons with `mz_now()` that were above it. The input of such
+/// a comparison then has no hidden row.
+pub fn optimize_with_barriers(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    run_passes(plan, catalog, |pushdown, plan| {
+        pushdown.keeps_barriers = true;
+        pushdown.push_predicates(plan, Vec::new())
+    })
+}
+
+fn run_passes(
+    mut plan: RelationExpr,
+    catalog: &Catalog,
+    push: impl FnOnce(&mut predicates::Pushdown<'_>, RelationExpr) -> RelationExpr,
+) -> RelationExpr {
     bindings::rename_bindings(&mut plan);
     let correlated_inputs = bindings::find_correlated_inputs(&plan);
     bindings::inline_bindings(&mut plan, &correlated_inputs);
     plan.visit_mut(&mut simplify::fold_scalars);
     plan.visit_mut(&mut aggregates::align_collecting_aggregates);
     plan.visit_mut(&mut maps::postpone_partial_maps);
-    let plan = predicates::Pushdown::new(catalog, &correlated_inputs).push_predicates(plan, Vec::new());
+    let plan = push(&mut predicates::Pushdown::new(catalog, &correlated_inputs), plan);
     let mut plan = projections::prune_columns(plan);
     plan.visit_mut(&mut simplify::simplify_operator);
     bindings::inline_bindings(&mut plan, &correlated_inputs);

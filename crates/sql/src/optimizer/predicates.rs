@@ -26,11 +26,22 @@ pub(super) struct Pushdown<'a> {
     /// The bindings that may take the predicates on their columns, which are the first of their body.
     pub(super) correlated_inputs: &'a HashSet<LocalId>,
     pub(super) budget: CopyBudget,
+    /// Whether each `Barrier` remains, with the comparisons of `mz_now()` that were above it.
+    pub(super) keeps_barriers: bool,
+}
+
+/// Returns whether `expression` has a cast or a function of a column, which can tell `1.0` from `1.00`.
+pub(super) fn has_conversion(expression: &ScalarExpr) -> bool {
+    expression.contains(|node| {
+        matches!(node, ScalarExpr::Call { function: Function::Cast(_) | Function::Builtin(_), .. })
+            && !is_constant(node)
+    })
 }
 
 impl<'a> Pushdown<'a> {
     pub(super) fn new(catalog: &'a Catalog, correlated_inputs: &'a HashSet<LocalId>) -> Self {
-        Self { analyzer: Analyzer::new(catalog), correlated_inputs, budget: CopyBudget::new(MAX_PUSHED_NODE_COUNT) }
+        let budget = CopyBudget::new(MAX_PUSHED_NODE_COUNT);
+        Self { analyzer: Analyzer::new(catalog), correlated_inputs, budget, keeps_barriers: false }
     }
 
     /// Returns a plan for the rows of `plan` that pass `predicates`.
@@ -46,7 +57,7 @@ impl<'a> Pushdown<'a> {
                 self.push_into_inner_join(plan, predicates)
             }
             RelationExpr::BinaryJoin { .. } => self.push_into_outer_join(plan, predicates),
-            RelationExpr::Barrier { input } => self.push_through_barrier(*input, predicates, Self::push_predicates),
+            RelationExpr::Barrier { input } => self.push_into_barrier(*input, predicates),
             RelationExpr::Threshold { .. } => self.push_into_threshold(plan, predicates),
             other => self.push_into_operator(other, predicates),
         };
@@ -55,13 +66,8 @@ impl<'a> Pushdown<'a> {
 
     /// As in PostgreSQL, `EXCEPT` hides the rows that it removes.
     fn push_into_threshold(&mut self, plan: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
-        // A cast or a function can tell `1.0` from `1.00`, and would keep only one of two rows that cancel.
-        let is_conversion = |node: &ScalarExpr| {
-            matches!(node, ScalarExpr::Call { function: Function::Cast(_) | Function::Builtin(_), .. })
-        };
-        let (remaining, comparisons) = predicates
-            .into_iter()
-            .partition(|predicate| predicate.contains(|node| is_conversion(node) && !is_constant(node)));
+        // A conversion would keep only one of two rows that cancel.
+        let (remaining, comparisons) = predicates.into_iter().partition(has_conversion);
         self.push_through_barrier(plan, comparisons, Self::push_into_operator).filter(remaining)
     }
 

@@ -114,7 +114,7 @@ impl Pruner {
                 self.prune_input(input, &needed.0);
                 needed
             }
-            RelationExpr::Union { .. } | RelationExpr::Negate { .. } => {
+            RelationExpr::Union { .. } | RelationExpr::Negate { .. } | RelationExpr::Barrier { .. } => {
                 plan.list_inputs_mut().into_iter().for_each(|input| self.prune_input(input, &demand.0));
                 demand
             }

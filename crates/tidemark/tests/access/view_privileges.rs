@@ -133,3 +133,46 @@ async fn a_replaced_view_keeps_its_owner_grants_and_object_identifier() {
     query_rows(&superuser, "CREATE OR REPLACE VIEW report AS TABLE secrets").await;
     assert_denied(&reader, &["TABLE report"]).await;
 }
+
+#[tokio::test]
+async fn a_json_operator_of_the_reader_sees_no_hidden_row() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let view = "CREATE VIEW own AS SELECT i.id, memo FROM invoices i JOIN accounts a ON a.id = account
+        WHERE role_name = current_user; GRANT SELECT ON own TO customer";
+    query_rows(&superuser, &format!("{INVOICES}; {view}")).await;
+    let customer = connect_as(&cluster, "customer").await;
+    let build_query = |memo| {
+        format!(
+            r#"SELECT id FROM own WHERE (CASE memo WHEN '{memo}' THEN '["\u0000"]'::json ELSE '[]' END -> 0) IS NULL"#
+        )
+    };
+    assert_eq!(fetch_result(&customer, &build_query("confidential")).await, Ok(vec!["1".into()]));
+    assert_eq!(fetch_result(&customer, &build_query("10")).await, Err("22P05".into()));
+}
+
+#[tokio::test]
+async fn a_clock_comparison_of_a_writing_reader_sees_no_hidden_row() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let schema = "ALTER TABLE invoices ADD due bigint DEFAULT 0; UPDATE invoices SET due = 9000000000000 WHERE id = 2;
+        CREATE TABLE receipts (id int); GRANT INSERT ON receipts TO customer;
+        CREATE VIEW plain AS SELECT id, memo FROM invoices WHERE due < mz_now();
+        CREATE MATERIALIZED VIEW overdue AS TABLE plain;
+        CREATE MATERIALIZED VIEW joined AS SELECT i.id, memo FROM invoices i JOIN accounts a ON a.id = account
+            WHERE role_name = 'customer' AND mz_now() < due + 8000000000000;
+        GRANT SELECT ON plain, overdue, joined TO customer";
+    query_rows(&superuser, &format!("{INVOICES}; {schema}")).await;
+    let customer = connect_as(&cluster, "customer").await;
+    // The second bound cannot fail, but would end the transaction just after its snapshot if the guess is right.
+    let guess = "CASE WHEN memo > 'c' THEN (SELECT (extract(epoch FROM now()) * 1000)::bigint + 300) ELSE 0 END";
+    for view in ["plain", "overdue", "joined"] {
+        for bound in ["memo::bigint", guess] {
+            let read = format!("BEGIN; SELECT id FROM {view} WHERE {bound} < mz_now()");
+            assert_eq!(query_rows(&customer, &read).await, ["1"]);
+            query_rows(&customer, "INSERT INTO receipts VALUES (1)").await;
+            tokio::time::sleep(std::time::Duration::from_millis(400)).await;
+            query_rows(&customer, "COMMIT").await;
+        }
+    }
+}

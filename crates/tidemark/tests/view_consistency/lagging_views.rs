@@ -79,3 +79,33 @@ async fn a_lagging_view_that_cannot_fail_is_recomputed_from_a_large_input() {
     query_rows(&client, "INSERT INTO scans SELECT n, n / 2, n FROM generate_series(10, 150000) n").await;
     assert_eq!(wait_for_answer(&client, "SELECT sum::text FROM loads WHERE dock = 50").await, "201");
 }
+
+#[tokio::test]
+async fn many_keys_of_stacked_lagging_views_are_recomputed() {
+    let (_cluster, client, worker) = start_cluster().await;
+    let statements = [
+        "CREATE MATERIALIZED VIEW copied_loads IN CLUSTER cluster_0 AS TABLE loads",
+        "CREATE MATERIALIZED VIEW top_loads IN CLUSTER cluster_0 AS TABLE copied_loads",
+        "CREATE INDEX ON loads (dock); CREATE INDEX ON copied_loads (dock); CREATE INDEX ON top_loads (dock)",
+        "TABLE top_loads",
+    ];
+    run_statements(&client, &statements).await;
+    worker.send_signal(libc::SIGSTOP);
+    query_rows(&client, "INSERT INTO scans SELECT n, n, 1 FROM generate_series(3, 200) n").await;
+    let docks = Vec::from_iter((3..131).map(|dock| dock.to_string())).join(", ");
+    let sql = format!("SELECT sum(sum)::text FROM top_loads WHERE dock IN ({docks})");
+    assert_eq!(wait_for_answer(&client, &sql).await, "128");
+}
+
+#[tokio::test]
+async fn a_rolled_back_drop_of_an_index_leaves_no_plan_behind() {
+    let (_cluster, client, worker) = start_cluster().await;
+    query_rows(&client, "CREATE INDEX ON loads (dock)").await;
+    worker.send_signal(libc::SIGSTOP);
+    query_rows(&client, "UPDATE scans SET weight = 8 WHERE id = 1; SET statement_timeout = '500ms'").await;
+    let sql = "SELECT sum::text FROM loads WHERE dock = 1";
+    query_rows(&client, "BEGIN; DROP INDEX scans_dock_idx").await;
+    assert_eq!(query_error(&client, sql).await.0, "57014");
+    run_statements(&client, &["ROLLBACK", "SET statement_timeout = 0", "CREATE SCHEMA unrelated"]).await;
+    assert_eq!(wait_for_answer(&client, sql).await, "8");
+}

@@ -1,8 +1,9 @@
 //! A materialized view reflects the writes of the transaction that reads it.
 
 use futures::SinkExt;
+use tokio_postgres::Client;
 
-use crate::common::{TestCluster, query_error, query_rows};
+use crate::common::{TestCluster, format_rows, query_error, query_rows};
 use crate::{query_sorted_rows, run_statements, start_with_statements};
 
 const SCANS: &str = "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight int) PARTITION BY HASH (id) PARTITIONS 2";
@@ -186,4 +187,72 @@ async fn a_view_with_exponentially_many_paths_to_a_table_is_evaluated_once() {
     }
     query_rows(&client, "BEGIN; INSERT INTO scans VALUES (1, 1, 1)").await;
     assert_eq!(query_rows(&client, "TABLE v30").await, [(1 << 30).to_string()]);
+}
+
+/// Returns the sorted rows or the SQLSTATE of each of `queries` after `write`, which must be the same before its commit.
+async fn compare_with_commit(client: &Client, write: &str, queries: &[&str]) -> Vec<String> {
+    let mut outcomes = [Vec::new(), Vec::new()];
+    query_rows(client, &format!("BEGIN; {write}; SAVEPOINT written")).await;
+    for outcomes in &mut outcomes {
+        for sql in queries {
+            let result = client.simple_query(sql).await.map_err(|error| error.code().unwrap().code().to_owned());
+            let mut rows = result.map_or_else(|state| vec![state], |messages| format_rows(&messages));
+            rows.sort();
+            outcomes.push(rows.join(" "));
+            query_rows(client, "ROLLBACK TO written").await;
+        }
+        query_rows(client, "COMMIT; BEGIN; SAVEPOINT written").await;
+    }
+    query_rows(client, "COMMIT").await;
+    let [before_commit, after_commit] = outcomes;
+    assert_eq!(before_commit, after_commit, "{write}");
+    after_commit
+}
+
+#[tokio::test]
+async fn a_comparison_of_a_computed_column_stays_above_the_groups_and_joins_of_a_view() {
+    let (_cluster, client) = start_with_statements(&[
+        "CREATE TABLE legs (id int PRIMARY KEY, route int, duration interval, stops int); CREATE INDEX ON legs (route)",
+        "CREATE TABLE planned (id int PRIMARY KEY)",
+        "INSERT INTO legs VALUES (1, 1, '1 day', 2), (2, 1, '24 hours', 4), (3, 1, '24 hours', 0)",
+        "INSERT INTO planned VALUES (1), (2)",
+        "CREATE MATERIALIZED VIEW grouped AS SELECT route, duration::text AS label, count(*) FROM legs GROUP BY route, duration",
+        "CREATE MATERIALIZED VIEW ranked AS SELECT route, duration::text AS label, n
+            FROM (SELECT *, row_number() OVER (PARTITION BY route, duration ORDER BY id) AS n FROM legs) numbered",
+        "CREATE MATERIALIZED VIEW paces AS SELECT id, route, 100 / stops AS pace FROM legs JOIN planned USING (id)",
+    ])
+    .await;
+    let queries = [
+        "SELECT count FROM grouped WHERE route = 1 AND label = '1 day'",
+        "SELECT count FROM grouped WHERE route = 1 AND label = '24:00:00'",
+        "SELECT n FROM ranked WHERE route = 1 AND label = '24:00:00'",
+        "SELECT id FROM paces WHERE route = 1 AND pace > 30",
+    ];
+    let outcomes = compare_with_commit(&client, "INSERT INTO legs VALUES (4, 2, '1 hour', 1)", &queries).await;
+    assert_eq!([&outcomes[..2].concat(), &outcomes[2], &outcomes[3]], ["3", "2 3", "1"]);
+}
+
+#[tokio::test]
+async fn only_the_rows_that_a_transaction_sees_raise_errors() {
+    let (_cluster, client) = start_with_statements(&[
+        "CREATE TABLE meters (id int PRIMARY KEY, site int, reading text)",
+        "CREATE TABLE audits (meter int PRIMARY KEY)",
+        "INSERT INTO meters VALUES (1, 1, '5'), (2, 1, 'broken'), (3, 2, '?')",
+        "CREATE MATERIALIZED VIEW numbers AS SELECT id, site, reading::int FROM meters WHERE reading::int > 0",
+        "CREATE MATERIALIZED VIEW copied AS TABLE numbers",
+        "CREATE MATERIALIZED VIEW audited AS SELECT meter, reading FROM audits JOIN copied ON id = meter",
+    ])
+    .await;
+    let queries = [
+        "SELECT id FROM meters WHERE reading::int > 4",
+        "SELECT id FROM meters WHERE id = 2 AND reading::int > 4",
+        "SELECT reading FROM numbers WHERE site = 1",
+        "TABLE audited",
+        "SELECT * FROM audited WHERE meter = 9",
+    ];
+    let correction = "UPDATE meters SET reading = '7' WHERE id = 2; DELETE FROM meters WHERE id = 3";
+    assert_eq!(compare_with_commit(&client, correction, &queries).await, ["1 2", "2", "5 7", "", ""]);
+    let outcomes = compare_with_commit(&client, "INSERT INTO meters VALUES (4, 3, 'unread')", &queries).await;
+    assert_eq!(outcomes, ["22P02", "2", "22P02", "22P02", "22P02"]);
+    assert_eq!(compare_with_commit(&client, "INSERT INTO audits VALUES (8)", &queries[3..]).await, ["22P02", "22P02"]);
 }

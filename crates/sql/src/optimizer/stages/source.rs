@@ -79,7 +79,7 @@ impl Planner<'_> {
     ) -> Option<RelationExpr> {
         self.visit_leaves(&mut source, key.to_vec(), &mut |leaf, key| {
             let test = build_test(key);
-            let test = if test.can_fail() { ScalarExpr::TrueOnError(Box::new(test)) } else { test };
+            let test = test.ignore_errors();
             *leaf = leaf.take().filter(vec![test]);
         })?;
         Some(source)
