@@ -99,7 +99,7 @@ pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (Par
 
 fn is_disk_full(error: &anyhow::Error) -> bool {
     let Some(tidemark_consensus::Error::Storage(error)) = error.downcast_ref() else { return false };
-    matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
+    tidemark_runtime::fs::is_disk_full(error)
 }
 
 impl Worker {

@@ -263,8 +263,9 @@ async fn a_log_survives_a_silent_member_and_the_restart_of_another() {
 
     let excluded = cluster.get_node("ingest-2");
     excluded.send_signal(libc::SIGCONT);
-    wait_until("the excluded process has exited", || cluster.get_node("ingest-2").pid != excluded.pid).await;
+    common::http::HttpClient::new(&excluded.http_address).wait_for_response("/readyz", 200, "ready").await;
     wait_until_replicated(&cluster).await;
+    assert_eq!(cluster.get_node("ingest-2").pid, excluded.pid, "the excluded worker has exited");
     workload.stop_and_verify(&cluster).await;
 }
 

@@ -138,8 +138,8 @@ async fn a_replaced_view_keeps_its_owner_grants_and_object_identifier() {
 async fn a_json_operator_of_the_reader_sees_no_hidden_row() {
     let cluster = TestCluster::start_small();
     let superuser = cluster.connect(0).await;
-    let view = "CREATE VIEW own AS SELECT i.id, memo FROM invoices i JOIN accounts a ON a.id = account
-        WHERE role_name = current_user; GRANT SELECT ON own TO customer";
+    let view = "CREATE VIEW own AS SELECT id, memo FROM invoices
+        WHERE account IN (SELECT id FROM accounts WHERE role_name = current_user); GRANT SELECT ON own TO customer";
     query_rows(&superuser, &format!("{INVOICES}; {view}")).await;
     let customer = connect_as(&cluster, "customer").await;
     let build_query = |memo| {

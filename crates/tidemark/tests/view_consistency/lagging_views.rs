@@ -7,8 +7,12 @@ use crate::run_statements;
 
 /// Returns the worker of `cluster_0` too. `rates` is on another worker.
 async fn start_cluster() -> (TestCluster, Client, Node) {
-    let cluster =
-        TestCluster::start(&["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--workers-per-cluster=1"]);
+    start_cluster_with_flags(&[]).await
+}
+
+async fn start_cluster_with_flags(flags: &[&str]) -> (TestCluster, Client, Node) {
+    let topology = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--workers-per-cluster=1"];
+    let cluster = TestCluster::start(&[&topology, flags].concat());
     let client = cluster.connect(0).await;
     let statements = [
         "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight bigint)",
@@ -82,18 +86,18 @@ async fn a_lagging_view_that_cannot_fail_is_recomputed_from_a_large_input() {
 
 #[tokio::test]
 async fn many_keys_of_stacked_lagging_views_are_recomputed() {
-    let (_cluster, client, worker) = start_cluster().await;
+    // With a cached input, a key would finish without waiting.
+    let (_cluster, client, worker) = start_cluster_with_flags(&["--set=frontend.cache-bytes=0"]).await;
     let statements = [
-        "CREATE MATERIALIZED VIEW copied_loads IN CLUSTER cluster_0 AS TABLE loads",
-        "CREATE MATERIALIZED VIEW top_loads IN CLUSTER cluster_0 AS TABLE copied_loads",
-        "CREATE INDEX ON loads (dock); CREATE INDEX ON copied_loads (dock); CREATE INDEX ON top_loads (dock)",
+        "CREATE MATERIALIZED VIEW max_loads IN CLUSTER cluster_0 AS SELECT dock, max(sum) FROM loads GROUP BY 1",
+        "CREATE MATERIALIZED VIEW top_loads IN CLUSTER cluster_0 AS SELECT dock, min(max) FROM max_loads GROUP BY 1",
         "TABLE top_loads",
     ];
     run_statements(&client, &statements).await;
     worker.send_signal(libc::SIGSTOP);
     query_rows(&client, "INSERT INTO scans SELECT n, n, 1 FROM generate_series(3, 200) n").await;
     let docks = Vec::from_iter((3..131).map(|dock| dock.to_string())).join(", ");
-    let sql = format!("SELECT sum(sum)::text FROM top_loads WHERE dock IN ({docks})");
+    let sql = format!("SELECT sum(min)::text FROM top_loads WHERE dock IN ({docks})");
     assert_eq!(wait_for_answer(&client, &sql).await, "128");
 }
 
