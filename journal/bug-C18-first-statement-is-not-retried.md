@@ -18,3 +18,5 @@ be replaced again during each attempt.
 **Cost.** An autocommit write to a table that is dropped and created again goes to the new table, as in PostgreSQL.
 
 **Test.** `a_first_statement_uses_the_replacement_of_a_view_that_it_waited_for` in `crates/tidemark/tests/dropped_relations.rs`.
+Its first version resumed the paused worker and failed in 18 of 60 runs on one core: the worker answered from the old view, which is right
+at the statement's timestamp. It now kills the worker.
