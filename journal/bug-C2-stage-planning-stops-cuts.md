@@ -24,6 +24,11 @@ A new view needs a layout in the cut that creates it. Starting every view with o
 `PARTITIONS` hydrate on one worker first. So the leader plans such a view before it submits the DDL, and waits for that for
 at most 1 s. Only a view that takes longer starts with one partition and is repartitioned.
 
+The first version delayed the generation for `SET (RETAIN HISTORY ...)` on a split view by one cut, so a time right after
+that statement gave 72000 in one of five runs of `an_archived_time_is_readable_while_a_split_generation_remains`. That
+statement is now planned beforehand too. If its stages are late, its cut adds a generation with one partition, and no other
+generation replaces that while it hydrates.
+
 ## Cost
 
 A repartitioning starts one cut later. A view whose stages exceed the limits runs as one partition; the leader logs that.

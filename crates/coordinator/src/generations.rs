@@ -56,6 +56,15 @@ impl Shape {
     }
 }
 
+pub(crate) fn get_newest(layout: &Layout) -> &Generation {
+    layout.get_pending().unwrap_or(layout.get_current())
+}
+
+/// Returns whether the view `item` retains history, which the split output of `generation` cannot archive.
+pub(crate) fn needs_one_output(item: &Item, generation: &Generation) -> bool {
+    item.get_retain_history_ms() > 0 && generation.count_partitions(Stage::Output) > 1
+}
+
 #[derive(Default)]
 struct ViewState {
     count_policy: CountPolicy,
@@ -87,7 +96,9 @@ impl GenerationPolicy {
         for item in metadata.catalog.list_items() {
             let Some(view) = item.as_materialized_view() else { continue };
             let layout = metadata.layouts.get(&item.id);
-            let may_repartition = view.partition_count.is_some() || pending_count < max_pending_count;
+            // Retained history starts with the first generation that has one output, so that cannot wait for a later cut.
+            let is_urgent = layout.is_some_and(|layout| needs_one_output(item, get_newest(layout)));
+            let may_repartition = is_urgent || view.partition_count.is_some() || pending_count < max_pending_count;
             let shape = match layout {
                 None => Some(Shape { range_count: view.partition_count.unwrap_or(1), hot_keys: HotKeys::new() }),
                 Some(layout) => self.find_next_shape(item, layout, review).filter(|_| may_repartition),
@@ -95,7 +106,8 @@ impl GenerationPolicy {
             let planned = shape.map(|shape| (self.take_stages(metadata, item, &shape), shape.range_count));
             let change = match (planned, layout) {
                 (Some((None, _)), None) => Some(LayoutChange::Add { generation: 0, range_count: 1, plan: None }),
-                (Some((plan, range_count)), _) if plan.is_some() || range_count == 1 => {
+                (Some((plan, range_count)), _) if plan.is_some() || range_count == 1 || is_urgent => {
+                    let range_count = if plan.is_some() { range_count } else { 1 };
                     tracing::info!(view = %item.name, range_count, "adding a generation of the view");
                     last_generation += 1;
                     pending_count += usize::from(layout.is_some());
@@ -139,7 +151,11 @@ impl GenerationPolicy {
         if valid_count >= MAX_GENERATION_COUNT {
             return None;
         }
-        let newest = layout.get_pending().unwrap_or(layout.get_current());
+        let newest = get_newest(layout);
+        // A generation in place of this pending one would lack the retained history since its creation.
+        if needs_one_output(item, layout.get_current()) && !needs_one_output(item, newest) {
+            return None;
+        }
         let mut shape = Shape::from_generation(newest);
         // More ranges do not relieve a stage that has one partition.
         let costs = review.loads.find_range_costs(item.id, newest, Period::Recent, |partition| {
@@ -154,11 +170,12 @@ impl GenerationPolicy {
             }
         }
         shape.range_count = view.partition_count.unwrap_or(shape.range_count);
-        let needs_one_output = item.get_retain_history_ms() > 0 && newest.count_partitions(Stage::Output) > 1;
+        let has_idle_ranges = newest.plan.is_none() && newest.get_range_count() > 1;
+        let must_replace = has_idle_ranges || needs_one_output(item, newest);
         if state.unsplittable_retention_ms == Some(item.get_retain_history_ms()) && shape.range_count > 1 {
-            return needs_one_output.then(|| Shape { range_count: 1, hot_keys: HotKeys::new() });
+            return must_replace.then(|| Shape { range_count: 1, hot_keys: HotKeys::new() });
         }
-        (needs_one_output || shape != Shape::from_generation(newest)).then_some(shape)
+        (must_replace || shape != Shape::from_generation(newest)).then_some(shape)
     }
 }
 

@@ -1,14 +1,17 @@
 //! The planning of stages, which can take seconds and so never runs in the loop of cuts.
 //!
 //! A review of the layouts takes a finished plan from the [`PlanQueue`] or requests it there, and the [`StagePlanner`]
-//! handles one view at a time on another thread. A view that is created with partitions is planned before its DDL is
-//! submitted, so that its first generation has them.
+//! handles one view at a time on another thread. A partitioned view that DDL creates or gives retained history needs a
+//! generation in the same cut, so it is planned before that DDL is submitted.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Catalog, CatalogOp, HotKeys, Item, ItemKind, PhysicalPlan, RestoreStep, count_message_bytes};
 use tokio::sync::Mutex;
+
+use crate::generations::{get_newest, needs_one_output};
 
 /// Splits a view into stages, if it can be split. The coordinator has no optimizer.
 pub type PlanStages = fn(&Catalog, &Item, &HotKeys) -> Option<PhysicalPlan>;
@@ -96,25 +99,32 @@ impl PlanQueue {
     }
 }
 
-/// Returns a request for each view that `operations` create in `catalog` with several partitions.
-pub(crate) fn list_creation_requests(catalog: &Catalog, operations: &[CatalogOp]) -> Vec<PlanRequest> {
-    if !operations.iter().any(creates_partitioned_view) {
+/// Returns a request for each view that needs stages in the cut that applies `operations` to `metadata`.
+pub(crate) fn list_ddl_requests(metadata: &Metadata, operations: &[CatalogOp]) -> Vec<PlanRequest> {
+    if !operations.iter().any(may_need_stages) {
         return Vec::new();
     }
-    let mut next = catalog.clone();
+    let mut next = Catalog::clone(&metadata.catalog);
     if operations.iter().try_for_each(|operation| next.apply(operation, 0)).is_err() {
         return Vec::new();
     }
     let next = Arc::new(next);
-    let items = next.list_items().filter(|item| is_partitioned_view(&item.kind) && catalog.get_item(item.id).is_none());
-    items.map(|item| PlanRequest { catalog: next.clone(), item: item.clone(), hot_keys: HotKeys::new() }).collect()
+    let build_request = |item: &Arc<Item>| {
+        let hot_keys = match metadata.layouts.get(&item.id).map(get_newest) {
+            None => is_partitioned_view(&item.kind).then(HotKeys::new)?,
+            Some(newest) => newest.plan.as_ref().filter(|_| needs_one_output(item, newest))?.hot_keys.clone(),
+        };
+        Some(PlanRequest { catalog: next.clone(), item: item.clone(), hot_keys })
+    };
+    next.list_items().filter_map(build_request).collect()
 }
 
-fn creates_partitioned_view(operation: &CatalogOp) -> bool {
+fn may_need_stages(operation: &CatalogOp) -> bool {
     match operation {
         CatalogOp::CreateItem { kind, .. } => is_partitioned_view(kind),
         CatalogOp::Restore { step: RestoreStep::AddItem(item), .. } => is_partitioned_view(&item.kind),
-        CatalogOp::CreateWithId { operation, .. } => creates_partitioned_view(operation),
+        CatalogOp::CreateWithId { operation, .. } => may_need_stages(operation),
+        CatalogOp::SetRetainHistory { .. } => true,
         _ => false,
     }
 }

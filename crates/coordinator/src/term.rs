@@ -18,7 +18,7 @@ use crate::Coordinator;
 use crate::config::to_millis;
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
-use crate::stage_planning::{PlanRequest, list_creation_requests};
+use crate::stage_planning::{PlanRequest, list_ddl_requests};
 use crate::state::{Command, RequestStatus};
 
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -184,17 +184,17 @@ impl LeaderTerm {
         self.update_leader(|leader, now_ms| leader.record_plan(result, now_ms));
     }
 
-    /// Plans the partitioned views that `operations` create, within half the time until their `deadline`.
-    async fn plan_created_views(&self, operations: &[CatalogOp], deadline: Timestamp) {
+    /// Plans the partitioned views that `operations` create or change, within half the time until their `deadline`.
+    async fn plan_changed_views(&self, operations: &[CatalogOp], deadline: Timestamp) {
         if operations.is_empty() {
             return;
         }
-        let (catalog, last_cut) = {
+        let (metadata, last_cut) = {
             let state = self.coordinator.state.read();
-            (state.metadata.catalog.clone(), state.last_cut)
+            (state.metadata.clone(), state.last_cut)
         };
         let planning = async {
-            for request in list_creation_requests(&catalog, operations) {
+            for request in list_ddl_requests(&metadata, operations) {
                 self.plan_view(request).await;
             }
         };
@@ -256,7 +256,7 @@ impl LeaderTerm {
                 self.change_metadata(request_id, ChangeRequest::Register(registration)).await
             }
             ControlRequest::ExecuteDdl { request_id, operations } => {
-                self.plan_created_views(&operations, request_id.deadline).await;
+                self.plan_changed_views(&operations, request_id.deadline).await;
                 self.change_metadata(request_id, ChangeRequest::ExecuteDdl(operations)).await
             }
             ControlRequest::Drain { request_id, name } => {
@@ -319,7 +319,7 @@ impl LeaderTerm {
 
     async fn commit_transaction(&self, decision: CommitDecision) -> Option<ControlResponse> {
         let id = decision.id;
-        self.plan_created_views(&decision.dependencies.operations, id.deadline).await;
+        self.plan_changed_views(&decision.dependencies.operations, id.deadline).await;
         self.update_leader(|leader, now_ms| leader.submit_decision(decision, now_ms));
         self.wait_for_response(|_| self.coordinator.state.read().find_outcome(id).map(ControlResponse::Commit)).await
     }

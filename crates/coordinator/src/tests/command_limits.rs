@@ -1,7 +1,7 @@
 //! A command is bounded in size, and building it plans nothing.
 
 use super::*;
-use crate::stage_planning::list_creation_requests;
+use crate::stage_planning::list_ddl_requests;
 
 const DEFINITION: &str =
     "CREATE MATERIALIZED VIEW docks WITH (PARTITIONS = 2) AS SELECT dock, count(*) FROM scans GROUP BY 1";
@@ -44,11 +44,32 @@ fn cuts_commit_while_a_view_is_planned_and_also_after_a_change_of_leader() {
 fn a_view_that_is_planned_before_its_creation_starts_with_its_partitions() {
     let mut harness = start_with_table();
     let ChangeRequest::ExecuteDdl(operations) = harness.bind_ddl(DEFINITION) else { unreachable!() };
-    let request = list_creation_requests(&harness.state.metadata.catalog, &operations).remove(0);
+    let request = list_ddl_requests(&harness.state.metadata, &operations).remove(0);
     harness.execute_ddl("CREATE TABLE concurrent (n int)");
     harness.leader.record_plan(request.compute_result(tidemark_sql::optimizer::plan_stages), harness.now_ms);
     harness.submit_request(ChangeRequest::ExecuteDdl(operations));
     assert_eq!(list_range_counts(&harness), [2]);
+}
+
+#[test]
+fn retained_history_gets_its_generation_in_the_cut_of_the_ddl_and_keeps_it() {
+    for (is_planned_before, expected_count) in [(true, 2), (false, 1)] {
+        let mut harness = start_with_table();
+        harness.execute_ddl(DEFINITION);
+        harness.run_for(1_000);
+        let request = harness.bind_ddl("ALTER MATERIALIZED VIEW docks SET (RETAIN HISTORY FOR '1 hour')");
+        let ChangeRequest::ExecuteDdl(operations) = &request else { unreachable!() };
+        for request in list_ddl_requests(&harness.state.metadata, operations).into_iter().filter(|_| is_planned_before)
+        {
+            harness.leader.record_plan(request.compute_result(tidemark_sql::optimizer::plan_stages), harness.now_ms);
+        }
+        harness.submit_request(request);
+        let altered_at = harness.state.last_cut;
+        harness.run_for(2_000);
+        let mut generations = harness.state.metadata.layouts.values().flat_map(|layout| layout.list_generations());
+        let generation = generations.find(|generation| generation.created_at == altered_at).unwrap();
+        assert_eq!(generation.get_range_count(), expected_count);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use crate::common::{TestCluster, query_error, query_rows};
+use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
 use crate::format_1::{TOPOLOGY, extract_archive_directory, extract_directory};
 
 /// Renames a function, also in one query, and a plan node in the format 1 snapshot in `directory`, and updates its checksums.
@@ -58,6 +58,8 @@ async fn a_deployment_with_oversized_stages_and_catalog_starts_with_all_rows() {
     assert_eq!(query_rows(&client, "TABLE docks ORDER BY 1").await, ["0|33", "1|34", "2|33", "7|1", "9|1"]);
     assert_eq!(query_rows(&client, "TABLE wide ORDER BY 1").await, ["0|231", "1|238", "2|231", "7|7", "9|7"]);
     assert_eq!(query_rows(&client, "TABLE deep").await, ["9"]);
+    let partition_counts = "SELECT name, partitions FROM tidemark.view_statistics WHERE name <> 'deep' ORDER BY 1";
+    wait_until_rows(&client, partition_counts, &["docks|2", "wide|1"]).await;
 
     // The catalog is above its limit, so it can only shrink.
     for sql in ["CREATE TABLE added (n int)", "CREATE TABLE added (n int); INSERT INTO added VALUES (1)"] {
