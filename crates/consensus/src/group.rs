@@ -90,6 +90,7 @@ impl Group {
             return Ok(Vec::new());
         }
         let wal = &self.replica.wal;
+        let mut has_searched_segments = false;
         loop {
             let has_changed = wal.has_changed.notified();
             // Read before the log, which then holds at least this entry, unless a snapshot covers it.
@@ -102,7 +103,16 @@ impl Group {
                 return Err(Error::Compacted { through: purged });
             }
             if held != Some(through) {
-                self.check_divergence(through, committed)?;
+                let divergence = self.check_divergence(through, committed);
+                // No leader of the same group puts an entry of a later term at a committed index.
+                if (divergence.is_err() || held > Some(through))
+                    && !std::mem::replace(&mut has_searched_segments, true)
+                    && let Some(entries) = wal.read_truncated_entries(first_index, through).await?
+                {
+                    tracing::warn!(group = %self.replica.id, ?through, "read committed entries that were overwritten");
+                    return Ok(entries.into_iter().map(Entry::from_stored).collect());
+                }
+                divergence?;
                 let mut commits = self.watch_committed();
                 let has_progressed = async {
                     tokio::select! {
@@ -220,9 +230,11 @@ impl Group {
         self.replica.snapshots.get_corruption().is_some()
     }
 
-    /// Returns whether the host needs the memory or the disk space that a later snapshot would free.
+    /// Returns whether the host needs the memory or the disk space that a later snapshot would free, or the peers need a
+    /// snapshot in place of overwritten entries.
     pub fn is_snapshot_requested(&self) -> bool {
         self.replica.is_snapshot_requested.load(Ordering::Relaxed)
+            || self.replica.wal.get_last_truncated_read() > self.replica.snapshots.get_position()
     }
 
     /// Opens the current snapshot.

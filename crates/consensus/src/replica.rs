@@ -194,7 +194,11 @@ impl Replica {
     /// `positions`. Raft would replace the committed entry. Only a second group, or one that has lost entries, has such a
     /// leader.
     fn check_committed_prefix(&self, vote: &VoteOf<Types>, positions: impl Iterator<Item = LogPosition>) -> Result<()> {
-        let (committed, known_committed) = (*self.committed.borrow(), self.get_known_committed());
+        // A target member has checked its own log against the cuts. It may have to resend a prefix that a second group has
+        // overwritten here under an earlier release.
+        let is_member = self.members.lock().target.contains(&vote.leader_id.node_id);
+        let (committed, known_committed) =
+            (*self.committed.borrow(), self.get_known_committed().filter(|_| !is_member));
         let index = self.wal.lock_index();
         let is_held = |position: &LogPosition| index.get_position(position.index) == Some(*position);
         let Some(committed) = committed.max(known_committed.filter(is_held)) else { return Ok(()) };

@@ -13,7 +13,8 @@ use crate::status::print_table;
 /// The options of `tidemark force-rejoin`.
 #[derive(clap::Args)]
 pub struct ForceRejoinOptions {
-    /// An ingest worker that is down and will not return with its disk. Repeat the flag for several.
+    /// An ingest worker that is down and will not return with its disk. Repeat the flag for several. One that has left
+    /// the deployment is named by the number that `tidemark logs` shows.
     #[arg(long, value_name = "NODE", required = true)]
     without: Vec<String>,
     #[command(flatten)]
@@ -42,6 +43,11 @@ pub async fn force_rejoin(ForceRejoinOptions { without, target }: ForceRejoinOpt
     let (network, control) = target.connect().await?;
     let metadata = control.get_metadata();
     let find_lost_node = |name: &String| {
+        // Earlier releases could remove a worker from the deployment while it was still a voter.
+        let removed = name.parse().ok().map(NodeId).filter(|id| metadata.get_node(*id).is_none());
+        if let Some(id) = removed.filter(|_| metadata.find_node(name).is_none()) {
+            return Ok(id);
+        }
         let node = metadata.find_node(name).filter(|node| node.role == Role::Ingest);
         let node = node.with_context(|| format!("no ingest worker is named {name}"))?;
         ensure!(node.status == NodeStatus::Down, "{name} is up; the override is only for a worker that is down");

@@ -80,6 +80,7 @@ pub struct Wal {
     queue: Mutex<Queue>,
     has_work: Condvar,
     error: Mutex<Option<String>>,
+    last_truncated_read: Mutex<Option<LogPosition>>,
     /// Also held while a segment is deleted, so that [`Wal::wait_until_stopped`] waits for that.
     writer: BlockingMutex<Option<JoinHandle<()>>>,
     /// Notified after entries are appended or purged, and on close.
@@ -97,6 +98,7 @@ impl Wal {
             queue: Mutex::default(),
             has_work: Condvar::new(),
             error: Mutex::default(),
+            last_truncated_read: Mutex::default(),
             writer: BlockingMutex::default(),
             has_changed: Notify::new(),
         });
@@ -232,6 +234,33 @@ impl Wal {
     /// Returns the entries in `range` that are in the log, stopping once they reach `limit_bytes`.
     pub async fn read_entries(&self, range: Range<u64>, limit_bytes: u64) -> io::Result<Vec<LogEntry>> {
         let sources = self.lock_index().get_sources(range, limit_bytes);
+        Self::read_sources(sources).await
+    }
+
+    /// Returns entries from `first_index` toward `through` that a truncation has removed, if the segments still have
+    /// them. A truncation is only a record, and earlier releases let a second group overwrite committed entries.
+    pub async fn read_truncated_entries(
+        &self,
+        first_index: u64,
+        through: LogPosition,
+    ) -> io::Result<Option<Vec<LogEntry>>> {
+        let config = self.config.clone();
+        let replay =
+            tidemark_runtime::task::spawn_blocking(move || recovery::replay_until_truncation(&config, through));
+        let Some(index) = replay.await??.filter(|index| index.get_position(first_index).is_some()) else {
+            return Ok(None);
+        };
+        let entries = Self::read_sources(index.get_sources(first_index..through.index + 1, READ_BATCH_BYTES)).await?;
+        *self.last_truncated_read.lock() = Some(through);
+        Ok(Some(entries))
+    }
+
+    /// Returns the last `through` for which [`Wal::read_truncated_entries`] has found entries.
+    pub fn get_last_truncated_read(&self) -> Option<LogPosition> {
+        *self.last_truncated_read.lock()
+    }
+
+    async fn read_sources(sources: Vec<Source>) -> io::Result<Vec<LogEntry>> {
         let needs_disk = sources.iter().any(|source| matches!(source, Source::Disk(_)));
         let mut reader = SegmentReader::default();
         let entries = sources.into_iter().map(move |source| match source {

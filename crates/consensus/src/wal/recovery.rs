@@ -12,6 +12,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
+use tidemark_repr::LogPosition;
 use tidemark_runtime::fs::{self, File};
 
 use super::WalConfig;
@@ -38,6 +39,8 @@ pub struct Recovered {
     invalid_tail: Vec<u8>,
     /// Whether `invalid_tail` itself shows that its start was fsynced.
     is_tail_synced: bool,
+    /// Replay stops before a truncation that removes this entry.
+    retained: Option<LogPosition>,
 }
 
 /// Replays the log and removes what follows its valid prefix. It changes no file if it reports corruption.
@@ -80,6 +83,18 @@ pub fn recover_segments(config: &WalConfig) -> io::Result<Recovered> {
     Ok(recovered)
 }
 
+/// Returns the log as it was before a truncation removed the entry at `position`, if the segments still have that entry.
+/// It changes no file.
+pub fn replay_until_truncation(config: &WalConfig, position: LogPosition) -> io::Result<Option<LogIndex>> {
+    let mut recovered = Recovered { retained: Some(position), ..Recovered::default() };
+    for sequence in list_segments(&config.directory)? {
+        if !recovered.replay_segment(config, sequence)? {
+            break;
+        }
+    }
+    Ok(Some(recovered.index).filter(|index| index.get_position(position.index) == Some(position)))
+}
+
 /// Returns whether a crash interrupted the creation of the segment at `path`, which is not atomic in format 1.
 fn is_unwritten_segment(path: &Path) -> io::Result<bool> {
     let bytes = fs::read(path)?;
@@ -88,6 +103,7 @@ fn is_unwritten_segment(path: &Path) -> io::Result<bool> {
 
 impl Recovered {
     /// Replays the valid frames of a segment. Returns false, without an effect, unless its header continues `self.end`.
+    /// It also returns false at a truncation of `self.retained`.
     fn replay_segment(&mut self, config: &WalConfig, sequence: u64) -> io::Result<bool> {
         let path = get_segment_path(&config.directory, sequence);
         let bytes = fs::read(&path)?;
@@ -105,6 +121,7 @@ impl Recovered {
         while let Some((body, length)) = framing.split_frame(&bytes[offset..], offset as u64) {
             match framing.get_format().decode_value::<StoredRecord>(body)?.into() {
                 Record::Vote(vote) => self.index.vote = Some(vote),
+                Record::Truncate { first_index } if self.is_retained(first_index) => return Ok(false),
                 Record::Truncate { first_index } => self.index.truncate_entries(first_index),
                 Record::Entry(entry) => {
                     let index = entry.position.index;
@@ -128,6 +145,12 @@ impl Recovered {
         self.invalid_tail = bytes[offset..][..tail_length].to_vec();
         self.is_tail_synced = tail_length > 0 && framing.has_later_batch(&bytes, offset);
         Ok(true)
+    }
+
+    /// Returns whether the log holds `self.retained` at or after `first_index`.
+    fn is_retained(&self, first_index: u64) -> bool {
+        self.retained
+            .is_some_and(|entry| entry.index >= first_index && self.index.get_position(entry.index) == Some(entry))
     }
 
     fn describe_corruption(&self, directory: &Path) -> String {

@@ -1,5 +1,7 @@
 //! One group per log: its creation, and the moves during which the target members are empty.
 
+use tidemark_repr::LogPosition;
+
 use crate::cluster::{Cluster, run_with_timeout, to_node_ids, wait_until};
 
 #[tokio::test]
@@ -79,4 +81,29 @@ async fn only_a_leader_with_a_quorum_confirms_the_committed_target() {
     let leader = &cluster.groups[&leader];
     wait_until("the loss of the quorum", || !leader.is_leading_quorum()).await;
     assert!(leader.confirm_members().await.is_err());
+}
+
+#[tokio::test]
+async fn an_overwritten_entry_is_read_from_its_segment() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.assert_replicated(&cluster.commit_entries(3).await).await;
+    // The entry of an isolated leader is truncated, as a second group could do to a committed one.
+    let term = cluster.wait_for_leader().await;
+    let group = cluster.groups[&term.leader.0].clone();
+    let committed = group.get_committed().unwrap();
+    let overwritten = LogPosition { index: committed.index + 1, ..committed };
+    cluster.isolate_node(term.leader.0);
+    drop(group.append(term, "overwritten".into()));
+    run_with_timeout("the local entry", group.read_entries(overwritten.index, overwritten)).await.unwrap();
+    wait_until("another leader", || cluster.find_leading_term() > Some(term)).await;
+    let later = cluster.commit_entries(3).await;
+    cluster.unblock_requests();
+    cluster.assert_replicated(&later).await;
+    cluster.stop_node(term.leader.0).await;
+
+    let group = cluster.start_node(term.leader.0).await.unwrap();
+    let entries = run_with_timeout("the read", group.read_entries(committed.index, overwritten)).await.unwrap();
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.position)), [committed, overwritten]);
+    assert_eq!(entries[1].payload, Some("overwritten".into()));
+    assert!(group.is_snapshot_requested());
 }

@@ -139,3 +139,24 @@ fn a_drain_that_no_worker_can_take_is_refused() {
     harness.register_node("y", Role::Compute);
     assert_eq!(harness.try_drain("x"), None);
 }
+
+#[test]
+fn a_retired_worker_gets_a_replica_again_if_the_log_cannot_start_without_it() {
+    let (mut harness, [a, b, c]) = start_with_log();
+    harness.initialize_logs();
+    let retired = harness.register_node("d", Role::Ingest);
+    for (member, awaited_peers, expected) in
+        [(a, vec![retired], vec![]), (b, vec![], vec![]), (c, vec![], vec![retired])]
+    {
+        let status = LogStatus {
+            log: LOG,
+            recoverable_timestamp: 0,
+            is_leader: false,
+            confirmed_version: Some(0),
+            awaited_peers,
+        };
+        harness.send_report(member, Report::LogStatus(status));
+        harness.run_for(1000);
+        assert_eq!(harness.get_log().retiring, expected);
+    }
+}

@@ -15,9 +15,10 @@ use futures::Stream;
 use tidemark_consensus::{Entry, Error as ConsensusError, Group, Snapshot};
 use tidemark_repr::{LogPosition, Timestamp};
 use tidemark_runtime::task::spawn_blocking;
-use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
+use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, MAINTENANCE_INTERVAL};
 use tidemark_timeline::{Cut, CutHistory, LostCuts};
 use tokio::sync::broadcast;
+use tokio::time::Instant;
 
 use super::ReplicaContext;
 use crate::checkpoint::{CheckpointHeader, CheckpointReader};
@@ -217,7 +218,12 @@ impl CutReader {
 
     async fn read_cut(&mut self, timestamp: Timestamp, cut: Option<LogCut>) -> anyhow::Result<Option<ReplicaInput>> {
         let entries = match &cut {
-            Some(cut) => read_records(&self.context.group, self.next_index, cut.position).await?,
+            Some(cut) => match read_records(&self.context.group, self.next_index, cut.position).await {
+                Err(error) if matches!(error.downcast_ref(), Some(ConsensusError::Diverged { .. })) => {
+                    return self.skip_overwritten_entries(timestamp).await?.ok_or(error).map(Some);
+                }
+                result => result?,
+            },
             None => Some(DecodedEntries::default()),
         };
         let Some(entries) = entries else {
@@ -229,6 +235,20 @@ impl CutReader {
         self.next_index = cut.as_ref().map_or(self.next_index, |cut| cut.position.index + 1);
         let is_latest = self.backlog.is_empty() && !self.has_gap;
         Ok(Some(ReplicaInput::Cut(CutStep { timestamp, cut, entries, is_latest })))
+    }
+
+    /// Continues from a checkpoint at or after the cut `required`, whose entries the local log has lost. A peer that can still
+    /// read them takes such a checkpoint at once, so a short wait suffices.
+    async fn skip_overwritten_entries(&mut self, required: Timestamp) -> anyhow::Result<Option<ReplicaInput>> {
+        self.backlog.clear();
+        self.has_gap = true;
+        let deadline = Instant::now() + LONG_CALL_TIMEOUT;
+        loop {
+            let checkpoint = self.find_checkpoint(required).await?;
+            if checkpoint.is_some() || Instant::now() >= deadline {
+                return Ok(checkpoint);
+            }
+        }
     }
 
     async fn load_local_checkpoint(&mut self) -> anyhow::Result<Option<ReplicaInput>> {
