@@ -3,7 +3,7 @@
 ## How it showed
 
 The tester of the operator's tools found it. A worker on an empty disk was ready after 0.6 s with 0 of 470 MB. After the three disks had been replaced in turn,
-16 of 20 retained times gave 72000.
+16 of 20 retained times gave 72000. The simulator's seed 1103 at 0efc66b looked the same. It passes now, which proves little, because its trace has changed.
 
 ## Cause
 

@@ -142,6 +142,7 @@ impl Leader {
             (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
             (Report::LogStatus(status), Some(record)) => drop(record.logs.insert(status.log, status)),
             (Report::Archives(archives), Some(record)) => record.archives = archives,
+            (Report::CompleteHistories(logs), Some(record)) => record.complete_histories = logs,
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Lookups(demands), Some(_)) => self.copies.record_demands(node, demands),
@@ -456,9 +457,7 @@ impl WorkerHealth for ReportedHealth<'_> {
     }
 
     fn are_archives_complete(&self, log: LogId) -> bool {
-        let mut archives =
-            self.metadata.catalog.list_archives().filter(|archive| self.metadata.get_archive_log(*archive) == log);
-        !archives.any(|archive| self.monitor.is_archive_moving(self.metadata, archive))
+        self.monitor.is_history_complete(self.metadata, log)
     }
 
     fn has_voters(&self, id: LogId, log: &LogDescriptor) -> bool {

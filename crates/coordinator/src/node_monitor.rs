@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
+use tidemark_catalog::metadata::{
+    LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role, has_majority,
+};
 use tidemark_protocol::control::LogStatus;
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
@@ -22,6 +24,8 @@ pub(crate) struct NodeRecord {
     pub(crate) memory_bytes: u64,
     pub(crate) logs: BTreeMap<LogId, LogStatus>,
     pub(crate) archives: BTreeMap<PartitionId, ArchiveStatus>,
+    /// The logs whose archives and held changes this ingest worker has copied.
+    pub(crate) complete_histories: Vec<LogId>,
     /// The ingest workers that answer this frontend slowly.
     pub(crate) round_trips_ms: BTreeMap<NodeId, u32>,
 }
@@ -86,16 +90,12 @@ impl NodeMonitor {
         metadata.get_archive_replicas(archive).iter().map(|node| find_status(node).unwrap_or_default()).collect()
     }
 
-    /// Returns whether a former replica of `archive` may have times that a current one has yet to copy.
-    pub(crate) fn is_archive_moving(&self, metadata: &Metadata, archive: PartitionId) -> bool {
-        let is_empty = |node| {
-            self.nodes
-                .get(&node)
-                .and_then(|record| record.archives.get(&archive))
-                .is_some_and(|status| status.upper == 0)
-        };
-        !metadata.list_archivers(archive).all(is_empty)
-            && self.list_archive_statuses(metadata, archive).iter().any(|status| !status.is_complete)
+    /// Returns whether a majority of the replicas of the log `id`, and each one that is up, has copied its history.
+    pub(crate) fn is_history_complete(&self, metadata: &Metadata, id: LogId) -> bool {
+        let Some(log) = metadata.logs.get(&id) else { return false };
+        let is_complete = |node| self.nodes.get(&node).is_some_and(|record| record.complete_histories.contains(&id));
+        log.replicas.iter().all(|node| is_complete(*node) || !is_up(metadata, *node))
+            && has_majority(&log.replicas, |node| is_complete(node) && is_up(metadata, node))
     }
 
     /// Returns whether most nodes that reported to this leader have fallen silent, which suggests that

@@ -23,7 +23,7 @@ pub(crate) trait WorkerHealth {
     fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool;
     /// Returns whether `node` has been silent long enough to lose its log replicas.
     fn is_lost(&self, node: NodeId) -> bool;
-    /// Returns whether each replica of `log` has copied its archives from the former ones.
+    /// Returns whether the replicas of `log` have copied its archives and held changes from the former ones.
     fn are_archives_complete(&self, log: LogId) -> bool;
     /// Returns whether a leader of the log `id` has confirmed that the present `log.replicas` are its committed voters.
     fn has_voters(&self, id: LogId, log: &LogDescriptor) -> bool;

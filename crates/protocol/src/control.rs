@@ -126,6 +126,8 @@ pub enum Report {
     CopyCapacity(usize),
     /// A compute worker's measurements of its partitions.
     Loads(Vec<PartitionLoad>),
+    /// The logs whose archives and held changes an ingest worker has, as far as their other members have them.
+    CompleteHistories(Vec<LogId>),
 }
 
 /// A starting node's description of itself.

@@ -43,6 +43,7 @@ enum ReportKey {
     Lookups,
     CopyCapacity,
     Loads,
+    CompleteHistories,
 }
 
 impl ReportKey {
@@ -55,6 +56,7 @@ impl ReportKey {
             Report::Lookups(_) => Self::Lookups,
             Report::CopyCapacity(_) => Self::CopyCapacity,
             Report::Loads(_) => Self::Loads,
+            Report::CompleteHistories(_) => Self::CompleteHistories,
             Report::Holds(_) => Self::Holds,
             Report::Archives(_) => Self::Archives,
             Report::RoundTrips(_) => Self::RoundTrips,

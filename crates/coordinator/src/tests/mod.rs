@@ -32,6 +32,8 @@ struct Harness {
     leader: Leader,
     now_ms: u64,
     silent: BTreeSet<NodeId>,
+    /// The workers that still copy the history of their logs.
+    copying: BTreeSet<NodeId>,
     next_request_id: u128,
     /// Runs between two cuts. `None` stands for a planner that does not finish.
     plan_stages: Option<crate::PlanStages>,
@@ -49,6 +51,7 @@ impl Harness {
             state,
             now_ms: 0,
             silent: BTreeSet::new(),
+            copying: BTreeSet::new(),
             next_request_id: 0,
             plan_stages: Some(tidemark_sql::optimizer::plan_stages),
         }
@@ -66,6 +69,8 @@ impl Harness {
         };
         for node in metadata.nodes.keys().filter(|node| !self.silent.contains(node)).copied().collect::<Vec<_>>() {
             self.send_report(node, Report::Frontiers(frontiers.clone()));
+            let logs = metadata.logs.keys().copied().filter(|_| !self.copying.contains(&node));
+            self.send_report(node, Report::CompleteHistories(logs.collect()));
         }
         while let Some(plan_stages) = self.plan_stages
             && let Some(request) = self.leader.take_plan_request()
@@ -225,6 +230,29 @@ fn a_log_avoids_a_leader_that_a_frontend_cannot_reach_if_it_reaches_another() {
     assert_eq!(run_with_unreachable([&[a, b, c], &[a]], 2000), [a]);
     assert_eq!(run_with_unreachable([&[b], &[a]], 2000), [a, b]);
     assert_eq!(run_with_unreachable([&[], &[]], 6000), []);
+}
+
+#[test]
+fn a_retiring_replica_stays_until_its_successor_has_the_history() {
+    let (mut harness, [a, _, lost]) = start_with_log();
+    harness.initialize_logs();
+    let spare = harness.register_node("d", Role::Ingest);
+    harness.copying.insert(spare);
+    harness.silent.insert(lost);
+    harness.run_for(7000);
+    let status = LogStatus {
+        awaited_peers: Vec::new(),
+        log: LogId(0),
+        recoverable_timestamp: 0,
+        is_leader: true,
+        confirmed_version: Some(harness.state.metadata.logs[&LogId(0)].membership_version),
+    };
+    harness.send_report(a, Report::LogStatus(status));
+    harness.run_for(2000);
+    assert_eq!(harness.state.metadata.logs[&LogId(0)].retiring, [lost]);
+    harness.copying.clear();
+    harness.run_for(2000);
+    assert_eq!(harness.state.metadata.logs[&LogId(0)].retiring, []);
 }
 
 #[test]

@@ -62,6 +62,7 @@ pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClie
         if complete_logs != supervisor.complete_logs {
             supervisor.complete_logs.clone_from(&complete_logs);
             host.complete_logs.lock().clone_from(&complete_logs);
+            control.send_report(Report::CompleteHistories(complete_logs.into_iter().collect()));
         }
         let is_awaited = !incomplete_logs.is_empty();
         tokio::time::sleep(if is_awaited { MAINTENANCE_INTERVAL } else { BACKGROUND_INTERVAL }).await;

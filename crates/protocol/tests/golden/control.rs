@@ -171,6 +171,7 @@ fn feed_messages_keep_their_bytes() {
             hot_keys: vec![(RouteId(2), 3)],
             statistics: build_statistics(),
         }]),
+        Report::CompleteHistories(vec![LogId(1)]),
     ];
     let reports = reports.map(|report| FeedRequest::Reports(vec![NodeReport { node: NODE, sequence: (1, 2), report }]));
     let mut encodings = Encodings::default();

@@ -2,7 +2,83 @@
 
 use std::collections::BTreeSet;
 
+use crate::common::http::HttpClient;
 use crate::*;
+
+const SPILL_FLAGS: [&str; 2] = ["--set=ingest.history-budget-bytes=200000", "--set=ingest.checkpoint-bytes=200000"];
+
+async fn wait_until_ready(cluster: &TestCluster, node: &str) {
+    HttpClient::new(&cluster.get_node(node).http_address).wait_for_response("/readyz", 200, "").await;
+}
+
+fn count_history_bytes(cluster: &TestCluster, node: &str) -> u64 {
+    list_history_files(cluster, node).iter().filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum()
+}
+
+#[tokio::test]
+async fn a_drain_moves_the_spilled_changes_that_a_stopped_view_needs() {
+    let flags = ["--set=coordinator.log-replicas=2", "--set=coordinator.resume-history=1s"];
+    let (cluster, client) = start_cluster(4, &[SPILL_FLAGS, flags].concat()).await;
+    let schema = "CREATE TABLE notes (id int PRIMARY KEY, version int, body text);
+        CREATE TABLE padding (body text);
+        INSERT INTO notes SELECT id, 0, repeat('x', 10000) FROM generate_series(1, 5) id;
+        CREATE MATERIALIZED VIEW summary WITH (RETAIN HISTORY FOR '1h') AS SELECT sum(version) FROM notes";
+    query_rows(&client, schema).await;
+    wait_until_archived(&client, "summary", query_integer(&client, "SELECT mz_now()").await, 2).await;
+    let compute_worker = cluster.list_nodes().into_iter().find(|node| node.role == "compute").unwrap();
+    compute_worker.send_signal(libc::SIGSTOP);
+    let mut reads = RecordedReads::new(&["SELECT * FROM summary"]);
+    for version in 1..=30 {
+        query_rows(&client, &format!("UPDATE notes SET version = {version}")).await;
+        let timestamp = query_integer(&client, "SHOW last_commit_timestamp").await;
+        reads.results.push((timestamp, vec![vec![(5 * version).to_string()]]));
+    }
+    let old_workers = query_rows(&client, "SELECT node FROM tidemark.placements WHERE name = 'notes'").await;
+    for node in &old_workers {
+        wait_for_metric(&cluster, node, "tidemark_history_file_bytes", |byte_count| byte_count > 2e6).await;
+    }
+    // The checkpoints that follow lack the spilled changes.
+    for _ in 0..15 {
+        query_rows(&client, "INSERT INTO padding VALUES (repeat('x', 300000)); DELETE FROM padding").await;
+        query_rows(&client, "INSERT INTO padding VALUES (repeat('x', 300000))").await;
+    }
+    for node in &old_workers {
+        let output = cluster.run_tool(&["drain", node]);
+        assert!(output.status.success(), "{output:?}");
+    }
+    compute_worker.send_signal(libc::SIGKILL);
+    reads.assert_retained(&client).await;
+}
+
+#[tokio::test]
+async fn empty_disks_in_turn_lose_no_retained_time() {
+    let (cluster, client) = start_cluster(3, &["--restart-delay=100ms"]).await;
+    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY, version int); INSERT INTO notes VALUES (1, 0)").await;
+    let view = "CREATE MATERIALIZED VIEW pages WITH (RETAIN HISTORY FOR '1h') AS
+        SELECT page, version, repeat('x', 100000) || version FROM notes, generate_series(1, 10) page";
+    query_rows(&client, view).await;
+    let mut reads = RecordedReads::new(&["SELECT sum(version) FROM pages"]);
+    for _ in 0..30 {
+        query_rows(&client, "UPDATE notes SET version = version + 1").await;
+        reads.record_results(&client).await;
+    }
+    let last_timestamp = reads.record_results(&client).await;
+    wait_until_archived(&client, "pages", last_timestamp, 3).await;
+    for name in ["ingest-0", "ingest-1", "ingest-2"] {
+        let (node, byte_count) = (cluster.get_node(name), count_history_bytes(&cluster, name));
+        node.send_signal(libc::SIGSTOP);
+        for directory in ["history", "logs"] {
+            std::fs::remove_dir_all(node.data_dir.join(directory)).unwrap();
+        }
+        node.send_signal(libc::SIGKILL);
+        wait_until(async || (cluster.get_node(name).pid != node.pid).then_some(()).ok_or("not restarted".into())).await;
+        wait_until_ready(&cluster, name).await;
+        let copied_bytes = count_history_bytes(&cluster, name);
+        assert!(copied_bytes >= 60_000_000, "{name} is ready with {copied_bytes} of {byte_count} bytes");
+    }
+    cluster.list_nodes().into_iter().find(|node| node.role == "compute").unwrap().send_signal(libc::SIGKILL);
+    reads.assert_retained(&client).await;
+}
 
 #[tokio::test]
 async fn an_archived_time_is_readable_while_a_split_generation_remains() {

@@ -1,0 +1,30 @@
+# D12: a drain does not move spilled changes
+
+## How it showed
+
+The tester of the operator's tools found it. With a retained view down and its input's changes spilled, three drains made 150 of 150 retained times unreadable.
+
+## Cause
+
+A new replica starts from a checkpoint, which has only the changes in memory. Spill files stayed on the old worker, and a drain waited only for archives.
+
+## Fix
+
+A table's replica that lacks held changes copies them from the other replicas into spill files. This covers every hold, so also a subscriber's resume history, an
+empty disk and a damaged spill file. Workers report the logs whose history is complete. A retiring replica stays until every replica that is up, and a majority,
+reports its log.
+
+## What else was considered
+
+Waiting until the `archive` hold has passed the new replica's start is simpler, but blocks a drain for as long as a view is down, and does nothing for an empty disk.
+Putting spilled changes into checkpoints would rewrite them at every checkpoint. `FindSpan` needs a registered replica, which a restarted retiring replica may
+never get, so `FindChanges` answers from files alone.
+
+## Cost
+
+A drain takes as long as the copy. A worker that cannot write the files waits only for those under an `archive` hold. One request and one report in protocol version 3.
+
+## Test
+
+`a_drain_moves_the_spilled_changes_that_a_stopped_view_needs` in `tidemark/tests/history/replacements.rs`, and
+`a_retiring_replica_stays_until_its_successor_has_the_history` in `coordinator/src/tests/mod.rs`.
