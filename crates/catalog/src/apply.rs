@@ -320,7 +320,7 @@ impl Catalog {
                 self.drop_items(ids.iter().copied().collect(), *cascade)?;
             }
             CatalogOp::AddColumn { table, column, default, existing_value } => {
-                self.add_column(*table, column, default, existing_value)?;
+                self.add_column(*table, column, default, existing_value, timestamp)?;
             }
             CatalogOp::SetRetainHistory { id, retain_history_ms } => match &mut self.modify_item(*id)?.kind {
                 ItemKind::Table(table) => table.retain_history_ms = *retain_history_ms,
@@ -357,6 +357,7 @@ impl Catalog {
             }
         }
         self.version += 1;
+        self.record_privilege_change(operation);
         if may_invalidate_writes {
             self.last_invalidation_version = self.version;
         }
@@ -483,6 +484,7 @@ impl Catalog {
         column: &Column,
         default: &Option<StoredExpr>,
         existing_value: &Row,
+        timestamp: Timestamp,
     ) -> SqlResult<()> {
         let item = self.modify_item(id)?;
         if item.list_visible_columns().any(|(_, existing)| existing.name == column.name) {
@@ -495,6 +497,7 @@ impl Catalog {
         };
         table.columns.push(column.clone());
         table.defaults.push(default.clone());
+        table.column_timestamps.push(timestamp);
         table.padding = Row::pack(table.padding.iter().chain(existing_value.iter()));
         Ok(())
     }

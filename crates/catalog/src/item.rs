@@ -109,6 +109,9 @@ pub struct Table {
     pub key_name: String,
     /// The values of the last columns for rows that were stored before `ADD COLUMN` added those columns.
     pub padding: Row,
+    /// When `ADD COLUMN` added each of the last columns. An earlier release did not record that.
+    #[serde(default)]
+    pub column_timestamps: Vec<Timestamp>,
     /// How long history stays readable.
     pub retain_history_ms: u64,
 }

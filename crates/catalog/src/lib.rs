@@ -14,6 +14,7 @@ mod conditions;
 mod copies;
 pub mod copy_selection;
 mod decode;
+mod definition_times;
 mod dependencies;
 mod environment;
 mod format;
@@ -22,6 +23,7 @@ mod item;
 mod layout;
 pub mod metadata;
 mod physical_plan;
+mod privilege_changes;
 mod privileges;
 mod reservations;
 mod restore;
@@ -39,6 +41,7 @@ pub use apply::{SYSTEM_SCHEMAS, check_column_count};
 pub use capacity::{CatalogCapacity, count_message_bytes};
 pub use conditions::{CatalogCondition, RelationScope};
 pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is_failing_plan};
+pub use definition_times::UsedDefinitions;
 pub use dependencies::CatalogDependencies;
 pub use environment::{ViewEnvironment, ViewInput};
 pub use format::{format_name, format_options, format_retention};
@@ -94,6 +97,9 @@ pub struct Catalog {
     restores: restore::RestoreState,
     #[serde(default)]
     reservations: Arc<reservations::Reservations>,
+    /// By the name of a role, or `public`.
+    #[serde(default)]
+    privilege_changes: Arc<BTreeMap<String, privilege_changes::PrivilegeChanges>>,
 }
 
 impl Default for Catalog {
@@ -131,6 +137,7 @@ impl Default for Catalog {
             indexes: BTreeMap::new(),
             restores: restore::RestoreState::default(),
             reservations: Arc::default(),
+            privilege_changes: Arc::default(),
         }
     }
 }

@@ -4,6 +4,8 @@
 //! first step to the last, no relation can be used and only clusters can change. Each step can be repeated, so a
 //! restore that failed is resumed by running it again.
 
+use std::ops::Range;
+
 use tidemark_expr::RelationExpr;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
@@ -32,6 +34,10 @@ pub(crate) struct RestoreState {
     /// The items with lower identifiers come from the last backup.
     #[serde(default)]
     first_new_item_id: u32,
+    /// The times between each backup and the end of its restore, oldest first. Tables then had only a part of their
+    /// rows. A later backup copies that history, so its restore inherits the intervals.
+    #[serde(default)]
+    intervals: Vec<Range<Timestamp>>,
 }
 
 impl Catalog {
@@ -51,6 +57,10 @@ impl Catalog {
     pub fn get_first_timestamp(&self, item: &Item) -> Timestamp {
         let has_restored_history = item.id.0 < self.restores.first_new_item_id && item.get_retain_history_ms() > 0;
         if has_restored_history { 0 } else { item.created_at }
+    }
+
+    pub(crate) fn list_restore_intervals(&self) -> &[Range<Timestamp>] {
+        &self.restores.intervals
     }
 
     /// Fails with 55000 between the first and the last step of a restore.
@@ -83,7 +93,10 @@ impl Catalog {
                     self.create_item(item)?;
                 }
             }
-            RestoreStep::Finish => self.restores.incomplete_backup = None,
+            RestoreStep::Finish => {
+                self.restores.incomplete_backup = None;
+                self.restores.intervals.push(backup_timestamp + 1..timestamp);
+            }
         }
         Ok(())
     }
@@ -109,6 +122,7 @@ impl Catalog {
                 item_id_offset: source.restores.item_id_offset + used_id_count,
                 count: self.restores.count + 1,
                 first_new_item_id: source.next_item_id + used_id_count,
+                intervals: source.restores.intervals.clone(),
             },
             schemas: source.schemas.clone(),
             roles: source.roles.clone(),

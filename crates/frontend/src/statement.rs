@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwapWeak;
 use parking_lot::Mutex;
-use tidemark_catalog::{Catalog, CatalogOp, ItemKind, RequiredPrivileges};
+use tidemark_catalog::{Catalog, CatalogOp, ItemKind, RequiredPrivileges, UsedDefinitions};
 use tidemark_expr::ScalarExpr;
 use tidemark_query::{PreparedMutation, PreparedQuery};
 use tidemark_repr::memory::{MemoryKind, measure_retained_bytes};
@@ -121,6 +121,8 @@ pub struct Compiled {
     pub dependencies: BTreeSet<CollectionId>,
     /// The privileges that the statement needs on them.
     pub privileges: RequiredPrivileges,
+    /// The definitions that must be in effect at the statement's timestamp.
+    pub definitions: UsedDefinitions,
     /// The text for `pg_stat_activity`.
     pub activity_text: Arc<str>,
     /// The catalog for which the plan was last found valid. It is compared by address, because uncommitted DDL creates
@@ -139,6 +141,7 @@ impl Compiled {
             columns: None,
             dependencies: BTreeSet::new(),
             privileges: RequiredPrivileges::new(),
+            definitions: UsedDefinitions::new(),
             activity_text: Arc::default(),
             catalog: ArcSwapWeak::new(Weak::new()),
             footprint: None,
@@ -208,7 +211,12 @@ impl Compiled {
             Action::Empty | Action::Session(_) => true,
             Action::Execute { .. } => ignores_catalog,
             Action::Select(select) => {
-                ignores_catalog && !self.needs_timestamp() && select.query.get_system_relations().is_empty()
+                // The authority to signal a session depends on the catalog.
+                let has_signal = select.effects.iter().any(|(_, effect)| !matches!(effect, Effect::SetConfig));
+                ignores_catalog
+                    && !has_signal
+                    && !self.needs_timestamp()
+                    && select.query.get_system_relations().is_empty()
             }
             _ => false,
         }
@@ -296,6 +304,7 @@ impl Compiler<'_> {
             columns: bound.columns.map(Arc::from),
             dependencies: bound.dependencies,
             privileges: bound.privileges,
+            definitions: bound.definitions,
             activity_text: activity_text.into(),
             catalog: ArcSwapWeak::new(Arc::downgrade(self.catalog)),
             footprint: bound.footprint,

@@ -54,6 +54,8 @@ pub struct BoundStatement {
     pub dependencies: BTreeSet<CollectionId>,
     /// The privileges on relations that the binder checked.
     pub privileges: RequiredPrivileges,
+    /// The definitions that must be in effect at the statement's timestamp.
+    pub definitions: tidemark_catalog::UsedDefinitions,
     /// The part of the catalog that the plan depends on, or `None` if that may be all of it.
     pub footprint: Option<crate::Footprint>,
 }

@@ -116,7 +116,7 @@ async fn a_subscription_ends_when_its_role_loses_a_privilege() {
 }
 
 #[tokio::test]
-async fn a_subscription_continues_if_its_privilege_is_granted_again_before_the_next_fetch() {
+async fn a_subscription_ends_although_its_privilege_is_granted_again_before_the_next_fetch() {
     let cluster = TestCluster::start_small();
     let owner = cluster.connect(0).await;
     query_rows(&owner, "CREATE ROLE analyst LOGIN; CREATE TABLE notes (body text); GRANT SELECT ON notes TO analyst")
@@ -132,7 +132,7 @@ async fn a_subscription_continues_if_its_privilege_is_granted_again_before_the_n
     ] {
         query_rows(&owner, sql).await;
     }
-    assert!(query_rows(&analyst, "FETCH 1 changes").await[0].ends_with("|1|between"));
+    assert_eq!(query_error(&analyst, "FETCH 1 changes").await.0, "42501");
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
 //! The privileges that a running subscription must keep.
 //!
 //! Invariant: rows through a published timestamp are delivered only after a check against a catalog
-//! that is at least as recent as that timestamp. A revocation at or before it is in that catalog.
+//! that is at least as recent as that timestamp. A revocation at or before it is in that catalog, unless a
+//! later grant has undone it. So a check that skips versions also fails if that can have happened.
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tokio::sync::watch;
 
 use super::redaction::redact_error;
+use crate::subscribe::SubscribedQuery;
 
 /// Follows the catalog on behalf of a role that reads a fixed set of relations.
 pub struct ReadAccess {
@@ -21,25 +23,33 @@ pub struct ReadAccess {
     privileges: RequiredPrivileges,
     /// The relations of `privileges`.
     items: Vec<Arc<Item>>,
-    /// The latest catalog version that grants the access.
-    checked_version: u64,
+    query: Option<SubscribedQuery>,
+    /// The latest catalog that grants the access.
+    checked_catalog: Arc<Catalog>,
+    /// The latest metadata version that is known to have `checked_catalog`.
+    checked_metadata_version: Option<u64>,
 }
 
 impl ReadAccess {
     /// Starts at `catalog`, in which `user` has bound a statement that needs `privileges`.
     pub fn new(
         control: &ControlClient,
-        catalog: &Catalog,
+        catalog: &Arc<Catalog>,
         user: &RoleIdentity,
         privileges: &RequiredPrivileges,
+        query: Option<SubscribedQuery>,
     ) -> Self {
+        let metadata = control.get_metadata();
         Self {
             control: control.clone(),
             metadata: control.watch_metadata(),
             user: user.clone(),
             privileges: privileges.clone(),
             items: privileges.iter().filter_map(|(id, _)| catalog.get_item(*id)).cloned().collect(),
-            checked_version: catalog.get_version(),
+            query,
+            checked_catalog: catalog.clone(),
+            checked_metadata_version: (metadata.catalog.get_version() == catalog.get_version())
+                .then_some(metadata.version),
         }
     }
 
@@ -74,13 +84,16 @@ impl ReadAccess {
     }
 
     async fn check_latest_catalog(&mut self) -> SqlResult<()> {
-        let version = self.metadata.borrow_and_update().catalog.get_version();
-        if version <= self.checked_version {
-            return Ok(());
-        }
-        let metadata = self.control.get_metadata();
-        let Err(error) = self.check_access(&metadata.catalog) else {
-            self.checked_version = metadata.catalog.get_version();
+        let metadata = {
+            let metadata = self.metadata.borrow_and_update();
+            if metadata.catalog.get_version() <= self.checked_catalog.get_version() {
+                self.checked_metadata_version = Some(metadata.version);
+                return Ok(());
+            }
+            metadata.clone()
+        };
+        let Err(error) = self.check_access(&metadata) else {
+            (self.checked_catalog, self.checked_metadata_version) = (metadata.catalog.clone(), Some(metadata.version));
             return Ok(());
         };
         // The error reveals a change to the catalog, which must not be visible ahead of the oracle.
@@ -88,11 +101,18 @@ impl ReadAccess {
         Err(error)
     }
 
-    fn check_access(&self, catalog: &Catalog) -> SqlResult<()> {
+    fn check_access(&self, Metadata { catalog, version, .. }: &Metadata) -> SqlResult<()> {
         catalog.check_required_privileges(&self.user, &self.privileges)?;
-        match self.items.iter().find(|item| catalog.get_item(item.id).is_none()) {
-            Some(item) => Err(SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item))),
-            None => Ok(()),
+        if let Some(item) = self.items.iter().find(|item| catalog.get_item(item.id).is_none()) {
+            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item)));
         }
+        if self.checked_metadata_version != Some(version - 1)
+            && self.checked_catalog.may_have_interrupted_access(catalog, &self.user.name, &self.privileges)
+        {
+            let message =
+                "privileges that the subscription can depend on were revoked and granted since its last fetch";
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription."));
+        }
+        self.query.as_ref().map_or(Ok(()), |query| query.check_meaning(catalog))
     }
 }

@@ -9,6 +9,7 @@ use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::{Effect, SubscribePlan};
+use tidemark_timeline::Isolation;
 
 use super::Session;
 use super::computation::try_polls;
@@ -23,7 +24,7 @@ use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
-use crate::subscribe::{Subscription, SubscriptionRequest, check_position, check_resume_time};
+use crate::subscribe::{SubscribedQuery, Subscription, SubscriptionRequest, check_position, check_resume_time};
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
 /// Estimates the size of a result from its row count.
@@ -68,8 +69,12 @@ impl Session {
         let work =
             self.transaction.work.as_deref().filter(|_| scope != ReadScope::Historical).unwrap_or(&unrecorded_work);
         let (values, report) = (borrow_context!(self, snapshot.timestamp), WaitReport::default());
+        let is_stale = scope != ReadScope::Historical && self.settings.isolation != Isolation::StrictSerializable;
         let queries: smallvec::SmallVec<[_; 1]> = requests
             .map(|request| {
+                if let Some(snapshot) = self.transaction.snapshot.as_ref().filter(|_| is_stale) {
+                    self.timeline.check_definitions(request.compiled, snapshot)?;
+                }
                 let query = &request.compiled.as_select()?.query;
                 if !query.get_collections().is_empty() {
                     self.transaction.has_read |= scope != ReadScope::Historical;
@@ -188,6 +193,7 @@ impl Session {
             _ => collections.extend(source.as_select()?.query.get_collections()),
         }
         self.check_readable(&current, &collections)?;
+        current.catalog.check_definitions(&source.definitions, current.timestamp)?;
         Ok((StatementSnapshot { timestamp: current.timestamp, catalog: current.catalog }, current.hold))
     }
 
@@ -223,7 +229,11 @@ impl Session {
         move_task(&self.frontend.background).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
         let (user, privileges) = (&self.settings.bind_context.user, &compiled.get_row_source().privileges);
-        let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, privileges);
+        let query = prepared
+            .parsed
+            .clone()
+            .map(|parsed| SubscribedQuery::new(parsed, self.settings.bind_context.clone(), compiled.clone(), &catalog));
+        let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, privileges, query);
         let request =
             SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, read_timestamp, parameters, context };
         self.connection.run_interruptibly(|| Subscription::start(&self.frontend, request))?.map(Box::new)

@@ -61,6 +61,13 @@ impl SessionTimeline {
         self.discard_oracle_answer();
     }
 
+    /// Fails with 72000 if `compiled` uses a definition that is newer than the stale `snapshot`. The session's next
+    /// snapshot is then recent enough.
+    pub fn check_definitions(&mut self, compiled: &Compiled, snapshot: &ReadSnapshot) -> SqlResult<()> {
+        let result = snapshot.catalog.check_definitions(&compiled.definitions, snapshot.timestamp);
+        result.inspect_err(|_| self.raise_floor(snapshot.catalog.get_definition_timestamp(&compiled.definitions)))
+    }
+
     /// Remembers the `inputs` of a transaction that has ended.
     pub fn record_inputs(&mut self, inputs: BTreeSet<CollectionId>) {
         if !inputs.is_empty() {
@@ -166,12 +173,15 @@ impl Session {
             return Ok(StatementSnapshot { timestamp, catalog });
         }
         if self.settings.isolation != Isolation::StrictSerializable {
-            for plan in plans {
+            for plan in plans.clone() {
                 if let Action::Select(select) = &plan.action {
                     self.transaction.inputs.extend(select.query.get_collections());
                 }
             }
             if self.transaction.snapshot.is_none() {
+                // The use of a definition is an observation of the timestamp of its DDL.
+                let catalog = Box::pin(self.ask_oracle()).await?.catalog;
+                plans.for_each(|plan| self.timeline.raise_floor(catalog.get_definition_timestamp(&plan.definitions)));
                 let snapshot = Box::pin(self.select_stale_snapshot(is_final)).await?;
                 self.pin_snapshot(snapshot);
             }

@@ -5,6 +5,7 @@
 //! call loses nothing.
 
 mod copy;
+mod definition;
 mod envelope;
 mod evaluation;
 mod failures;
@@ -26,6 +27,7 @@ use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
+pub use self::definition::SubscribedQuery;
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;

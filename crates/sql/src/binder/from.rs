@@ -113,6 +113,7 @@ impl Binder<'_> {
             }
             _ => self.build_leaf(item.build_get(), item.get_columns(), Some(key).filter(|key| !key.is_empty())),
         };
+        self.stored.record_item_use(item, &columns);
         let primary_key = item.as_table().map(|_| key.iter().map(|index| columns[*index].id).collect());
         if let Some(hidden_key) = item.as_table().and_then(|table| table.hidden_key) {
             columns.remove(hidden_key);
@@ -248,6 +249,10 @@ impl Binder<'_> {
         for name in names {
             let sides =
                 vec![remove_using_column(&mut left, name, "left")?, remove_using_column(&mut right, name, "right")?];
+            sides
+                .iter()
+                .filter_map(|side| side.expression.as_column())
+                .for_each(|id| self.stored.record_column_use(id));
             condition.conjuncts.push(self.apply_operator("=", sides.clone())?.expression);
             let (mut sides, scalar_type) = self.unify_types("JOIN/USING", sides)?;
             let value = match operator {

@@ -275,7 +275,6 @@ impl Binder<'_> {
             })?,
         };
         let (id, value) = (column.id, column.to_value());
-        self.stored.record_column_use(id);
         self.record_reference(id, value.scalar_type)?;
         Ok(value)
     }
@@ -283,6 +282,7 @@ impl Binder<'_> {
     /// Records a use of the column `id`, and how to distinguish its equal values in case a subquery reads it.
     pub(super) fn record_reference(&mut self, id: ColumnId, scalar_type: ScalarType) -> SqlResult<()> {
         self.references.push(id);
+        self.stored.record_column_use(id);
         if self.frames.len() > 1 && !has_one_representation(scalar_type) {
             // Unlike a cast to `text`, `concat` keeps the padding of a `bpchar`.
             let text = self.apply_function("concat", vec![Typed::new(ScalarExpr::Column(id), scalar_type)])?.expression;

@@ -101,7 +101,8 @@ impl Binder<'_> {
         let footprint =
             if matches!(plan, Plan::Ddl(_) | Plan::Explain(_)) { None } else { self.catalog.build_footprint() };
         let (dependencies, privileges) = (self.dependencies.clone(), self.catalog.list_privileges());
-        Ok(BoundStatement { plan, parameter_types, columns, dependencies, privileges, footprint })
+        let definitions = self.stored.used_definitions.clone();
+        Ok(BoundStatement { plan, parameter_types, columns, dependencies, privileges, definitions, footprint })
     }
 
     fn bind_plan(&mut self, statement: &StatementKind) -> SqlResult<Described> {

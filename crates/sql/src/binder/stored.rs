@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_catalog::{Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, View, ViewEnvironment, ViewInput};
+use tidemark_catalog::{
+    Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, UsedDefinitions, View, ViewEnvironment, ViewInput,
+};
 use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, TimeZone};
 
 use super::Binder;
 use super::footprint::Relation;
-use super::scope::{Scope, ScopeRelation, build_undefined_column_error};
+use super::scope::{Scope, ScopeColumn, ScopeRelation, build_undefined_column_error};
 use super::upgrade::collect_literals;
 use crate::BindContext;
 use crate::ast::{Alias, Expr, ObjectName};
@@ -36,6 +38,9 @@ pub(super) struct StoredState {
     added_columns: BTreeMap<ColumnId, QualifiedName>,
     /// The inputs whose added columns a whole-row reference has read.
     pub widened_inputs: BTreeSet<QualifiedName>,
+    /// The columns that are newer than their table, each with that table and its index there.
+    dated_columns: BTreeMap<ColumnId, (CollectionId, usize)>,
+    pub used_definitions: UsedDefinitions,
 }
 
 impl StoredState {
@@ -47,6 +52,23 @@ impl StoredState {
     /// Records that an expression reads the column `id`.
     pub fn record_column_use(&mut self, id: ColumnId) {
         self.widened_inputs.extend(self.added_columns.get(&id).cloned());
+        if let Some(&(table, index)) = self.dated_columns.get(&id) {
+            self.record_definition(table, index + 1);
+        }
+    }
+
+    /// Records that the statement reads `item`, whose stored columns are `columns`.
+    pub fn record_item_use(&mut self, item: &Item, columns: &[ScopeColumn]) {
+        self.record_definition(item.id, 0);
+        let is_dated =
+            |index: &usize| item.as_table().is_some_and(|table| table.find_column_timestamp(*index).is_some());
+        let dated_indexes = (0..columns.len()).rev().take_while(is_dated);
+        self.dated_columns.extend(dated_indexes.map(|index| (columns[index].id, (item.id, index))));
+    }
+
+    fn record_definition(&mut self, id: CollectionId, column_count: usize) {
+        let recorded_count = self.used_definitions.entry(id).or_default();
+        *recorded_count = column_count.max(*recorded_count);
     }
 }
 
@@ -68,6 +90,9 @@ impl Binder<'_> {
         self.has_parameters |= nested.has_parameters;
         self.stored.views = nested.stored.views;
         self.stored.widened_inputs.extend(nested.stored.widened_inputs);
+        for (id, column_count) in nested.stored.used_definitions {
+            self.stored.record_definition(id, column_count);
+        }
         result
     }
 

@@ -111,6 +111,7 @@ impl Binder<'_> {
             partition_count: None,
             key_name: generate_name(&name.item, "pkey", |_| false),
             padding: Row::default(),
+            column_timestamps: Vec::new(),
             retain_history_ms: definition.retain_history_ms,
         };
         set_key(&mut table, definition)?;

@@ -107,6 +107,7 @@ fn the_create_statement_of_an_altered_item_recreates_it() {
         copy.execute(create_sql).unwrap();
         if let ItemKind::Table(table) = &mut altered.kind {
             table.padding = Row::default();
+            table.column_timestamps.clear();
         }
         assert_eq!(copy.get_item(name).kind, altered.kind);
     }

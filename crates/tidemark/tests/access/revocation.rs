@@ -46,3 +46,24 @@ async fn a_frontend_with_a_late_feed_uses_no_revoked_privilege() {
     frontend.set_link_blocked(0, false);
     assert_eq!(query_error(&clerk, "ROLLBACK TO s; DELETE FROM wages").await.0, "42501");
 }
+
+#[tokio::test]
+async fn a_subscription_delivers_no_change_from_an_interval_without_its_privilege() {
+    let cluster = TestCluster::start_small();
+    let operator = cluster.connect(0).await;
+    query_rows(&operator, SCHEMA).await;
+    query_rows(
+        &operator,
+        "CREATE ROLE payroll; GRANT SELECT ON wages TO payroll; CREATE ROLE auditor LOGIN IN ROLE payroll",
+    )
+    .await;
+    let (clerk, auditor) = (connect_as(&cluster, "clerk").await, connect_as(&cluster, "auditor").await);
+    for client in [&clerk, &auditor] {
+        query_rows(client, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE wages WITH (SNAPSHOT = false)").await;
+    }
+    for sql in ["REVOKE payroll FROM auditor", "INSERT INTO wages VALUES (3)", "GRANT payroll TO auditor"] {
+        query_rows(&operator, sql).await;
+    }
+    assert_eq!(query_error(&auditor, "FETCH 1 changes").await.0, "42501");
+    assert_eq!(query_rows(&clerk, "FETCH 1 changes").await.len(), 1);
+}

@@ -60,7 +60,9 @@ async fn a_query_that_is_folded_from_the_catalog_waits_for_acknowledged_ddl() {
     query_rows(&operator, "CREATE SCHEMA added; DROP SCHEMA retired").await;
     assert_eq!(query_rows(&client, "SELECT 1").await, ["1"]);
     query_rows(&client, "SET statement_timeout = '200ms'").await;
-    for sql in ["SELECT current_schemas(false)", "SELECT 'retired'::regnamespace::oid > 0"] {
+    for sql in
+        ["SELECT current_schemas(false)", "SELECT 'retired'::regnamespace::oid > 0", "SELECT pg_cancel_backend(0)"]
+    {
         assert_eq!(query_error(&client, sql).await.0, "57014", "{sql}");
     }
 }

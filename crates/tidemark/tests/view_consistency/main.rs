@@ -3,6 +3,7 @@
 mod changed_plans;
 #[path = "../common/mod.rs"]
 mod common;
+mod definition_times;
 mod lagging_views;
 mod own_writes;
 mod restored_deployments;

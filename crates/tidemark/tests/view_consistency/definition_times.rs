@@ -1,0 +1,109 @@
+//! A read uses only definitions that were in effect at its timestamp.
+
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until_rows};
+use crate::{commit_write, query_sorted_rows, start_with_statements};
+
+#[tokio::test]
+async fn a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction() {
+    let schema = "CREATE TABLE parcels (grams int); INSERT INTO parcels VALUES (5000); CREATE TABLE ticks (id int);
+        CREATE VIEW kilos AS SELECT grams / 1000 FROM parcels;
+        CREATE MATERIALIZED VIEW lagging AS
+            SELECT count(*) FROM ticks, generate_series(1, id) g WHERE md5(repeat('x', 100000) || g) < '8'";
+    let (cluster, writer) = start_with_statements(&[schema, "TABLE lagging"]).await;
+    let mut readers = Vec::new();
+    for _ in 0..3 {
+        readers.push(cluster.connect(0).await);
+        query_rows(&readers[readers.len() - 1], "SET transaction_isolation = serializable; TABLE lagging").await;
+    }
+    let has_stale_rows = async |reader| query_rows(reader, "SELECT grams FROM parcels, lagging").await == ["5000"];
+    // This row takes the view far longer than the test lasts. Its worker stays up, and answers at the earlier times.
+    query_rows(&writer, "INSERT INTO ticks VALUES (500000)").await;
+    wait_until_rows(&writer, "SELECT count(*) > 0 FROM tidemark.frontiers WHERE is_lagging", &["t"]).await;
+    let migration = "UPDATE parcels SET grams = 5; CREATE OR REPLACE VIEW kilos AS SELECT grams FROM parcels;
+        ALTER TABLE parcels ADD unit text DEFAULT 'g'; UPDATE parcels SET unit = 'kg'";
+    query_rows(&writer, migration).await;
+
+    for (reader, sql) in readers.iter().zip(["SELECT * FROM kilos, lagging", "SELECT unit FROM parcels, lagging"]) {
+        assert!(has_stale_rows(reader).await);
+        assert_eq!(query_error(reader, &format!("SET statement_timeout = '300ms'; {sql}")).await.0, "57014", "{sql}");
+    }
+    query_rows(&readers[2], "BEGIN").await;
+    assert!(has_stale_rows(&readers[2]).await);
+    assert_eq!(query_error(&readers[2], "TABLE kilos").await.0, "72000");
+    assert_eq!(query_rows(&readers[2], "ROLLBACK; TABLE kilos").await, ["5"]);
+}
+
+#[tokio::test]
+async fn as_of_refuses_only_the_queries_that_use_a_later_column() {
+    let schema = "CREATE TABLE parcels (id int) WITH (RETAIN HISTORY FOR '1h');
+        CREATE TABLE units (unit text) WITH (RETAIN HISTORY FOR '1h');
+        CREATE VIEW documents AS SELECT row_to_json(parcels) FROM parcels; CREATE VIEW plain AS TABLE parcels";
+    let (_cluster, client) = start_with_statements(&[schema]).await;
+    let before = commit_write(&client, "INSERT INTO parcels VALUES (1)").await;
+    let after = commit_write(&client, "ALTER TABLE parcels ADD unit text DEFAULT 'g'").await;
+    for sql in [
+        "SELECT * FROM parcels",
+        "SELECT id FROM parcels WHERE unit = 'g'",
+        "SELECT id FROM parcels NATURAL JOIN units",
+        "SELECT * FROM documents",
+    ] {
+        assert_eq!(query_error(&client, &format!("{sql} AS OF {before}")).await.0, "72000", "{sql}");
+        query_rows(&client, &format!("{sql} AS OF {after}")).await;
+    }
+    assert_eq!(
+        query_rows(&client, &format!("SELECT parcels.id, plain.* FROM parcels, plain AS OF {before}")).await,
+        ["1|1"]
+    );
+}
+
+#[tokio::test]
+async fn an_added_column_ends_the_subscriptions_whose_meaning_it_changes() {
+    let (cluster, writer) = start_with_statements(&["CREATE TABLE parcels (id int)"]).await;
+    let before = commit_write(&writer, "INSERT INTO parcels VALUES (1)").await;
+    let mut subscribers = Vec::new();
+    for (query, is_changed) in [
+        ("SELECT jsonb_agg(p) FROM parcels p", true),
+        ("SELECT count(*) FROM (SELECT DISTINCT * FROM parcels) p", true),
+        ("SELECT id FROM parcels", false),
+        ("TABLE parcels", false),
+    ] {
+        let client = cluster.connect(0).await;
+        query_rows(&client, &format!("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE ({query}); FETCH 1 changes")).await;
+        subscribers.push((client, query, is_changed));
+    }
+    let after = commit_write(&writer, "ALTER TABLE parcels ADD unit text; INSERT INTO parcels VALUES (2)").await;
+    for (client, query, is_changed) in subscribers {
+        if is_changed {
+            assert_eq!(query_error(&client, "FETCH 1 changes").await.0, "72000", "{query}");
+            let resume = format!("SUBSCRIBE ({query}) WITH (SNAPSHOT = false) AS OF {before} UP TO {}", after + 1);
+            assert_eq!(query_error(&writer, &resume).await.0, "72000", "{query}");
+        } else {
+            assert_eq!(query_rows(&client, "FETCH 1 changes").await, [format!("{after}|1|2")], "{query}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_time_during_a_restore_is_readable_in_that_deployment_or_a_later_one() {
+    let schema = "CREATE TABLE parcels (id int) WITH (RETAIN HISTORY FOR '1h'); INSERT INTO parcels VALUES (1), (2)";
+    let (mut source, _) = start_with_statements(&[schema]).await;
+    let mut load_times = Vec::new();
+    for _ in 0..2 {
+        let (target, backup_path) = (TestCluster::start_small(), source.get_directory().join("backup"));
+        for (cluster, command) in [(&source, "backup"), (&target, "restore")] {
+            let output = cluster.run_tool(&[command, backup_path.to_str().unwrap()]);
+            assert!(output.status.success(), "{output:?}");
+        }
+        let client = target.connect(0).await;
+        load_times.push(query_integer(&client, "SELECT created_at FROM tidemark.objects").await);
+        for time in &load_times {
+            for sql in
+                [format!("TABLE parcels AS OF {time}"), format!("SUBSCRIBE parcels AS OF {time} UP TO {time} + 1")]
+            {
+                assert_eq!(query_error(&client, &sql).await.0, "72000", "{sql}");
+            }
+        }
+        assert_eq!(query_sorted_rows(&client, "TABLE parcels").await, ["1", "2"]);
+        source = target;
+    }
+}
