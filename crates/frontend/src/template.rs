@@ -5,8 +5,13 @@
 //! of the same type means the same. The scanner gives up on any syntax that could hide a literal
 //! from it. If a template fails to compile, the session runs the original text instead, so errors
 //! never mention a parameter that the client did not write.
+//!
+//! Each literal gets a parameter of its own, so expressions that were equal no longer are. That causes
+//! an error or a second evaluation with the same value, except with grouping sets and volatile
+//! functions. A string with either has no template.
 
 use smallvec::SmallVec;
+use tidemark_expr::resolve_function;
 use tidemark_repr::{Arena, Row, RowPacker, ScalarType, TimeZone, parse_text};
 
 use crate::statement_cache::MAX_CACHED_TEXT_BYTES;
@@ -66,7 +71,7 @@ impl<'a> Template<'a> {
                 template.statements.push(Literals::default());
             }
             // The optimizer turns a literal bound on `row_number() OVER` into a top-k.
-            if token.eq_ignore_ascii_case("over") {
+            if is_any_keyword(token, &["over", "rollup", "cube", "grouping"]) || is_volatile_call(token, remaining) {
                 return None;
             }
             if is_query
@@ -92,8 +97,20 @@ impl<'a> Template<'a> {
 /// Returns whether `sql` starts like a query, and is short enough for its plan to be cached.
 pub fn is_cacheable_query(sql: &str) -> bool {
     let mut words = sql.trim_ascii_start().split(|character: char| !character.is_ascii_alphabetic());
-    let is_query_keyword = |word: &str| ["select", "with"].iter().any(|keyword| word.eq_ignore_ascii_case(keyword));
-    sql.len() <= MAX_CACHED_TEXT_BYTES && words.next().is_some_and(is_query_keyword)
+    sql.len() <= MAX_CACHED_TEXT_BYTES && words.next().is_some_and(|word| is_any_keyword(word, &["select", "with"]))
+}
+
+fn is_any_keyword(word: &str, keywords: &[&str]) -> bool {
+    keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
+}
+
+/// Returns whether `token`, which `rest` follows, starts a call of a volatile function. None of those has arguments.
+fn is_volatile_call(token: &str, rest: &str) -> bool {
+    if !rest.strip_prefix('(').is_some_and(|arguments| arguments.trim_ascii_start().starts_with(')')) {
+        return false;
+    }
+    let name = token.rsplit('.').next().unwrap_or(token).trim_matches('"').to_ascii_lowercase();
+    resolve_function(&name, &[], TimeZone::UTC).is_ok_and(|resolution| resolution.function.is_volatile())
 }
 
 /// Returns the length of the token at the start of `bytes`, or `None` for syntax that is not scanned:
@@ -118,9 +135,15 @@ fn measure_token(bytes: &[u8]) -> Option<usize> {
 
 /// Returns whether a literal that `rest` follows is a whole operand, without a cast or a continuation.
 fn ends_operand(rest: &str) -> bool {
-    match rest.trim_ascii_start().bytes().next() {
+    const TIGHTER_OPERATORS: [&str; 9] =
+        ["between", "in", "not", "like", "ilike", "similar", "at", "collate", "operator"];
+    let next = rest.trim_ascii_start();
+    match next.bytes().next() {
         None | Some(b')' | b';' | b',') => true,
-        Some(byte) => byte.is_ascii_alphabetic() && rest.starts_with(|character: char| character.is_ascii_whitespace()),
+        Some(_) => {
+            let word = &next[..next.bytes().take_while(u8::is_ascii_alphabetic).count()];
+            !word.is_empty() && next.len() < rest.len() && !is_any_keyword(word, &TIGHTER_OPERATORS)
+        }
     }
 }
 
@@ -167,6 +190,9 @@ mod tests {
             "$$ = 1 $$",
             "1 AND rank() OVER () = 1",
             "99999999999999999999",
+            "'a' BETWEEN b AND c",
+            "1 GROUP BY Cube (a = 1, a)",
+            "1 ORDER BY pg_catalog.RANDOM ( )",
         ];
         for operand in operands {
             assert!(Template::extract(&format!("SELECT a = {operand}")).is_none(), "{operand}");

@@ -42,6 +42,8 @@ pub const SERVER_VERSION: &str = "15.0";
 pub struct Statement {
     kind: ast::StatementKind,
     text: Box<str>,
+    /// The indexes of the parameters that occur more than once.
+    repeated_parameters: Box<[usize]>,
 }
 
 impl Statement {

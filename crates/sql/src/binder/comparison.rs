@@ -113,17 +113,21 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_between(&mut self, operand: &Expr, bounds: [&Expr; 2], is_symmetric: bool) -> SqlResult<Typed> {
-        let (operand, low, high) =
-            (self.bind_fields(operand)?, self.bind_fields(bounds[0])?, self.bind_fields(bounds[1])?);
-        let mut test_range = |low: &[Typed], high: &[Typed]| {
-            let tests = [(">=", low), ("<=", high)].into_iter().map(|(operator, bound)| {
-                let (left, right) = (self.copy_values(&operand)?, self.copy_values(bound)?);
-                self.compare_rows(operator, left, right)
-            });
-            tests.collect::<SqlResult<_>>().map(ScalarExpr::And)
+        let operand = self.bind_fields(operand)?;
+        let compare_bound = |binder: &mut Self, operator: &str, bound: &[Typed]| {
+            let (left, right) = (binder.repeat_values(&operand)?, binder.repeat_values(bound)?);
+            binder.compare_rows(operator, left, right)
         };
-        let test = test_range(&low, &high)?;
-        Ok(Typed::new_bool(if is_symmetric { ScalarExpr::Or(vec![test, test_range(&high, &low)?]) } else { test }))
+        // The first comparison can decide the type of a parameter that the second bound reads.
+        let low = self.bind_fields(bounds[0])?;
+        let is_above_low = compare_bound(self, ">=", &low)?;
+        let high = self.bind_fields(bounds[1])?;
+        let test = ScalarExpr::And(vec![is_above_low, compare_bound(self, "<=", &high)?]);
+        if !is_symmetric {
+            return Ok(Typed::new_bool(test));
+        }
+        let reversed = ScalarExpr::And(vec![compare_bound(self, ">=", &high)?, compare_bound(self, "<=", &low)?]);
+        Ok(Typed::new_bool(ScalarExpr::Or(vec![test, reversed])))
     }
 
     pub(super) fn bind_in_list(&mut self, operand: &Expr, list: &[Expr]) -> SqlResult<Typed> {

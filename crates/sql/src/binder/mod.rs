@@ -17,6 +17,7 @@ mod grouping;
 mod guard;
 mod names;
 mod order;
+mod parameters;
 mod query;
 mod record;
 mod rewrite;
@@ -47,6 +48,7 @@ use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 pub use upgrade::list_upgrade_operations;
 
+use crate::ast::WindowSpec;
 use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_RELATION_COUNT, build_limit_error};
 use crate::logical::{ColumnId, Lowering, Node};
 use crate::{BindContext, BoundStatement, Statement};
@@ -60,8 +62,17 @@ pub fn bind(
     statement: &Statement,
     parameter_hints: &[Option<ScalarType>],
 ) -> SqlResult<BoundStatement> {
-    let mut binder = Binder::new(CatalogReader::new(catalog, context), context, &statement.text);
-    binder.parameter_types = parameter_hints.iter().map(|hint| hint.unwrap_or(ScalarType::Unknown)).collect();
+    let create_binder = |parameter_types| Binder {
+        parameter_types,
+        ..Binder::new(CatalogReader::new(catalog, context), context, &statement.text)
+    };
+    let mut binder = create_binder(parameter_hints.iter().map(|hint| hint.unwrap_or(ScalarType::Unknown)).collect());
+    let is_untyped = |index: &usize| binder.parameter_types.get(*index).is_none_or(|hint| *hint == ScalarType::Unknown);
+    if statement.repeated_parameters.iter().any(is_untyped) {
+        binder.is_inferring_types = true;
+        binder.bind_statement(&statement.kind)?;
+        binder = create_binder(binder.parameter_types);
+    }
     binder.bind_statement(&statement.kind)
 }
 
@@ -98,6 +109,10 @@ struct Binder<'a> {
     statement_text: &'a str,
     /// `Unknown` until a use decides the type.
     parameter_types: Vec<ScalarType>,
+    /// Whether the plan is discarded, and only `parameter_types` is used. See [`parameters`].
+    is_inferring_types: bool,
+    /// While types are inferred, the windows of the calls so far. Their keys are bound at the end of their query.
+    deferred_windows: Vec<WindowSpec>,
     has_parameters: bool,
     /// Indexed by [`ColumnId`].
     columns: Vec<ColumnFacts>,
@@ -134,6 +149,8 @@ impl<'a> Binder<'a> {
             context,
             statement_text,
             parameter_types: Vec::new(),
+            is_inferring_types: false,
+            deferred_windows: Vec::new(),
             has_parameters: false,
             columns: Vec::new(),
             record_fields: BTreeMap::new(),
@@ -184,10 +201,7 @@ impl<'a> Binder<'a> {
                 value.expression = original.clone();
             }
             if let ScalarExpr::Parameter(index) = value.expression {
-                if self.parameter_types[index] == ScalarType::Unknown {
-                    self.parameter_types[index] = catalog_function::get_input_type(target);
-                }
-                value.scalar_type = self.parameter_types[index];
+                value.scalar_type = self.infer_parameter_type(index, target)?;
             }
         }
         if value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_)) {

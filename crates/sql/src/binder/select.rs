@@ -46,7 +46,7 @@ struct Projection<'a> {
     distinct_on: Vec<ColumnId>,
     steps: Vec<Step>,
     window_steps: Vec<Step>,
-    having: Vec<ScalarExpr>,
+    having: Option<ScalarExpr>,
     having_steps: Vec<Step>,
 }
 
@@ -81,6 +81,13 @@ impl Binder<'_> {
         let (bound, _) = self.bind_in_frame(frame, |binder| {
             let (node, scope) = binder.bind_from(&select.from)?;
             binder.get_frame().scope = scope;
+            for (name, spec) in &select.windows {
+                let named_windows = &mut binder.get_frame().named_windows;
+                named_windows.push((name.clone(), resolve_window(spec, named_windows)?));
+            }
+            if binder.is_inferring_types {
+                return binder.infer_select_types(select, order_by);
+            }
             let node = binder.bind_where(node, select.filter.as_ref())?;
             binder.bind_select_list(node, select, order_by)
         })?;
@@ -88,10 +95,6 @@ impl Binder<'_> {
     }
 
     fn bind_select_list(&mut self, mut node: Node, select: &Select, order_by: &[OrderItem]) -> SqlResult<BoundQuery> {
-        for (name, spec) in &select.windows {
-            let named_windows = &mut self.get_frame().named_windows;
-            named_windows.push((name.clone(), resolve_window(spec, named_windows)?));
-        }
         let targets = self.expand_targets(&select.items)?;
         let group_by = select.group_by.as_ref();
         let keys = group_by.map_or(Ok(Vec::new()), |group_by| self.bind_group_keys(group_by, &targets, &node))?;
@@ -138,7 +141,9 @@ impl Binder<'_> {
             && !expansion.columns.is_empty()
             && !sort_keys.iter().any(|key| reads_any(key, &expansion.columns));
 
-        node = attach_steps(node, having_steps).filter(having);
+        let mut conjuncts = Vec::new();
+        having.into_iter().for_each(|condition| condition.split_conjuncts(&mut conjuncts));
+        node = attach_steps(node, having_steps).filter(conjuncts);
         node = attach_steps(self.attach_windows(node, window_steps, sort_keys), steps);
         if is_expansion_last {
             node = node.map(outputs.extract_if(.., |(id, _)| sort_ids.contains(id)).collect());
@@ -252,15 +257,26 @@ impl Binder<'_> {
             Some(key) => self.copy_value(&key.value)?,
             None => self.bind_source(&source)?,
         };
+        Ok(Computed { id: self.allocate_output_column(&value), source, value, only_target: None })
+    }
+
+    /// Allocates the column of a select list that holds `value`.
+    pub(super) fn allocate_output_column(&mut self, value: &Typed) -> ColumnId {
         let id = self.allocate_column(self.is_nullable(&value.expression));
-        self.derived_names.copy_collation(&value, id);
+        self.derived_names.copy_collation(value, id);
         if let Some(fields) = value.expression.as_column().and_then(|source| self.record_fields.get(&source)) {
             self.record_fields.insert(id, fields.clone());
         }
         if value.scalar_type == ScalarType::Unknown {
             self.untyped_values.insert(id, value.expression.clone());
         }
-        Ok(Computed { source, value, id, only_target: None })
+        id
+    }
+
+    pub(super) fn bind_having(&mut self, condition: Option<&Expr>) -> SqlResult<Option<ScalarExpr>> {
+        let clause = Clause { allows_aggregates: true, ..Clause::new("HAVING") };
+        let bind = |condition| self.bind_in_clause(clause, |binder| binder.bind_condition(condition, "HAVING"));
+        condition.map(bind).transpose()
     }
 
     fn bind_projection<'e>(
@@ -270,12 +286,7 @@ impl Binder<'_> {
         targets: &[Target<'e>],
         keys: &[Computed<'e>],
     ) -> SqlResult<Projection<'e>> {
-        let mut having = Vec::new();
-        if let Some(condition) = &select.having {
-            let clause = Clause { allows_aggregates: true, ..Clause::new("HAVING") };
-            self.bind_in_clause(clause, |binder| binder.bind_condition(condition, "HAVING"))?
-                .split_conjuncts(&mut having);
-        }
+        let having = self.bind_having(select.having.as_ref())?;
         let having_steps = self.take_steps();
         let computed = targets.iter().map(|target| self.compute_column(target.source.clone(), keys));
         let mut computed = computed.collect::<SqlResult<Vec<_>>>()?;

@@ -47,7 +47,11 @@ impl Binder<'_> {
         if !clause.allows_windows {
             return Err(build_windowing_error(format!("window functions are not allowed in {}", clause.name)));
         }
-        let spec = resolve_window(spec, &self.get_frame().named_windows)?;
+        let mut spec = resolve_window(spec, &self.get_frame().named_windows)?;
+        if self.is_inferring_types {
+            self.deferred_windows.push(spec.clone());
+            (spec.partition_by, spec.order_by) = (Vec::new(), Vec::new());
+        }
         if let Some(value) = self.bind_distribution(call, &spec)? {
             return Ok(value);
         }

@@ -137,7 +137,7 @@ impl Binder<'_> {
         let (terms, columns) = self.align_operands("UNION", initial, step)?;
         check_recursive_types(&working, &columns)?;
         let working_columns = list_ids(&working);
-        if !is_linear(&terms[1].0, &working_columns.iter().copied().collect(), !is_all) {
+        if !self.is_inferring_types && !is_linear(&terms[1].0, &working_columns.iter().copied().collect(), !is_all) {
             return Err(build_recursion_error(&alias.name, "must appear only below filters, joins and select lists"));
         }
         let columns = self.allocate_scope_columns(&columns);

@@ -127,6 +127,11 @@ impl Binder<'_> {
                 })
             }
             WriteAction::Update { assignments, from, filter } => {
+                if self.is_inferring_types {
+                    // PostgreSQL visits `SET` after `WHERE` and `RETURNING`.
+                    self.bind_selection(destination, alias, from, filter.as_ref(), &[])?;
+                    self.bind_returning(destination, alias, write)?;
+                }
                 let (node, ids) = self.bind_selection(destination, alias, from, filter.as_ref(), assignments)?;
                 Plan::Update(UpdatePlan { table, selection: self.finish_plan(node, &ids)?, returning: Vec::new() })
             }
@@ -165,12 +170,21 @@ impl Binder<'_> {
         })
     }
 
-    fn bind_column_value(&mut self, destination: Destination<'_>, index: usize, value: &Expr) -> SqlResult<ScalarExpr> {
-        if matches!(value, Expr::Default) {
-            return Ok(destination.get_default(index));
-        }
-        let value = self.bind_expression(value)?;
-        self.assign_value(value, &destination.table.columns[index])
+    /// Binds the `values` of the columns `indexes`. All are bound before any is converted, so that no column gives
+    /// its type to a parameter that another column stores too.
+    fn bind_column_values<'e>(
+        &mut self,
+        destination: Destination<'_>,
+        indexes: &[usize],
+        values: impl Iterator<Item = &'e Expr>,
+    ) -> SqlResult<Vec<ScalarExpr>> {
+        let values = values.map(|value| (*value != Expr::Default).then(|| self.bind_expression(value)).transpose());
+        let values = values.collect::<SqlResult<Vec<_>>>()?;
+        let assigned = values.into_iter().zip(indexes).map(|(value, index)| match value {
+            Some(value) => self.assign_value(value, &destination.table.columns[*index]),
+            None => Ok(destination.get_default(*index)),
+        });
+        assigned.collect()
     }
 
     fn bind_insert_source(
@@ -220,9 +234,8 @@ impl Binder<'_> {
         self.count_copies(default_count / 32)?;
         let (rows, _) = self.bind_in_frame(Frame::new(Scope::default(), Clause::new("VALUES")), |binder| {
             let bind_row = |row: &Vec<Expr>| {
-                let values =
-                    indexes.iter().zip(row).map(|(index, value)| binder.bind_column_value(destination, *index, value));
-                Ok((destination.complete_row(indexes, values.collect::<SqlResult<_>>()?), binder.take_steps()))
+                let values = binder.bind_column_values(destination, indexes, row.iter())?;
+                Ok((destination.complete_row(indexes, values), binder.take_steps()))
             };
             rows.iter().map(bind_row).collect::<SqlResult<_>>()
         })?;
@@ -238,8 +251,9 @@ impl Binder<'_> {
     ) -> SqlResult<Vec<ScalarExpr>> {
         let indexes = resolve_column_names(destination.item, assignments.iter().map(|assignment| &assignment.column))?;
         let mut row: Vec<_> = (first..first + destination.table.columns.len()).map(ScalarExpr::Column).collect();
-        for (index, assignment) in indexes.into_iter().zip(assignments) {
-            row[index] = self.bind_column_value(destination, index, &assignment.value)?;
+        let values = assignments.iter().map(|assignment| &assignment.value);
+        for (index, value) in indexes.iter().zip(self.bind_column_values(destination, &indexes, values)?) {
+            row[*index] = value;
         }
         Ok(row)
     }
@@ -261,8 +275,9 @@ impl Binder<'_> {
         )?;
         let ((new_row, filter), _) =
             self.bind_in_frame(Frame::new(scope, Clause::new_scalar("ON CONFLICT")), |binder| {
+                let new_row = binder.bind_assignments(destination, &clause.assignments, first)?;
                 let filter = clause.filter.as_ref().map(|filter| binder.bind_condition(filter, "WHERE")).transpose()?;
-                Ok((binder.bind_assignments(destination, &clause.assignments, first)?, filter))
+                Ok((new_row, filter))
             })?;
         let new_row: Vec<_> = new_row.into_iter().map(|value| to_positional(value, first)).collect();
         // Equal keys of some types, such as 1.0 and 1.00, differ in their text. Those keep the stored key.

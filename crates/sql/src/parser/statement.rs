@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
-use super::Parser;
+use super::{Parser, TokenKind};
 use crate::Statement;
 use crate::ast::*;
 
@@ -32,8 +32,17 @@ const UNSUPPORTED_STATEMENTS: &[&str] = &[
 
 impl Parser<'_> {
     pub(super) fn parse_statement(&mut self) -> SqlResult<Statement> {
-        let (kind, text) = self.parse_with_text(|parser| parser.parse_nested(Self::parse_statement_kind))?;
-        Ok(Statement { kind, text: text.into() })
+        self.parse_statement_with(|parser| parser.parse_nested(Self::parse_statement_kind))
+    }
+
+    fn parse_statement_with(&mut self, rule: fn(&mut Self) -> SqlResult<StatementKind>) -> SqlResult<Statement> {
+        let first_index = self.index;
+        let (kind, text) = self.parse_with_text(rule)?;
+        let parameters = self.tokens[first_index..self.index].iter().filter(|token| token.kind == TokenKind::Parameter);
+        let mut indexes: Vec<_> = parameters.map(|token| token.value as usize).collect();
+        indexes.sort_unstable();
+        let repeated_parameters = indexes.chunk_by(usize::eq).filter_map(|group| group.get(1).copied()).collect();
+        Ok(Statement { kind, text: text.into(), repeated_parameters })
     }
 
     fn parse_statement_kind(&mut self) -> SqlResult<StatementKind> {
@@ -170,8 +179,8 @@ impl Parser<'_> {
             _ => Vec::new(),
         };
         self.expect("as")?;
-        let (kind, text) = self.parse_with_text(Self::parse_query_or_write)?;
-        Ok(StatementKind::Prepare { name, parameter_types, statement: Arc::new(Statement { kind, text: text.into() }) })
+        let statement = Arc::new(self.parse_statement_with(Self::parse_query_or_write)?);
+        Ok(StatementKind::Prepare { name, parameter_types, statement })
     }
 
     fn parse_execute(&mut self) -> SqlResult<StatementKind> {

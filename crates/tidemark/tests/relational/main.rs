@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod template_comparison;
 
 use std::path::Path;
 
@@ -74,4 +75,14 @@ async fn grouping_sets_keep_equal_targets_separate() {
 #[tokio::test]
 async fn volatile_functions_are_called_for_each_row() {
     compare_script("volatile.sql").await;
+}
+
+#[tokio::test]
+async fn literal_templates_keep_equal_expressions_equal() {
+    compare_script("literal_templates.sql").await;
+}
+
+#[tokio::test]
+async fn a_shared_parameter_has_the_type_of_postgresql() {
+    compare_script("shared_parameters.sql").await;
 }

@@ -1,0 +1,34 @@
+CREATE TABLE stops (id int PRIMARY KEY, day date, seen_at timestamp, ratio real, cost numeric, label text);
+-- views: on
+SELECT id FROM stops;
+INSERT INTO stops VALUES (1, '2024-05-06', '2024-05-06 09:00', 1, 1, 'a');
+-- views: off
+INSERT INTO stops (id, day, seen_at) VALUES (2, $1, $1);
+INSERT INTO stops (id, label) VALUES ($1, $1);
+INSERT INTO stops (id, day, seen_at) VALUES (2, $1, NULL), (3, NULL, $1);
+INSERT INTO stops (id, day, seen_at) VALUES (2, $1::timestamp, $1);
+INSERT INTO stops (id, seen_at) SELECT 2, $1 WHERE NOT EXISTS (SELECT FROM stops WHERE day = $1);
+INSERT INTO stops (id, day) SELECT 2, $1 WHERE NOT EXISTS (SELECT FROM stops WHERE day = $1);
+INSERT INTO stops (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET cost = $1 WHERE stops.ratio < $1 RETURNING id + $1;
+UPDATE stops SET ratio = $1, cost = $1;
+UPDATE stops SET seen_at = $1 WHERE day < $1;
+UPDATE stops SET day = $1 RETURNING seen_at < $1;
+UPDATE stops SET cost = cost + $1, ratio = $1 WHERE id = $2;
+DELETE FROM stops WHERE day < $1 RETURNING seen_at < $1;
+SELECT id / $1 FROM stops WHERE cost < $1;
+SELECT max(seen_at) > $1 FROM stops HAVING max(day) > $1;
+SELECT 1 FROM stops GROUP BY day > $1 HAVING max(seen_at) > $1;
+SELECT 1 FROM stops GROUP BY day > $1 ORDER BY max(seen_at) > $1;
+SELECT DISTINCT ON (day > $1) id FROM stops WHERE seen_at > $1;
+SELECT rank() OVER (ORDER BY day > $1) FROM stops WHERE seen_at > $1;
+SELECT (SELECT seen_at > $1 FROM stops i WHERE i.day > $1 AND i.id = o.id) FROM stops o WHERE cost > $2 LIMIT $2;
+SELECT $1::int FROM stops WHERE $1 + $1 > id;
+SELECT id FROM stops WHERE $1 IN (day, seen_at);
+SELECT id FROM stops WHERE $1 BETWEEN day AND seen_at;
+SELECT id FROM stops WHERE seen_at BETWEEN $1 AND $1 + interval '1 hour';
+SELECT id FROM stops WHERE seen_at BETWEEN SYMMETRIC $1 AND $2 OR day = $1;
+SELECT id FROM stops WHERE (day, seen_at) = ($1, $1);
+SELECT id FROM stops a JOIN (SELECT seen_at < $1 AS is_old FROM stops WHERE day < $1) b ON is_old;
+WITH RECURSIVE r (n) AS (SELECT $1::int UNION ALL SELECT n + $1 FROM r WHERE n < $2) SELECT sum(n) + $2 FROM r;
+SELECT id, count(*) FROM stops WHERE id NOT IN (SELECT id FROM stops WHERE cost > $1) GROUP BY ROLLUP (1) HAVING sum(id) > $1 ORDER BY 2, id;
+SELECT day FROM stops WHERE seen_at < $1 UNION SELECT $1 ORDER BY 1;
