@@ -23,6 +23,7 @@ mod host;
 mod incarnation;
 mod liveness;
 mod machine;
+mod offered_reports;
 mod proposal;
 mod raft;
 mod rejoin;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::disk_space::DiskSpace;
 use crate::liveness::Liveness;
+use crate::offered_reports::OfferedReports;
 use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot, to_term};
 use crate::rejoin::{Members, Report};
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
@@ -52,6 +53,7 @@ pub struct Replica {
     pub leadership_request: Mutex<Option<NodeId>>,
     /// The advice that followers have given since this replica last considered handing over.
     pub advice: Mutex<BTreeMap<NodeId, Advice>>,
+    pub offered_reports: Mutex<OfferedReports>,
     /// Set by the operator's override.
     pub is_rejoin_forced: SetOnce<()>,
     /// Set once the replica has adopted the reports of its peers.
@@ -123,6 +125,7 @@ impl Replica {
             status: watch::Sender::new(GroupStatus { snapshot, ..GroupStatus::default() }),
             leadership_request: Mutex::default(),
             advice: Mutex::default(),
+            offered_reports: Mutex::new(OfferedReports::new()),
             is_rejoin_forced: SetOnce::new(),
             has_rejoined: SetOnce::new(),
             is_closing: SetOnce::new(),
@@ -242,7 +245,14 @@ impl Replica {
 
     pub async fn call_peer(&self, target: NodeId, request: Request) -> Result<Response> {
         let is_rejoining = !self.has_rejoined.initialized();
-        self.run_until_closed(self.transport.call(target, self.id, request, is_rejoining)).await?
+        let call = |request| self.run_until_closed(self.transport.call(target, self.id, request, is_rejoining));
+        match call(request).await?? {
+            Response::Announcement { nonce } => {
+                call(Request::OfferReport { nonce, report: self.build_report() }).await??;
+                Err(Error::Unavailable(format!("the replica of {} on node {target} is rejoining", self.id)))
+            }
+            response => Ok(response),
+        }
     }
 
     fn take_advice(&self, leader: NodeId) -> Option<Advice> {
@@ -259,7 +269,15 @@ impl Replica {
     }
 
     pub async fn handle_request(self: Arc<Self>, sender: NodeId, request: Request) -> anyhow::Result<Response> {
+        let is_awaited = !self.has_rejoined.initialized() && self.status.borrow().awaited_peers.contains(&sender);
         Ok(match request {
+            Request::Append(_) | Request::AppendNext(_) | Request::Vote { .. } if is_awaited => {
+                Response::Announcement { nonce: self.offered_reports.lock().nonce }
+            }
+            Request::OfferReport { nonce, report } => {
+                self.offered_reports.lock().record_report(sender, nonce, report);
+                Response::ReportReceived
+            }
             Request::Append(request) | Request::AppendNext(request) => {
                 self.liveness.lock().record_received_append(to_term(request.vote.leader_id), Instant::now());
                 let raft = self.get_raft().await?;

@@ -145,6 +145,11 @@ async fn collect_reports(replica: &Replica, members: &Members, build_request: fn
         }
         match calls.next().await {
             Some((peer, Ok(Response::Report(report)))) => _ = reports.insert(peer, report),
+            Some((peer, _)) if !replica.has_rejoined.initialized() => {
+                let incarnation = replica.transport.incarnations.get_own();
+                let offered = replica.offered_reports.lock().find_report(peer, replica.node_id, incarnation);
+                reports.extend(offered.map(|report| (peer, report)));
+            }
             Some(_) => {}
             None => return (decision, reports),
         }

@@ -50,6 +50,11 @@ pub enum Request {
     ConfirmCommitted,
     /// An `Append` that must not overtake the previous one, even if it has no entries.
     AppendNext(AppendEntriesRequest<Types>),
+    /// The answer to [`Response::Announcement`].
+    OfferReport {
+        nonce: u64,
+        report: Report,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +67,11 @@ pub enum Response {
     Chunk(Bytes),
     Report(Report),
     Committed(LogPosition),
+    /// Makes the sender the current process of its node, and asks for a report. See [`crate::offered_reports`].
+    Announcement {
+        nonce: u64,
+    },
+    ReportReceived,
 }
 
 impl Response {
@@ -186,7 +196,7 @@ impl Transport {
             Ok(result) => result.map_err(|error| Refusal::Failed(error.to_string()))?,
             Err(_) => return Err(Refusal::Failed(format!("no response within {timeout:?}"))),
         };
-        if is_announcement && reply.result.is_ok() {
+        if (is_announcement && reply.result.is_ok()) || matches!(reply.result, Ok(Response::Announcement { .. })) {
             self.incarnations.record_announcement(reply.sender, reply.incarnation);
         }
         if let Err(error) = self.incarnations.admit_peer(reply.sender, reply.incarnation) {

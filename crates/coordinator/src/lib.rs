@@ -168,18 +168,23 @@ async fn start_machine(
         network: context.network.clone(),
         resolve_address: Arc::new(move |node| addresses.get(node.0 as usize).cloned()),
     })?;
-    let group = host
-        .open_group(GroupConfig {
-            id: GroupId::Coordinator,
-            directory: context.data_directory.join("coordinator"),
-            members,
-            former_members: Vec::new(),
-            may_initialize: config.initialize,
-            is_founder: false,
-            known_committed: None,
-            options: GroupOptions { segment_bytes: 4 << 20, retained_bytes: 4 << 20, ..GroupOptions::default() },
+    let group_config = GroupConfig {
+        id: GroupId::Coordinator,
+        directory: context.data_directory.join("coordinator"),
+        members,
+        former_members: Vec::new(),
+        may_initialize: config.initialize,
+        is_founder: false,
+        known_committed: None,
+        options: GroupOptions { segment_bytes: 4 << 20, retained_bytes: 4 << 20, ..GroupOptions::default() },
+    };
+    let open_group = || async {
+        host.open_group(group_config.clone()).await.map_err(|error| match error {
+            tidemark_consensus::Error::Storage(cause) => cause.into(),
+            other => other.into(),
         })
-        .await?;
+    };
+    let group = tidemark_runtime::fs::retry_while_disk_is_full(open_group).await?;
     if config.force_coordinator_rejoin {
         group.force_rejoin();
     }

@@ -12,8 +12,15 @@ pub const REGRESSION_SEED: u64 = 0;
 const FAULT_DURATION: Duration = Duration::from_secs(3);
 
 const FAULTS: &[(FaultKind, Target)] = &[
+    // A node exited when it could not write its identity.
+    (StartOnFullDisk, CoordinatorFollower),
+    (StartOnFullDisk, Ingest),
+    // A paused worker was excluded and exited, although only it had the last cut's entries.
+    (StaleMajority, Ingest),
     // A worker exited when it could not create the directory of a log.
     (EmptyFullDisk, Ingest),
+    // That worker is still rejoining, and could not do so without dialing the leader.
+    (RefusedConnections, Ingest),
 ];
 
 pub fn build_schedule() -> Vec<Step> {

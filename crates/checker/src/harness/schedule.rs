@@ -44,6 +44,9 @@ pub enum FaultKind {
     /// The same, and the disk is full from the registration on. Only the simulator has this fault.
     #[value(skip)]
     EmptyFullDisk,
+    /// The same, and the disk is full from the start. Only the simulator has this fault.
+    #[value(skip)]
+    StartOnFullDisk,
     /// A restart with an earlier copy of the data directory.
     RolledBackDisk,
     /// A restart without the end of each log.

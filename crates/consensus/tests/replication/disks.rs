@@ -22,6 +22,24 @@ async fn every_member_in_turn_recovers_from_an_empty_disk() {
 }
 
 #[tokio::test]
+async fn member_with_an_empty_disk_rejoins_a_leader_that_nobody_can_dial() {
+    let mut cluster = Cluster::start(3).await;
+    let committed = cluster.commit_entries(5).await;
+    cluster.assert_replicated(&committed).await;
+    let term = cluster.wait_for_leader().await;
+    let (leader, [emptied, other]) = (term.leader.0, cluster.get_followers(term));
+    cluster.stop_node(emptied).await;
+    cluster.roll_back_disk(emptied);
+    cluster.block_requests(emptied, leader);
+    cluster.block_requests(other, leader);
+    let group = cluster.start_node(emptied).await.unwrap();
+    wait_until("the catch-up", || group.get_status().is_caught_up).await;
+
+    cluster.stop_node(leader).await;
+    cluster.assert_replicated(&[committed, cluster.commit_entries(1).await].concat()).await;
+}
+
+#[tokio::test]
 async fn rolled_back_member_elects_no_leader_that_lacks_a_committed_entry() {
     let mut cluster = Cluster::start(3).await;
     cluster.assert_replicated(&cluster.commit_entries(5).await).await;

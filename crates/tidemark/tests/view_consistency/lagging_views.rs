@@ -95,10 +95,13 @@ async fn many_keys_of_stacked_lagging_views_are_recomputed() {
     ];
     run_statements(&client, &statements).await;
     worker.send_signal(libc::SIGSTOP);
-    query_rows(&client, "INSERT INTO scans SELECT n, n, 1 FROM generate_series(3, 200) n").await;
-    let docks = Vec::from_iter((3..131).map(|dock| dock.to_string())).join(", ");
-    let sql = format!("SELECT sum(min)::text FROM top_loads WHERE dock IN ({docks})");
-    assert_eq!(wait_for_answer(&client, &sql).await, "128");
+    query_rows(&client, "INSERT INTO scans SELECT n, n, 1 FROM generate_series(3, 600) n").await;
+    // Whether the permits run out depends on a race, so one lookup would not always show a deadlock.
+    for first_dock in [3, 150, 300, 450] {
+        let docks = Vec::from_iter((first_dock..first_dock + 128).map(|dock| dock.to_string())).join(", ");
+        let sql = format!("SELECT sum(min)::text FROM top_loads WHERE dock IN ({docks})");
+        assert_eq!(wait_for_answer(&client, &sql).await, "128");
+    }
 }
 
 #[tokio::test]

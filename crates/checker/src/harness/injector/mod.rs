@@ -237,6 +237,10 @@ impl Injector<'_> {
                 cluster.get_process(node)?.set_overloaded(false)?;
             }
             FaultKind::EmptyFullDisk => self.replace_disk_with_full_one().await?,
+            FaultKind::StartOnFullDisk => {
+                self.restart_node(FaultKind::EmptyDisk).await?;
+                Box::pin(self.inject_fault(FaultKind::FullDisk)).await?;
+            }
             FaultKind::Burst => self.inject_burst().await?,
             FaultKind::Replacement => self.replace_node().await?,
             FaultKind::Restore => self.restore_backup().await?,
