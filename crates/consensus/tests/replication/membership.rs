@@ -53,8 +53,10 @@ async fn a_replica_keeps_its_committed_entries_against_the_leader_of_another_gro
     cluster.commit_entries(10).await;
     intruder.set_members(to_node_ids(&[2, 1]), Vec::new());
     tokio::time::sleep(cluster.options.election_timeout * 4).await;
-    assert_eq!(cluster.groups[&1].get_status().voters, to_node_ids(&[1]));
+    let status = cluster.groups[&1].get_status();
+    assert_eq!((status.voters, status.storage_error), (to_node_ids(&[1]), None));
     cluster.stop_node(2).await;
+    cluster.commit_entries(1).await;
     cluster.assert_replicated(&committed).await;
 }
 
