@@ -142,6 +142,11 @@ impl Tables {
         self.tables.iter().map(|(&partition, table)| (partition, table))
     }
 
+    /// Returns the memory of the changes and the old versions of `partition`.
+    pub fn get_history_bytes(&self, partition: PartitionId) -> usize {
+        self.tables.get(&partition).map_or(0, |table| table.store.get_stats().get_history_bytes())
+    }
+
     /// Adds a partition that was loaded from a checkpoint.
     pub fn insert_table(&mut self, partition: PartitionId, table: Table) {
         self.tables.insert(partition, table);

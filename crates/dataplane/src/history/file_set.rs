@@ -102,6 +102,11 @@ impl FileSet {
         since
     }
 
+    /// Returns the latest time through which the files have every change after `since`.
+    pub fn extend_through(&self, since: Timestamp) -> Timestamp {
+        self.list_changes_from(since + 1).last().map_or(since, |(_, times)| times.end - 1)
+    }
+
     fn count_snapshots_through(&self, timestamp: Timestamp) -> usize {
         self.snapshots.partition_point(|file| file.extent.get_last_timestamp() <= timestamp)
     }

@@ -4,6 +4,7 @@ mod budget;
 mod eviction;
 mod maintenance;
 mod replica;
+mod unregistered;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -77,6 +78,7 @@ pub(crate) struct HostState {
     pub cluster: ClusterView,
     pub config: HostConfig,
     pub replicas: ArcSwap<HashMap<PartitionId, Arc<Replica>>>,
+    unregistered_stores: Mutex<unregistered::UnregisteredStores>,
     /// Admits the scans of large snapshots.
     pub snapshot_admissions: AdmissionQueue,
     pub parking_slots: Arc<Semaphore>,
@@ -150,6 +152,7 @@ impl PartitionHost {
             history_client: HistoryClient::new(cluster.clone()),
             cluster,
             replicas: ArcSwap::default(),
+            unregistered_stores: Mutex::default(),
             snapshot_admissions: AdmissionQueue::new(config.scan_threads),
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
             delayed_connections: Mutex::default(),
@@ -215,6 +218,7 @@ impl PartitionHost {
     fn register_replica(&self, replica: Replica) -> HostedPartition {
         let (id, replica) = (replica.id, Arc::new(replica));
         replica.update_indexes(&self.state.cluster.get_metadata().catalog);
+        self.state.unregistered_stores.lock().remove(&id);
         let previous = self.state.replicas.rcu(|replicas| {
             let mut replicas = HashMap::clone(replicas);
             replicas.insert(id, replica.clone());

@@ -172,8 +172,9 @@ impl Replica {
         checkpoint_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                Some(input) = inputs.next() => {
+                Some(input) = inputs.next(), if self.tables.can_apply_cut() => {
                     self.apply_input(input?).await?;
+                    self.tables.compact_if_due().await;
                     self.follow_term();
                 }
                 applied = self.tables.wait_for_bulk_write() => {

@@ -14,6 +14,9 @@ use crate::protocol::{TableReader, is_bulk_write};
 use crate::tables::{AppliedBulkWrite, CutWrites, Tables};
 use crate::worker::list_tables;
 
+/// A replay compacts after adding this much history. All logs of a worker can exceed the budget by it at once.
+const REPLAY_COMPACTION_BYTES: usize = 4 << 20;
+
 /// The tables of one replica. They are served once the replica has caught up with the cuts, so that
 /// peeks go to another replica instead of waiting for a replay.
 pub(super) struct ServedTables {
@@ -27,6 +30,10 @@ pub(super) struct ServedTables {
     /// Whether `catalog` has tables that are created after the last applied cut.
     has_future_tables: bool,
     dropped_bytes: u64,
+    /// The history that was added since the last compaction, while the tables are not served.
+    replayed_bytes: usize,
+    /// Whether the replay has built all the history that it may before the holds are known.
+    needs_holds: bool,
 }
 
 impl ServedTables {
@@ -39,6 +46,8 @@ impl ServedTables {
             catalog: None,
             has_future_tables: false,
             dropped_bytes: 0,
+            replayed_bytes: 0,
+            needs_holds: false,
         }
     }
 
@@ -65,7 +74,22 @@ impl ServedTables {
         self.registrations.clear();
         self.catalog = None;
         self.bulk_write = None;
+        self.replayed_bytes = tables.iter().map(|(partition, _)| tables.get_history_bytes(partition)).sum();
         self.tables = tables;
+    }
+
+    /// Returns whether the next cut may be applied.
+    pub fn can_apply_cut(&self) -> bool {
+        !self.needs_holds || self.context.worker.host.are_holds_known()
+    }
+
+    /// Keeps the history of a replay within the holds and the budget. The host does that for served tables.
+    pub async fn compact_if_due(&mut self) {
+        if !self.is_served() && self.replayed_bytes >= REPLAY_COMPACTION_BYTES {
+            let stores = self.tables.iter().map(|(partition, table)| (partition, table.store.clone())).collect();
+            self.needs_holds = !self.context.worker.host.compact_unregistered(stores).await;
+            self.replayed_bytes = 0;
+        }
     }
 
     /// Applies the `writes` of the cut at `timestamp`. The local metadata covers that cut, so a table
@@ -100,7 +124,11 @@ impl ServedTables {
             self.tables.attach_partitions(applied);
         }
         for (&partition, writes) in &writes {
+            let previous_bytes = (!self.is_served()).then(|| self.tables.get_history_bytes(partition));
             self.tables.apply_writes(partition, timestamp, writes);
+            if let Some(previous_bytes) = previous_bytes {
+                self.replayed_bytes += self.tables.get_history_bytes(partition).saturating_sub(previous_bytes);
+            }
         }
     }
 

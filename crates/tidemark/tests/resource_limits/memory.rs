@@ -1,4 +1,6 @@
-//! The caches of plans and of log entries.
+//! Caches, and memory that grows with a log or with the number of views, reads or subscribers.
+
+mod replays;
 
 use crate::common::{TestCluster, query_rows, wait_until};
 use crate::read_process_status;
