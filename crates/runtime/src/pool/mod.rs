@@ -20,6 +20,7 @@ mod worker;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 pub use admission::{Admission, AdmissionQueue};
@@ -73,6 +74,8 @@ struct Pool {
     slot_sets: [SlotSet; 2],
     job_permits: [Semaphore; 2],
     deferred_writes: DeferredWrites,
+    /// The stack of each new thread. A test raises it, so that the system refuses threads.
+    stack_bytes: AtomicUsize,
 }
 
 static POOL: ProcessLocal<OnceLock<&'static Pool>> = ProcessLocal::new(OnceLock::new);
@@ -84,6 +87,7 @@ impl Pool {
             slot_sets: Priority::ALL.map(|_| SlotSet::new(&config)),
             job_permits: Priority::ALL.map(|_| Semaphore::new(MAX_STARTED_JOB_COUNT)),
             deferred_writes: DeferredWrites::default(),
+            stack_bytes: AtomicUsize::new(worker::STACK_BYTES),
             config,
         }));
         Priority::ALL.into_iter().for_each(|priority| worker::start_first_thread(pool, priority));

@@ -68,6 +68,8 @@ struct State {
     standby: Standby,
     /// Includes the threads that are starting.
     spare_count: usize,
+    /// Whether the start of a spare thread has failed and must be repeated.
+    has_refused_start: bool,
     /// The signal of each idle thread. The latest is woken first: its stack and its allocator's pages are
     /// still in the cache, and the threads that a burst has added can expire.
     idle_signals: Vec<Arc<Condvar>>,
@@ -139,6 +141,7 @@ pub(super) struct Assignment {
 pub(super) struct SlotSet {
     state: Mutex<State>,
     standby_signal: Condvar,
+    refusal_signal: Condvar,
 }
 
 impl SlotSet {
@@ -154,11 +157,12 @@ impl SlotSet {
             suspended_count: 0,
             standby: Standby::Vacant,
             spare_count: 0,
+            has_refused_start: false,
             idle_signals: Vec::new(),
             last_grant_at: now,
             last_growth_at: now,
         };
-        Self { state: Mutex::new(state), standby_signal: Condvar::new() }
+        Self { state: Mutex::new(state), standby_signal: Condvar::new(), refusal_signal: Condvar::new() }
     }
 
     pub fn submit_poll(&self, runnable: Runnable) {
@@ -194,7 +198,17 @@ impl SlotSet {
 
     /// Undoes [`Self::reserve_spare_thread`].
     pub fn cancel_spare_thread(&self) {
-        self.state.lock().spare_count -= 1;
+        let mut state = self.state.lock();
+        state.spare_count -= 1;
+        state.has_refused_start = true;
+        self.refusal_signal.notify_one();
+    }
+
+    /// Waits until [`Self::cancel_spare_thread`] has been called since the last return.
+    pub fn wait_for_refused_start(&self) {
+        let mut state = self.state.lock();
+        self.refusal_signal.wait_while(&mut state, |state| !state.has_refused_start);
+        state.has_refused_start = false;
     }
 
     /// Waits, as a spare thread, for a poll and a slot. Returns `None` if the thread should end.

@@ -128,3 +128,19 @@ async fn a_task_uses_the_timers_of_its_spawner_and_outlives_a_detached_handle() 
     spawn_task(TaskControl::new(Priority::Foreground), send_later).detach();
     assert_eq!(receiver.await, Ok(7));
 }
+
+#[test]
+fn the_pool_recovers_after_the_system_has_refused_threads() {
+    let pool = start_pool(1, QUOTA);
+    // No address space has room for this.
+    pool.stack_bytes.store(1 << 60, Ordering::Relaxed);
+    let move_to_background = async {
+        charge_work(2 * QUOTA);
+        is_foreground()
+    };
+    assert!(!wait_for(Task::spawn(pool, TaskControl::new(Priority::Foreground), move_to_background)));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let _task = Task::spawn(pool, TaskControl::new(Priority::Foreground), async move { sender.send(is_foreground()) });
+    pool.stack_bytes.store(worker::STACK_BYTES, Ordering::Relaxed);
+    assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(20)), Ok(true));
+}

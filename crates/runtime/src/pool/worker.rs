@@ -2,12 +2,15 @@
 //!
 //! An unprivileged thread cannot raise its priority, and a new thread inherits that of its creator. So a thread whose poll
 //! moves to the background stays there, and each priority keeps a spare thread, which starts its own successor.
+//! If the system refuses that thread, all others can move to the background or wait for queued jobs. So each priority
+//! also has a thread that runs no poll, and only repeats refused starts.
 //!
 //! Deferred writes are flushed when a thread starts or stops taking polls, before the last queued poll, because no
 //! standby follows that one, and after each [`QUOTA`] of work.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidemark_repr::work::{self, QUOTA, Supervisor, Work};
@@ -19,7 +22,10 @@ use super::{Pool, Priority, TaskControl};
 use crate::thread;
 
 /// Plans and expressions are evaluated by nested calls, and the binder's nesting limit is sized for this stack.
-const STACK_BYTES: usize = 32 << 20;
+pub(super) const STACK_BYTES: usize = 32 << 20;
+
+/// The delay before a refused thread is started again. It is short beside a statement's timeout.
+const START_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What a poll costs apart from its charges. Most of it is cache misses on the task's state.
 const POLL_WORK: Work = 5_000;
@@ -31,13 +37,23 @@ fn get_thread_name(priority: Priority) -> &'static str {
     }
 }
 
-/// Starts the thread from which all others of `priority` descend.
+/// Starts the two threads from which all others of `priority` descend.
 pub(super) fn start_first_thread(pool: &'static Pool, priority: Priority) {
     let thread_priority = match priority {
         Priority::Foreground => pool.config.foreground_priority,
         Priority::Background => pool.config.background_priority,
     };
     start_spare_thread(pool, priority, move || thread_priority.apply_to_current_thread());
+    let retry_starts = move || {
+        thread_priority.apply_to_current_thread();
+        loop {
+            pool.get_slots(priority).wait_for_refused_start();
+            thread::sleep(START_RETRY_DELAY);
+            start_spare_thread(pool, priority, || ());
+        }
+    };
+    let builder = thread::Builder::new().name("thread-starter".into());
+    builder.spawn(retry_starts).expect("cannot start the CPU pool; raise the limit on processes");
 }
 
 /// Starts a thread that first calls `initialize`, unless `priority` has a spare one.
@@ -50,7 +66,9 @@ fn start_spare_thread(pool: &'static Pool, priority: Priority, initialize: impl 
         initialize();
         Worker::new(pool, priority).run_assignments();
     };
-    let builder = thread::Builder::new().name(get_thread_name(priority).into()).stack_size(STACK_BYTES);
+    let builder = thread::Builder::new()
+        .name(get_thread_name(priority).into())
+        .stack_size(pool.stack_bytes.load(Ordering::Relaxed));
     if let Err(error) = builder.spawn(run_thread) {
         tracing::error!(%error, "cannot start a thread of the CPU pool; raise the limit on processes");
         pool.get_slots(priority).cancel_spare_thread();
