@@ -10,6 +10,7 @@
 use std::sync::Arc;
 
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::limits::RowCount;
 use tidemark_repr::memory::MemoryAccount;
 use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{
@@ -104,11 +105,13 @@ pub(crate) struct Node {
     /// Only later nodes.
     pub consumers: Vec<Edge>,
     received_count: u32,
+    /// The size of all inputs together.
+    row_count: RowCount,
 }
 
 impl Node {
     pub fn new(operator: impl Operator + 'static) -> Self {
-        Self { operator: Box::new(operator), consumers: Vec::new(), received_count: 0 }
+        Self { operator: Box::new(operator), consumers: Vec::new(), received_count: 0, row_count: RowCount::default() }
     }
 }
 
@@ -119,6 +122,8 @@ pub(crate) struct Step {
     pub rows: RowBatchBuilder,
     pub sink: Option<ChunkSink>,
     pub errors: HashMap<SqlError, Diff>,
+    /// The size of the result, and of all errors, since the first step.
+    pub row_count: RowCount,
     pub limits: Limits,
     /// The account of the whole dataflow, which its shards share.
     pub memory: Arc<MemoryAccount>,
@@ -131,6 +136,7 @@ impl Step {
             rows: RowBatchBuilder::new(),
             sink: None,
             errors: HashMap::default(),
+            row_count: RowCount::default(),
             limits: Limits::default(),
             memory,
         }
@@ -138,6 +144,7 @@ impl Step {
 
     #[inline]
     fn push_result(&mut self, row: &RowRef, diff: Diff) -> SqlResult<()> {
+        self.row_count.add_diff(diff)?;
         self.rows.push(row, diff);
         self.limits.check_usage(self.rows.get_byte_size())?;
         match &mut self.sink {
@@ -173,6 +180,7 @@ impl Output<'_> {
     #[inline]
     fn push_to_node(&mut self, node_index: usize, port: usize, row: &RowRef, diff: Diff) -> SqlResult<()> {
         let (node, mut output) = self.split_at_node(node_index);
+        node.row_count.add_diff(diff)?;
         node.operator.push_row(port, row, diff, &mut output)?;
         *node.received_count = node.received_count.wrapping_add(1);
         if node.received_count.is_multiple_of(LIMIT_CHECK_INTERVAL) {
@@ -198,7 +206,11 @@ impl Output<'_> {
             first_node_index: node_index + 1,
             step: self.step,
         };
-        let node = ActiveNode { operator: &mut *node.operator, received_count: &mut node.received_count };
+        let node = ActiveNode {
+            operator: &mut *node.operator,
+            received_count: &mut node.received_count,
+            row_count: &mut node.row_count,
+        };
         (node, output)
     }
 
@@ -215,6 +227,7 @@ impl Output<'_> {
     #[cold]
     pub fn emit_error(&mut self, error: SqlError, diff: Diff) -> SqlResult<()> {
         charge_rows(1);
+        self.step.row_count.add_diff(diff)?;
         *self.step.errors.entry(error).or_default() += diff;
         self.check_limits(0)
     }
@@ -236,4 +249,5 @@ impl Output<'_> {
 struct ActiveNode<'a> {
     operator: &'a mut dyn Operator,
     received_count: &'a mut u32,
+    row_count: &'a mut RowCount,
 }

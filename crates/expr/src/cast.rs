@@ -6,12 +6,12 @@ use tidemark_repr::datetime::{
 };
 use tidemark_repr::{
     Arena, Datum, Interval, Numeric, ScalarType, SqlError, SqlResult, SqlState, TimeZone, apply_modifier,
-    check_integer, jsonb, parse_text, to_text,
+    check_integer, jsonb, parse_text, try_to_text,
 };
 
 use crate::builtin::arithmetic::narrow_float;
 use crate::builtin::datetime::convert_to_instant;
-use crate::builtin::report_invalid_parameter;
+use crate::builtin::{build_array, check_value_size, report_invalid_parameter};
 use crate::cost::charge_call;
 use crate::{Function, ScalarExpr};
 
@@ -144,7 +144,10 @@ impl Cast {
     pub fn can_fail(&self) -> bool {
         use ScalarType::*;
         let is_widening = self.from.is_integer() && matches!(self.to, Numeric(None) | Float4 | Float8);
-        !is_widening && !matches!((self.from, self.to), (_, Text | Char(None)) | (Jsonb, Json))
+        // The text of these can exceed the size of a value.
+        let has_long_text = matches!(self.from, Record | Bytea) || self.from.get_element_type().is_some();
+        let is_printing = matches!(self.to, Text | Char(None)) && !has_long_text;
+        !is_widening && !is_printing && (self.from, self.to) != (Jsonb, Json)
     }
 
     /// Converts `datum`.
@@ -163,20 +166,24 @@ impl Cast {
         let Self { from, to, zone, .. } = *self;
         let converted = match (datum, from.get_element_type(), to.get_element_type()) {
             (Datum::Null, ..) => return Ok(datum),
+            _ if let Err(error) = arena.check_row_bytes() => return Err(error),
             // Only a literal takes the unit of a bare number from the qualifier.
             _ if from.is_string() && matches!(to, ScalarType::QualifiedInterval(_)) => {
                 Self { to: ScalarType::Interval, ..*self }.apply(datum, arena)?
             }
             _ if matches!(from, ScalarType::Char(_)) && (to == ScalarType::Char(None) || !to.is_string()) => {
-                return parse_text(pad_text(datum, from, arena), to, zone, arena);
+                return parse_text(pad_text(datum, from, arena)?, to, zone, arena);
             }
             (Datum::Bool(value), ..) if to == ScalarType::Name => Datum::Text(if value { "t" } else { "f" }),
-            _ if to.is_string() || to == ScalarType::InternalChar => cast_to_text(datum, from, zone, arena),
-            (Datum::Text(text), ..) => return parse_text(text, to, zone, arena),
+            _ if to.is_string() || to == ScalarType::InternalChar => cast_to_text(datum, from, zone, arena)?,
+            // An exponent can make a parsed document 300 times as long as its text.
+            (Datum::Text(text), ..) => {
+                return parse_text(text, to, zone, arena).inspect(|parsed| charge_call(std::slice::from_ref(parsed)));
+            }
             (Datum::Array(elements), Some(from), Some(to)) => {
                 let cast = Self { from, to, ..*self };
                 let elements = elements.iter().map(|element| cast.apply(element, arena));
-                arena.store_array(elements.collect::<SqlResult<Vec<_>>>()?)
+                build_array(elements.collect::<SqlResult<Vec<_>>>()?, arena)?
             }
             (Datum::Jsonb(document), ..) => return self.convert_json(document, arena),
             (Datum::Json(text), ..) => return self.convert_json(arena.store_text(&jsonb::normalize(text)?), arena),
@@ -272,20 +279,30 @@ impl Cast {
 }
 
 /// Returns a `character` value with its padding.
-fn pad_text<'a>(datum: Datum<'a>, from: ScalarType, arena: &'a Arena) -> &'a str {
-    match (datum, from) {
+fn pad_text<'a>(datum: Datum<'a>, from: ScalarType, arena: &'a Arena) -> SqlResult<&'a str> {
+    Ok(match (datum, from) {
         (Datum::Text(text), ScalarType::Char(Some(length))) if text.chars().count() == length as usize => text,
-        _ => arena.store_text(&to_text(datum, from, TimeZone::UTC)),
-    }
+        _ => arena.store_text(&try_to_text(datum, from, TimeZone::UTC)?),
+    })
 }
 
 /// Converts to `text`. This differs from text output for `boolean` and for `character(n)`.
-pub(crate) fn cast_to_text<'a>(datum: Datum<'a>, from: ScalarType, zone: TimeZone, arena: &'a Arena) -> Datum<'a> {
-    match datum {
+pub(crate) fn cast_to_text<'a>(
+    datum: Datum<'a>,
+    from: ScalarType,
+    zone: TimeZone,
+    arena: &'a Arena,
+) -> SqlResult<Datum<'a>> {
+    Ok(match datum {
         Datum::Null | Datum::Text(_) => datum,
         Datum::PaddedText(_) => datum.as_text().into(),
         Datum::Jsonb(document) => Datum::Text(document),
+        Datum::Json(text) if from != ScalarType::Jsonb => Datum::Text(text),
         Datum::Bool(value) => Datum::Text(if value { "true" } else { "false" }),
-        _ => Datum::Text(arena.store_text(&to_text(datum, from, zone))),
-    }
+        _ => {
+            let text = try_to_text(datum, from, zone)?;
+            check_value_size(text.len())?;
+            Datum::Text(arena.store_text(&text))
+        }
+    })
 }

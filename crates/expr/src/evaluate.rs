@@ -105,6 +105,9 @@ impl<'a> Scope<'a, '_> {
                 [operand] => {
                     function.apply(std::slice::from_ref(self.borrow_operand(operand, &mut Datum::Null)?), self.arena)
                 }
+                [value, _] if let Some(elements) = expression.get_quantified_list() => {
+                    self.evaluate_quantified_list(function, value, elements)
+                }
                 [left, right] => {
                     let mut operands = [Datum::Null; 2];
                     self.evaluate_into(left, &mut operands[0])?;
@@ -153,6 +156,21 @@ impl<'a> Scope<'a, '_> {
             operands.push(self.evaluate(argument)?);
         }
         function.apply(&operands, self.arena)
+    }
+
+    /// Builds no array, so that the size of the list cannot make the comparison fail.
+    #[inline(never)]
+    fn evaluate_quantified_list(
+        &self,
+        function: &Function,
+        value: &'a ScalarExpr,
+        elements: &'a [ScalarExpr],
+    ) -> SqlResult<Datum<'a>> {
+        let value = self.evaluate(value)?;
+        charge_work(COMPARISON_WORK * elements.len() as u64);
+        let elements: SqlResult<SmallVec<[Datum<'a>; 4]>> =
+            elements.iter().map(|element| self.evaluate(element)).collect();
+        function.apply_quantified(value, elements?.into_iter(), self.arena)
     }
 
     #[inline(never)]

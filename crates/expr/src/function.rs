@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::work::{COMPARISON_WORK, charge_work};
 use tidemark_repr::{Arena, Datum, HashRange, Key, SqlError, SqlResult, compute_partition, hash_key};
 
+use crate::builtin::build_array;
 use crate::cost::charge_call;
 use crate::{Builtin, Cast};
 
@@ -145,7 +146,7 @@ impl Function {
         match self {
             Self::Any(operator) | Self::All(operator) => operator.can_fail(),
             Self::Cast(cast) => cast.can_fail(),
-            other => matches!(other, Self::Builtin(_)),
+            other => matches!(other, Self::Builtin(_) | Self::MakeArray),
         }
     }
 
@@ -164,36 +165,39 @@ impl Function {
             (Self::NullIf, [left, right]) => (left != right).then_some(*left).into(),
             (Self::Greatest, _) => non_null().reduce(|best, next| next.max(best)).into(),
             (Self::Least, _) => non_null().min().into(),
-            (Self::Any(operator), [value, array]) => operator.apply_quantified(*value, *array, true, arena)?,
-            (Self::All(operator), [value, array]) => operator.apply_quantified(*value, *array, false, arena)?,
+            (Self::Any(_) | Self::All(_), [_, Datum::Null]) => Datum::Null,
+            (Self::Any(_) | Self::All(_), [value, Datum::Array(elements)]) => {
+                self.apply_quantified(*value, elements.iter(), arena)?
+            }
             (Self::AbbreviatedKey, _) => abbreviate_key(arguments, arena),
             (Self::IsInRange(range, _), _) => Datum::Bool(range.contains(hash_arguments(arguments))),
             (Self::HasHash(hashes), _) => Datum::Bool(hashes.contains(&hash_arguments(arguments))),
             (Self::MakeArray, _) => {
                 charge_call(arguments);
-                arena.store_array(arguments.iter().copied())
+                arena.check_row_bytes()?;
+                build_array(arguments.iter().copied(), arena)?
             }
             _ => return Err(report_bad_arguments(self, arguments)),
         })
     }
 
-    /// Applies this operator to `value` and each element until one result is `absorbing`.
-    fn apply_quantified<'a>(
+    /// Applies the operator of this `Any` or `All` to `value` and each of `elements`, until one decides the result.
+    pub(crate) fn apply_quantified<'a>(
         &self,
         value: Datum<'a>,
-        array: Datum<'a>,
-        absorbing: bool,
+        elements: impl Iterator<Item = Datum<'a>>,
         arena: &'a Arena,
     ) -> SqlResult<Datum<'a>> {
-        let Some(elements) = array.as_array() else {
-            return Ok(Datum::Null);
+        let (Self::Any(operator) | Self::All(operator)) = self else {
+            return Err(report_bad_arguments(self, &[value]));
         };
+        let absorbing = matches!(self, Self::Any(_));
         let mut result = Datum::Bool(!absorbing);
         for element in elements {
             charge_work(COMPARISON_WORK);
-            let outcome = match self {
+            let outcome = match &**operator {
                 Self::Compare(comparison) => comparison.apply(&value, &element),
-                _ => self.apply(&[value, element], arena)?,
+                _ => operator.apply(&[value, element], arena)?,
             };
             match outcome.as_bool() {
                 Some(outcome) if outcome == absorbing => return Ok(Datum::Bool(absorbing)),

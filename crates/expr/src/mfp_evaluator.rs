@@ -46,6 +46,8 @@ struct Program {
 pub struct MfpEvaluator {
     program: Program,
     arena: Arena,
+    /// Holds the intermediate values of one predicate, so that no predicate can make another one fail.
+    predicate_arena: Arena,
     columns: DatumBuffer,
     padded: RowPacker,
     output: RowPacker,
@@ -57,6 +59,7 @@ impl MfpEvaluator {
         Self {
             program: Program::compile(mfp),
             arena: Arena::new(),
+            predicate_arena: Arena::new(),
             columns: DatumBuffer::default(),
             padded: RowPacker::new(),
             output: RowPacker::new(),
@@ -94,10 +97,10 @@ impl MfpEvaluator {
         let mut columns = self.columns.take();
         columns.resize(program.column_count, Datum::Null);
         let mut cursor = Cursor::new(row);
-        let result = match program
-            .run_stages(&mut columns, &self.arena, |column, target| cursor.decode_column(column, target))
-        {
-            Ok(true) => Ok(Some(program.write_row(cursor, &columns, &mut self.output))),
+        let result = match program.run_stages(&mut columns, &self.arena, &mut self.predicate_arena, |column, target| {
+            cursor.decode_column(column, target)
+        }) {
+            Ok(true) => program.write_row(cursor, &columns, &mut self.output).map(Some),
             other => other.map(|_| None),
         };
         self.columns.restore(columns);
@@ -115,16 +118,23 @@ impl MfpEvaluator {
         self.arena.reset();
         let mut columns = self.columns.take();
         columns.resize(program.column_count, Datum::Null);
-        let is_accepted = program.run_stages(&mut columns, &self.arena, |column, target| *target = get_input(column));
+        let mut is_accepted =
+            program.run_stages(&mut columns, &self.arena, &mut self.predicate_arena, |column, target| {
+                *target = get_input(column)
+            });
         if matches!(is_accepted, Ok(true)) {
             let Mfp { projection, input_arity, .. } = &program.mfp;
-            self.output.pack(
-                projection.iter().map(
-                    |&column| {
-                        if column < *input_arity { get_input(column) } else { columns[column] }
-                    },
-                ),
-            );
+            self.output.clear();
+            is_accepted = self
+                .output
+                .try_extend(
+                    projection.iter().map(
+                        |&column| {
+                            if column < *input_arity { get_input(column) } else { columns[column] }
+                        },
+                    ),
+                )
+                .map(|()| true);
         }
         self.columns.restore(columns);
         Ok(is_accepted?.then_some(self.output.as_row()))
@@ -198,28 +208,36 @@ impl Program {
         &'a self,
         columns: &mut [Datum<'a>],
         arena: &'a Arena,
+        predicate_arena: &mut Arena,
         mut load_input: impl FnMut(usize, &mut Datum<'a>),
     ) -> SqlResult<bool> {
         for stage in &self.stages {
             for &column in &stage.decoded {
                 load_input(column, &mut columns[column]);
             }
-            match self.run_stage(stage, columns, arena) {
+            match self.run_stage(stage, columns, arena, predicate_arena) {
                 Ok(true) => {}
                 Ok(false) => return Ok(false),
-                Err(error) => return self.confirm_error(error, columns, arena, &mut load_input),
+                Err(error) => return self.confirm_error(error, columns, &mut load_input),
             }
         }
         Ok(true)
     }
 
     #[inline]
-    fn run_stage<'a>(&'a self, stage: &'a Stage, columns: &mut [Datum<'a>], arena: &'a Arena) -> SqlResult<bool> {
+    fn run_stage<'a>(
+        &'a self,
+        stage: &'a Stage,
+        columns: &mut [Datum<'a>],
+        arena: &'a Arena,
+        predicate_arena: &mut Arena,
+    ) -> SqlResult<bool> {
         for &column in &stage.mapped {
             columns[column] = self.evaluate_column(column, columns, arena)?;
         }
+        predicate_arena.reset();
         match &stage.predicate {
-            Some(predicate) => predicate.evaluate_predicate(columns, arena),
+            Some(predicate) => predicate.evaluate_predicate(columns, predicate_arena),
             None => Ok(true),
         }
     }
@@ -238,10 +256,8 @@ impl Program {
         &'a self,
         error: SqlError,
         columns: &mut [Datum<'a>],
-        arena: &'a Arena,
         load_input: &mut dyn FnMut(usize, &mut Datum<'a>),
     ) -> SqlResult<bool> {
-        let mut failed_columns = BTreeSet::new();
         for stage in &self.stages {
             let Some(predicate) = &stage.predicate else {
                 break;
@@ -249,25 +265,31 @@ impl Program {
             for &column in &stage.decoded {
                 load_input(column, &mut columns[column]);
             }
-            for &column in &stage.mapped {
-                match self.evaluate_column(column, columns, arena) {
-                    Ok(datum) => columns[column] = datum,
-                    Err(_) => drop(failed_columns.insert(column)),
-                }
-            }
-            if self.mfp.add_dependencies(predicate.list_columns()).is_disjoint(&failed_columns)
-                && predicate.evaluate(columns, arena).is_ok_and(|datum| !datum.is_true())
-            {
+            if self.evaluate_separately(predicate, columns).is_ok_and(|is_true| !is_true) {
                 return Ok(false);
             }
         }
         Err(error)
     }
 
+    /// Evaluates `predicate` and the mapped columns that it needs in new arenas, which other columns have not filled.
+    fn evaluate_separately(&self, predicate: &ScalarExpr, input_columns: &[Datum<'_>]) -> SqlResult<bool> {
+        let (arena, mut columns) = (Arena::new(), input_columns.to_vec());
+        for &column in self.mfp.add_dependencies(predicate.list_columns()).range(self.mfp.input_arity..) {
+            columns[column] = self.evaluate_column(column, &columns, &arena)?;
+        }
+        predicate.evaluate_predicate(&columns, &Arena::new())
+    }
+
     #[inline]
-    fn write_row<'a>(&self, mut cursor: Cursor<'a>, columns: &[Datum<'_>], output: &'a mut RowPacker) -> &'a RowRef {
+    fn write_row<'a>(
+        &self,
+        mut cursor: Cursor<'a>,
+        columns: &[Datum<'_>],
+        output: &'a mut RowPacker,
+    ) -> SqlResult<&'a RowRef> {
         if let [Output::Copied { start, count }] = self.outputs[..] {
-            return cursor.slice_columns(start, count);
+            return Ok(cursor.slice_columns(start, count));
         }
         output.clear();
         for part in &self.outputs {
@@ -275,8 +297,9 @@ impl Program {
                 Output::Copied { start, count } => output.push_row(cursor.slice_columns(start, count)),
                 Output::Mapped(column) => output.push(columns[column]),
             }
+            output.check_size()?;
         }
-        output.as_row()
+        Ok(output.as_row())
     }
 }
 

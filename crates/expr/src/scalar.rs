@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, WorkingSet};
+use tidemark_repr::work::try_retain_constant;
+use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, SqlState, WorkingSet};
 
 use crate::{Comparison, Function};
 
@@ -266,6 +267,28 @@ impl ScalarExpr {
         self.visit_mut(&mut Self::fold_root);
     }
 
+    /// Returns the list of `value operator ANY (ARRAY[list])`, which includes `IN`, or of the same with `ALL`.
+    #[inline]
+    pub(crate) fn get_quantified_list(&self) -> Option<&[Self]> {
+        let Self::Call { function: Function::Any(_) | Function::All(_), arguments } = self else { return None };
+        match arguments.last()? {
+            Self::Call { function: Function::MakeArray, arguments: elements } => Some(elements),
+            _ => None,
+        }
+    }
+
+    /// Replaces a call that has constant arguments with its result. It keeps a call whose result is too large to be kept,
+    /// and an array that is too large to be built, because a list after `IN` is evaluated without one.
+    fn fold_call(&mut self) {
+        let is_array = matches!(self, Self::Call { function: Function::MakeArray, .. });
+        match self.evaluate(&[], &Arena::new()).map(|value| Row::pack([value])) {
+            Ok(row) if try_retain_constant(row.as_bytes().len()) => *self = Self::Literal(row),
+            Ok(_) => {}
+            Err(error) if is_array && error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {}
+            Err(error) => *self = Self::Error(error),
+        }
+    }
+
     /// Folds the root of an expression whose operands are folded.
     pub(crate) fn fold_root(&mut self) {
         let is_constant = |operand: &Self| matches!(operand, Self::Literal(_) | Self::Error(_));
@@ -273,8 +296,7 @@ impl ScalarExpr {
         match self {
             Self::Call { function, arguments } => {
                 if !function.is_volatile() && arguments.iter().all(is_constant) {
-                    let arena = Arena::new();
-                    *self = self.evaluate(&[], &arena).map_or_else(Self::Error, Self::new_literal);
+                    self.fold_call();
                 } else if function.is_strict() && arguments.iter().any(is_null) {
                     *self = Self::new_null();
                 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use tidemark_repr::jsonb::{self, Kind};
-use tidemark_repr::{Arena, Column, Datum, Numeric, ScalarType, SqlResult, TimeZone};
+use tidemark_repr::{Arena, Column, Datum, Numeric, Row, RowPacker, ScalarType, SqlResult, TimeZone};
 
 use crate::builtin::array::split_by_delimiter;
 use crate::builtin::datetime::shift_datum;
@@ -13,7 +13,7 @@ use crate::builtin::json::{extract_text, get_document, require_kind};
 use crate::builtin::json_conversion::JsonType;
 use crate::builtin::pattern::split_by_regex;
 use crate::builtin::regex::Regex;
-use crate::builtin::{Call, report_invalid_parameter};
+use crate::builtin::{Call, build_array, report_invalid_parameter};
 use crate::cost::charge_call;
 use crate::overload::{Signature, select_overload};
 use crate::resolve::report_function_mismatch;
@@ -141,12 +141,7 @@ impl TableFunction {
 
     /// Calls `emit` with each result row in order, until it returns an error. The number of rows
     /// is unbounded, so `emit` enforces the caller's limits.
-    pub fn evaluate<'a>(
-        &self,
-        arguments: &[Datum<'a>],
-        arena: &'a Arena,
-        emit: &mut dyn FnMut(&[Datum<'a>]) -> SqlResult<()>,
-    ) -> SqlResult<()> {
+    pub fn evaluate<'a>(&self, arguments: &[Datum<'a>], arena: &'a Arena, emit: &mut Emit<'_>) -> SqlResult<()> {
         if *self != Self::StringToTable && arguments.iter().any(Datum::is_null) {
             return Ok(());
         }
@@ -173,7 +168,7 @@ impl TableFunction {
             }
             Self::RegexpMatches => Regex::compile(call.get_text(1)?, call.get_text_or(2, ""))?
                 .list_selected_matches(call.get_text(0)?)
-                .try_for_each(|found| emit(&[arena.store_array(found.list_captures())])),
+                .try_for_each(|found| emit(&[build_array(found.list_captures(), &Arena::new())?])),
             Self::RegexpSplitToTable => split_by_regex(&call)?.into_iter().try_for_each(|part| emit(&[part])),
             Self::StringToTable => split_by_delimiter(&call).into_iter().flatten().try_for_each(|part| emit(&[part])),
         }
@@ -187,12 +182,12 @@ impl TableFunction {
         }
     }
 
-    fn emit_elements<'a>(&self, document: &'a str, arena: &'a Arena, emit: &mut Emit<'a, '_>) -> SqlResult<()> {
+    fn emit_elements<'a>(&self, document: &'a str, arena: &'a Arena, emit: &mut Emit<'_>) -> SqlResult<()> {
         let array = require_kind(document, Kind::Array, "extract elements from")?;
         jsonb::list_elements(array).try_for_each(|element| emit(&[self.convert_json(element, arena)]))
     }
 
-    fn emit_members<'a>(&self, document: &'a str, arena: &'a Arena, emit: &mut Emit<'a, '_>) -> SqlResult<()> {
+    fn emit_members<'a>(&self, document: &'a str, arena: &'a Arena, emit: &mut Emit<'_>) -> SqlResult<()> {
         let object = require_kind(document, Kind::Object, "extract members from")?;
         jsonb::list_members(object).try_for_each(|(key, value)| {
             emit(&[arena.store_text(&key).into(), self.convert_json(value, arena)][..self.get_arity()])
@@ -201,9 +196,9 @@ impl TableFunction {
 }
 
 /// The consumer of a table function's rows.
-type Emit<'a, 'e> = dyn FnMut(&[Datum<'a>]) -> SqlResult<()> + 'e;
+type Emit<'e> = dyn FnMut(&[Datum<'_>]) -> SqlResult<()> + 'e;
 
-fn generate_series<'a>(call: &Call<'a, '_>, emit: &mut dyn FnMut(&[Datum<'a>]) -> SqlResult<()>) -> SqlResult<()> {
+fn generate_series(call: &Call<'_, '_>, emit: &mut Emit<'_>) -> SqlResult<()> {
     let (mut current, stop) = (call.get_datum(0), call.get_datum(1));
     let (step, direction) = match (current, call.get_datum(2)) {
         (_, Datum::Int(step)) => (step.into(), step.cmp(&0)),
@@ -215,11 +210,13 @@ fn generate_series<'a>(call: &Call<'a, '_>, emit: &mut dyn FnMut(&[Datum<'a>]) -
     if direction.is_eq() || call.arguments.contains(&Numeric::NAN.into()) {
         return Err(report_invalid_parameter("generate_series requires a nonzero step and arguments that are not NaN"));
     }
+    if let (Datum::Numeric(_), Datum::Numeric(step)) = (current, step) {
+        return generate_numerics(current, stop, step, direction, emit);
+    }
     while current.cmp(&stop) != direction {
         emit(&[current])?;
         let next = match (current, step) {
             (Datum::Int(value), Datum::Int(step)) => value.checked_add(step).into(),
-            (Datum::Numeric(value), Datum::Numeric(step)) => value.checked_add(step, call.arena)?.into(),
             _ => shift_datum(&Call { arguments: &[current], ..*call }, 0, call.get_interval(2)?)?,
         };
         if next.is_null() {
@@ -229,6 +226,25 @@ fn generate_series<'a>(call: &Call<'a, '_>, emit: &mut dyn FnMut(&[Datum<'a>]) -
             return Err(report_invalid_parameter(format!("generate_series does not advance beyond {current}")));
         }
         current = next;
+    }
+    Ok(())
+}
+
+/// Keeps only the current value, because each one can have over 100,000 digits.
+fn generate_numerics(
+    start: Datum<'_>,
+    stop: Datum<'_>,
+    step: Numeric<'_>,
+    direction: Ordering,
+    emit: &mut Emit<'_>,
+) -> SqlResult<()> {
+    let (mut current, mut packer) = (Row::pack([start]), RowPacker::new());
+    while let datum @ Datum::Numeric(value) = current.get_datum(0)
+        && datum.cmp(&stop) != direction
+    {
+        emit(&[datum])?;
+        packer.push(value.checked_add(step, &Arena::new())?.into());
+        current = packer.finish();
     }
     Ok(())
 }

@@ -1,9 +1,9 @@
 //! An expression for which `can_fail` is false returns a value for all arguments. Planners evaluate it on hidden rows.
 
 use tidemark_expr::{
-    CastContext, Function, ScalarExpr, list_signatures, resolve_cast, resolve_function, resolve_operator,
+    CastContext, Comparison, Function, ScalarExpr, list_signatures, resolve_cast, resolve_function, resolve_operator,
 };
-use tidemark_repr::{Arena, Datum, Row, ScalarType, TimeZone, parse_text};
+use tidemark_repr::{Arena, Datum, Row, ScalarType, SqlState, TimeZone, parse_text};
 
 /// Each type with values in text format, separated by `;`.
 const SAMPLES: &[(&str, &str)] = &[
@@ -104,4 +104,37 @@ fn a_change_of_case_may_exceed_the_size_of_other_values() {
     let text = "Ⱥ".repeat(24 << 20);
     let lower = resolve_function("lower", &[ScalarType::Text], TimeZone::UTC).unwrap().function;
     assert_eq!(lower.apply(&[Datum::Text(&text)], &Arena::new()).unwrap().as_text().unwrap().len(), 72 << 20);
+}
+
+#[test]
+fn what_can_exceed_the_size_of_a_value_is_classed_as_fallible() {
+    let (text, arena) = ("a".repeat(33 << 20), Arena::new());
+    let build_cast =
+        |from| resolve_cast(from, ScalarType::Text, CastContext::Explicit, TimeZone::UTC).unwrap().unwrap();
+    let pair = Row::pack([Datum::Text(&text); 2]);
+    for (function, arguments) in [
+        (Function::MakeArray, pair.unpack()),
+        (build_cast(ScalarType::Bytea), vec![Datum::Bytes(text.as_bytes())]),
+        (build_cast(ScalarType::TEXT_ARRAY), vec![Datum::Array(&pair)]),
+        (build_cast(ScalarType::Record), vec![Datum::Array(&pair)]),
+    ] {
+        let call = ScalarExpr::new_call(function, (0..arguments.len()).map(ScalarExpr::Column).collect());
+        assert_eq!(call.evaluate(&arguments, &arena).map(drop).unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+        assert!(call.can_fail(), "{call}");
+    }
+}
+
+#[test]
+fn an_in_list_of_any_size_is_total() {
+    let text = "a".repeat(33 << 20);
+    let list = ScalarExpr::new_call(Function::MakeArray, vec![ScalarExpr::new_literal(text.as_str()); 2]);
+    let any = Function::Any(Box::new(Function::Compare(Comparison::Eq)));
+    let mut test = ScalarExpr::new_call(any, vec![ScalarExpr::Column(0), list]);
+    test.fold();
+    assert!(test.is_leakproof());
+    for (value, expected) in
+        [(Datum::Text(&text), Datum::Bool(true)), ("b".into(), false.into()), (Datum::Null, Datum::Null)]
+    {
+        assert_eq!(test.evaluate(&[value], &Arena::new()), Ok(expected));
+    }
 }

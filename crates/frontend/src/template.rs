@@ -48,6 +48,8 @@ impl Literals<'_> {
                 return None;
             }
             packer.push(parse_text(text, scalar_type, time_zone, &arena).ok()?);
+            // A short number can have over 100,000 digits.
+            arena.check_row_bytes().ok()?;
         }
         (types.len() == self.0.len()).then(|| packer.finish())
     }

@@ -6,6 +6,7 @@ use crate::datetime::{
     DAY_US, POSTGRES_EPOCH_US, check_date, check_timestamp, is_infinite_date, is_infinite_timestamp,
     report_out_of_range,
 };
+use crate::limits::check_output_size;
 use crate::text::{apply_modifier, decode_utf8, parse_text, write_text};
 use crate::{Arena, Datum, Interval, Numeric, RowPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
 
@@ -156,9 +157,9 @@ pub fn parse_binary<'a>(bytes: &'a [u8], scalar_type: ScalarType, arena: &'a Are
     if reader.bytes.is_empty() { Ok(datum) } else { Err(reader.report_malformed()) }
 }
 
-/// Appends the binary format of `datum`, without a length prefix. NULL appends nothing.
+/// Appends the binary format of `datum`, without a length prefix. NULL appends nothing. It fails as [`write_text`] does.
 #[inline]
-pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<u8>) {
+pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<u8>) -> SqlResult<()> {
     match datum {
         Datum::Null => {}
         Datum::Bool(value) => output.push(value.into()),
@@ -173,7 +174,7 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
         Datum::Text("") if scalar_type == ScalarType::InternalChar => output.push(0),
         Datum::Text(_) | Datum::PaddedText(_) | Datum::Jsonb(_) | Datum::Json(_) => {
             output.extend((scalar_type == ScalarType::Jsonb).then_some(JSONB_VERSION));
-            write_text(datum, scalar_type, TimeZone::UTC, output);
+            write_text(datum, scalar_type, TimeZone::UTC, output)?;
         }
         Datum::Date(value) => {
             let shift = if is_infinite_date(value) { 0 } else { EPOCH_DAYS };
@@ -193,14 +194,15 @@ pub fn write_binary(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<
         Datum::Bytes(bytes) => output.extend_from_slice(bytes),
         Datum::Array(elements) => {
             match (crate::object_name::split_named_value(elements, scalar_type), scalar_type.get_element_type()) {
-                (Some((value, _)), _) => write_binary(value, scalar_type, output),
+                (Some((value, _)), _) => write_binary(value, scalar_type, output)?,
                 (_, Some(element_type)) => {
-                    write_array(elements, element_type, scalar_type != ScalarType::Int2Vector, output)
+                    write_array(elements, element_type, scalar_type != ScalarType::Int2Vector, output)?
                 }
-                (None, None) => write_record(elements, output),
+                (None, None) => write_record(elements, output)?,
             }
         }
     }
+    Ok(())
 }
 
 fn write_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
@@ -228,17 +230,18 @@ fn write_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
     }
 }
 
-fn write_with_length(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<u8>) {
+fn write_with_length(datum: Datum<'_>, scalar_type: ScalarType, output: &mut Vec<u8>) -> SqlResult<()> {
     output.extend((-1i32).to_be_bytes());
     if !datum.is_null() {
         let start = output.len();
-        write_binary(datum, scalar_type, output);
+        write_binary(datum, scalar_type, output)?;
         let length = (output.len() - start) as i32;
         output[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
+    Ok(())
 }
 
-fn write_array(elements: &RowRef, element_type: ScalarType, is_one_based: bool, output: &mut Vec<u8>) {
+fn write_array(elements: &RowRef, element_type: ScalarType, is_one_based: bool, output: &mut Vec<u8>) -> SqlResult<()> {
     let has_nulls = elements.iter().any(|element| element.is_null());
     let header = [
         u32::from(!elements.is_empty()),
@@ -249,17 +252,22 @@ fn write_array(elements: &RowRef, element_type: ScalarType, is_one_based: bool, 
     ];
     let header_length = if elements.is_empty() { 3 } else { 5 };
     output.extend(header[..header_length].iter().flat_map(|word| word.to_be_bytes()));
-    elements.iter().for_each(|element| write_with_length(element, element_type, output));
+    let start = output.len();
+    elements.iter().try_for_each(|element| {
+        write_with_length(element, element_type, output)?;
+        check_output_size(output.len() - start, elements)
+    })
 }
 
 /// Appends a record. A field without an annotation has the widest type of its datum.
-fn write_record(fields: &RowRef, output: &mut Vec<u8>) {
+fn write_record(fields: &RowRef, output: &mut Vec<u8>) -> SqlResult<()> {
     output.extend((fields.count_columns() as u32).to_be_bytes());
     for (field, annotated_type) in fields.iter().map(crate::record::unpack_field) {
         let field_type = if annotated_type == ScalarType::Unknown { infer_type(field) } else { annotated_type };
         output.extend(field_type.get_oid().to_be_bytes());
-        write_with_length(field, field_type, output);
+        write_with_length(field, field_type, output)?;
     }
+    Ok(())
 }
 
 fn infer_type(datum: Datum<'_>) -> ScalarType {

@@ -1,10 +1,12 @@
 //! Borrowed SQL values and their total order.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use crate::{Interval, Numeric, RowPacker, RowRef, WorkingSet, jsonb, key};
+use crate::limits::{MAX_EVALUATION_BYTES, check_size};
+use crate::{Interval, Numeric, RowPacker, RowRef, SqlResult, WorkingSet, jsonb, key};
 
 /// One SQL value, borrowed from a row or an [`Arena`].
 ///
@@ -212,7 +214,11 @@ impl<'a, T: Into<Datum<'a>>> From<Option<T>> for Datum<'a> {
 
 /// Storage for the variable-length values that evaluation creates. An empty arena owns no memory.
 #[derive(Debug, Default)]
-pub struct Arena(bumpalo::Bump);
+pub struct Arena {
+    chunks: bumpalo::Bump,
+    /// The size of the current row's values. Unlike that of `chunks`, it does not depend on earlier rows.
+    row_bytes: Cell<usize>,
+}
 
 impl Arena {
     /// Creates an empty arena.
@@ -223,24 +229,44 @@ impl Arena {
     /// Frees all values and keeps the largest chunk for reuse.
     #[inline]
     pub fn reset(&mut self) {
-        self.0.reset();
+        self.chunks.reset();
+        self.start_row();
+    }
+
+    /// Starts the evaluation of another row, and keeps the values of earlier ones. The caller bounds their total.
+    #[inline]
+    pub fn start_row(&self) {
+        self.row_bytes.set(0);
+    }
+
+    /// Returns the size of the values of the current row.
+    pub fn get_row_bytes(&self) -> usize {
+        self.row_bytes.get()
+    }
+
+    /// Fails with 54000 if the values of the current row exceed [`MAX_EVALUATION_BYTES`].
+    #[inline]
+    pub fn check_row_bytes(&self) -> SqlResult<()> {
+        check_size("one row's total of computed values", self.row_bytes.get(), MAX_EVALUATION_BYTES)
     }
 
     /// Returns the number of bytes that the arena holds.
     pub fn get_allocated_bytes(&self) -> usize {
-        self.0.allocated_bytes()
+        self.chunks.allocated_bytes()
     }
 
     /// Copies `text` into the arena.
     #[inline]
     pub fn store_text(&self, text: &str) -> &str {
-        self.0.alloc_str(text)
+        self.row_bytes.update(|row_bytes| row_bytes + text.len());
+        self.chunks.alloc_str(text)
     }
 
     /// Copies `bytes` into the arena.
     #[inline]
     pub fn store_bytes(&self, bytes: &[u8]) -> &[u8] {
-        self.0.alloc_slice_copy(bytes)
+        self.row_bytes.update(|row_bytes| row_bytes + bytes.len());
+        self.chunks.alloc_slice_copy(bytes)
     }
 
     /// Copies `row` into the arena.

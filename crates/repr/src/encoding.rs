@@ -204,6 +204,13 @@ pub(crate) fn split_datum<'a>(input: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
     Some((tag, payload))
 }
 
+/// Lists the columns of `row` that are arrays or records, without decoding the others.
+pub(crate) fn list_arrays(row: &RowRef) -> impl Iterator<Item = &RowRef> {
+    let mut input = row.as_bytes();
+    std::iter::from_fn(move || split_datum(&mut input))
+        .filter_map(|(tag, payload)| (tag == ARRAY).then_some(RowRef::from_bytes(payload)))
+}
+
 /// Sign-extends 1 to 8 little-endian bytes with at most three loads.
 #[inline(always)]
 fn read_signed(payload: &[u8]) -> Option<i64> {

@@ -13,6 +13,7 @@ pub mod hash;
 mod id;
 pub mod jsonb;
 mod key;
+pub mod limits;
 mod located_rows;
 pub mod memory;
 mod numeric;
@@ -47,7 +48,7 @@ pub use row::{Datums, Row, RowPacker, RowRef};
 pub use scalar_type::{Column, ElementType, ScalarType, TYPE_DESCRIPTORS, TypeDescriptor};
 pub use text::{
     apply_modifier, check_integer, decode_hex, decode_utf8, encode_hex, parse_text, report_integer_overflow, to_text,
-    write_text,
+    try_to_text, write_text,
 };
 
 /// Milliseconds on the single timeline of a deployment.

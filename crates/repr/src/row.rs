@@ -12,6 +12,7 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{read_datum, read_datum_into, split_datum, write_datum};
+use crate::limits::{MAX_ROW_BYTES, check_size};
 use crate::short_bytes::{append_bytes, are_bytes_equal};
 use crate::small_bytes::{SmallBytes, compare_through_deref};
 use crate::{Datum, SqlError, SqlResult, WorkingSet};
@@ -275,6 +276,22 @@ impl RowPacker {
         for datum in datums {
             self.push(datum);
         }
+    }
+
+    /// Appends computed columns, which can repeat a large value, and stops as soon as the row is too large.
+    #[inline]
+    pub fn try_extend<'a>(&mut self, datums: impl IntoIterator<Item = Datum<'a>>) -> SqlResult<()> {
+        for datum in datums {
+            self.push(datum);
+            self.check_size()?;
+        }
+        Ok(())
+    }
+
+    /// Fails with 54000 if the row exceeds [`MAX_ROW_BYTES`].
+    #[inline]
+    pub fn check_size(&self) -> SqlResult<()> {
+        check_size("row", self.0.len(), MAX_ROW_BYTES)
     }
 
     /// Appends all columns of `row` by copying its bytes.

@@ -47,6 +47,12 @@ pub const INLINE_QUOTA: Work = QUOTA / 4;
 /// Larger charges all have the same effect. The cap keeps sums of charges from overflowing.
 const MAX_CHARGE: Work = 1 << 30;
 
+/// The size of the constants from which a computation keeps no further large one. It is that of two of the largest values.
+const MAX_CONSTANT_BYTES: usize = 2 * crate::limits::MAX_VALUE_BYTES;
+
+/// A constant of at most this size needs no more memory than the call that it replaces.
+const SMALL_CONSTANT_BYTES: usize = 256;
+
 /// Schedules the computation of one thread.
 pub trait Supervisor {
     /// Waits until the computation, which has used `used_work` so far, may use another [`QUOTA`]. Returns false to
@@ -81,17 +87,25 @@ struct Meter {
     limit: Cell<Work>,
     /// Whether the quota is that of [`try_within_quota`].
     is_final: Cell<bool>,
+    /// The sum that [`try_retain_constant`] has allowed. It is `None` outside a supervised or interruptible computation.
+    constant_bytes: Cell<Option<usize>>,
 }
 
 impl Meter {
     const fn new_unlimited() -> Self {
-        Self { used_work: Cell::new(0), limit: Cell::new(Work::MAX), is_final: Cell::new(false) }
+        Self {
+            used_work: Cell::new(0),
+            limit: Cell::new(Work::MAX),
+            is_final: Cell::new(false),
+            constant_bytes: Cell::new(None),
+        }
     }
 
     fn swap(&self, other: &Self) {
         self.used_work.swap(&other.used_work);
         self.limit.swap(&other.limit);
         self.is_final.swap(&other.is_final);
+        self.constant_bytes.swap(&other.constant_bytes);
     }
 
     fn compute_limit(&self, quota: Work) -> Work {
@@ -147,6 +161,16 @@ pub fn sort_with_charges(items: &mut [impl Ord]) {
         charge_work(COMPARISON_WORK);
         left.cmp(right)
     });
+}
+
+/// Returns whether the enclosing computation may keep another folded constant of `byte_count` bytes, and counts it if so.
+pub fn try_retain_constant(byte_count: usize) -> bool {
+    byte_count <= SMALL_CONSTANT_BYTES
+        || METER.with(|meter| {
+            let retained_bytes = meter.constant_bytes.get();
+            meter.constant_bytes.set(retained_bytes.map(|sum| sum.saturating_add(byte_count)));
+            retained_bytes.is_none_or(|sum| sum < MAX_CONSTANT_BYTES)
+        })
 }
 
 /// Returns the work of the enclosing [`run_supervised`] so far.
@@ -220,7 +244,9 @@ pub fn run_without_waiting<T>(compute: impl FnOnce() -> T) -> T {
 pub fn run_interruptibly<T>(interrupt: Arc<dyn Interrupt>, compute: impl FnOnce() -> T) -> Option<T> {
     METER.with(|meter| meter.limit.set(meter.limit.get().min(meter.compute_limit(QUOTA))));
     let outer_interrupt = OBSERVERS.with_borrow_mut(|observers| observers.interrupt.replace(interrupt));
+    let outer_constant_bytes = METER.with(|meter| meter.constant_bytes.replace(Some(0)));
     scopeguard::defer! {
+        METER.with(|meter| meter.constant_bytes.set(outer_constant_bytes));
         OBSERVERS.with_borrow_mut(|observers| observers.interrupt = outer_interrupt);
     }
     catch_stop(Stop::Interrupted, compute)
@@ -239,7 +265,10 @@ pub fn inherit_interrupt<T>(compute: impl FnOnce() -> T + Send) -> impl FnOnce()
 pub fn run_supervised<T>(supervisor: Rc<dyn Supervisor>, compute: impl FnOnce() -> T) -> (T, Work) {
     suspend_metering(|| {
         OBSERVERS.with_borrow_mut(|observers| observers.supervisor = Some(supervisor));
-        METER.with(|meter| meter.limit.set(QUOTA));
+        METER.with(|meter| {
+            meter.limit.set(QUOTA);
+            meter.constant_bytes.set(Some(0));
+        });
         measure_work(compute)
     })
 }

@@ -129,7 +129,7 @@ proptest! {
         prop_assert_eq!(TimeZone::parse(&zone.to_string()), Ok(zone));
         let text = to_text(row.get_datum(0), scalar_type, zone);
         prop_assert_eq!(&Row::pack([parse_text(&text, scalar_type, zone, &arena)?]), &row);
-        write_binary(row.get_datum(0), scalar_type, &mut bytes);
+        write_binary(row.get_datum(0), scalar_type, &mut bytes)?;
         prop_assert_eq!(&Row::pack([parse_binary(&bytes, scalar_type, &arena)?]), &row);
     }
 

@@ -128,6 +128,7 @@ impl<'a> SlidingAggregate<'a> {
         function.order.extend(is_ordered.then_some(SortDirection { descending: false, nulls_first: false }));
         let evaluate_arguments = |(row, index): (&InputRow<'a>, i64)| {
             charge_rows(1);
+            arena.start_row();
             let mut columns = row.columns.clone();
             let range = append_arguments(aggregate, &mut columns, arena)?;
             let sort_key = is_ordered.then_some(Datum::Int(index));

@@ -3,6 +3,7 @@
 use tidemark_expr::{Accumulator, AggregateExpr, ColumnOrder, MfpEvaluator, ScalarExpr};
 use tidemark_protocol::peek::{PeekPlan, Reduction};
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::limits::RowCount;
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Diff, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError,
@@ -253,10 +254,12 @@ struct Aggregation {
     arguments: DatumBuffer,
     key: KeyPacker,
     group_row: RowPacker,
+    row_count: RowCount,
 }
 
 impl Aggregation {
     fn push_row(&mut self, row: &RowRef, count: Diff) -> SqlResult<()> {
+        self.row_count.add_diff(count)?;
         self.arena.reset();
         let (mut columns, mut arguments) = (self.columns.take(), self.arguments.take());
         columns.extend(row);

@@ -24,7 +24,17 @@ pub(super) struct LimitExceeded;
 /// Returns whether `mfp` may take long for a small input.
 pub(super) fn has_builtin(mfp: &Mfp) -> bool {
     let is_builtin = |scalar: &ScalarExpr| {
-        matches!(scalar, ScalarExpr::Call { function: Function::Builtin(_) | Function::Any(_) | Function::All(_), .. })
+        matches!(
+            scalar,
+            ScalarExpr::Call {
+                function: Function::Builtin(_)
+                    | Function::Cast(_)
+                    | Function::MakeArray
+                    | Function::Any(_)
+                    | Function::All(_),
+                ..
+            }
+        )
     };
     mfp.list_scalars().any(|scalar| scalar.contains(is_builtin))
 }
@@ -40,7 +50,9 @@ impl Program {
     fn compile(mfp: Mfp) -> Self {
         let is_projection = mfp.predicates.is_empty()
             && mfp.padding.is_empty()
-            && mfp.projection.iter().all(|column| *column < mfp.input_arity);
+            && mfp.projection.iter().all(|column| *column < mfp.input_arity)
+            // Repeating a column can make a row too large, which only the evaluator checks.
+            && std::collections::BTreeSet::from_iter(&mfp.projection).len() == mfp.projection.len();
         if !is_projection {
             let has_builtin = has_builtin(&mfp);
             return Self::Evaluate { evaluator: Box::new(MfpEvaluator::new(mfp)), has_builtin };

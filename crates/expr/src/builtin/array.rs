@@ -1,9 +1,9 @@
 //! Functions of one-dimensional arrays, whose subscripts start at 1.
 
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Datum, RowRef, ScalarType, SqlResult, to_text};
+use tidemark_repr::{Datum, RowRef, ScalarType, SqlResult, try_to_text};
 
-use super::{Call, Definition, check_value_size, define, define_nullable};
+use super::{Call, Definition, build_array, check_value_size, define, define_nullable};
 use crate::cost::charge_bytes;
 
 pub(super) const TABLE: &[Definition] = &[
@@ -76,7 +76,7 @@ fn replace_elements<'a>(call: &Call<'a, '_>, replacement: Option<Datum<'a>>) -> 
     let match_count = array.iter().filter(|element| *element == call.get_datum(1)).count();
     check_value_size(match_count.saturating_mul(tidemark_repr::Row::pack(replacement).as_bytes().len()))?;
     let replace = |element| if element == call.get_datum(1) { replacement } else { Some(element) };
-    Ok(call.arena.store_array(array.iter().filter_map(replace)))
+    build_array(array.iter().filter_map(replace), call.arena)
 }
 
 /// Tests for each element of the argument `inner` whether the argument `outer` contains it.
@@ -98,10 +98,10 @@ fn join_elements<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
     };
     let element_type = call.get_type(0).get_element_type().unwrap_or(ScalarType::Unknown);
     let format_element = |element: Datum<'_>| match element {
-        Datum::Null => call.get_datum(2).as_text().map(str::to_owned),
-        _ => Some(to_text(element, element_type, call.zone)),
+        Datum::Null => call.get_datum(2).as_text().map(|text| Ok(text.to_owned())),
+        _ => Some(try_to_text(element, element_type, call.zone)),
     };
-    call.join_texts(array.iter().filter_map(format_element), separator)
+    call.try_join_texts(array.iter().filter_map(format_element), separator)
 }
 
 /// Splits the first argument at the second, or into characters if that is NULL.
@@ -118,5 +118,5 @@ pub(crate) fn split_by_delimiter<'a>(call: &Call<'a, '_>) -> Option<Vec<Datum<'a
 }
 
 fn split_to_array<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    Ok(split_by_delimiter(call).map(|parts| call.arena.store_array(parts)).into())
+    split_by_delimiter(call).map_or(Ok(Datum::Null), |parts| build_array(parts, call.arena))
 }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use tidemark_repr::jsonb::{self, Kind, get_kind, list_elements, list_members};
 use tidemark_repr::{Arena, Datum, ScalarType, SqlResult};
 
-use super::json_conversion::{JsonType, Spacing};
+use super::json_conversion::{JsonType, Spacing, collect_elements, collect_members};
 use super::{Call, Definition, define, define_nullable, report_invalid_parameter};
 use crate::cost::charge_bytes;
 
@@ -154,7 +154,7 @@ fn convert_only_argument<'a>(call: &Call<'a, '_>, json_type: JsonType) -> SqlRes
 
 fn build_array_of_arguments<'a>(call: &Call<'a, '_>, json_type: JsonType) -> SqlResult<Datum<'a>> {
     let elements = (0..call.arguments.len()).map(|index| convert_argument(call, index, json_type));
-    json_type.store_document(&json_type.build_array(elements.collect::<SqlResult<_>>()?, Spacing::Spaced), call.arena)
+    json_type.store_document(&json_type.build_array(collect_elements(elements)?, Spacing::Spaced), call.arena)
 }
 
 fn build_object_of_arguments<'a>(call: &Call<'a, '_>, json_type: JsonType, spacing: Spacing) -> SqlResult<Datum<'a>> {
@@ -165,7 +165,7 @@ fn build_object_of_arguments<'a>(call: &Call<'a, '_>, json_type: JsonType, spaci
         let key = JsonType::convert_key(call.get_datum(index), call.get_type(index), call.zone)?;
         Ok((key, convert_argument(call, index + 1, json_type)?))
     });
-    json_type.store_document(&json_type.build_object(members.collect::<SqlResult<_>>()?, spacing), call.arena)
+    json_type.store_document(&json_type.build_object(collect_members(members)?, spacing), call.arena)
 }
 
 fn strip_nulls(document: &str, json_type: JsonType) -> String {

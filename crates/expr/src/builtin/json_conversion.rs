@@ -1,9 +1,11 @@
 //! Conversion of SQL values to `json` and `jsonb`, for functions and aggregates.
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{Arena, Datum, RowRef, ScalarType, SqlResult, TimeZone, jsonb, record, to_text};
+use tidemark_repr::work::charge_work;
+use tidemark_repr::{Arena, Datum, RowRef, ScalarType, SqlResult, TimeZone, jsonb, record, try_to_text};
 
 use super::{check_value_size, report_invalid_parameter};
+use crate::cost::{CALL_WORK, charge_bytes};
 
 /// One of the two JSON types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,6 +46,7 @@ impl JsonType {
     /// Checks the limits of a new `document` and copies it into `arena`.
     pub(super) fn store_document<'a>(self, document: &str, arena: &'a Arena) -> SqlResult<Datum<'a>> {
         check_value_size(document.len())?;
+        charge_bytes(document.len());
         jsonb::check_depth(document)?;
         Ok(self.wrap_document(Some(arena.store_text(document))))
     }
@@ -67,14 +70,14 @@ impl JsonType {
 
     /// Implements `to_json` and `to_jsonb`.
     pub(super) fn convert_value(self, datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone) -> SqlResult<String> {
-        let format_text = || to_text(datum, scalar_type, zone);
+        let format_text = || try_to_text(datum, scalar_type, zone);
         Ok(match datum {
             Datum::Null => "null".to_owned(),
             Datum::Bool(value) => value.to_string(),
             Datum::Json(text) if self == Self::Jsonb => jsonb::normalize(text)?,
-            Datum::Json(_) | Datum::Jsonb(_) => format_text(),
+            Datum::Json(_) | Datum::Jsonb(_) => format_text()?,
             Datum::Int(_) | Datum::Float(_) | Datum::Numeric(_) if !scalar_type.is_oid() => {
-                let text = format_text();
+                let text = format_text()?;
                 match (jsonb::normalize(&text), self) {
                     (Ok(normalized), Self::Jsonb) => normalized,
                     (Ok(_), Self::Json) => text,
@@ -82,20 +85,20 @@ impl JsonType {
                     (Err(_), _) => jsonb::encode_string(&text),
                 }
             }
-            Datum::Timestamp(_) | Datum::TimestampTz(_) => jsonb::encode_string(&convert_to_iso_8601(&format_text())),
+            Datum::Timestamp(_) | Datum::TimestampTz(_) => jsonb::encode_string(&convert_to_iso_8601(&format_text()?)),
             Datum::Array(fields) if scalar_type == ScalarType::Record => {
                 let members =
                     fields.iter().map(record::unpack_printable_field).zip(1..).map(|((value, field_type), number)| {
                         Ok((format!("f{number}"), self.convert_value(value, field_type, zone)?))
                     });
-                self.build_object(members.collect::<SqlResult<_>>()?, Spacing::Compact)
+                self.build_object(collect_members(members)?, Spacing::Compact)
             }
             Datum::Array(elements) => {
                 let element_type = scalar_type.get_element_type().unwrap_or(ScalarType::Unknown);
                 let elements = elements.iter().map(|element| self.convert_value(element, element_type, zone));
-                self.build_array(elements.collect::<SqlResult<_>>()?, Spacing::Compact)
+                self.build_array(collect_elements(elements)?, Spacing::Compact)
             }
-            _ => jsonb::encode_string(&format_text()),
+            _ => jsonb::encode_string(&format_text()?),
         })
     }
 
@@ -108,6 +111,29 @@ impl JsonType {
             _ => Ok(jsonb::decode_text(&Self::Json.convert_value(datum, scalar_type, zone)?).into_owned()),
         }
     }
+}
+
+/// Collects the `parts` of a container, and stops as soon as their sizes exceed that of a value.
+fn collect_parts<T>(parts: impl Iterator<Item = SqlResult<T>>, measure_part: fn(&T) -> usize) -> SqlResult<Vec<T>> {
+    let mut byte_count = 0;
+    let check_part = |part: SqlResult<T>| {
+        let part = part?;
+        charge_work(CALL_WORK);
+        charge_bytes(measure_part(&part));
+        byte_count += measure_part(&part);
+        check_value_size(byte_count).map(|()| part)
+    };
+    parts.map(check_part).collect()
+}
+
+pub(super) fn collect_elements(elements: impl Iterator<Item = SqlResult<String>>) -> SqlResult<Vec<String>> {
+    collect_parts(elements, String::len)
+}
+
+pub(super) fn collect_members(
+    members: impl Iterator<Item = SqlResult<(String, String)>>,
+) -> SqlResult<Vec<(String, String)>> {
+    collect_parts(members, |(key, value)| key.len() + value.len())
 }
 
 /// Rewrites the text output of a timestamp with a `T`, and with minutes in its offset.
@@ -141,20 +167,19 @@ impl JsonAggregate {
             let key = JsonType::convert_key(row.get_datum(0), key_type, zone)?;
             Ok((key, json_type.convert_value(row.get_datum(1), value_type, zone)?))
         });
-        json_type.store_document(&json_type.build_object(members.collect::<SqlResult<_>>()?, Spacing::Padded), arena)
+        json_type.store_document(&json_type.build_object(collect_members(members)?, Spacing::Padded), arena)
     }
 
     fn build_array(self, rows: &[&RowRef]) -> SqlResult<String> {
         let is_composite = self.value_type == ScalarType::Record || self.value_type.get_element_type().is_some();
-        let mut elements = Vec::with_capacity(rows.len());
-        for value in rows.iter().map(|row| row.get_datum(0)) {
+        let elements = rows.iter().map(|row| row.get_datum(0)).enumerate().map(|(index, value)| {
             let mut element = self.json_type.convert_value(value, self.value_type, self.zone)?;
             // `json_agg` starts a line for each row or array after the first.
-            if self.json_type == JsonType::Json && is_composite && !value.is_null() && !elements.is_empty() {
+            if self.json_type == JsonType::Json && is_composite && !value.is_null() && index > 0 {
                 element.insert_str(0, "\n ");
             }
-            elements.push(element);
-        }
-        Ok(self.json_type.build_array(elements, Spacing::Spaced))
+            Ok(element)
+        });
+        Ok(self.json_type.build_array(collect_elements(elements)?, Spacing::Spaced))
     }
 }

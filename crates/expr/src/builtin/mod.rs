@@ -27,8 +27,12 @@ use std::hash::{Hash, Hasher};
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use tidemark_repr::limits::check_value_depth;
+pub(crate) use tidemark_repr::limits::check_value_size;
 use tidemark_repr::work::charge_work;
-use tidemark_repr::{Arena, Datum, Interval, Numeric, RowRef, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
+use tidemark_repr::{
+    Arena, Datum, Interval, Numeric, RowPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, TimeZone,
+};
 
 use crate::cost::{CALL_WORK, charge_bytes, charge_call};
 use crate::function::report_bad_arguments;
@@ -140,6 +144,7 @@ impl Builtin {
             return Ok(Datum::Null);
         }
         charge_call(arguments);
+        arena.check_row_bytes()?;
         (self.definition.implementation)(&Call {
             arguments,
             argument_types: &self.argument_types,
@@ -262,11 +267,20 @@ impl<'a> Call<'a, '_> {
 
     /// Joins `parts` into a result in the arena, and stops as soon as it is too large.
     pub fn join_texts(&self, parts: impl Iterator<Item = impl AsRef<str>>, separator: &str) -> SqlResult<Datum<'a>> {
+        self.try_join_texts(parts.map(Ok), separator)
+    }
+
+    /// Like [`Self::join_texts`], for parts that can fail.
+    pub fn try_join_texts(
+        &self,
+        parts: impl Iterator<Item = SqlResult<impl AsRef<str>>>,
+        separator: &str,
+    ) -> SqlResult<Datum<'a>> {
         let mut result = String::new();
         for (index, part) in parts.enumerate() {
             charge_work(CALL_WORK);
             charge_bytes(separator.len());
-            result.extend([if index == 0 { "" } else { separator }, part.as_ref()]);
+            result.extend([if index == 0 { "" } else { separator }, part?.as_ref()]);
             check_value_size(result.len())?;
         }
         self.store_text(&result)
@@ -275,19 +289,24 @@ impl<'a> Call<'a, '_> {
     /// Copies a result into the arena.
     pub fn store_text(&self, text: &str) -> SqlResult<Datum<'a>> {
         check_value_size(text.len())?;
+        charge_bytes(text.len());
         Ok(Datum::Text(self.arena.store_text(text)))
     }
 }
 
-/// The greatest size of a value that a function builds.
-const MAX_VALUE_BYTES: usize = 64 << 20;
-
-pub(crate) fn check_value_size(byte_count: usize) -> SqlResult<()> {
-    if byte_count <= MAX_VALUE_BYTES {
-        return Ok(());
+/// Builds an array or a record in `arena`, and stops as soon as it is too large.
+pub(crate) fn build_array<'a, 'e>(
+    elements: impl IntoIterator<Item = Datum<'e>>,
+    arena: &'a Arena,
+) -> SqlResult<Datum<'a>> {
+    let mut packer = RowPacker::new();
+    for element in elements {
+        packer.push(element);
+        check_value_size(packer.as_row().as_bytes().len())?;
     }
-    let message = format!("value of {byte_count} bytes exceeds the limit of {MAX_VALUE_BYTES} bytes");
-    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+    charge_bytes(packer.as_row().as_bytes().len());
+    check_value_depth(packer.as_row())?;
+    Ok(Datum::Array(arena.store_row(packer.as_row())))
 }
 
 pub(crate) fn report_invalid_parameter(message: impl Into<String>) -> SqlError {

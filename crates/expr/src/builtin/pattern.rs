@@ -5,7 +5,7 @@ use tidemark_repr::{Datum, SqlError, SqlResult, SqlState};
 
 use super::regex::{Match, Regex};
 use super::string::change_case;
-use super::{Call, Definition, check_value_size, define};
+use super::{Call, Definition, build_array, check_value_size, define};
 use crate::cost::list_charged_characters;
 
 pub(super) const TABLE: &[Definition] = &[
@@ -175,7 +175,7 @@ fn extract_first_capture<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 }
 
 fn store_first_match<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    Ok(find_first_match(call)?.map(|found| call.arena.store_array(found.list_captures())).into())
+    find_first_match(call)?.map_or(Ok(Datum::Null), |found| build_array(found.list_captures(), call.arena))
 }
 
 fn replace_matches<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
@@ -217,5 +217,5 @@ pub(crate) fn split_by_regex<'a>(call: &Call<'a, '_>) -> SqlResult<Vec<Datum<'a>
 }
 
 fn split_to_array<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    Ok(call.arena.store_array(split_by_regex(call)?))
+    build_array(split_by_regex(call)?, call.arena)
 }

@@ -5,7 +5,7 @@ use base64::engine::general_purpose::{GeneralPurpose, PAD};
 use md5::{Digest, Md5};
 use sha2::Sha256;
 use tidemark_repr::{
-    Datum, ScalarType, SqlError, SqlResult, SqlState, check_integer, decode_hex, decode_utf8, encode_hex, to_text,
+    Datum, ScalarType, SqlError, SqlResult, SqlState, check_integer, decode_hex, decode_utf8, encode_hex, try_to_text,
 };
 
 use super::regex::is_word_character;
@@ -147,25 +147,26 @@ pub(super) fn quote_literal(text: Option<&str>) -> String {
 }
 
 fn quote_argument<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    call.store_text(&quote_literal(cast_argument(call, 0).as_text()))
+    call.store_text(&quote_literal(cast_argument(call, 0)?.as_text()))
 }
 
-fn cast_argument<'a>(call: &Call<'a, '_>, index: usize) -> Datum<'a> {
+fn cast_argument<'a>(call: &Call<'a, '_>, index: usize) -> SqlResult<Datum<'a>> {
     cast_to_text(call.get_datum(index), call.get_type(index), call.zone, call.arena)
 }
 
 /// Returns the text output of an argument that is not NULL.
-pub(super) fn format_argument(call: &Call<'_, '_>, index: usize) -> Option<String> {
+pub(super) fn format_argument(call: &Call<'_, '_>, index: usize) -> Option<SqlResult<String>> {
     let datum = call.get_datum(index);
-    (!datum.is_null()).then(|| to_text(datum, call.get_type(index), call.zone))
+    (!datum.is_null()).then(|| try_to_text(datum, call.get_type(index), call.zone))
 }
 
 fn concatenate_casts<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    call.store_text(&[0, 1].map(|index| cast_argument(call, index).as_text().unwrap_or("")).concat())
+    let operands = [cast_argument(call, 0)?, cast_argument(call, 1)?];
+    call.store_text(&operands.map(|operand| operand.as_text().unwrap_or("")).concat())
 }
 
 fn join_arguments<'a>(call: &Call<'a, '_>, first_index: usize, separator: &str) -> SqlResult<Datum<'a>> {
-    call.join_texts((first_index..call.arguments.len()).filter_map(|index| format_argument(call, index)), separator)
+    call.try_join_texts((first_index..call.arguments.len()).filter_map(|index| format_argument(call, index)), separator)
 }
 
 fn compute_digest<Hasher: Digest>(bytes: &[u8]) -> md5::digest::Output<Hasher> {

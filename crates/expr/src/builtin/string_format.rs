@@ -101,6 +101,6 @@ impl Formatter<'_, '_> {
             return Err(report_invalid_parameter(format!("format() has no argument {index}")));
         }
         self.previous_index = index;
-        Ok(format_argument(self.call, index))
+        format_argument(self.call, index).transpose()
     }
 }

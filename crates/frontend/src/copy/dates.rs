@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use tidemark_repr::datetime::find_day_and_month;
 use tidemark_repr::{
-    Arena, Column, Datum, RowPacker, ScalarType, SqlError, SqlResult, SqlState, TimeZone, parse_text, to_text,
+    Arena, Column, Datum, RowPacker, ScalarType, SqlError, SqlResult, SqlState, TimeZone, parse_text, try_to_text,
 };
 
 const MONTH_COUNT: u8 = 12;
@@ -42,7 +42,7 @@ impl<'a> DateOrder<'a> {
             let date = element.as_text().map(|date| self.normalize_date(date, column, line_number)).transpose()?;
             elements.push(date.as_deref().into());
         }
-        Ok(to_text(Datum::Array(elements.as_row()), ScalarType::TEXT_ARRAY, TimeZone::UTC).into())
+        try_to_text(Datum::Array(elements.as_row()), ScalarType::TEXT_ARRAY, TimeZone::UTC).map(Cow::Owned)
     }
 
     fn normalize_date<'b>(&mut self, text: &'b str, column: &'a Column, line_number: u64) -> SqlResult<Cow<'b, str>> {

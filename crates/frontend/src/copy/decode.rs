@@ -9,6 +9,7 @@
 use std::borrow::Cow;
 
 use tidemark_protocol::write::{DELETE, UPSERT};
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::work::{charge_rows, inherit_interrupt};
 use tidemark_repr::{
@@ -100,6 +101,10 @@ struct Decoder<'a> {
     arena: Arena,
     packer: RowPacker,
     rows: RowBatchBuilder,
+    /// The size of `rows` that the reservation for the input covers.
+    covered_bytes: usize,
+    /// Covers the rest of `rows`.
+    memory: MemoryReservation,
 }
 
 impl<'a> Decoder<'a> {
@@ -112,6 +117,8 @@ impl<'a> Decoder<'a> {
             arena: Arena::new(),
             packer: RowPacker::new(),
             rows: RowBatchBuilder::with_capacity(capacity_bytes),
+            covered_bytes: capacity_bytes,
+            memory: MemoryReservation::default(),
         }
     }
 
@@ -273,11 +280,12 @@ impl<'a> Decoder<'a> {
                     return Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint"));
                 }
             });
+            self.packer.check_size()?;
         }
         self.column = None;
         self.rows.push(self.packer.as_row(), diff);
         self.arena.reset();
-        Ok(())
+        self.memory.grow_to(self.rows.get_byte_size().saturating_sub(self.covered_bytes))
     }
 
     fn check_field_count(&mut self, field_count: usize) -> SqlResult<()> {

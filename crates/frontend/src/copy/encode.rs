@@ -1,5 +1,6 @@
 //! Converts rows to the output of `COPY TO STDOUT`, one `CopyData` message per row.
 
+use tidemark_repr::limits::check_output_size;
 use tidemark_repr::{Column, Datum, RowRef, SqlError, SqlResult, TimeZone, write_text};
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
@@ -57,15 +58,15 @@ impl<'a> CopyEncoder<'a> {
     }
 
     /// Writes one row.
-    pub fn write_row(&mut self, row: &RowRef, output: &mut Output) {
-        output.write_copy_data(|data| match self.options.format {
+    pub fn write_row(&mut self, row: &RowRef, output: &mut Output) -> SqlResult<()> {
+        output.write_copy_row(|data| match self.options.format {
             CopyFormat::Text | CopyFormat::Csv => self.encode_line(row, data),
             CopyFormat::Binary => {
                 data.append(&mut self.pending_header);
                 let encoding = RowEncoding { columns: self.columns, formats: &self.formats, time_zone: self.time_zone };
-                encoding.encode_tuple(row, data);
+                encoding.encode_tuple(row, data)
             }
-        });
+        })
     }
 
     /// Ends the copy.
@@ -84,7 +85,8 @@ impl<'a> CopyEncoder<'a> {
         line.push(b'\n');
     }
 
-    fn encode_line(&mut self, row: &RowRef, line: &mut Vec<u8>) {
+    fn encode_line(&mut self, row: &RowRef, line: &mut Vec<u8>) -> SqlResult<()> {
+        let start = line.len();
         for (index, (column, datum)) in self.columns.iter().zip(row).enumerate() {
             line.extend((index > 0).then_some(self.options.delimiter));
             if datum.is_null() {
@@ -95,14 +97,16 @@ impl<'a> CopyEncoder<'a> {
                 && matches!(datum, Datum::Int(_) | Datum::Numeric(_))
                 && !column.scalar_type.is_oid()
             {
-                write_text(datum, column.scalar_type, self.time_zone, line);
+                write_text(datum, column.scalar_type, self.time_zone, line)?;
                 continue;
             }
             self.field_text.clear();
-            write_text(datum, column.scalar_type, self.time_zone, &mut self.field_text);
+            write_text(datum, column.scalar_type, self.time_zone, &mut self.field_text)?;
             self.encode_field(&self.field_text, self.options.force_quote.contains(&index), line);
+            check_output_size(line.len() - start, row)?;
         }
         line.push(b'\n');
+        Ok(())
     }
 
     fn encode_field(&self, text: &[u8], is_quote_forced: bool, line: &mut Vec<u8>) {

@@ -34,7 +34,7 @@ fn build_row(id: i64, note: Option<&str>) -> Row {
 fn encode_rows(options: &CopyOptions, rows: &[Row]) -> Vec<u8> {
     let (columns, mut output) = (build_columns(), Output::default());
     let mut encoder = CopyEncoder::start(options, &columns, TimeZone::UTC, &mut output).unwrap();
-    rows.iter().for_each(|row| encoder.write_row(row, &mut output));
+    rows.iter().for_each(|row| encoder.write_row(row, &mut output).unwrap());
     encoder.finish(&mut output);
     let (mut reader, mut data) = (Reader::new(output.as_bytes()), Vec::new());
     while let Ok(&[tag]) = reader.read_bytes(1) {

@@ -1,7 +1,8 @@
 //! Messages to the client.
 
 use bytes::BufMut;
-use tidemark_repr::{Column, RowRef, ScalarType, SqlError, TimeZone, write_binary, write_text};
+use tidemark_repr::limits::check_output_size;
+use tidemark_repr::{Column, RowRef, ScalarType, SqlError, SqlResult, TimeZone, write_binary, write_text};
 
 use super::{Format, Formats};
 
@@ -232,9 +233,14 @@ impl Output {
         });
     }
 
-    /// Appends `DataRow`.
-    pub fn write_data_row(&mut self, row: &RowRef, encoding: RowEncoding<'_>) {
-        self.write_message(b'D', |body| encoding.encode_tuple(row, body));
+    /// Appends `DataRow`, or nothing if the row is too large.
+    pub fn write_data_row(&mut self, row: &RowRef, encoding: RowEncoding<'_>) -> SqlResult<()> {
+        self.try_write_message(b'D', |body| encoding.encode_tuple(row, body))
+    }
+
+    /// Appends `CopyData` with the row that `write_row` appends, or nothing if that fails.
+    pub fn write_copy_row(&mut self, write_row: impl FnOnce(&mut Vec<u8>) -> SqlResult<()>) -> SqlResult<()> {
+        self.try_write_message(b'd', write_row)
     }
 
     /// Appends `CopyInResponse`.
@@ -260,6 +266,13 @@ impl Output {
         });
     }
 
+    #[inline]
+    fn try_write_message(&mut self, tag: u8, write_body: impl FnOnce(&mut Vec<u8>) -> SqlResult<()>) -> SqlResult<()> {
+        let start = self.bytes.len();
+        self.bytes.push(tag);
+        put_with_length(&mut self.bytes, 4, write_body).inspect_err(|_| self.bytes.truncate(start))
+    }
+
     fn write_message(&mut self, tag: u8, write_body: impl FnOnce(&mut Vec<u8>)) {
         self.bytes.push(tag);
         put_with_length(&mut self.bytes, 4, write_body);
@@ -279,7 +292,8 @@ pub struct RowEncoding<'a> {
 
 impl RowEncoding<'_> {
     /// Appends a column count and length-prefixed values, as in `DataRow` and binary `COPY`.
-    pub fn encode_tuple(self, row: &RowRef, output: &mut Vec<u8>) {
+    pub fn encode_tuple(self, row: &RowRef, output: &mut Vec<u8>) -> SqlResult<()> {
+        let start = output.len();
         output.put_u16(self.columns.len() as u16);
         let mut datums = row.iter();
         for (index, column) in self.columns.iter().enumerate() {
@@ -291,8 +305,10 @@ impl RowEncoding<'_> {
             put_with_length(output, 0, |value| match self.formats.get_format(index) {
                 Format::Text => write_text(datum, column.scalar_type, self.time_zone, value),
                 Format::Binary => write_binary(datum, column.scalar_type, value),
-            });
+            })?;
+            check_output_size(output.len() - start, row)?;
         }
+        Ok(())
     }
 }
 
@@ -303,10 +319,11 @@ fn put_string(output: &mut Vec<u8>, text: &str) {
 
 /// Appends the bytes of `write_body`, preceded by their length plus `extra_length`.
 #[inline]
-fn put_with_length(output: &mut Vec<u8>, extra_length: usize, write_body: impl FnOnce(&mut Vec<u8>)) {
+fn put_with_length<T>(output: &mut Vec<u8>, extra_length: usize, write_body: impl FnOnce(&mut Vec<u8>) -> T) -> T {
     output.extend_from_slice(&[0; 4]);
     let start = output.len();
-    write_body(output);
+    let result = write_body(output);
     let length = (output.len() - start + extra_length) as u32;
     output[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    result
 }

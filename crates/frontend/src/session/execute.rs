@@ -161,12 +161,8 @@ impl Session {
         parameters: &Row,
     ) -> SqlResult<()> {
         let rows = self.open_rows(prepared, parameters).await?;
-        let cursor = Portal {
-            prepared: Prepared::new(None, source.clone()),
-            parameters: Row::EMPTY,
-            formats: Formats::default(),
-            state: PortalState::Running(rows),
-        };
+        let mut cursor = Portal::new(Prepared::new(None, source.clone()), Row::EMPTY, Formats::default());
+        cursor.state = PortalState::Running(rows);
         self.portals.insert_portal(name, cursor)?;
         self.connection.output.write_completion("DECLARE CURSOR");
         Ok(())

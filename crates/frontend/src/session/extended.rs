@@ -80,7 +80,7 @@ impl Session {
             )));
         }
         bind.parameter_formats.check_count(types.len(), "parameters")?;
-        let (arena, mut packer) = (Arena::new(), RowPacker::new());
+        let (mut arena, mut packer) = (Arena::new(), RowPacker::new());
         let time_zone = self.settings.bind_context.time_zone;
         for (index, &scalar_type) in types.iter().enumerate() {
             packer.push(match (bind.parameters.read_value()?, bind.parameter_formats.get_format(index)) {
@@ -88,6 +88,9 @@ impl Session {
                 (Some(bytes), Format::Text) => parse_text(decode_utf8(bytes)?, scalar_type, time_zone, &arena)?,
                 (Some(bytes), Format::Binary) => parse_binary(bytes, scalar_type, &arena)?,
             });
+            // A short number can have over 100,000 digits.
+            packer.check_size()?;
+            arena.reset();
         }
         Ok(prepared.get_literal_values().unwrap_or_else(|| packer.finish()))
     }

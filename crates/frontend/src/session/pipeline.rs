@@ -148,7 +148,7 @@ impl Session {
         let encoding = RowEncoding { columns, formats: &read.formats, time_zone: self.settings.bind_context.time_zone };
         let row_count = rows.len();
         for row in rows {
-            self.connection.output.write_data_row(&row, encoding);
+            self.connection.output.write_data_row(&row, encoding)?;
             if self.connection.is_output_full() {
                 self.connection.flush_partial_result().await?;
             }

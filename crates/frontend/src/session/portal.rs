@@ -18,13 +18,11 @@ use crate::build_limit_error;
 use crate::copy::CopyEncoder;
 use crate::protocol::{CommandTag, Formats, RowEncoding, Signal};
 use crate::statement::Action;
-use crate::subscribe::{Subscription, SubscriptionEncoder};
+use crate::subscribe::{MAX_BACKLOG_ROW_COUNT, Subscription, SubscriptionEncoder};
 use crate::threads::move_task;
 
 /// The largest number of named portals and cursors of a session.
 const MAX_PORTAL_COUNT: usize = 1000;
-/// A `FETCH` stops adding further timestamps of a subscription once it has this many rows.
-const MAX_FETCH_BACKLOG_ROWS: usize = 100_000;
 
 /// A statement with its parameters.
 pub struct Portal {
@@ -32,6 +30,8 @@ pub struct Portal {
     pub parameters: Row,
     pub formats: Formats,
     pub state: PortalState,
+    /// Covers `parameters` once the portal belongs to a session.
+    memory: MemoryReservation,
 }
 
 /// The progress of a [`Portal`].
@@ -47,7 +47,7 @@ pub enum PortalState {
 impl Portal {
     /// Creates a portal that has not started.
     pub fn new(prepared: Arc<Prepared>, parameters: Row, formats: Formats) -> Self {
-        Self { prepared, parameters, formats, state: PortalState::Unstarted }
+        Self { prepared, parameters, formats, state: PortalState::Unstarted, memory: MemoryReservation::default() }
     }
 
     /// Returns whether the portal has a query without side effects that has not run.
@@ -131,6 +131,10 @@ impl Portals {
         if !name.is_empty() && self.named.len() >= MAX_PORTAL_COUNT {
             return Err(build_limit_error("the number of cursors", "the limit per session", MAX_PORTAL_COUNT));
         }
+        if name.is_empty() {
+            self.unnamed = None;
+        }
+        portal.memory.grow_to(portal.parameters.get_heap_size())?;
         self.restore_portal(name, portal);
         Ok(())
     }
@@ -205,7 +209,7 @@ impl Session {
                 self.connection.output.write_tagged_completion(source.tag, row_count as u64);
                 return Ok(true);
             };
-            self.connection.output.write_data_row(&row, encoding);
+            self.connection.output.write_data_row(&row, encoding)?;
             row_count += 1;
         }
         self.connection.output.write_signal(Signal::PortalSuspended);
@@ -236,11 +240,11 @@ impl Session {
                 let event_encoder =
                     event_encoder.get_or_insert_with(|| SubscriptionEncoder::new(subscription, &encoder));
                 let (cache, output) = (&self.frontend.encodings, &mut self.connection.output);
-                row_count += event_encoder.write_next_event(subscription, cache, &mut encoder, rows, output);
+                row_count += event_encoder.write_next_event(subscription, cache, &mut encoder, rows, output)?;
                 continue;
             }
             let Some(row) = self.take_next_row(&mut source).await? else { break };
-            encoder.write_row(&row, &mut self.connection.output);
+            encoder.write_row(&row, &mut self.connection.output)?;
             row_count += 1;
         }
         encoder.finish(&mut self.connection.output);
@@ -305,7 +309,7 @@ impl Session {
         }
         source.has_current_row = source.subscription.is_none() && (1..=source.rows.len()).contains(&row_count);
         while let Some((subscription, rows)) = source.get_live_subscription()
-            && rows.len() < row_count.min(MAX_FETCH_BACKLOG_ROWS)
+            && rows.len() < row_count.min(MAX_BACKLOG_ROW_COUNT)
         {
             let is_produced = match (rows.is_empty(), timeout) {
                 // The subscription repeats an error, after the rows that precede it have been fetched.

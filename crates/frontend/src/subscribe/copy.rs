@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_repr::hash::RandomState;
-use tidemark_repr::{Row, ScalarType, TimeZone};
+use tidemark_repr::{Row, ScalarType, SqlResult, TimeZone};
 use tidemark_sql::plan::CopyOptions;
 
 use super::Subscription;
@@ -61,23 +61,23 @@ impl EncodingCache {
         event: &Event,
         format: &Arc<EventFormat>,
         output: &mut Output,
-        encode: impl FnOnce(&mut Output) -> u64,
-    ) -> u64 {
+        encode: impl FnOnce(&mut Output) -> SqlResult<u64>,
+    ) -> SqlResult<u64> {
         // Subscribers wake together, so they wait for the first one instead of repeating its work.
         let mut slot = self.slots[self.hasher.hash_one((event, format.envelope)) as usize % SLOT_COUNT].lock();
         if let Some(encoding) = slot.as_ref().filter(|encoding| encoding.event == *event && encoding.format == *format)
         {
             output.write_encoded(&encoding.messages);
-            return encoding.row_count;
+            return Ok(encoding.row_count);
         }
         let start_offset = output.get_byte_size();
-        let row_count = encode(output);
+        let row_count = encode(output)?;
         let messages = &output.as_bytes()[start_offset..];
         if messages.len() <= MAX_ENCODING_BYTES {
             *slot =
                 Some(Encoding { event: event.clone(), format: format.clone(), messages: messages.to_vec(), row_count });
         }
-        row_count
+        Ok(row_count)
     }
 }
 
@@ -103,17 +103,17 @@ impl SubscriptionEncoder {
         encoder: &mut CopyEncoder<'_>,
         rows: &mut VecDeque<Row>,
         output: &mut Output,
-    ) -> u64 {
-        let Some(event) = subscription.events.pop_front() else { return 0 };
+    ) -> SqlResult<u64> {
+        let Some(event) = subscription.events.pop_front() else { return Ok(0) };
         if event.get_byte_size() > MAX_SHARED_EVENT_BYTES || encoder.has_pending_header() {
             subscription.push_rows(&event, rows);
-            return 0;
+            return Ok(0);
         }
         let mut encode = |output: &mut Output| {
             subscription.push_rows(&event, rows);
             let row_count = rows.len() as u64;
-            rows.drain(..).for_each(|row| encoder.write_row(&row, output));
-            row_count
+            rows.drain(..).try_for_each(|row| encoder.write_row(&row, output))?;
+            Ok(row_count)
         };
         match event {
             Event::Progress(_) => encode(output),
@@ -146,9 +146,9 @@ mod tests {
         let start_offset = output.get_byte_size();
         let row_count = cache.write_event(event, &build_format(format), &mut output, |output| {
             output.write_encoded(messages);
-            1
+            Ok(1)
         });
-        assert_eq!(row_count, 1);
+        assert_eq!(row_count, Ok(1));
         output.split_off(start_offset)
     }
 

@@ -84,6 +84,15 @@ impl Evaluation {
         self.dataflow.get_dataflow().get_state_bytes() + self.failures.get_byte_size() + upsert_bytes
     }
 
+    /// See [`SteppedDataflow::take_backlog`].
+    pub fn take_backlog(&mut self) -> Option<StreamAdvance> {
+        self.dataflow.take_backlog()
+    }
+
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.dataflow.get_backlog_bytes()
+    }
+
     /// Starts to process `advance`. `sequencer` has the result after the next [`Self::wait_for_step`] at the latest, and
     /// no other method may be called before that has returned.
     pub fn start_step(&mut self, advance: StreamAdvance, sequencer: &mut Sequencer) -> SqlResult<()> {

@@ -51,6 +51,9 @@ pub struct SubscriptionRequest<'a> {
     pub context: &'a dyn Context,
 }
 
+/// The number of unsent rows from which no further timestamp is added, which bounds the answer to `FETCH ALL`.
+pub const MAX_BACKLOG_ROW_COUNT: usize = 100_000;
+
 /// A running subscription.
 pub struct Subscription {
     access: ReadAccess,
@@ -127,10 +130,15 @@ impl Subscription {
         self.sequencer.get_progress()
     }
 
-    /// Waits until it has appended at least one row to `output`, or has finished. Cancel safe.
+    /// Waits until it has appended at least one row to `output`, or has finished. `output` must have fewer than
+    /// [`MAX_BACKLOG_ROW_COUNT`] rows, and gets no further timestamp once it has that many. Cancel safe.
     pub async fn produce_rows(&mut self, output: &mut VecDeque<Row>) -> SqlResult<()> {
         self.wait_for_events(output.is_empty()).await?;
-        self.events.drain(..).for_each(|event| self.envelope.push_rows(&event, &mut self.packer, output));
+        while output.len() < MAX_BACKLOG_ROW_COUNT
+            && let Some(event) = self.events.pop_front()
+        {
+            self.push_rows(&event, output);
+        }
         Ok(())
     }
 
@@ -169,10 +177,16 @@ impl Subscription {
             return self.wait_and_deliver_events(failure.timestamp).await;
         }
         self.resize_memory(0)?;
+        let receive_advance = async {
+            match self.evaluation.take_backlog() {
+                Some(backlog) => Ok(backlog),
+                None => self.stream.receive_advance().await,
+            }
+        };
         let advance = tokio::select! {
             biased;
             error = self.access.wait_until_revoked() => return Err(error),
-            advance = self.stream.receive_advance() => advance.map_err(|error| error.to_sql_error(&self.catalog))?,
+            advance = receive_advance => advance.map_err(|error| error.to_sql_error(&self.catalog))?,
         };
         let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
         self.resize_memory(input_bytes)?;
@@ -200,7 +214,7 @@ impl Subscription {
     /// Reserves what the subscription holds, and `input_bytes` more.
     fn resize_memory(&self, input_bytes: usize) -> SqlResult<()> {
         let held_bytes = self.evaluation.get_state_bytes() + self.sequencer.get_buffered_bytes() + self.output_bytes;
-        self.memory.resize(held_bytes + input_bytes)
+        self.memory.resize(held_bytes + self.evaluation.get_backlog_bytes() + input_bytes)
     }
 }
 

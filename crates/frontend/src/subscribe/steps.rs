@@ -10,7 +10,11 @@ use tidemark_repr::work::{INLINE_QUOTA, estimate_row_work, run_without_waiting};
 use tidemark_repr::{SqlResult, Timestamp, UpdateBatch};
 use tidemark_runtime::pool::{self, Priority, Task};
 
-/// The outputs of the timestamps of one advance, and its upper.
+/// A step starts no further timestamp once its output has this size, because a small input can have a large output.
+/// Producing it takes far longer than starting the next step.
+const MAX_STEP_OUTPUT_BYTES: usize = 4 << 20;
+
+/// The outputs of the timestamps of one step, and the first time that it has not completed.
 type StepResult = SqlResult<(Vec<UpdateBatch>, Timestamp)>;
 
 /// What a step takes along.
@@ -18,10 +22,12 @@ struct StepState {
     dataflow: Dataflow,
     /// The start of the subscription, until the dataflow has completed it.
     pending_as_of: Option<Timestamp>,
+    /// The part of an advance that the last step has left.
+    backlog: Option<StreamAdvance>,
 }
 
 impl StepState {
-    fn process_advance(&mut self, advance: &StreamAdvance) -> StepResult {
+    fn process_advance(&mut self, mut advance: StreamAdvance) -> StepResult {
         let mut updates = advance.updates.iter().map(|update| (update.source, &update.batch)).peekable();
         let mut outputs = Vec::new();
         if let Some(as_of) = self.pending_as_of.take() {
@@ -30,7 +36,22 @@ impl StepState {
             }
             outputs.push(self.dataflow.step(as_of)?);
         }
-        self.dataflow.advance_to(advance.upper, updates, |batch| outputs.push(batch))?;
+        let mut output_bytes: usize = outputs.iter().map(UpdateBatch::get_byte_size).sum();
+        loop {
+            let next_input = updates.peek().map(|(_, batch)| batch.timestamp);
+            let next_wakeup = self.dataflow.get_next_wakeup().filter(|wakeup| *wakeup < advance.upper);
+            let Some(timestamp) = next_input.into_iter().chain(next_wakeup).min() else { break };
+            if output_bytes >= MAX_STEP_OUTPUT_BYTES {
+                advance.updates.drain(..advance.updates.partition_point(|update| update.batch.timestamp < timestamp));
+                self.backlog = Some(advance);
+                return Ok((outputs, timestamp));
+            }
+            let inputs = std::iter::from_fn(|| updates.next_if(|(_, batch)| batch.timestamp == timestamp));
+            self.dataflow.advance_to(timestamp + 1, inputs, |batch| {
+                output_bytes += batch.get_byte_size();
+                outputs.push(batch);
+            })?;
+        }
         Ok((outputs, advance.upper))
     }
 }
@@ -46,12 +67,27 @@ pub struct SteppedDataflow {
 
 impl SteppedDataflow {
     pub fn new(dataflow: Dataflow, as_of: Timestamp, is_passthrough: bool) -> Self {
-        Self { state: Some(Box::new(StepState { dataflow, pending_as_of: Some(as_of) })), job: None, is_passthrough }
+        Self {
+            state: Some(Box::new(StepState { dataflow, pending_as_of: Some(as_of), backlog: None })),
+            job: None,
+            is_passthrough,
+        }
     }
 
     /// Returns the dataflow, which must have no step in progress.
     pub fn get_dataflow(&self) -> &Dataflow {
         &self.state.as_ref().expect("no step is in progress").dataflow
+    }
+
+    /// Returns the input that must be stepped before any further advance. No step may be in progress.
+    pub fn take_backlog(&mut self) -> Option<StreamAdvance> {
+        self.state.as_mut().expect("no step is in progress").backlog.take()
+    }
+
+    /// Returns the size of what [`Self::take_backlog`] would return.
+    pub fn get_backlog_bytes(&self) -> usize {
+        let backlog = self.state.iter().flat_map(|state| &state.backlog);
+        backlog.flat_map(|advance| &advance.updates).map(|update| update.batch.get_byte_size()).sum()
     }
 
     /// Returns the result of a step that is certain to be short. Otherwise [`Self::wait_for_step`] must follow.
@@ -62,12 +98,12 @@ impl SteppedDataflow {
         let has_wakeup = state.dataflow.get_next_wakeup().is_some_and(|wakeup| wakeup < advance.upper);
         let is_idle = input_work == 0 && !has_wakeup && state.pending_as_of.is_none();
         if is_idle || self.is_passthrough && input_work <= INLINE_QUOTA {
-            let result = run_without_waiting(|| state.process_advance(&advance));
+            let result = run_without_waiting(|| state.process_advance(advance));
             self.state = Some(state);
             return Some(result);
         }
         self.job = Some(pool::spawn_job(Priority::Background, move || {
-            let result = contain_panics(|| state.process_advance(&advance));
+            let result = contain_panics(|| state.process_advance(advance));
             (state, result)
         }));
         None

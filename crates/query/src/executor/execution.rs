@@ -7,8 +7,10 @@ use smallvec::SmallVec;
 use tidemark_dataflow::evaluate_operator_with_limits;
 use tidemark_expr::{AggregateExpr, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::Reduction;
+use tidemark_repr::limits::RowCount;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::work::charge_rows;
+use tidemark_repr::work::{charge_work, estimate_row_work};
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
 use tidemark_sql::optimizer::scalar::is_unbound;
 
@@ -76,7 +78,7 @@ impl Execution {
         }
         context_values.load_values(&program.context_values, context)?;
         let datums = datums.iter().copied().chain(context_values.0.iter().map(|(_, value)| value.get_datum(0)));
-        let parameters = use_scratch(|scratch| scratch.packers.pack_row(datums).to_row());
+        let parameters = use_scratch(|scratch| scratch.packers.pack_row(datums).map(ToOwned::to_owned))?;
         let mut slots: SmallVec<_> = std::iter::repeat_with(RowBatch::default).take(program.slot_count).collect();
         for (slot, name) in &program.system_slots {
             let (_, rows) = context.system_rows.iter().find(|(supplied, _)| supplied == name).ok_or_else(|| {
@@ -162,9 +164,14 @@ impl StepRunner<'_> {
                 self.slots[*input].iter().map(|(row, diff)| (row, -diff)).collect()
             }
             Operation::Union { inputs, has_negation } => {
-                let mut rows = RowBatchBuilder::new();
+                let (mut rows, mut row_count) = (RowBatchBuilder::new(), RowCount::default());
                 for input in inputs {
                     charge_rows(self.slots[*input].len());
+                    if *has_negation {
+                        self.slots[*input]
+                            .iter()
+                            .try_for_each(|(_, diff)| row_count.add_diff(diff.saturating_abs()))?;
+                    }
                     rows.push_batch(&self.slots[*input]);
                 }
                 if *has_negation { rows.finish_consolidated() } else { rows.finish() }
@@ -181,13 +188,17 @@ impl StepRunner<'_> {
     }
 
     fn evaluate_values(&mut self, values: &[Vec<ScalarExpr>]) -> SqlResult<RowBatch> {
-        let (mut rows, mut packer, arena) = (RowBatchBuilder::new(), RowPacker::new(), Arena::new());
+        let (mut rows, mut packer, mut arena) = (RowBatchBuilder::new(), RowPacker::new(), Arena::new());
         for expressions in values {
+            arena.reset();
             packer.clear();
             for expression in expressions {
                 packer.push(expression.evaluate_with_parameters(&[], self.parameters, &arena)?);
+                packer.check_size()?;
             }
+            charge_work(estimate_row_work(1, packer.as_row().as_bytes().len()));
             rows.push(packer.as_row(), 1);
+            self.memory.check_room(rows.get_byte_size())?;
         }
         Ok(rows.finish())
     }

@@ -8,12 +8,14 @@ use smallvec::SmallVec;
 use tidemark_catalog::Item;
 use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
-use tidemark_repr::work::charge_rows;
+use tidemark_repr::memory::MemoryReservation;
+use tidemark_repr::work::{charge_work, estimate_row_work};
 use tidemark_repr::{Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, SqlResult, compute_partition};
 use tidemark_sql::optimizer::scalar::Constraint;
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use super::access::{Access, KeyLookup, KeyPart, RangeLookup};
+use super::budget::MemoryAccount;
 use super::execution::bind_parameters;
 use super::finishing::RowLimit;
 use super::program::Slot;
@@ -118,7 +120,7 @@ impl Fetch {
                 None => return Ok(()),
             },
             Access::Keys(lookup) => {
-                let keys = self.list_partition_keys(lookup, parameters, slots)?;
+                let keys = self.list_partition_keys(lookup, parameters, slots, max_bytes)?;
                 if lookup.is_indexed || keys.len() <= MAX_KEYS_PER_PEEK {
                     for chunk in
                         keys.chunk_by(|left, right| left.0 == right.0).flat_map(|keys| keys.chunks(MAX_KEYS_PER_PEEK))
@@ -154,6 +156,7 @@ impl Fetch {
                 let mut rows = BTreeMap::new();
                 self.visit_keys(lookup, parameters, slots, |datums| {
                     rows.insert(Key::pack(datums.iter().copied()), Row::pack(datums.iter().copied()));
+                    Ok(())
                 })?;
                 Some((lookup.columns.clone(), rows.into_values().collect()))
             }
@@ -186,20 +189,26 @@ impl Fetch {
         lookup: &KeyLookup,
         parameters: &[Datum<'_>],
         slots: &[RowBatch],
+        limit_bytes: usize,
     ) -> SqlResult<PartitionKeys> {
         let partition_columns = self.item.as_table().map_or(&[][..], |table| &table.partition_columns);
         let find_position = |column: &usize| lookup.columns.iter().position(|key_column| key_column == column);
         let positions: Option<SmallVec<[usize; 2]>> = partition_columns.iter().map(find_position).collect();
         let partition_count = self.item.get_partition_count();
         let mut keys = SmallVec::new();
+        // Each key repeats the constant parts, so the keys can be far larger than the statement and its inputs.
+        let mut memory = MemoryAccount { used_bytes: 0, limit_bytes, reservation: &MemoryReservation::default() };
         self.visit_keys(lookup, parameters, slots, |datums| {
-            // One for the encoding of the key, and one for its share of the sort.
-            charge_rows(2);
+            let key = use_scratch(|scratch| scratch.packers.pack_key(datums));
+            // One row for the encoding of the key, and one for its share of the sort.
+            charge_work(estimate_row_work(2, key.len()));
+            memory.charge_bytes(key.get_heap_size())?;
             let partition = positions.as_ref().map(|positions| match partition_count {
                 1 => 0,
                 _ => compute_partition(positions.iter().map(|position| datums[*position]), partition_count),
             });
-            keys.push((partition, use_scratch(|scratch| scratch.packers.pack_key(datums))));
+            keys.push((partition, key));
+            Ok(())
         })?;
         keys.sort_unstable();
         keys.dedup();
@@ -212,7 +221,7 @@ impl Fetch {
         lookup: &KeyLookup,
         parameters: &[Datum<'_>],
         slots: &[RowBatch],
-        mut visitor: impl FnMut(&[Datum<'_>]),
+        mut visitor: impl FnMut(&[Datum<'_>]) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let arena = Arena::new();
         let mut datums = SmallVec::<[Datum<'_>; 2]>::new();
@@ -234,7 +243,7 @@ impl Fetch {
         if let Some((position, elements)) = array {
             for element in elements.iter().filter(|element| !element.is_null()) {
                 datums[position] = element;
-                visitor(&datums);
+                visitor(&datums)?;
             }
         } else if let Some(slot) = self.key_slot {
             for (row, _) in &slots[slot] {
@@ -246,11 +255,11 @@ impl Fetch {
                     }
                 }
                 if can_match {
-                    visitor(&datums);
+                    visitor(&datums)?;
                 }
             }
         } else {
-            visitor(&datums);
+            visitor(&datums)?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use tidemark_expr::{ColumnOrder, Finishing, ScalarExpr};
 use tidemark_protocol::peek::Reduction;
+use tidemark_repr::limits::MAX_ROW_COUNT;
 use tidemark_repr::work::{charge_rows, sort_with_charges};
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, Row, RowBatch, RowPacker, RowRef, SqlError, SqlResult, SqlState};
 
@@ -57,7 +58,8 @@ impl RowWindow {
     /// Returns whether the window contains every row of `batch`, in whatever order.
     pub(super) fn keeps_all_rows(&self, batch: &RowBatch) -> bool {
         let add_count = |total: usize, (_, diff): (&RowRef, Diff)| total.checked_add(usize::try_from(diff).ok()?);
-        self.offset == 0 && batch.iter().try_fold(0, add_count).is_some_and(|row_count| row_count <= self.limit)
+        let limit = self.limit.min(MAX_ROW_COUNT as usize);
+        self.offset == 0 && batch.iter().try_fold(0, add_count).is_some_and(|row_count| row_count <= limit)
     }
 
     /// Returns the number of leading rows that determine the result, or `usize::MAX` for all.
@@ -74,7 +76,7 @@ pub(super) fn finish_rows(
     mut memory: MemoryAccount<'_>,
 ) -> SqlResult<Vec<Row>> {
     if finishing.order.is_empty() {
-        return expand_rows(batch.iter(), window, RowRef::to_row, memory);
+        return expand_rows(batch.iter(), window, |row| Ok(row.to_row()), memory);
     }
     let mut packer = KeyPacker::new();
     let mut entries = Vec::with_capacity(batch.len());
@@ -97,8 +99,11 @@ pub(super) fn finish_rows(
         let mut datums = RowRef::iter(row);
         columns.clear();
         columns.extend(std::iter::from_fn(|| datums.next_encoded()));
-        finishing.project.iter().for_each(|column| packer.push_row(columns[*column]));
-        packer.finish()
+        for column in &finishing.project {
+            packer.push_row(columns[*column]);
+            packer.check_size()?;
+        }
+        Ok(packer.finish())
     };
     expand_rows(entries.into_iter().map(|(_, row, diff)| (row, diff)), window, project, memory)
 }
@@ -107,7 +112,7 @@ pub(super) fn finish_rows(
 fn expand_rows<'a>(
     entries: impl Iterator<Item = (&'a RowRef, Diff)>,
     RowWindow { mut offset, limit }: RowWindow,
-    mut project: impl FnMut(&'a RowRef) -> Row,
+    mut project: impl FnMut(&'a RowRef) -> SqlResult<Row>,
     mut memory: MemoryAccount<'_>,
 ) -> SqlResult<Vec<Row>> {
     let mut rows = Vec::new();
@@ -119,7 +124,7 @@ fn expand_rows<'a>(
         let count = (count - skipped_count).min(limit - rows.len());
         charge_rows(count.max(1));
         if count > 0 {
-            let row = project(row);
+            let row = project(row)?;
             memory.charge_bytes(count.saturating_mul(size_of::<Row>() + row.get_heap_size()))?;
             rows.extend(std::iter::repeat_n(row, count));
         }

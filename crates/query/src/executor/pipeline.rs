@@ -96,7 +96,7 @@ impl Sink<'_> {
     #[inline]
     fn push_row<'d>(&mut self, datums: impl Iterator<Item = Datum<'d>>, diff: Diff) -> SqlResult<usize> {
         let Scratch { rows, packers, .. } = self.scratch;
-        let row = packers.pack_row(datums);
+        let row = packers.pack_row(datums)?;
         let Some(reducer) = &mut self.reducer else {
             rows.push(row, diff);
             return Ok(rows.get_byte_size());
@@ -159,9 +159,9 @@ impl Pipeline {
             charge_rows(rows.len());
             sink.memory.charge_bytes(JoinTable::estimate_bytes(rows.len()))?;
             let mut table = JoinTable::with_capacity(rows.len());
-            let arena = Arena::new();
             let mut registers = vec![Datum::Null; self.register_count];
             for (row, diff) in rows {
+                let arena = Arena::new();
                 join.right.decode_row(row, &mut registers);
                 let key =
                     join.keys.iter().map(|key| key.right.evaluate_with_parameters(&registers, parameters, &arena));
@@ -219,6 +219,7 @@ impl<'a> Scope<'a> {
                     for (register, expression) in (*first_register..).zip(expressions) {
                         registers[register] = self.evaluate(expression, registers)?;
                     }
+                    sink.memory.check_room(self.arena.get_allocated_bytes())?;
                 }
                 Stage::FlatMap { first_register, function, arguments, with_ordinality } => {
                     let arguments = arguments.iter().map(|argument| self.evaluate(argument, registers));
@@ -243,6 +244,7 @@ impl<'a> Scope<'a> {
                 Stage::SplitCopies => {
                     return (0..diff.abs()).try_for_each(|_| {
                         charge_rows(1);
+                        self.arena.start_row();
                         self.run_stages(index + 1, registers, diff.signum(), sink)
                     });
                 }
@@ -276,6 +278,7 @@ impl<'a> Scope<'a> {
         let mut has_match = false;
         for (row, right_diff) in candidates {
             charge_rows(1);
+            self.arena.start_row();
             join.right.decode_row(row, registers);
             if !self.matches_keys(&join.keys, registers)?
                 || !self.passes_predicates(&join.residual, registers, &mut sink.predicate_arena)?

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidemark_repr::{Datum, DatumBuffer, Key, KeyPacker, RowBatchBuilder, RowPacker, RowRef};
+use tidemark_repr::{Datum, DatumBuffer, Key, KeyPacker, RowBatchBuilder, RowPacker, RowRef, SqlResult};
 
 /// Buffers that have held a larger row or key are freed instead of reused.
 const MAX_RETAINED_BYTES: usize = 64 << 10;
@@ -27,10 +27,11 @@ pub(super) struct Packers {
 
 impl Packers {
     #[inline]
-    pub(super) fn pack_row<'a>(&mut self, datums: impl IntoIterator<Item = Datum<'a>>) -> &RowRef {
-        let row = self.row.pack(datums);
-        self.is_oversized |= row.as_bytes().len() > MAX_RETAINED_BYTES;
-        row
+    pub(super) fn pack_row<'a>(&mut self, datums: impl IntoIterator<Item = Datum<'a>>) -> SqlResult<&RowRef> {
+        self.row.clear();
+        let result = self.row.try_extend(datums);
+        self.is_oversized |= self.row.as_row().as_bytes().len() > MAX_RETAINED_BYTES;
+        result.map(|()| self.row.as_row())
     }
 
     #[inline]

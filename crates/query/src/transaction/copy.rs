@@ -4,7 +4,8 @@ use std::borrow::Cow;
 
 use tidemark_catalog::Table;
 use tidemark_expr::ScalarExpr;
-use tidemark_repr::work::charge_rows;
+use tidemark_repr::memory::MemoryReservation;
+use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
 use tidemark_sql::plan::{CopyFromPlan, OnConflict};
 
@@ -50,6 +51,8 @@ pub(super) struct RowCompleter<'a> {
     defaults: Vec<(usize, Cow<'a, ScalarExpr>)>,
     buffer: DatumBuffer,
     packer: RowPacker,
+    /// Covers what the defaults add to the rows.
+    memory: MemoryReservation,
 }
 
 impl<'a> RowCompleter<'a> {
@@ -64,6 +67,7 @@ impl<'a> RowCompleter<'a> {
             defaults: defaults.collect(),
             buffer: DatumBuffer::default(),
             packer: RowPacker::new(),
+            memory: MemoryReservation::default(),
         }
     }
 
@@ -85,9 +89,16 @@ impl<'a> RowCompleter<'a> {
         rows: &RowBatch,
         mut process: impl FnMut(&RowRef, &[Datum<'_>], Diff) -> SqlResult<()>,
     ) -> SqlResult<()> {
+        let mut added_bytes = 0;
         for (row, diff) in rows {
             charge_rows(WRITE_COST_FACTOR);
-            self.complete_row(row, |row, datums| process(row, datums, diff))?;
+            self.complete_row(row, |completed, datums| {
+                let byte_count = completed.as_bytes().len().saturating_sub(row.as_bytes().len());
+                charge_work(estimate_row_work(0, byte_count));
+                added_bytes += byte_count;
+                process(completed, datums, diff)
+            })?;
+            self.memory.grow_to(added_bytes)?;
         }
         Ok(())
     }

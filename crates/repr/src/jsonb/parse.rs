@@ -1,14 +1,16 @@
 //! Validation and normalization of JSON text (RFC 8259).
 
 use std::borrow::Cow;
+use std::cell::Cell;
 
 use super::{MAX_DEPTH, build_array, build_object, encode_string, report_excessive_depth};
+use crate::limits::check_value_size;
 use crate::numeric::{DecimalLiteral, MAX_LITERAL_DIGITS, write_decimal_text};
 use crate::{SqlError, SqlResult, SqlState};
 
 /// Validates `text` and returns its normalized form.
 pub fn normalize(text: &str) -> SqlResult<String> {
-    scan_document(text, |input| scan_value(input, 0))
+    scan_document(text, |input| scan_value(input, 0, &Cell::new(0)))
 }
 
 /// Validates `text` as `json`, in which `\u` takes any four hexadecimal digits and numbers have any size.
@@ -71,24 +73,28 @@ fn scan_items<'a, T>(
     Ok(items)
 }
 
-fn scan_value(input: &mut &str, depth: usize) -> SqlResult<String> {
+/// `added_bytes` counts the zeros that have replaced exponents, which can be 300 times as long.
+fn scan_value(input: &mut &str, depth: usize, added_bytes: &Cell<usize>) -> SqlResult<String> {
     if consume_token(input, "[") {
-        return scan_items(input, "]", depth, |input| scan_value(input, depth + 1)).map(build_array);
+        return scan_items(input, "]", depth, |input| scan_value(input, depth + 1, added_bytes)).map(build_array);
     }
     if consume_token(input, "{") {
         let members = scan_items(input, "}", depth, |input| {
             skip_whitespace(input);
             let key = expect_string(input)?;
             expect_token(input, ":")?;
-            Ok((key, scan_value(input, depth + 1)?))
+            Ok((key, scan_value(input, depth + 1, added_bytes)?))
         });
         return members.map(build_object);
     }
     if input.starts_with('"') {
         return Ok(encode_string(&expect_string(input)?));
     }
+    let input_bytes = input.len();
     let value = scan_keyword(input).map(str::to_owned).or_else(|| scan_number(input));
-    value.ok_or_else(|| report_syntax_error(input))
+    let value = value.ok_or_else(|| report_syntax_error(input))?;
+    added_bytes.update(|sum| sum + value.len().saturating_sub(input_bytes - input.len()));
+    check_value_size(added_bytes.get()).map(|()| value)
 }
 
 /// Consumes a value without building anything. `consume_string` consumes each of its strings.

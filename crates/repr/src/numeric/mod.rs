@@ -15,6 +15,7 @@ use num_traits::{Signed, ToPrimitive};
 pub use arithmetic::{Rounding, report_division_by_zero};
 pub(crate) use text::{DecimalLiteral, MAX_LITERAL_DIGITS, write_decimal_text};
 
+use crate::work::{Work, charge_work};
 use crate::{Arena, SqlError, SqlResult, SqlState};
 
 const MAX_NARROW_DIGITS: usize = 38;
@@ -67,8 +68,14 @@ pub fn report_numeric_overflow() -> SqlError {
     ))
 }
 
-/// Returns `10^exponent`.
+/// Accounts for building a number of `digit_count` digits, which takes 2 ms for the 131,072 digits of the largest.
+fn charge_digits(digit_count: Work) {
+    charge_work(digit_count + digit_count * digit_count / 4096);
+}
+
+/// Returns `10^exponent`, and charges for it.
 pub fn compute_power_of_ten(exponent: u32) -> BigInt {
+    charge_digits(exponent.into());
     BigInt::from(10).pow(exponent)
 }
 
@@ -125,6 +132,8 @@ impl<'a> Numeric<'a> {
         if let Some(narrow) = coefficient.to_i128().and_then(|small| Self::fit_narrow(small, scale)) {
             return Ok(narrow);
         }
+        // A digit has over 3 bits.
+        charge_digits(coefficient.bits() / 3);
         Self::from_digits(coefficient.is_negative(), &coefficient.magnitude().to_string(), scale.into(), arena)
     }
 

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::{Form, MAX_NARROW_DIGITS, MAX_NARROW_SCALE, Narrow, Numeric, Wide, report_numeric_overflow, shift_left};
+use crate::work::{Work, charge_work};
 use crate::{Arena, SqlError, SqlResult};
 
 impl<'a> Numeric<'a> {
@@ -40,6 +41,7 @@ impl<'a> Numeric<'a> {
         let narrow = (magnitude.and_then(|magnitude| shift_left(magnitude, zero_count)))
             .and_then(|magnitude| Self::fit_narrow(if is_negative { -magnitude } else { magnitude }, scale));
         Ok(narrow.unwrap_or_else(|| {
+            charge_work(Work::from(zero_count + scale));
             let mut text = Vec::new();
             write_decimal_text(is_negative && !digits.is_empty(), digits.as_bytes(), scale as usize, &mut text);
             text.resize(text.len() + zero_count as usize, b'0');

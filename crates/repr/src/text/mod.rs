@@ -4,7 +4,7 @@ mod input;
 mod output;
 
 pub use input::{apply_modifier, check_integer, decode_hex, decode_utf8, parse_text, report_integer_overflow};
-pub use output::{encode_hex, to_text, write_text};
+pub use output::{encode_hex, to_text, try_to_text, write_text};
 
 use crate::{SqlError, SqlState};
 

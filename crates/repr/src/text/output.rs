@@ -6,12 +6,32 @@ use num_bigint::BigInt;
 use num_traits::{FromPrimitive, Signed};
 
 use crate::datetime::{write_date, write_interval, write_time, write_timestamp};
+use crate::limits::check_output_size;
 use crate::numeric::write_decimal_text;
-use crate::{Arena, Datum, Numeric, RowRef, ScalarType, TimeZone, jsonb, record};
+use crate::work::{ROW_WORK, Work, charge_work, run_without_waiting};
+use crate::{Arena, Datum, Numeric, RowRef, ScalarType, SqlResult, TimeZone, jsonb, record};
 
-/// Appends the text format of `datum`. NULL appends nothing.
+/// The work of scanning one byte of an element for special characters, and copying it.
+const QUOTING_BYTE_WORK: Work = 4;
+
+/// Appends the text format of `datum`. NULL appends nothing. It fails with 54000, after a part of the text, if that of
+/// an array or a record is too long. It neither waits nor unwinds, so the caller may be in the middle of a message.
 #[inline]
-pub fn write_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone, output: &mut Vec<u8>) {
+pub fn write_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone, output: &mut Vec<u8>) -> SqlResult<()> {
+    match datum {
+        Datum::Array(_) => run_without_waiting(|| write_charged_text(datum, scalar_type, zone, output)),
+        _ => write_charged_text(datum, scalar_type, zone, output),
+    }
+}
+
+/// Like [`write_text`], but a quota can end between two elements.
+#[inline]
+fn write_charged_text(
+    datum: Datum<'_>,
+    scalar_type: ScalarType,
+    zone: TimeZone,
+    output: &mut Vec<u8>,
+) -> SqlResult<()> {
     match datum {
         Datum::Null => {}
         Datum::Bool(value) => output.push(if value { b't' } else { b'f' }),
@@ -41,18 +61,25 @@ pub fn write_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone, out
             write_hex(bytes, output);
         }
         Datum::Array(elements) => match crate::object_name::split_named_value(elements, scalar_type) {
-            Some((_, names)) => write_text(names, scalar_type.get_printable_type(), zone, output),
-            None => write_sequence(elements, scalar_type, zone, output),
+            Some((_, names)) => write_charged_text(names, scalar_type.get_printable_type(), zone, output)?,
+            None => write_sequence(elements, scalar_type, zone, output)?,
         },
     }
+    Ok(())
 }
 
-/// Returns the text format of `datum`.
-pub fn to_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone) -> String {
+/// Returns the text format of `datum`, and charges for its length. It fails as [`write_text`] does.
+pub fn try_to_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone) -> SqlResult<String> {
     let mut output = Vec::new();
-    write_text(datum, scalar_type, zone, &mut output);
-    // `write_text` appends only whole strings and ASCII.
-    String::from_utf8(output).unwrap_or_default()
+    write_charged_text(datum, scalar_type, zone, &mut output)?;
+    charge_work(output.len() as Work);
+    // Only whole strings and ASCII were appended.
+    Ok(String::from_utf8(output).unwrap_or_default())
+}
+
+/// Returns the text format of `datum` for a message. In place of a text that is too long, it has the error.
+pub fn to_text(datum: Datum<'_>, scalar_type: ScalarType, zone: TimeZone) -> String {
+    run_without_waiting(|| try_to_text(datum, scalar_type, zone)).unwrap_or_else(|error| format!("<{error}>"))
 }
 
 #[inline]
@@ -139,8 +166,8 @@ fn write_float(value: f64, is_single: bool, output: &mut Vec<u8>) {
     write_decimal_text(false, &digits, (digits.len() as i32 - 1 - exponent) as usize, output);
 }
 
-/// Appends an array, an `int2vector` or a record.
-fn write_sequence(elements: &RowRef, scalar_type: ScalarType, zone: TimeZone, output: &mut Vec<u8>) {
+/// Appends an array, an `int2vector` or a record. Each level of nesting doubles the quotes of the levels inside it.
+fn write_sequence(elements: &RowRef, scalar_type: ScalarType, zone: TimeZone, output: &mut Vec<u8>) -> SqlResult<()> {
     let is_record = scalar_type == ScalarType::Record;
     let (open, separator, close) = match scalar_type {
         ScalarType::Record => ("(", b',', ")"),
@@ -154,20 +181,26 @@ fn write_sequence(elements: &RowRef, scalar_type: ScalarType, zone: TimeZone, ou
             || open.as_bytes().contains(byte)
             || close.as_bytes().contains(byte)
     };
-    let mut text = Vec::new();
+    let is_escaped = |byte: &u8| matches!(byte, b'"' | b'\\');
+    let (mut text, start) = (Vec::new(), output.len());
     output.extend_from_slice(open.as_bytes());
     for (index, element) in elements.iter().enumerate() {
         output.extend((index > 0).then_some(separator));
         text.clear();
         let (value, value_type) =
             if is_record { record::unpack_printable_field(element) } else { (element, element_type) };
-        write_text(value, value_type, zone, &mut text);
+        write_charged_text(value, value_type, zone, &mut text)?;
+        charge_work(ROW_WORK + QUOTING_BYTE_WORK * text.len() as Work);
+        check_output_size(
+            output.len() - start + text.len() + text.iter().filter(|byte| is_escaped(byte)).count(),
+            elements,
+        )?;
         if element.is_null() {
             output.extend_from_slice(if is_record { b"" } else { b"NULL" });
         } else if text.is_empty() || text.iter().any(is_special) || !is_record && text.eq_ignore_ascii_case(b"null") {
             output.push(b'"');
             for &byte in &text {
-                output.extend(matches!(byte, b'"' | b'\\').then_some(if is_record { byte } else { b'\\' }));
+                output.extend(is_escaped(&byte).then_some(if is_record { byte } else { b'\\' }));
                 output.push(byte);
             }
             output.push(b'"');
@@ -176,4 +209,5 @@ fn write_sequence(elements: &RowRef, scalar_type: ScalarType, zone: TimeZone, ou
         }
     }
     output.extend_from_slice(close.as_bytes());
+    Ok(())
 }

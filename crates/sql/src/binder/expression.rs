@@ -1,6 +1,7 @@
 //! Scalar expressions.
 
 use tidemark_expr::{CastContext, Function, Resolution, ScalarExpr, find_common_type, resolve_operator};
+use tidemark_repr::work::try_retain_constant;
 use tidemark_repr::{Arena, Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::guard::{Precondition, test_false, test_not_null, test_true};
@@ -370,6 +371,10 @@ fn bind_number(text: &str) -> SqlResult<Typed> {
         Ok(value) => (Datum::Int(value), ScalarType::Int8),
         Err(_) => (Numeric::parse(text, &arena)?.into(), ScalarType::NUMERIC),
     };
+    // An exponent can give a short literal over 100,000 digits.
+    if !try_retain_constant(arena.get_row_bytes()) {
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the constants of the statement are too large"));
+    }
     Ok(Typed::new(ScalarExpr::new_literal(datum), scalar_type))
 }
 

@@ -53,17 +53,17 @@ impl Pushdown<'_> {
             if self.can_fail_when_inlined(&plan, row_part) {
                 remaining.push(predicate);
             } else {
-                constants.extend(constant.filter(ScalarExpr::can_fail));
+                constants.extend(constant.filter(|_| !predicate.is_leakproof()));
                 pushed.push(predicate);
             }
         }
         force_evaluation(push(self, plan, pushed), constants).filter(remaining)
     }
 
-    /// Returns whether `expression` can fail once its columns are replaced with their definitions in `plan`.
+    /// Returns whether `expression` can fail, by a limit too, once its columns are replaced with their definitions in `plan`.
     fn can_fail_when_inlined(&self, plan: &RelationExpr, expression: &ScalarExpr) -> bool {
-        expression.can_fail()
-            || self.has_definition(plan, Vec::from_iter(expression.list_columns()), ScalarExpr::can_fail)
+        let can_leak = |expression: &ScalarExpr| !expression.is_leakproof();
+        can_leak(expression) || self.has_definition(plan, Vec::from_iter(expression.list_columns()), can_leak)
     }
 
     /// Returns whether an expression that pushdown would substitute for one of `columns` of `plan` satisfies `is_unsafe`.

@@ -176,3 +176,27 @@ async fn a_clock_comparison_of_a_writing_reader_sees_no_hidden_row() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_limit_on_values_reveals_no_hidden_row() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let view = "CREATE VIEW own AS SELECT id, memo FROM invoices
+        WHERE account IN (SELECT id FROM accounts WHERE role_name = current_user); GRANT SELECT ON own TO customer";
+    query_rows(&superuser, &format!("{INVOICES}; {view}")).await;
+    let customer = connect_as(&cluster, "customer").await;
+    let select_large = |constant: &str| format!("CASE WHEN memo = 'confidential' THEN {constant} END");
+    let (text, document) =
+        (select_large("repeat('a', 34000000)"), select_large(r#"to_jsonb(E'\n' || repeat('a', 34000000))"#));
+    let copies = Vec::from_iter((0..9).map(|_| format!("{document} ->> 0"))).join(", ");
+    for predicate in [
+        format!("ARRAY[{text}, {text}] IS NOT NULL"),
+        format!("{}::text IS NULL", select_large("repeat('a', 34000000)::bytea")),
+        format!("greatest({copies}) IS NULL"),
+    ] {
+        let sql = format!("SELECT id FROM own WHERE {predicate}");
+        assert_eq!(fetch_result(&customer, &sql).await, Ok(vec!["1".into()]), "{sql}");
+    }
+    let plan = query_rows(&customer, "EXPLAIN SELECT memo FROM own WHERE id IN (1, 2)").await.join("\n");
+    assert!(plan.contains("public.invoices lookup by (id)"), "{plan}");
+}

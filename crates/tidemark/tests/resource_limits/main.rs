@@ -8,6 +8,8 @@ mod common;
 mod descriptors;
 mod disks;
 mod memory;
+mod statements;
+mod values;
 
 use common::{TestCluster, wait_until};
 

@@ -27,6 +27,13 @@ use nfa::Nfa;
 use prefilter::Prefilter;
 
 const MAX_CACHED_PATTERNS: usize = 128;
+/// Bounds the estimated size of one thread's cache. It holds all of [`MAX_CACHED_PATTERNS`] patterns of ordinary size.
+const MAX_CACHED_BYTES: usize = 16 << 20;
+/// A pattern and flags above this are not cached. Only comments and white space make a valid pattern that long.
+const MAX_CACHED_TEXT_BYTES: usize = 1 << 20;
+/// The memory of one state and of one character range, in the automaton and in the engines of the prefilter together.
+const STATE_BYTES: usize = 256;
+const RANGE_BYTES: usize = 64;
 
 /// A compiled regular expression.
 pub(crate) struct Regex {
@@ -55,8 +62,33 @@ impl<'a> Match<'a> {
 /// A pattern's compilations by their flags.
 type Compilations = Vec<(String, Rc<Regex>)>;
 
+/// The compiled patterns of one thread. It is cleared when it is full.
+#[derive(Default)]
+struct Cache {
+    patterns: HashMap<String, Compilations>,
+    compilation_count: usize,
+    estimated_bytes: usize,
+}
+
+impl Cache {
+    fn insert_regex(&mut self, pattern: &str, flags: &str, regex: &Rc<Regex>) {
+        let text_bytes = pattern.len() + flags.len();
+        if text_bytes > MAX_CACHED_TEXT_BYTES {
+            return;
+        }
+        let byte_count =
+            text_bytes + STATE_BYTES * regex.nfa.get_state_count() + RANGE_BYTES * regex.nfa.count_ranges();
+        if self.compilation_count == MAX_CACHED_PATTERNS || self.estimated_bytes + byte_count > MAX_CACHED_BYTES {
+            *self = Self::default();
+        }
+        self.compilation_count += 1;
+        self.estimated_bytes += byte_count;
+        self.patterns.entry(pattern.to_owned()).or_default().push((flags.to_owned(), regex.clone()));
+    }
+}
+
 thread_local! {
-    static CACHE: RefCell<HashMap<String, Compilations>> = RefCell::default();
+    static CACHE: RefCell<Cache> = RefCell::default();
 }
 
 impl Regex {
@@ -64,17 +96,12 @@ impl Regex {
     pub fn compile(pattern: &str, flags: &str) -> SqlResult<Rc<Self>> {
         let find_regex =
             |compilations: &Compilations| Some(compilations.iter().find(|entry| entry.0 == flags)?.1.clone());
-        if let Some(regex) = CACHE.with_borrow(|cache| cache.get(pattern).and_then(find_regex)) {
+        if let Some(regex) = CACHE.with_borrow(|cache| cache.patterns.get(pattern).and_then(find_regex)) {
             return Ok(regex);
         }
         // Building can be suspended, and simulated threads share the cache, so it is not borrowed meanwhile.
         let regex = Rc::new(Self::build(pattern, flags)?);
-        CACHE.with_borrow_mut(|cache| {
-            if cache.values().map(Vec::len).sum::<usize>() >= MAX_CACHED_PATTERNS {
-                cache.clear();
-            }
-            cache.entry(pattern.to_owned()).or_default().push((flags.to_owned(), regex.clone()));
-        });
+        CACHE.with_borrow_mut(|cache| cache.insert_regex(pattern, flags, &regex));
         Ok(regex)
     }
 
@@ -154,6 +181,7 @@ fn report_excessive_size() -> SqlError {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_repr::memory::{MemoryAccount, MemoryKind};
     use tidemark_repr::work::{QUOTA, try_within_quota};
 
     use super::*;
@@ -178,6 +206,18 @@ mod tests {
             assert_eq!(list_matches(&regex), list_matches(&reference), "{pattern}");
             assert_eq!(regex.is_match(&text), pattern != "x", "{pattern}");
         }
+    }
+
+    #[test]
+    fn the_cache_is_bounded_in_bytes() {
+        let account = MemoryAccount::new(MemoryKind::Buffer);
+        for index in 0..60 {
+            let comment = "-".repeat(if index % 2 == 0 { 900_000 } else { 2_000_000 });
+            let pattern = format!("{index}(?#{comment})");
+            assert!(account.charge_allocations(|| Regex::compile(&pattern, "").unwrap().is_match(&pattern[..2])));
+            assert!(account.get_bytes() < 20 << 20, "{} bytes after pattern {index}", account.get_bytes());
+        }
+        assert!(Rc::ptr_eq(&Regex::compile("a+", "").unwrap(), &Regex::compile("a+", "").unwrap()));
     }
 
     #[test]

@@ -1,0 +1,118 @@
+//! A short statement cannot build a value or a row without a bound.
+
+use crate::build_flags;
+use crate::common::{TestCluster, format_rows, query_error, query_rows, wait_until_rows};
+
+/// Returns `value` inside `level_count` row constructors.
+fn nest_rows(value: &str, level_count: usize) -> String {
+    format!("{}{value}{}", "ROW(".repeat(level_count), ")".repeat(level_count))
+}
+
+#[tokio::test]
+async fn the_text_of_a_nested_record_is_limited_wherever_it_is_built() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1"]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE labels (id int PRIMARY KEY, name text); INSERT INTO labels VALUES (1, 'x,y')")
+        .await;
+    assert_eq!(
+        query_rows(&client, "SELECT ROW(ROW(name), ARRAY[name]) FROM labels").await,
+        [r#"("(""x,y"")","{""x,y""}")"#]
+    );
+    let record = nest_rows("name", 27);
+    for sql in [
+        format!("SELECT id FROM labels WHERE length({record}::text) > 0"),
+        format!("SELECT id, {record} FROM labels"),
+        format!("COPY (SELECT {record} FROM labels) TO STDOUT"),
+    ] {
+        let state = match sql.starts_with("COPY") {
+            true => {
+                let stream = client.copy_out(&sql).await.unwrap();
+                let parts: Result<Vec<_>, _> = futures::TryStreamExt::try_collect(stream).await;
+                parts.map(drop).unwrap_err().code().unwrap().code().to_owned()
+            }
+            false => query_error(&client, &sql).await.0,
+        };
+        assert_eq!(state, "54000", "{sql}");
+    }
+
+    // The retraction of the row cancels the view's error.
+    query_rows(&client, "INSERT INTO labels VALUES (2, NULL)").await;
+    let length = format!("CASE WHEN name IS NOT NULL THEN length({record}::text) END");
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW lengths AS SELECT id, {length} FROM labels")).await;
+    assert_eq!(query_error(&client, "TABLE lengths").await.0, "54000");
+    query_rows(&client, "DELETE FROM labels WHERE id = 1").await;
+    wait_until_rows(&client, "TABLE lengths", &["2|NULL"]).await;
+}
+
+#[tokio::test]
+async fn values_are_limited_in_depth_and_in_their_total_per_row() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1"]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE sizes (size int); INSERT INTO sizes VALUES (40000000)").await;
+    let build_chain = |step_count| {
+        format!(
+            "WITH RECURSIVE chain (step, link) AS (SELECT 0, ROW(true) UNION ALL
+                SELECT step + 1, {} FROM chain WHERE step < {step_count}) SELECT count(link) FROM chain",
+            nest_rows("link", 50)
+        )
+    };
+    assert_eq!(query_rows(&client, &build_chain(5)).await, ["6"]);
+    assert_eq!(query_error(&client, &build_chain(25)).await.0, "54001");
+
+    let sum_lengths = |count| {
+        let lengths = Vec::from_iter((0..count).map(|index| format!("octet_length(repeat('z', size + {index}))")));
+        format!("SELECT {} FROM sizes", lengths.join(" + "))
+    };
+    assert_eq!(query_rows(&client, &sum_lengths(3)).await, ["120000003"]);
+    for sql in [
+        &sum_lengths(9),
+        "SELECT cardinality(ARRAY[body, body]) FROM (SELECT repeat('z', size) AS body FROM sizes) bodies",
+        "SELECT ('[' || repeat('1e1999,', 40000) || '1]')::jsonb IS NULL",
+    ] {
+        assert_eq!(query_error(&client, sql).await.0, "54000", "{sql}");
+    }
+
+    // The total is that of one row, also where an operator keeps the values of many.
+    let bodies = "repeat('z', 20000000 + number)";
+    for sql in [
+        format!("SELECT count({bodies}) FROM sizes JOIN generate_series(1, 16) number ON number < size"),
+        format!(
+            "SELECT max(total) FROM (SELECT count({bodies}) OVER () AS total FROM generate_series(1, 16) number) totals"
+        ),
+    ] {
+        assert_eq!(query_rows(&client, &sql).await, ["16"], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn no_sum_of_multiplicities_wraps() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1"]));
+    let client = cluster.connect(0).await;
+    let schema = "CREATE TABLE seeds (digit int); INSERT INTO seeds SELECT 7 FROM generate_series(1, 1024);
+        CREATE TABLE sizes (size int); INSERT INTO sizes VALUES (2);
+        CREATE MATERIALIZED VIEW sevens AS SELECT digit FROM seeds;
+        CREATE MATERIALIZED VIEW copies AS SELECT a.digit FROM sevens a, sevens b, sevens c, sevens d, sevens e";
+    query_rows(&client, schema).await;
+    let source = "copies, sizes, generate_series(1, size + digit - 7)";
+    let count = format!("SELECT count(*) FROM {source}");
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW total AS {count}")).await;
+    let expected = (1u64 << 51).to_string();
+    assert_eq!(query_rows(&client, "TABLE total").await, [expected.as_str()]);
+
+    // 2^14 rows of 2^50 copies sum to 2^64, which wraps to zero.
+    query_rows(&client, "UPDATE sizes SET size = 16384").await;
+    for sql in [
+        count,
+        format!("SELECT DISTINCT digit FROM {source}"),
+        format!("SELECT digit FROM {source} EXCEPT ALL SELECT size FROM sizes"),
+        "TABLE total".to_owned(),
+    ] {
+        assert_eq!(query_error(&client, &sql).await.0, "54000", "{sql}");
+    }
+    query_rows(&client, "UPDATE sizes SET size = 2").await;
+    crate::wait_until(async || match client.simple_query("TABLE total").await.map(|messages| format_rows(&messages)) {
+        Ok(rows) if rows == [expected.as_str()] => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+}

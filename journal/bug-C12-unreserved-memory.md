@@ -1,0 +1,29 @@
+# C12: memory of statements that counts toward no limit
+
+**Found by** the independent tester of guards (`copy_expands_without_limit.py`, `statement_memory_unaccounted.py`,
+`portal_parameters_unaccounted.py`) and by the reviewer (`regex_cache_unbounded.py`).
+
+**How it showed.** Small inputs took a frontend with a limit of 256 MiB past 1.5 GiB. Regular expressions with long comments left
+800 MiB in the caches of frontends and workers.
+
+**Cause and fix.**
+
+| Memory | Now |
+|---|---|
+| The rows of a `COPY`, where defaults or exponents make them larger than the input | Reserved row by row |
+| The rows of `VALUES` | Checked row by row, instead of when all are built |
+| Lookup keys, which each repeat the constant parts | Reserved while they are built, and limited by `--max-result-bytes` |
+| The parameters of a portal | Reserved as long as the portal exists |
+| Folded constants | A computation keeps large ones until they have 128 MiB. Later calls stay in the plan, where the limits of a row apply |
+| The cache of regular expressions | Cleared at an estimate of 16 MiB per thread; a pattern above 1 MiB is not cached |
+
+**Rejected, for constants.** A count in the binder misses what the optimizer and the binding of parameters fold. Never folding a large
+result would parse `$1::jsonb` again for each row. The count is kept with the work meter, whose scope is the computation.
+
+**Not covered.** Lookup keys are not reserved while their peeks wait, and folded constants not at all, so both are bounded per statement
+only. The lazy DFAs of cached patterns are bounded by their number alone.
+
+**Cost.** A `COPY` reserves more than before if its table has large defaults. A pattern above 1 MiB is compiled for each row.
+
+**Tests.** `copied_rows_are_reserved_while_they_are_built` and `lookup_keys_and_the_parameters_of_portals_are_reserved`
+(resource_limits), `a_statement_folds_a_bounded_total_of_large_constants` and `the_cache_is_bounded_in_bytes` (tidemark-expr).
