@@ -20,5 +20,5 @@ round every 100 ms, which revokes holds once a fast replay is 512 MiB ahead of t
 
 **Cost.** After a restart of the whole deployment, a long replay waits for the frontends' holds, at most `--hold-lease` (5 s).
 
-**Tests.** `replays::a_replay_waits_for_the_holds_and_keeps_no_expired_history` and
+**Tests.** `memory::replays::a_replay_waits_for_the_holds_and_keeps_no_expired_history` and
 `a_replay_keeps_held_changes_above_the_budget_on_disk` in `resource_limits`.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tidemark_protocol::peek::{Peek, PeekRequest, ReadMode};
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlResult, Timestamp};
+use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_timeline::{Backoff, Pace};
 use tokio::time::Instant;
 
@@ -24,6 +24,10 @@ use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_f
 use crate::{ClusterView, OracleClient};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(160));
+
+/// A peek fails once this many connections were lost while a worker ran it, because it may be what stops the workers.
+/// A rolling restart of three replicas and of a replacement interrupts it less often.
+const MAX_INTERRUPTION_COUNT: u32 = 5;
 
 /// Reads partitions wherever they are. Clones share the connections.
 #[derive(Clone)]
@@ -80,6 +84,10 @@ struct Retry {
     backoff: Backoff,
     /// The replicas that have refused since every replica was last tried.
     refusals: SmallVec<[(NodeId, Refusal); 2]>,
+    /// The open requests for which a worker has reported that it runs the peek.
+    running_request_ids: SmallVec<[u64; 2]>,
+    /// The number of such requests that have lost their connection.
+    interruption_count: u32,
 }
 
 /// Peeks in progress at one timestamp. Dropping the call cancels them.
@@ -107,7 +115,7 @@ impl PeekCall {
     ///
     /// It waits without a timeout while a partition lags, hydrates or has no live replica. It fails
     /// with 72000 if the timestamp is compacted on all replicas, with 42P01 if a collection is dropped,
-    /// and with any evaluation error.
+    /// with 53000 if it keeps losing the workers that run it, and with any evaluation error.
     pub async fn wait(&mut self) -> SqlResult<Vec<RowBatch>> {
         loop {
             if let Some(result) = self.wait_until_delayed().await {
@@ -228,7 +236,9 @@ impl PeekCall {
     }
 
     fn create_retries(&mut self, now: Instant) {
-        self.retries = vec![Retry { due_at: now, backoff: RETRY_BACKOFF, refusals: SmallVec::new() }; self.peeks.len()];
+        let (refusals, running_request_ids) = Default::default();
+        let retry = Retry { due_at: now, backoff: RETRY_BACKOFF, refusals, running_request_ids, interruption_count: 0 };
+        self.retries = vec![retry; self.peeks.len()];
         for &index in self.requests.iter().filter(|request| request.is_primary).flat_map(|request| &request.indexes) {
             let hedge_delay = get_hedge_delay(&self.peeks[index as usize], &self.pace);
             self.retries[index as usize].due_at = self.started_at.unwrap_or(now) + hedge_delay;
@@ -237,9 +247,12 @@ impl PeekCall {
 
     fn apply_event(&mut self, event: Event, now: Instant) {
         let (request_id, refused_index, refusal) = match event {
-            Event::Running { index } => {
-                return self.retries[index as usize].due_at =
-                    now + Duration::from_millis(self.pace.get_stall_timeout_ms());
+            Event::Running { request_id, index } => {
+                let retry = &mut self.retries[index as usize];
+                if !retry.running_request_ids.contains(&request_id) {
+                    retry.running_request_ids.push(request_id);
+                }
+                return retry.due_at = now + Duration::from_millis(self.pace.get_stall_timeout_ms());
             }
             Event::Refused { request_id, index, refusal } => (request_id, Some(index), refusal),
             Event::Disconnected { request_id } => (request_id, None, Refusal::Unavailable),
@@ -251,6 +264,10 @@ impl PeekCall {
                 let retry = &mut self.retries[*index as usize];
                 retry.refusals.push((request.link.node, refusal.clone()));
                 retry.due_at = now;
+                if let Some(position) = retry.running_request_ids.iter().position(|id| *id == request_id) {
+                    retry.running_request_ids.swap_remove(position);
+                    retry.interruption_count += u32::from(refused_index.is_none());
+                }
             }
             !is_refused
         });
@@ -260,6 +277,13 @@ impl PeekCall {
     /// Returns the replica to which the peek `index` should be sent now, and schedules its next retry.
     fn plan_retry(&mut self, routing: &Routing, index: u32, now: Instant) -> SqlResult<Option<NodeId>> {
         let (peek, retry) = (&self.peeks[index as usize], &self.retries[index as usize]);
+        if retry.interruption_count >= MAX_INTERRUPTION_COUNT {
+            let message =
+                format!("the connection to a worker was lost {MAX_INTERRUPTION_COUNT} times while it ran this read");
+            return Err(SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message).with_hint(
+                "The read may exhaust the memory of the workers. Check why they stopped before you repeat it.",
+            ));
+        }
         let is_waiting =
             |node| self.requests.iter().any(|request| request.link.node == node && request.is_waiting_for(index));
         let find_refusal = |node| retry.refusals.iter().find(|(refuser, _)| *refuser == node);

@@ -14,7 +14,7 @@ use crate::link::{Link, Route};
 /// Something that the caller must react to before it has all results.
 pub(super) enum Event {
     Refused { request_id: u64, index: u32, refusal: Refusal },
-    Running { index: u32 },
+    Running { request_id: u64, index: u32 },
     Disconnected { request_id: u64 },
 }
 
@@ -64,7 +64,7 @@ impl Contents {
             Outcome::Failed(error) => self.error = Some(error),
             Outcome::Refused(refusal) => self.events.push(Event::Refused { request_id, index, refusal }),
             Outcome::Versions(_) => self.error = Some(SqlError::internal("a worker answered a peek like a prefetch")),
-            Outcome::Running => self.events.push(Event::Running { index }),
+            Outcome::Running => self.events.push(Event::Running { request_id, index }),
         }
     }
 

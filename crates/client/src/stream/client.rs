@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::Timestamp;
 use tidemark_runtime::Service;
+use tokio::sync::Semaphore;
 
 use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
 use super::route::StreamRoute;
@@ -125,7 +126,24 @@ impl StreamClient {
         start: StreamStart,
         limit_bytes: usize,
     ) -> UpdateStream {
-        let consumer = Arc::new(Mutex::new(ConsumerState::new(sources, start, limit_bytes)));
+        self.open_consumer(ConsumerState::new(sources, start, limit_bytes))
+    }
+
+    /// Follows `sources` from a snapshot at `as_of`, which takes one permit of `budget` per byte, until
+    /// [`UpdateStream::release_snapshot_budget`]. It fails with [`StreamError::SnapshotTooLarge`] if none is left.
+    pub fn open_with_snapshot_budget(
+        &self,
+        sources: Vec<StreamSource>,
+        as_of: Timestamp,
+        budget: Arc<Semaphore>,
+    ) -> UpdateStream {
+        let mut state = ConsumerState::new(sources, StreamStart::Snapshot { as_of }, usize::MAX);
+        state.snapshot_budget = Some(budget.try_acquire_many_owned(0).expect("a budget is never closed"));
+        self.open_consumer(state)
+    }
+
+    fn open_consumer(&self, state: ConsumerState) -> UpdateStream {
+        let consumer = Arc::new(Mutex::new(state));
         self.0.check_consumers(std::slice::from_ref(&consumer), false);
         self.0.consumers.lock().push(Arc::downgrade(&consumer));
         UpdateStream { consumer, _client: self.0.clone() }
@@ -136,7 +154,8 @@ impl StreamClient {
 ///
 /// It switches replicas by itself when a worker fails, stalls or lags, and waits while a partition has
 /// no live replica. After a snapshot start, the first advance contains the whole snapshot. A stream
-/// that is not read buffers about 1 MiB per source and then falls behind, until its history is gone.
+/// that is not read buffers about 1 MiB per source, or less if the node's memory is short, and then falls behind,
+/// until its history is gone.
 pub struct UpdateStream {
     consumer: Arc<Consumer>,
     _client: Arc<ClientState>,
@@ -171,6 +190,11 @@ impl UpdateStream {
         .await
     }
 
+    /// Returns the permits that the snapshot has taken from the budget of [`StreamClient::open_with_snapshot_budget`].
+    pub fn release_snapshot_budget(&mut self) {
+        self.consumer.lock().snapshot_budget = None;
+    }
+
     /// Returns the next advance if there is one already.
     pub fn try_recv(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
         self.consumer.lock().take_advance()
@@ -183,5 +207,6 @@ impl Drop for UpdateStream {
         state.close_sources();
         // A network thread may still reference the consumer.
         state.inline_handler = None;
+        state.snapshot_budget = None;
     }
 }

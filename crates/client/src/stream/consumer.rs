@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamRequest, StreamSource, StreamStart, measure_credit_bytes};
-use tidemark_repr::memory::MemoryReservation;
+use tidemark_repr::memory::{MemoryReservation, NodeMemory};
 use tidemark_repr::{NodeId, PartitionId, Timestamp, UpdateBatch, planted, prefetch_value};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::generations::InputResolver;
 use super::merger::Merger;
@@ -25,6 +26,11 @@ pub(super) const WINDOW_BYTES: i64 = 1 << 20;
 pub(super) const MIN_STALL_CHECKS: u32 = 5;
 /// The limit doubles with each switch that brings no progress, up to this.
 const MAX_STALL_CHECKS: u32 = 40;
+
+/// A backlog of this size is kept even if memory is short, so that a reader that keeps up is not suspended.
+const SMALL_BACKLOG_BYTES: usize = 16 << 10;
+/// A snapshot of this size takes nothing from its budget, so that large ones never delay it.
+const UNBUDGETED_SNAPSHOT_BYTES: usize = 256 << 10;
 
 /// What the checks of all consumers share in one round.
 pub(super) struct CheckContext<'a> {
@@ -72,6 +78,8 @@ struct Source {
     /// The replicas that have refused or stalled since the last progress.
     refusals: SmallVec<[(NodeId, Refusal); 2]>,
     stall_check_limit: u32,
+    /// Set if its stream was closed for lack of memory. It is opened again once the reader waits for it.
+    is_suspended: bool,
 }
 
 /// See [`UpdateStream::set_inline_handler`](super::UpdateStream::set_inline_handler).
@@ -94,6 +102,10 @@ pub(super) struct ConsumerState {
     snapshot_limit_bytes: usize,
     /// Covers the snapshot until it is delivered.
     snapshot_memory: MemoryReservation,
+    /// The bytes that the snapshot has taken from a budget that several streams share.
+    pub snapshot_budget: Option<OwnedSemaphorePermit>,
+    /// Covers the later updates until the reader takes them.
+    backlog_memory: MemoryReservation,
     failure: Option<StreamError>,
     pub waiting_reader: Option<WaitingReader>,
     pub inline_handler: Option<InlineHandler>,
@@ -114,6 +126,8 @@ impl ConsumerState {
             may_lack_attempt: true,
             snapshot_limit_bytes,
             snapshot_memory: MemoryReservation::default(),
+            snapshot_budget: None,
+            backlog_memory: MemoryReservation::default(),
             failure: None,
             waiting_reader: None,
             inline_handler: None,
@@ -124,9 +138,17 @@ impl ConsumerState {
     /// Updates that were complete before a failure are returned before it.
     pub fn take_advance(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
         self.waiting_reader = None;
-        match self.declined_advance.take().or_else(|| self.take_merged_advance()) {
+        let advance = self.declined_advance.take().or_else(|| self.take_merged_advance());
+        self.release_backlog_memory();
+        match advance {
             None => self.failure.clone().map_or(Ok(None), Err),
             advance => Ok(advance),
+        }
+    }
+
+    fn release_backlog_memory(&mut self) {
+        if self.declined_advance.is_none() {
+            self.backlog_memory.resize(self.merger.get_backlog_bytes()).expect("the reservation covers the backlog");
         }
     }
 
@@ -177,6 +199,7 @@ impl ConsumerState {
             attempt: None,
             refusals: SmallVec::new(),
             stall_check_limit: MIN_STALL_CHECKS,
+            is_suspended: false,
         };
         self.merger = Merger::new(sources.len(), start);
         self.sources = sources.into_iter().map(create_source).collect();
@@ -193,6 +216,7 @@ impl ConsumerState {
                 Some(handle_advance) if advance.upper <= max_handled_upper => handle_advance(advance),
                 _ => Some(advance),
             };
+            self.release_backlog_memory();
         }
         let has_work = self.declined_advance.is_some() || self.merger.has_advance() || self.failure.is_some();
         self.waiting_reader.take_if(|_| has_work).map(|reader| reader.waker)
@@ -240,7 +264,9 @@ impl ConsumerState {
                 }
             }
             SourceEvent::Advance { batches, lower, upper } => {
-                if self.accept_message(index, id, measure_credit_bytes(batches)) {
+                if self.accept_message(index, id, measure_credit_bytes(batches))
+                    && self.admit_batches(index, batches)?
+                {
                     self.merger.push_advance(index, batches, lower, upper).map_err(StreamError::Failed)?;
                 }
             }
@@ -260,11 +286,60 @@ impl ConsumerState {
         true
     }
 
+    /// Returns whether the reader cannot continue without a message of the source at `index`.
+    fn is_awaited(&self, index: usize) -> bool {
+        self.waiting_reader.is_some() && self.merger.is_blocking(index)
+    }
+
+    /// Reserves the memory of `batches`. If the reader does not wait for them, they may use only the first half of the
+    /// node's memory for large statements. Past that it suspends their source and returns false.
+    fn admit_batches(&mut self, index: usize, batches: &[UpdateBatch]) -> Result<bool, StreamError> {
+        if batches.is_empty() {
+            return Ok(true);
+        }
+        let byte_count =
+            self.merger.get_backlog_bytes() + batches.iter().map(UpdateBatch::get_byte_size).sum::<usize>();
+        if self.is_awaited(index) {
+            return self.backlog_memory.grow_to(byte_count).map(|()| true).map_err(StreamError::Failed);
+        }
+        let has_spare_memory = || {
+            let reserved_bytes = NodeMemory::get_current().get_statement_pool().get_reserved_bytes();
+            self.backlog_memory.get_attainable_bytes() >= reserved_bytes + 2 * byte_count
+        };
+        if (byte_count <= SMALL_BACKLOG_BYTES || has_spare_memory()) && self.backlog_memory.grow_to(byte_count).is_ok()
+        {
+            return Ok(true);
+        }
+        metrics::counter!("tidemark_stream_suspensions_total").increment(1);
+        (self.sources[index].attempt, self.sources[index].is_suspended) = (None, true);
+        self.may_lack_attempt = true;
+        Ok(false)
+    }
+
+    /// Takes the bytes of the snapshot so far from the shared budget, if there is one.
+    fn charge_snapshot_budget(&mut self) -> Result<(), StreamError> {
+        let Some(permit) = &mut self.snapshot_budget else { return Ok(()) };
+        let limit_bytes = UNBUDGETED_SNAPSHOT_BYTES + permit.num_permits();
+        let missing_bytes = u32::try_from(self.merger.get_snapshot_bytes().saturating_sub(limit_bytes)).ok();
+        match missing_bytes.and_then(|count| Semaphore::try_acquire_many_owned(permit.semaphore().clone(), count).ok())
+        {
+            Some(added) => permit.merge(added),
+            None => {
+                // The other streams continue with these bytes, without waiting until the reader drops this one.
+                (0..self.sources.len()).for_each(|index| self.merger.discard_partial_snapshot(index));
+                self.snapshot_budget = None;
+                return Err(StreamError::SnapshotTooLarge { limit_bytes });
+            }
+        }
+        Ok(())
+    }
+
     fn push_snapshot_chunk(&mut self, index: usize, batch: UpdateBatch) -> Result<(), StreamError> {
         self.merger.push_snapshot_chunk(index, batch).map_err(StreamError::Failed)?;
         if self.merger.get_snapshot_bytes() > self.snapshot_limit_bytes {
             return Err(StreamError::SnapshotTooLarge { limit_bytes: self.snapshot_limit_bytes });
         }
+        self.charge_snapshot_budget()?;
         self.snapshot_memory.grow_to(self.merger.get_snapshot_bytes()).map_err(StreamError::Failed)?;
         self.grant_credit(index);
         Ok(())
@@ -297,6 +372,7 @@ impl ConsumerState {
         for index in 0..self.sources.len() {
             let node = match self.sources[index].attempt {
                 Some(_) => self.find_better_replica(index, context),
+                None if self.sources[index].is_suspended && !self.is_awaited(index) => None,
                 None => self.choose_replica(index, context),
             };
             if let Some(node) = node {
@@ -392,6 +468,7 @@ impl ConsumerState {
         let Some(link) = context.links.get_link(&context.routing.metadata, node) else { return };
         let (id, credit_bytes) = (context.next_stream_id.fetch_add(1, Ordering::Relaxed), self.get_free_bytes(index));
         self.merger.discard_partial_snapshot(index);
+        self.sources[index].is_suspended = false;
         let (source, start) = (self.sources[index].description.clone(), self.merger.get_resume_point(index));
         let route = StreamRoute { consumer: consumer.clone(), index };
         let StreamOptions { write_delay, max_message_bytes } = context.options;

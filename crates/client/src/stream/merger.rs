@@ -32,6 +32,8 @@ pub(super) struct Merger {
     delivered_upper: Timestamp,
     /// The number of sources whose frontier is not beyond `delivered_upper`.
     blocking_count: usize,
+    /// The sum of the sources' `buffered_bytes`.
+    backlog_bytes: usize,
 }
 
 #[cold]
@@ -48,7 +50,7 @@ impl Merger {
             StreamStart::After { time } => time.saturating_add(1),
         };
         let sources = (0..source_count).map(|_| Source { frontier, ..Source::default() }).collect();
-        Self { start, sources, delivered_upper: frontier, blocking_count: source_count }
+        Self { start, sources, delivered_upper: frontier, blocking_count: source_count, backlog_bytes: 0 }
     }
 
     pub fn get_delivered_upper(&self) -> Timestamp {
@@ -65,6 +67,15 @@ impl Merger {
 
     pub fn get_buffered_bytes(&self, source: usize) -> usize {
         self.sources[source].buffered_bytes
+    }
+
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
+    /// Returns whether the next advance needs a further message of `source`.
+    pub fn is_blocking(&self, source: usize) -> bool {
+        self.sources[source].frontier == self.delivered_upper
     }
 
     /// Returns where `source` continues if it is reopened.
@@ -135,6 +146,7 @@ impl Merger {
                 batch.rows = batch.rows.copy_unshared();
             }
             source.buffered_bytes += batch.get_byte_size();
+            self.backlog_bytes += batch.get_byte_size();
             source.batches.push_back(batch);
         }
         self.blocking_count -= usize::from(source.frontier == self.delivered_upper);
@@ -161,6 +173,7 @@ impl Merger {
             while let Some(batch) = source.batches.pop_front_if(|batch| batch.timestamp < upper) {
                 if batch.timestamp > self.start.get_since() {
                     source.buffered_bytes -= batch.get_byte_size();
+                    self.backlog_bytes -= batch.get_byte_size();
                 }
                 updates.push(SourceUpdate { source: index, batch });
             }

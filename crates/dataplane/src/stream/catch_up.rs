@@ -5,6 +5,9 @@
 //! round splits its requests into disjoint ranges of the changelog, and gives each request one message, so a
 //! stream that is far behind delays the others by one range. A stream whose functions may be slow gets its
 //! own pass.
+//!
+//! A message has whole timestamps, so a pass copies a large one for each of its streams. Such a timestamp gets a pass
+//! of its own, which a stream joins only once it has a permit for its copy.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -16,18 +19,25 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
-use tokio::sync::oneshot;
+use tokio::sync::{SemaphorePermit, oneshot};
 
 use super::server::StreamTask;
 use super::transformation::{CHUNK_BYTES, Transformation};
 use super::transformer::has_builtin;
+use crate::history::count_batch_bytes;
 use crate::host::{HostState, Replica};
 
 /// The size of the changelog that one pass covers, unless a message is full earlier.
 const PASS_BYTES: usize = 2 << 20;
 
+/// A smaller timestamp costs a stream no more than its credit allows anyway.
+pub(super) const LARGE_TIMESTAMP_BYTES: usize = 1 << 20;
+/// The copies of large timestamps that may wait for one connection, unless a single one is larger.
+pub(super) const COPY_BUDGET_BYTES: usize = 128 << 20;
+
 /// The batches of a stream from its frontier to an upper, and that upper.
-type CatchUpResult = Result<(SmallVec<[UpdateBatch; 1]>, Timestamp), Refusal>;
+type Message = (SmallVec<[UpdateBatch; 1]>, Timestamp);
+type CatchUpResult = Result<Message, Refusal>;
 
 struct Request {
     /// It is below the partition's upper.
@@ -57,9 +67,37 @@ impl CatchUpQueue {
     }
 }
 
-/// Returns the next message of the stream of `task`, whose `frontier` is a complete time.
-pub(super) async fn read_changes(task: &StreamTask, frontier: Timestamp) -> CatchUpResult {
-    let changes = task.host.read_changes(&task.replica, frontier - 1, CHUNK_BYTES).await?;
+/// Ends `changes` before their first large timestamp, or after it if they start with it. In that case it returns its size.
+fn truncate_at_large_timestamp(changes: &mut Changes) -> Option<usize> {
+    let timestamps = changes.batches.chunk_by(|left, right| left.timestamp == right.timestamp);
+    let mut sizes = timestamps.map(|batches| (batches[0].timestamp, count_batch_bytes(batches) as usize));
+    let (timestamp, byte_count) = sizes.find(|(_, byte_count)| *byte_count > LARGE_TIMESTAMP_BYTES)?;
+    let is_first = changes.batches[0].timestamp == timestamp;
+    changes.upper = timestamp + Timestamp::from(is_first);
+    changes.batches.retain(|batch| batch.timestamp < changes.upper);
+    is_first.then_some(byte_count)
+}
+
+/// Returns the next message of the stream of `task`, whose `frontier` is a complete time, and a permit to hold until
+/// it is sent.
+pub(super) async fn read_changes(
+    task: &StreamTask,
+    frontier: Timestamp,
+) -> Result<(Message, Option<SemaphorePermit<'_>>), Refusal> {
+    let mut permit = None;
+    loop {
+        let mut changes = task.host.read_changes(&task.replica, frontier - 1, CHUNK_BYTES).await?;
+        let Some(byte_count) = truncate_at_large_timestamp(&mut changes).filter(|_| permit.is_none()) else {
+            return Ok((transform_changes(task, frontier, changes).await?, permit));
+        };
+        // Changes from disk are a copy too.
+        drop(changes);
+        let acquisition = task.stream.copy_budget.acquire_many(byte_count.min(COPY_BUDGET_BYTES) as u32);
+        permit = Some(acquisition.await.expect("the semaphore is never closed"));
+    }
+}
+
+async fn transform_changes(task: &StreamTask, frontier: Timestamp, changes: Changes) -> CatchUpResult {
     let Some(mfp) = task.stream.mfp.clone().filter(|_| !changes.batches.is_empty()) else {
         return Ok((changes.batches.into(), changes.upper));
     };
@@ -90,7 +128,8 @@ async fn run_rounds(host: Arc<HostState>, replica: Arc<Replica>) {
 
 /// Answers and removes those of `requests` that the pass over `changes` reaches. They are ordered by
 /// descending frontier. The last one is at the start of `changes`, and is always answered.
-async fn run_pass(changes: Changes, requests: &mut Vec<Request>) {
+async fn run_pass(mut changes: Changes, requests: &mut Vec<Request>) {
+    truncate_at_large_timestamp(&mut changes);
     let first_index = requests.partition_point(|request| request.frontier >= changes.upper);
     let mut pass = Box::new(Pass {
         transformation: Transformation::new(requests[first_index..].iter().map(|request| Some(&*request.mfp))),

@@ -16,9 +16,10 @@ use tidemark_repr::work::{QUOTA, Work, run_without_waiting};
 use tidemark_repr::{Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::Sender;
 use tidemark_store::{Changes, Partition};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::Instant;
 
+use super::catch_up::{COPY_BUDGET_BYTES, LARGE_TIMESTAMP_BYTES};
 use super::transformer::{BatchTransformer, LimitExceeded};
 
 /// A stream is evicted if its functions need more work than this for one batch.
@@ -27,7 +28,7 @@ const EVALUATION_QUOTA: Work = 2 * QUOTA;
 /// views does not cost time quadratic in their number.
 const COMPILATION_DUTY_DIVISOR: u32 = 200;
 const MAX_COMPILATION_PAUSE: Duration = Duration::from_secs(1);
-/// A larger advance is left to the streams' tasks, which send one copy at a time.
+/// A larger advance is left to the streams' tasks, which [bound their copies](COPY_BUDGET_BYTES).
 const MAX_ADVANCE_BYTES: i64 = 16 << 20;
 /// The reads of further streams overlap by themselves.
 const PREFETCHED_STREAM_COUNT: usize = 8;
@@ -38,6 +39,8 @@ pub(super) struct OpenStream {
     pub mfp: Option<Arc<Mfp>>,
     /// The same allocation for all streams of a connection.
     pub sender: Arc<Sender<StreamResponse>>,
+    /// The connection's [`COPY_BUDGET_BYTES`], as one permit per byte.
+    pub copy_budget: Arc<Semaphore>,
     pub max_message_bytes: usize,
     pub credit_bytes: AtomicI64,
     pub has_credit: Notify,
@@ -162,7 +165,9 @@ impl Fanout {
         let stream_count = self.streams.len();
         let has_changes = store.get_written_timestamp() >= lower;
         if has_changes {
-            let is_small = |changes: &Changes| measure_credit_bytes(&changes.batches) <= MAX_ADVANCE_BYTES;
+            let share_bytes = (COPY_BUDGET_BYTES / self.outputs.len()).max(LARGE_TIMESTAMP_BYTES) as i64;
+            let is_small =
+                |changes: &Changes| measure_credit_bytes(&changes.batches) <= MAX_ADVANCE_BYTES.min(share_bytes);
             let Some(changes) = store.get_changes(lower - 1, usize::MAX).ok().filter(is_small) else {
                 return *self = Self::default();
             };

@@ -15,11 +15,11 @@ use tidemark_protocol::stream::{StreamGroup, StreamRequest, StreamResponse, Stre
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
 use tidemark_runtime::Connection;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use super::catch_up::read_changes;
+use super::catch_up::{COPY_BUDGET_BYTES, read_changes};
 use super::fanout::{LiveStream, OpenStream};
 use super::snapshot::{SnapshotContents, SnapshotQueue};
 use super::transformation::{CHUNK_BYTES, check_message_size};
@@ -45,7 +45,7 @@ pub(crate) async fn serve_connection(
     host: Arc<HostState>,
     (sender, mut receiver): Connection<StreamResponse, StreamRequest>,
 ) {
-    let sender = Arc::new(sender);
+    let (sender, copy_budget) = (Arc::new(sender), Arc::new(Semaphore::new(COPY_BUDGET_BYTES)));
     let (mut streams, snapshots) = (HashMap::default(), SnapshotQueue::default());
     while let Ok(request) = receiver.receive().await {
         match request {
@@ -54,6 +54,7 @@ pub(crate) async fn serve_connection(
                     id,
                     mfp: source.mfp,
                     sender: sender.clone(),
+                    copy_budget: copy_budget.clone(),
                     max_message_bytes,
                     credit_bytes: AtomicI64::new(credit_bytes),
                     has_credit: Notify::new(),
@@ -163,7 +164,7 @@ impl StreamTask {
 
     /// Sends one message of the changes from `frontier` onwards, and returns the new frontier.
     async fn send_changes(&self, frontier: Timestamp) -> Result<Timestamp, Refusal> {
-        let (batches, upper) = read_changes(self, frontier).await?;
+        let ((batches, upper), _permit) = read_changes(self, frontier).await?;
         self.send_advance(batches, frontier, upper).await.map(|()| upper)
     }
 }

@@ -50,7 +50,7 @@ pub struct Deployment {
     pub summary: watch::Sender<Arc<FrontierSummary>>,
 }
 
-async fn bind_network() -> Network {
+pub async fn bind_network() -> Network {
     Network::bind(NetworkConfig::for_loopback("node", "test")).await.unwrap()
 }
 
@@ -112,6 +112,12 @@ impl Deployment {
             tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(run_worker)
         });
         let (host, address, runtime) = has_started.await.unwrap();
+        self.register_node(node, address);
+        Worker { host, runtime, _stop: stop }
+    }
+
+    /// Adds the worker `node` at `address` to the metadata.
+    pub fn register_node(&self, node: u32, address: String) {
         let incarnation = self.metadata.borrow().version;
         self.apply_change(MetadataChange::SetNode(NodeDescriptor {
             id: NodeId(node),
@@ -126,7 +132,6 @@ impl Deployment {
             is_draining: false,
             lane: None,
         }));
-        Worker { host, runtime, _stop: stop }
     }
 
     /// Creates a view `(key, value)` that is placed on `nodes`.

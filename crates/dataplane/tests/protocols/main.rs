@@ -4,5 +4,6 @@ mod archives;
 mod fixture;
 mod lanes;
 mod peeks;
+mod resends;
 mod retention;
 mod streams;

@@ -1,12 +1,22 @@
 //! Caches, and memory that grows with a log or with the number of views, reads or subscribers.
 
 mod replays;
+mod sessions;
+mod views;
 
 use crate::common::{TestCluster, query_rows, wait_until};
 use crate::read_process_status;
 
 fn read_heap_mib(pid: i32) -> u64 {
     read_process_status(pid, "RssAnon:") >> 10
+}
+
+/// Checks the most resident memory that the current process of the node `name` has had.
+#[track_caller]
+fn assert_peak_below(cluster: &TestCluster, name: &str, limit_mib: u64) {
+    let peak_mib = read_process_status(cluster.get_node(name).pid, "VmHWM:") >> 10;
+    println!("{name} took {peak_mib} MiB of {limit_mib} MiB");
+    assert!(peak_mib < limit_mib, "{name} took {peak_mib} MiB, expected less than {limit_mib} MiB");
 }
 
 #[tokio::test]

@@ -5,8 +5,9 @@ use std::pin::pin;
 use futures::SinkExt;
 use tokio_postgres::Client;
 
+use super::assert_peak_below;
 use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::{build_flags, read_process_status, restart_node};
+use crate::{build_flags, restart_node};
 
 /// Each batch takes 1 KB of the log, and 3 MB as changes and row versions.
 const BATCH_COUNT: usize = 160;
@@ -33,8 +34,7 @@ async fn write_revisions(client: &Client) -> i64 {
 
 async fn check_replay(cluster: &TestCluster) {
     wait_until_rows(&cluster.connect(0).await, TOTALS, &[&format!("50|{}|1000000", 50 * BATCH_COUNT)]).await;
-    let peak_mib = read_process_status(cluster.get_node("ingest-0").pid, "VmHWM:") >> 10;
-    assert!(peak_mib < MAX_PEAK_MIB, "the replay of a table of 1 MB took {peak_mib} MiB");
+    assert_peak_below(cluster, "ingest-0", MAX_PEAK_MIB);
 }
 
 #[tokio::test]

@@ -1,0 +1,34 @@
+//! Many sessions that each stay within their own limits.
+
+use super::assert_peak_below;
+use crate::build_flags;
+use crate::common::{TestCluster, query_rows};
+
+#[tokio::test]
+async fn idle_subscribers_leave_memory_to_others_and_lose_no_change() {
+    const ROW_COUNT: usize = 8000;
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1", "--set=frontend.max-memory-bytes=64000000"]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE events (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 8")
+        .await;
+    let mut subscribers = Vec::new();
+    for _ in 0..80 {
+        let subscriber = cluster.connect(0).await;
+        let declaration = "DECLARE changes CURSOR FOR SUBSCRIBE events WITH (SNAPSHOT = false, PROGRESS)";
+        query_rows(&subscriber, &format!("BEGIN; {declaration}; FETCH 1 changes")).await;
+        subscribers.push(subscriber);
+    }
+    for first in (0..ROW_COUNT).step_by(100) {
+        let ids = format!("generate_series({first}, {first} + 99) id");
+        query_rows(&client, &format!("INSERT INTO events SELECT id, repeat('e', 1000) FROM {ids}")).await;
+    }
+    assert_eq!(query_rows(&client, "TABLE events").await.len(), ROW_COUNT);
+    let mut ids = Vec::new();
+    while ids.len() < ROW_COUNT {
+        let rows = query_rows(&subscribers[0], "FETCH 1000 changes").await;
+        ids.extend(rows.iter().filter_map(|row| row.rsplit('|').nth(1)?.parse::<usize>().ok()));
+    }
+    ids.sort_unstable();
+    assert_eq!(ids, Vec::from_iter(0..ROW_COUNT));
+    assert_peak_below(&cluster, "frontend-0", 300);
+}

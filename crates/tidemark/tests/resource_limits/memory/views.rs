@@ -1,0 +1,41 @@
+//! Snapshots and bulk writes, of which each view of a table gets a copy.
+
+use tokio_postgres::Client;
+
+use super::assert_peak_below;
+use crate::common::{TestCluster, query_rows, wait_until_rows};
+
+/// 40 MB, which all views receive.
+const INSERT: &str = "INSERT INTO parcels SELECT id, id % 1000, repeat('a', 1000) FROM generate_series(1, 40000) id";
+const VIEW_COUNT: usize = 36;
+
+async fn create_table(cluster: &TestCluster) -> Client {
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE parcels (id int PRIMARY KEY, route int, address text)").await;
+    client
+}
+
+async fn create_views(client: &Client) {
+    for index in 0..VIEW_COUNT {
+        let query =
+            format!("SELECT address, count(*) AS total, sum(id) FROM parcels WHERE route <> {index} GROUP BY address");
+        query_rows(client, &format!("CREATE MATERIALIZED VIEW totals_{index} AS {query}")).await;
+    }
+}
+
+async fn wait_for_totals(client: &Client, expected: &[&str]) {
+    for index in 0..VIEW_COUNT {
+        wait_until_rows(client, &format!("SELECT total FROM totals_{index}"), expected).await;
+    }
+}
+
+#[tokio::test]
+async fn a_bulk_write_is_copied_for_a_few_views_at_a_time() {
+    let cluster = TestCluster::start_small();
+    let client = create_table(&cluster).await;
+    create_views(&client).await;
+    wait_for_totals(&client, &[]).await;
+    query_rows(&client, INSERT).await;
+    wait_for_totals(&client, &["39960"]).await;
+    assert_peak_below(&cluster, "ingest-0", 1100);
+}
