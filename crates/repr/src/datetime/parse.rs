@@ -394,11 +394,17 @@ pub fn find_day_and_month(text: &str) -> Option<[std::ops::Range<usize>; 2]> {
     if take_digits(&mut { text }).len() > 2 {
         return None;
     }
-    let mut words = text.split(|character: char| !character.is_ascii_alphabetic()).filter(|word| !word.is_empty());
-    if words.any(|word| matches!(find_keyword(word), Some(Keyword::Month(_)))) {
+    // A token with any other word is the name of a zone, such as `Atlantic/Jan_Mayen`.
+    let names_month = |token: &Token<'_>| {
+        let words = token.text.split(|character: char| !character.is_ascii_alphabetic());
+        let mut words = words.filter(|word| !word.is_empty()).peekable();
+        words.peek().is_some() && words.all(|word| matches!(find_keyword(word), Some(Keyword::Month(_))))
+    };
+    let tokens = split_tokens(text, is_keyword).ok()?;
+    if tokens.iter().any(names_month) {
         return None;
     }
-    let mut numbers = (split_tokens(text, is_keyword).ok()?.into_iter())
+    let mut numbers = (tokens.into_iter())
         .filter(|token| matches!(token.kind, TokenKind::Number | TokenKind::Compound) && starts_with_digit(token.text))
         .flat_map(|token| token.text.split(|character: char| !character.is_ascii_digit()))
         .filter(|digits| !digits.is_empty());

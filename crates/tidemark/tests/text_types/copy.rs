@@ -112,7 +112,13 @@ async fn the_date_order_applies_to_every_date_of_a_value() {
     let cluster = TestCluster::start_small();
     let client = cluster.connect(0).await;
     query_rows(&client, "CREATE TABLE visits (moment timestamp, days date[])").await;
-    for moment in ["01/02/2024 10:00", "UTC 01/02/2024 10:00", "Thu 10:00 1, 2, 2024", "1 Feb 24 10:00"] {
+    for moment in [
+        "01/02/2024 10:00",
+        "UTC 01/02/2024 10:00",
+        "Thu 10:00 1, 2, 2024",
+        "1 Feb 24 10:00",
+        "1.2.24 10:00 Atlantic/Jan_Mayen",
+    ] {
         let input = format!("{moment}\t{{2024-01-05,03.04.2024,\"5/6/2024\"}}\n");
         let rows = load_rows(&client, "visits", "DATESTYLE 'DMY'", input.as_bytes()).await;
         assert_eq!(rows.unwrap(), ["2024-02-01 10:00:00|{2024-01-05,2024-04-03,2024-06-05}"]);
