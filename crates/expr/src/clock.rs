@@ -1,5 +1,7 @@
 //! Comparisons of `mz_now()` with a function of the row, and the timestamps at which their results change.
 
+use std::ops::Range;
+
 use tidemark_repr::{Arena, Datum, ScalarType, Timestamp};
 
 use crate::{Comparison, ContextValue, Function, ScalarExpr};
@@ -49,11 +51,37 @@ pub fn replace_mz_now(expression: &ScalarExpr, column: usize) -> ScalarExpr {
     expression
 }
 
+/// Returns the first of `timestamps` that satisfies `predicate`, or their end. All later ones must satisfy it too.
+fn find_first_timestamp(timestamps: Range<Timestamp>, predicate: impl Fn(Timestamp) -> bool) -> Timestamp {
+    let Range { start: mut low, end: mut high } = timestamps;
+    while low < high {
+        let middle = low.midpoint(high);
+        if predicate(middle) { high = middle } else { low = middle + 1 }
+    }
+    low
+}
+
+/// Returns the timestamps at which `clock`, a function of column 0, does not overflow.
+fn find_valid_timestamps(clock: &ScalarExpr) -> Range<Timestamp> {
+    let ScalarExpr::Call { arguments, .. } = clock else { return 0..END_OF_TIME };
+    let Range { start, end } = find_valid_timestamps(&arguments[0]);
+    let is_valid = |timestamp: Timestamp| clock.evaluate(&[Datum::Int(timestamp as i64)], &Arena::new()).is_ok();
+    // One offset overflows at only one end of the range of its operand.
+    match (start < end).then(|| (is_valid(start), is_valid(end - 1))) {
+        Some((true, true)) => start..end,
+        Some((true, false)) => start..find_first_timestamp(start..end, |timestamp| !is_valid(timestamp)),
+        Some((false, true)) => find_first_timestamp(start..end, is_valid)..end,
+        Some((false, false)) | None => 0..0,
+    }
+}
+
 /// The comparison `clock comparison bound`.
 #[derive(Clone, Debug)]
 pub struct ClockComparison {
     /// A non-decreasing function of column 0, which is the timestamp.
     clock: ScalarExpr,
+    /// At any other timestamp, `clock` fails.
+    valid_timestamps: Range<Timestamp>,
     comparison: Comparison,
     /// An expression that does not depend on the timestamp.
     pub bound: ScalarExpr,
@@ -66,7 +94,8 @@ impl ClockComparison {
         let orders = [(comparison, left, right), (comparison.commute(), right, left)];
         let (comparison, clock, bound) =
             orders.into_iter().find(|(_, clock, bound)| is_clock(clock) && !uses_mz_now(bound))?;
-        Some(Self { clock: replace_mz_now(clock, 0), comparison, bound: bound.clone() })
+        let clock = replace_mz_now(clock, 0);
+        Some(Self { valid_timestamps: find_valid_timestamps(&clock), clock, comparison, bound: bound.clone() })
     }
 
     /// Adds the comparisons within `expression`. Returns `false` if it has another use of `mz_now()`.
@@ -85,19 +114,13 @@ impl ClockComparison {
         if let (ScalarExpr::Column(_), Datum::Int(bound)) = (&self.clock, bound) {
             return bound.saturating_add(is_strict.into()).clamp(0, END_OF_TIME as i64) as Timestamp;
         }
-        let (mut low, mut high) = (0, END_OF_TIME);
-        while low < high {
-            let middle = low.midpoint(high);
-            match self.clock.evaluate(&[Datum::Int(middle as i64)], arena) {
-                Ok(clock) if clock < bound || (clock == bound && is_strict) => low = middle + 1,
-                // A clock fails by overflow, which counts as exceeding the bound.
-                _ => high = middle,
-            }
-        }
-        low
+        find_first_timestamp(self.valid_timestamps.clone(), |timestamp| {
+            let clock = self.clock.evaluate(&[Datum::Int(timestamp as i64)], arena);
+            !clock.is_ok_and(|clock| clock < bound || (clock == bound && is_strict))
+        })
     }
 
-    /// Lists the timestamps at which the result changes for a row whose bound has the value `bound`.
+    /// Lists the timestamps at which the result changes, also to or from an error, for a row whose bound has the value `bound`.
     pub fn list_breakpoints(&self, bound: Datum, arena: &Arena) -> impl Iterator<Item = Timestamp> {
         let strictness: &[bool] = match self.comparison {
             _ if bound.is_null() => &[],
@@ -106,7 +129,8 @@ impl ClockComparison {
             Comparison::Eq | Comparison::NotEq => &[false, true],
         };
         let crossings = strictness.iter().map(move |is_strict| self.find_crossing(bound, *is_strict, arena));
-        crossings.filter(|crossing| *crossing < END_OF_TIME)
+        let Range { start, end } = self.valid_timestamps;
+        crossings.chain((start > 0).then_some(start)).chain([end]).filter(|breakpoint| *breakpoint < END_OF_TIME)
     }
 
     /// Returns a predicate for the rows that have a breakpoint after `mz_now()`.

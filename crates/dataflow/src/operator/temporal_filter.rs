@@ -1,7 +1,8 @@
 //! Filters that compare `mz_now()` with a function of the row.
 //!
-//! For one row, each such comparison changes its value at no more than two timestamps. Between those
-//! breakpoints the whole predicate is constant, however it combines the comparisons. It is evaluated
+//! For one row, each such comparison changes its value at no more than two timestamps, and at two
+//! more if its clock overflows. Between those breakpoints
+//! the whole predicate is constant, however it combines the comparisons. It is evaluated
 //! once per segment, and the row is inserted or retracted wherever the result changes.
 //!
 //! Future updates wait in a schedule, where a retraction cancels its insertion, so the state is

@@ -37,3 +37,21 @@ async fn a_rejected_row_raises_no_error_in_the_bound_of_a_temporal_filter() {
     assert_eq!(query_sorted_rows(&client, definition).await, ["1"]);
     assert_eq!(query_sorted_rows(&client, "TABLE open_slots").await, ["1"]);
 }
+
+#[tokio::test]
+async fn a_view_fails_exactly_while_its_clock_overflows() {
+    let (_cluster, client) = start_with_statements(&[
+        "CREATE TABLE slots (id int PRIMARY KEY, opens_at bigint, closes_at timestamptz)",
+        "INSERT INTO slots VALUES (1, 0, '2100-01-01')",
+        // The difference is out of range in 1970.
+        "CREATE MATERIALIZED VIEW valid AS SELECT id FROM slots WHERE closes_at > mz_now()::timestamptz - interval '58900000 hours'",
+    ])
+    .await;
+    assert_eq!(query_rows(&client, "TABLE valid").await, ["1"]);
+
+    let last_valid = query_integer(&client, "SELECT mz_now()").await - 1000;
+    let definition = format!("SELECT id FROM slots WHERE mz_now() + {} >= opens_at", i64::MAX - last_valid);
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW overflowed AS {definition}")).await;
+    assert_eq!(query_error(&client, &definition).await.0, "22003");
+    assert_eq!(query_error(&client, "TABLE overflowed").await.0, "22003");
+}
