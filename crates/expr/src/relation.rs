@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, Row, ScalarType};
+use tidemark_repr::{Arena, CollectionId, Row, ScalarType, SqlError, SqlResult, SqlState};
 
 use crate::{AggregateFunction, ScalarExpr, SortDirection, TableFunction};
 
@@ -288,6 +288,13 @@ pub enum WindowExpr {
     /// A sort key that keeps peers in the order in which the other functions saw them. It is the row number, or a
     /// constant if nothing reads another function.
     Position,
+    /// A function whose frame has offsets that depend on parameters. See [`Self::resolve_frame`].
+    VariableFrame {
+        /// Each `Rows` bound of its frame is to be multiplied by its factor.
+        function: Box<WindowExpr>,
+        /// For the start and the end, a `bigint` that reads no column.
+        factors: [ScalarExpr; 2],
+    },
 }
 
 /// The rows of a window partition that a function reads, both bounds included.
@@ -429,6 +436,25 @@ impl AggregateExpr {
 }
 
 impl WindowExpr {
+    /// Returns the function with a constant frame. Its parameters must be bound.
+    pub fn resolve_frame(&self) -> SqlResult<Self> {
+        let Self::VariableFrame { function, factors } = self else { return Ok(self.clone()) };
+        let mut resolved = (**function).clone();
+        if let Self::FirstValue(_, frame) | Self::LastValue(_, frame) | Self::Aggregate(_, frame) = &mut resolved {
+            for (bound, factor) in [&mut frame.start, &mut frame.end].into_iter().zip(factors) {
+                match (factor.evaluate(&[], &Arena::new())?.as_int(), bound) {
+                    (None, _) => return Err(SqlError::new(SqlState(*b"22004"), "frame offset must not be null")),
+                    (Some(..0), _) => {
+                        return Err(SqlError::new(SqlState(*b"22013"), "frame offset must not be negative"));
+                    }
+                    (Some(factor), FrameBound::Rows(offset)) => *offset = offset.saturating_mul(factor),
+                    _ => {}
+                }
+            }
+        }
+        Ok(resolved)
+    }
+
     /// Returns whether the result depends on the order among peers.
     pub fn follows_peer_order(&self) -> bool {
         match self {
@@ -448,6 +474,7 @@ impl WindowExpr {
             Self::Shift { value, offset, default, .. } => vec![value, offset, default],
             Self::FirstValue(value, _) | Self::LastValue(value, _) => vec![value],
             Self::Aggregate(aggregate, _) => aggregate.list_scalars(),
+            Self::VariableFrame { function, factors } => function.list_scalars().into_iter().chain(factors).collect(),
         }
     }
 
@@ -458,6 +485,9 @@ impl WindowExpr {
             Self::Shift { value, offset, default, .. } => vec![value, offset, default],
             Self::FirstValue(value, _) | Self::LastValue(value, _) => vec![value],
             Self::Aggregate(aggregate, _) => aggregate.list_scalars_mut(),
+            Self::VariableFrame { function, factors } => {
+                function.list_scalars_mut().into_iter().chain(factors).collect()
+            }
         }
     }
 }

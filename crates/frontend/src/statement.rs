@@ -3,6 +3,7 @@
 //! A [`Compiled`] statement is valid for one bind context, and for the catalogs in which its [`Footprint`] is unchanged.
 //! Every execution checks both, so a plan never outlives a schema change or a `REVOKE` that affects it.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
@@ -149,6 +150,16 @@ impl Compiled {
         }
     }
 
+    /// Returns the context in which a session with `current` binds this prepared statement again. The literals of a
+    /// query or a write keep their zone.
+    pub fn derive_context<'a>(&self, current: &'a Arc<BindContext>) -> Cow<'a, Arc<BindContext>> {
+        let prepared_zone = self.context.time_zone;
+        if prepared_zone == current.time_zone || !matches!(self.action, Action::Select(_) | Action::Mutate { .. }) {
+            return Cow::Borrowed(current);
+        }
+        Cow::Owned(Arc::new(BindContext { literal_time_zone: Some(prepared_zone), ..BindContext::clone(current) }))
+    }
+
     /// Returns whether the plan is the one that `catalog` and `context` would give.
     pub fn is_valid(&self, catalog: &Arc<Catalog>, context: &Arc<BindContext>) -> bool {
         if self.context != *context {
@@ -257,7 +268,7 @@ pub enum Action {
     },
     Execute {
         name: String,
-        arguments: Vec<ScalarExpr>,
+        arguments: Vec<(ScalarExpr, ScalarType)>,
     },
 }
 

@@ -143,6 +143,7 @@ fn describe_window_function(function: &WindowExpr) -> String {
         WindowExpr::FirstValue(..) => "first_value",
         WindowExpr::LastValue(..) => "last_value",
         WindowExpr::Aggregate(aggregate, _) => return describe_aggregate(aggregate),
+        WindowExpr::VariableFrame { function, .. } => return describe_window_function(function),
     };
     format!("{name}({})", join_items(function.list_scalars()))
 }

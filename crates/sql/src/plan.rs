@@ -20,6 +20,8 @@ pub struct BindContext {
     pub cluster: Option<String>,
     /// The zone in which `timestamptz` values are converted. A view keeps the zone of its creation.
     pub time_zone: TimeZone,
+    /// The zone of the statement's literals, if it was prepared in another one than `time_zone`.
+    pub literal_time_zone: Option<TimeZone>,
 }
 
 impl BindContext {
@@ -36,6 +38,7 @@ impl Default for BindContext {
             search_path: vec![DEFAULT_SCHEMA.to_owned()],
             cluster: None,
             time_zone: TimeZone::UTC,
+            literal_time_zone: None,
         }
     }
 }
@@ -103,8 +106,8 @@ pub enum Plan {
     Execute {
         /// The name of the prepared statement.
         name: String,
-        /// Expressions of type `text` that read no column. Each is the text input of one parameter.
-        arguments: Vec<ScalarExpr>,
+        /// Expressions that read no column, with their types. Each is yet to be converted to the type of its parameter.
+        arguments: Vec<(ScalarExpr, ScalarType)>,
     },
 }
 

@@ -176,7 +176,9 @@ impl GraphBuilder {
                 self.add_keyed_node(|| TopK::new(group_key, order, limit, offset, is_monotonic), inputs, arity)?
             }
             RelationExpr::Window { partition_key, order, peer_order, functions, .. } => {
-                self.add_keyed_node(|| Ok(Window::new(partition_key, order, peer_order, functions)), inputs, arity)?
+                let functions =
+                    functions.iter().map(tidemark_expr::WindowExpr::resolve_frame).collect::<SqlResult<Vec<_>>>()?;
+                self.add_keyed_node(|| Ok(Window::new(partition_key, order, peer_order, &functions)), inputs, arity)?
             }
             RelationExpr::Union { .. } => self.add_node(Scale { factor: 1 }, inputs, arity),
             RelationExpr::Barrier { .. } => inputs.remove(0),

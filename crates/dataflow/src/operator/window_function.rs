@@ -19,6 +19,7 @@ pub(super) fn find_reach(function: &WindowExpr) -> Option<usize> {
     let convert_offset = |offset: i64| u16::try_from(offset.unsigned_abs()).ok().map(usize::from);
     match function {
         WindowExpr::RowNumber | WindowExpr::Position | WindowExpr::Rank | WindowExpr::DenseRank => None,
+        WindowExpr::VariableFrame { .. } => None,
         WindowExpr::Shift { offset, .. } => convert_offset(offset.as_literal()?.as_int()?),
         WindowExpr::FirstValue(_, frame) | WindowExpr::LastValue(_, frame) | WindowExpr::Aggregate(_, frame) => {
             match (frame.start, frame.end) {
@@ -203,6 +204,9 @@ impl<'a> Evaluator<'a> {
             WindowExpr::Aggregate(aggregate, frame) => (self.sliding_aggregate)
                 .get_or_insert_with(|| SlidingAggregate::new(aggregate, rows, self.argument_arena))
                 .evaluate_row(index, find_frame(frame, rows, index), arena),
+            WindowExpr::VariableFrame { .. } => {
+                Err(tidemark_repr::SqlError::internal("a window frame is not resolved"))
+            }
         }
     }
 }

@@ -313,6 +313,7 @@ impl Oracle<'_> {
             WindowExpr::FirstValue(value, frame) => evaluate_on(value, list_frame(frame).first()),
             WindowExpr::LastValue(value, frame) => evaluate_on(value, list_frame(frame).last()),
             WindowExpr::Aggregate(aggregate, frame) => self.aggregate_rows(aggregate, &list_frame(frame)),
+            WindowExpr::VariableFrame { .. } => unreachable!("the generated plans have no parameters"),
         }
     }
 }

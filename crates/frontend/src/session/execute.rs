@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidemark_expr::ScalarExpr;
-use tidemark_repr::{Arena, Datum, Row, RowPacker, SqlError, SqlResult, SqlState, parse_text};
+use tidemark_expr::{CastContext, ScalarExpr};
+use tidemark_repr::{Row, RowPacker, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::portal::{Portal, PortalState, RowSource};
@@ -132,7 +132,7 @@ impl Session {
     fn bind_arguments(
         &self,
         name: &str,
-        arguments: &[ScalarExpr],
+        arguments: &[(ScalarExpr, ScalarType)],
         parameters: &Row,
     ) -> SqlResult<(Arc<Prepared>, Row)> {
         let prepared = self.statements.get_statement(name)?;
@@ -142,13 +142,24 @@ impl Session {
                 format!("prepared statement \"{name}\" takes {} parameters, not {}", types.len(), arguments.len());
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         }
-        let (arena, mut packer) = (Arena::new(), RowPacker::new());
-        for (argument, &scalar_type) in arguments.iter().zip(types) {
-            let value = self.evaluate_constant(argument, parameters)?;
-            packer.push(match value.get_datum(0).as_text() {
-                Some(text) => parse_text(text, scalar_type, self.settings.bind_context.time_zone, &arena)?,
-                None => Datum::Null,
-            });
+        let (mut packer, time_zone) = (RowPacker::new(), self.settings.bind_context.time_zone);
+        for (index, ((argument, source), &target)) in arguments.iter().zip(types).enumerate() {
+            if source.has_object_names() && target.get_element_type().unwrap_or(target).is_string() {
+                return Err(SqlError::unsupported(format_args!(
+                    "an argument of type {source} for a {target} parameter"
+                )));
+            }
+            let converted =
+                argument.clone().cast(*source, target, CastContext::Assignment, time_zone).map_err(|error| {
+                    if error.state != SqlState::CANNOT_COERCE {
+                        return error;
+                    }
+                    let number = index + 1;
+                    let message =
+                        format!("parameter ${number} of type {source} cannot be coerced to the expected type {target}");
+                    SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+                })?;
+            packer.push_row(&self.evaluate_constant(&converted, parameters)?);
         }
         Ok((prepared.clone(), packer.finish()))
     }

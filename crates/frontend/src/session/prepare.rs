@@ -217,7 +217,8 @@ impl Session {
         prepared: &Prepared,
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Option<Arc<Compiled>>> {
-        let (original, context) = (&prepared.compiled, &self.settings.bind_context);
+        let original = &prepared.compiled;
+        let context = &*original.derive_context(&self.settings.bind_context);
         let Some(parsed) = &prepared.parsed else { return Ok(None) };
         let mut replacement = prepared.replacement.lock();
         if replacement.as_ref().unwrap_or(original).is_valid(catalog, context) {

@@ -228,8 +228,9 @@ fn apply_isolation(values: &mut Values, text: &str) -> Option<String> {
 
 /// Parses milliseconds or an interval, up to PostgreSQL's limit of `i32::MAX` milliseconds.
 fn parse_duration_ms(text: &str) -> Option<u64> {
-    let duration_us = match text.trim().parse::<i64>() {
-        Ok(duration_ms) => i128::from(duration_ms) * 1000,
+    let duration_us = match text.trim().parse::<f64>() {
+        Ok(duration_ms) if duration_ms.is_finite() => (duration_ms.round_ties_even() * 1000.0) as i128,
+        Ok(_) => return None,
         Err(_) => Interval::parse(text).ok()?.to_total_microseconds(),
     };
     let duration_ms = u64::try_from(duration_us).ok()?.div_ceil(1000);

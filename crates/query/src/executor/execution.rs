@@ -11,7 +11,9 @@ use tidemark_repr::limits::RowCount;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::work::{charge_work, estimate_row_work};
-use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState};
+use tidemark_repr::{
+    Arena, Datum, Key, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
+};
 use tidemark_sql::optimizer::scalar::is_unbound;
 
 use super::budget::MemoryAccount;
@@ -250,7 +252,7 @@ impl StepRunner<'_> {
             };
         let memory_before = self.memory;
         let mut result = RowBatchBuilder::new();
-        let mut seen_keys = HashSet::new();
+        let (mut seen_keys, mut counted_rows) = (HashSet::new(), 0);
         let mut working = self.slots[recursion.initial].clone();
         loop {
             charge_rows(working.len() + 1);
@@ -267,7 +269,18 @@ impl StepRunner<'_> {
             } else {
                 result.push_batch(&working);
             }
-            if working.is_empty() || result.len() >= row_limit {
+            if row_limit != usize::MAX {
+                // A row on which the filter fails counts too, so that the recursion ends and the query raises the error.
+                let is_counted = |row: &RowRef| {
+                    let (datums, arena) = (row.unpack(), Arena::new());
+                    let result = recursion.limit_filter.evaluate_with_parameters(&datums, self.parameters, &arena);
+                    result.ok().is_none_or(|datum| datum.is_true())
+                };
+                let diffs =
+                    working.iter().filter(|(row, _)| is_counted(row)).map(|(_, diff)| diff.unsigned_abs() as usize);
+                counted_rows = diffs.fold(counted_rows, usize::saturating_add);
+            }
+            if working.is_empty() || counted_rows >= row_limit {
                 return Ok(result.finish());
             }
             self.memory.charge_bytes(result.get_byte_size() + seen_keys.capacity() * size_of::<Key>())?;

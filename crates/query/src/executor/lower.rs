@@ -151,6 +151,17 @@ fn has_volatile_scalar(plan: &RelationExpr) -> bool {
     plan.list_scalars().into_iter().any(ScalarExpr::is_volatile)
 }
 
+/// If `plan` only selects columns of a recursion, returns both.
+fn find_projected_recursion(plan: &RelationExpr) -> Option<(&RelationExpr, Vec<usize>)> {
+    match plan {
+        RelationExpr::Recursive { .. } => Some((plan, (0..plan.get_arity()).collect())),
+        RelationExpr::Project { input, columns } if matches!(**input, RelationExpr::Recursive { .. }) => {
+            Some((input, columns.clone()))
+        }
+        _ => None,
+    }
+}
+
 impl Lowering<'_> {
     fn allocate_slot(&mut self, inputs: &[Slot], round_trip_count: usize) -> Slot {
         let round = inputs.iter().map(|input| self.slot_rounds[*input]).max().unwrap_or(0);
@@ -233,7 +244,15 @@ impl Lowering<'_> {
                 self.lower_plan(input, &select_prefix(input, true))?.split_copies_if(is_volatile).map(expressions)
             }
             RelationExpr::Filter { input, predicates } => {
-                self.lower_plan(input, &select_prefix(input, false))?.split_copies_if(is_volatile).filter(predicates)
+                let stream = match find_projected_recursion(input).filter(|_| !is_volatile) {
+                    Some((recursion, columns)) => {
+                        let filter = remap_columns(ScalarExpr::And(predicates.clone()), |column| columns[column]);
+                        Stream::new(self.lower_recursion(recursion, filter, hints)?, recursion.get_arity())
+                            .project(columns)
+                    }
+                    None => self.lower_plan(input, &select_prefix(input, false))?,
+                };
+                stream.split_copies_if(is_volatile).filter(predicates)
             }
             RelationExpr::FlatMap { input, function, arguments, with_ordinality } => self
                 .lower_plan(input, &select_prefix(input, false))?
@@ -246,8 +265,11 @@ impl Lowering<'_> {
                 let stream = self.lower_plan(left, &select_prefix(left, *kind == JoinKind::Left))?;
                 let is_restricted = hints.restriction.as_ref().is_some_and(|restriction| restriction.is_selective);
                 let is_selective = is_restricted || self.analyzer.estimate_rows(left) < COLLECTION_ROW_COUNT / 100.0;
-                let right = self.lower_right_input(&stream, right, keys, is_selective)?;
-                stream.join(*kind, right, keys, residual)
+                let mut right = self.lower_right_input(&stream, right, keys, is_selective)?;
+                if is_volatile {
+                    right = self.restart_stream(right.split_copies_if(true));
+                }
+                stream.split_copies_if(is_volatile).join(*kind, right, keys, residual)
             }
             RelationExpr::Let { id, value, body } => {
                 let slot = self.lower_to_slot(value, &Hints::default())?;
@@ -325,12 +347,13 @@ impl Lowering<'_> {
                 return Ok(self.add_step(&[input], Operation::Negate(input)));
             }
             RelationExpr::Union { inputs } => return self.lower_union(inputs),
-            RelationExpr::Recursive { id, initial, step, is_distinct, with_ordinality } => {
-                return self.lower_recursion(*id, initial, step, *is_distinct, *with_ordinality, hints);
-            }
+            RelationExpr::Recursive { .. } => return self.lower_recursion(plan, ScalarExpr::new_literal(true), hints),
             RelationExpr::Reduce { input, group_key, aggregates } => {
                 let input_hints = hints.map_columns(false, |column| group_key.get(column)?.as_column());
-                if let Some(slot) = self.lower_aggregate_fetch(input, group_key, aggregates, &input_hints)? {
+                // A worker evaluates an expression once for all copies of a row.
+                if !has_volatile_scalar(plan)
+                    && let Some(slot) = self.lower_aggregate_fetch(input, group_key, aggregates, &input_hints)?
+                {
                     return Ok(slot);
                 }
                 let stream = self.lower_plan(input, &input_hints)?.split_copies_if(has_volatile_scalar(plan));
@@ -369,15 +392,11 @@ impl Lowering<'_> {
         Ok(self.add_step(&inputs.clone(), Operation::Union { inputs, has_negation }))
     }
 
-    fn lower_recursion(
-        &mut self,
-        id: LocalId,
-        initial: &RelationExpr,
-        step: &RelationExpr,
-        is_distinct: bool,
-        with_ordinality: bool,
-        hints: &Hints<'_>,
-    ) -> SqlResult<Slot> {
+    /// Lowers the recursion `plan`. The limit of `hints` applies to those of its rows that satisfy `limit_filter`.
+    fn lower_recursion(&mut self, plan: &RelationExpr, limit_filter: ScalarExpr, hints: &Hints<'_>) -> SqlResult<Slot> {
+        let &RelationExpr::Recursive { id, ref initial, ref step, is_distinct, with_ordinality } = plan else {
+            return Err(SqlError::internal("the plan is not a recursion"));
+        };
         let limit = hints.limit.clone();
         let initial = self.lower_to_slot(initial, &Hints::default())?;
         let working = self.allocate_slot(&[initial], 0);
@@ -390,7 +409,16 @@ impl Lowering<'_> {
         let inputs: Vec<Slot> = (working..self.slot_rounds.len()).chain([next]).collect();
         Ok(self.add_step(
             &inputs,
-            Operation::Recursive(Recursion { initial, working, body, next, is_distinct, with_ordinality, limit }),
+            Operation::Recursive(Recursion {
+                initial,
+                working,
+                body,
+                next,
+                is_distinct,
+                with_ordinality,
+                limit,
+                limit_filter,
+            }),
         ))
     }
 }

@@ -78,6 +78,8 @@ pub(super) struct Recursion {
     pub(super) with_ordinality: bool,
     /// An unordered limit on the result, which can end an otherwise endless recursion.
     pub(super) limit: Option<RowLimit>,
+    /// Only the rows that satisfy it count towards `limit`.
+    pub(super) limit_filter: ScalarExpr,
 }
 
 impl Program {

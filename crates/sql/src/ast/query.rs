@@ -85,6 +85,8 @@ pub(crate) enum Expr {
     Function(Box<FunctionCall>),
     Array(Vec<Expr>),
     Row(Vec<Expr>),
+    /// The row of the arguments of a call of `set_config`, which the session executes after the query.
+    SetConfig(Vec<Expr>),
     /// `operand[index]`, or the slice `operand[index:end]`.
     Subscript {
         operand: Box<Expr>,
@@ -131,6 +133,8 @@ pub(crate) struct WindowSpec {
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<OrderItem>,
     pub frame: Option<WindowFrame>,
+    /// The offsets of the start and the end that are not integer literals. `frame` has 1 in their place.
+    pub frame_offsets: [Option<Box<Expr>>; 2],
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -255,7 +259,7 @@ pub(crate) enum JoinOperator {
 pub(crate) enum JoinCondition {
     Cross,
     Natural,
-    Using(Vec<String>),
+    Using { columns: Vec<String>, alias: Option<String> },
     On(Expr),
 }
 

@@ -158,6 +158,7 @@ impl Binder<'_> {
     }
 
     fn apply_current_schemas(&mut self, includes_implicit: Typed) -> SqlResult<Typed> {
+        self.reads_search_path = true;
         let explicit: Vec<_> = self.list_search_path().collect();
         let implicit =
             ["pg_catalog"].into_iter().filter(|name| !explicit.contains(name)).chain(explicit.iter().copied());

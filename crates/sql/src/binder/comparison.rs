@@ -3,8 +3,10 @@
 use tidemark_expr::{CastContext, Comparison, Function, ScalarExpr, find_common_type, resolve_operator};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
+use super::scope::Clause;
 use super::{Binder, Typed, build_syntax_error, list_types};
 use crate::ast::Expr;
+use crate::logical::ColumnId;
 
 /// Returns the conjunction of `operands`, without a wrapper around a single one.
 fn build_conjunction(mut operands: Vec<ScalarExpr>) -> ScalarExpr {
@@ -132,13 +134,30 @@ impl Binder<'_> {
 
     pub(super) fn bind_in_list(&mut self, operand: &Expr, list: &[Expr]) -> SqlResult<Typed> {
         let operand = self.bind_fields(operand)?;
-        let rows = list.iter().map(|item| self.bind_fields(item)).collect::<SqlResult<Vec<_>>>()?;
-        let is_constant = |row: &Vec<Typed>| row.len() == 1 && row[0].expression.list_columns().is_empty();
-        if operand.len() == 1 && rows.len() > 1 && rows.iter().all(is_constant) {
-            let types: Vec<_> = operand.iter().chain(rows.iter().flatten()).map(|value| value.scalar_type).collect();
-            if find_common_type("IN", &types).and_then(ScalarType::to_array).is_ok() {
+        // As in PostgreSQL, the items that name no column of this query have one common type with the operand.
+        let (mut rows, mut invariant_indexes) = (Vec::new(), Vec::new());
+        for (index, item) in list.iter().enumerate() {
+            let first_reference = self.references.len();
+            rows.push(self.bind_fields(item)?);
+            if rows[index].len() == 1 && !self.has_local_reference(first_reference) {
+                invariant_indexes.push(index);
+            }
+        }
+        let values = operand.iter().chain(invariant_indexes.iter().map(|index| &rows[*index][0]));
+        let types: Vec<_> = values.map(|value| value.scalar_type).collect();
+        if operand.len() == 1
+            && invariant_indexes.len() > 1
+            && let Ok(common) = find_common_type("IN", &types)
+            && common.to_array().is_ok()
+        {
+            let is_constant = |row: &Vec<Typed>| row[0].expression.list_columns().is_empty();
+            if invariant_indexes.len() == rows.len() && rows.iter().all(is_constant) {
                 let values: Vec<_> = operand.into_iter().chain(rows.into_iter().flatten()).collect();
                 return self.build_membership_test(values).map(Typed::new_bool);
+            }
+            for index in invariant_indexes {
+                let item = self.coerce_value(rows[index].remove(0), common, CastContext::Implicit)?;
+                rows[index].push(Typed::new(item, common));
             }
         }
         let mut tests = Vec::new();
@@ -147,6 +166,16 @@ impl Binder<'_> {
             tests.push(self.compare_rows("=", operand, row)?);
         }
         Ok(Typed::new_bool(if tests.len() == 1 { tests.swap_remove(0) } else { ScalarExpr::Or(tests) }))
+    }
+
+    /// Returns whether one of the references from `first_reference` on is to a column of the innermost query.
+    fn has_local_reference(&self, first_reference: usize) -> bool {
+        let Some((innermost, outer)) = self.frames.split_last() else { return false };
+        // The arguments of a function in `FROM` belong to the same query as the earlier entries.
+        let is_in_from = innermost.clause.name == Clause::FROM_FUNCTION.name;
+        let frames = outer.iter().rev().take_while(|frame| is_in_from && frame.is_lateral).chain([innermost]);
+        let is_local = |id: &ColumnId| frames.clone().any(|frame| frame.scope.contains_column(*id));
+        self.references[first_reference..].iter().any(is_local)
     }
 
     /// Builds `values[0] = ANY (ARRAY[values[1..]])`.

@@ -12,7 +12,8 @@ use crate::ast::{Expr, QueryBody};
 impl Binder<'_> {
     pub(super) fn bind_expression(&mut self, expression: &Expr) -> SqlResult<Typed> {
         let has_sibling = std::mem::take(&mut self.derived_names.has_operand);
-        self.bind_syntax(expression).inspect(|value| self.record_collation(value, has_sibling))
+        let value = self.bind_syntax(expression).map(|value| self.replace_set_key(value));
+        value.inspect(|value| self.record_collation(value, has_sibling))
     }
 
     fn bind_syntax(&mut self, expression: &Expr) -> SqlResult<Typed> {
@@ -32,7 +33,7 @@ impl Binder<'_> {
             }
             Expr::And(operands) => self.bind_connective(operands, "AND", ScalarExpr::And, test_false),
             Expr::Or(operands) => self.bind_connective(operands, "OR", ScalarExpr::Or, test_true),
-            Expr::Not(operand) => self.bind_test(operand, "NOT", Function::Not),
+            Expr::Not(operand) => self.bind_negation(operand),
             Expr::IsNull { operand, is_negated } => self.bind_is_null(operand, *is_negated),
             Expr::IsBool { operand, value: Some(true) } => self.bind_test(operand, "IS TRUE", Function::IsTrue),
             Expr::IsBool { operand, value: Some(false) } => self.bind_test(operand, "IS FALSE", Function::IsFalse),
@@ -58,6 +59,7 @@ impl Binder<'_> {
             Expr::Function(call) => self.bind_function(call),
             Expr::Array(elements) => self.bind_array(elements),
             Expr::Row(fields) => self.bind_row(fields),
+            Expr::SetConfig(arguments) => self.bind_set_config(arguments),
             Expr::Field { operand, name } => self.bind_field(operand, name),
         }
     }
@@ -160,6 +162,18 @@ impl Binder<'_> {
             bound.push(self.bind_guarded(precondition, |binder| binder.bind_condition(operand, keyword))?);
         }
         Ok(Typed::new_bool(build(bound)))
+    }
+
+    fn bind_negation(&mut self, operand: &Expr) -> SqlResult<Typed> {
+        if matches!(operand, Expr::Function(_) | Expr::Cast { .. } | Expr::Case { .. } | Expr::IsDistinct { .. }) {
+            return self.bind_test(operand, "NOT", Function::Not);
+        }
+        // PostgreSQL merges `NOT` into an operator, as in `NOT IN`. So that operator is not a key of a grouping set.
+        let value = self.bind_syntax(operand)?;
+        Ok(Typed::new_bool(ScalarExpr::new_call(
+            Function::Not,
+            vec![self.coerce_argument(value, ScalarType::Bool, "NOT")?],
+        )))
     }
 
     fn bind_test(&mut self, operand: &Expr, keyword: &str, function: Function) -> SqlResult<Typed> {

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use tidemark_catalog::{Item, ItemKind, Privilege, View};
+use tidemark_catalog::{Item, ItemKind, Privilege, RowOrder, View};
 use tidemark_expr::{JoinKind, RelationExpr, ScalarExpr, is_table_function};
-use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::footprint::Relation;
 use super::function::refuse_aggregate_clauses;
@@ -144,11 +144,12 @@ impl Binder<'_> {
             let default_alias = Alias { name: call.name.clone(), columns: Vec::new() };
             return self.bind_derived_table(&query, false, alias.or(Some(&default_alias)));
         }
-        let frame = Frame::new(Scope::default(), Clause::new("functions in FROM"));
+        let frame = Frame::new(Scope::default(), Clause::FROM_FUNCTION);
         let ((node, mut columns), _) =
             self.bind_in_frame(frame, |binder| binder.bind_function_rows(call, with_ordinality))?;
         // The alias of a function also names its only column.
-        if let (Some(alias), Some(first)) = (alias, columns.first_mut().filter(|first| first.name == call.name)) {
+        let only_column = columns.first_mut().filter(|first| first.name == call.name && !is_parallel_unnest(call));
+        if let (Some(alias), Some(first)) = (alias, only_column) {
             first.name.clone_from(&alias.name);
         }
         let name = ObjectName { schema: None, name: call.name.clone() };
@@ -166,11 +167,11 @@ impl Binder<'_> {
     ) -> SqlResult<(Node, Vec<ScopeColumn>)> {
         if is_table_function(&call.name) && call.over.is_none() {
             refuse_aggregate_clauses(call)?;
+            if is_parallel_unnest(call) {
+                return self.bind_parallel_unnest(&call.arguments, with_ordinality);
+            }
             let (bound, columns) = self.bind_table_call(&call.name, &call.arguments, with_ordinality)?;
-            let columns = columns.into_iter().zip(&bound.columns);
-            let columns = columns
-                .map(|(column, id)| ScopeColumn { name: column.name, id: *id, scalar_type: column.scalar_type })
-                .collect();
+            let columns = name_results(columns, &bound.columns);
             return Ok((bound.attach(attach_steps(Node::new_unit(), self.take_steps())), columns));
         }
         if with_ordinality {
@@ -181,6 +182,22 @@ impl Binder<'_> {
         let columns = self.allocate_scope_columns(&[Column::new(&call.name, value.scalar_type)]);
         self.derived_names.copy_collation(&value, columns[0].id);
         Ok((attach_steps(Node::new_unit(), self.take_steps()).map(vec![(columns[0].id, value.expression)]), columns))
+    }
+
+    fn bind_parallel_unnest(&mut self, arrays: &[Expr], with_ordinality: bool) -> SqlResult<(Node, Vec<ScopeColumn>)> {
+        let (mut calls, mut columns) = (Vec::new(), Vec::new());
+        for array in arrays {
+            let (call, results) = self.bind_table_call("unnest", std::slice::from_ref(array), false)?;
+            columns.extend(name_results(results, &call.columns));
+            calls.push(call);
+        }
+        let ordinal = self.allocate_column(true);
+        if with_ordinality {
+            columns.push(ScopeColumn { name: "ordinality".to_owned(), id: ordinal, scalar_type: ScalarType::Int8 });
+        }
+        let input = attach_steps(Node::new_unit(), self.take_steps());
+        let node = input.join(JoinKind::Inner, self.zip_table_calls(calls, ordinal), Vec::new());
+        Ok((node.declare_order(RowOrder::new_numbered(ordinal)), columns))
     }
 
     fn bind_join(&mut self, join: &Join) -> SqlResult<(Node, Scope)> {
@@ -220,7 +237,15 @@ impl Binder<'_> {
                 left.append(right)?;
                 self.bind_without_lateral(|binder| binder.bind_on(expression, left))
             }
-            JoinCondition::Using(names) => self.bind_using(join.operator, names, left, right),
+            JoinCondition::Using { columns, alias } => {
+                let (condition, mut scope) = self.bind_using(join.operator, columns, left, right)?;
+                if let Some(name) = alias {
+                    let alias = Alias { name: name.clone(), columns: Vec::new() };
+                    let merged = Scope::new_derived(scope.columns[..columns.len()].to_vec(), Some(&alias))?;
+                    scope.append(Scope { columns: Vec::new(), ..merged })?;
+                }
+                Ok((condition, scope))
+            }
             JoinCondition::Natural => {
                 let shared =
                     left.columns.iter().filter(|column| right.columns.iter().any(|other| other.name == column.name));
@@ -262,6 +287,7 @@ impl Binder<'_> {
             };
             let id = value.as_column().unwrap_or_else(|| {
                 let id = self.allocate_column(true);
+                self.merged_columns.insert(id, value.clone());
                 condition.merged.push((id, value));
                 id
             });
@@ -271,6 +297,16 @@ impl Binder<'_> {
         left.columns.splice(..0, merged_columns);
         Ok((condition, left))
     }
+}
+
+/// Returns whether `call` is `unnest` of several arrays, which has a column for each.
+fn is_parallel_unnest(call: &FunctionCall) -> bool {
+    call.name == "unnest" && call.arguments.len() > 1
+}
+
+fn name_results(results: Vec<Column>, ids: &[ColumnId]) -> Vec<ScopeColumn> {
+    let pairs = results.into_iter().zip(ids);
+    pairs.map(|(column, id)| ScopeColumn { name: column.name, id: *id, scalar_type: column.scalar_type }).collect()
 }
 
 fn remove_using_column(scope: &mut Scope, name: &str, side: &str) -> SqlResult<super::Typed> {

@@ -6,7 +6,7 @@ use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::{Binder, Typed, list_types};
 use crate::SERVER_VERSION;
-use crate::ast::FunctionCall;
+use crate::ast::{Expr, FunctionCall};
 
 /// Fails if `call`, which is not an aggregate, has a clause that only aggregates take.
 pub(super) fn refuse_aggregate_clauses(call: &FunctionCall) -> SqlResult<()> {
@@ -103,7 +103,10 @@ impl Binder<'_> {
             ("pg_backend_pid", []) => build_context(ContextValue::BackendPid, Int4),
             ("current_setting", [name, rest @ ..]) if rest.len() <= 1 => self.bind_setting(name, rest.first())?,
             ("current_database" | "current_catalog", []) => build_text(Some(DATABASE_NAME), Name),
-            ("current_schema", []) => build_text(self.list_search_path().next(), Name),
+            ("current_schema", []) => {
+                self.reads_search_path = true;
+                build_text(self.list_search_path().next(), Name)
+            }
             ("version", []) => {
                 let version = format!("PostgreSQL {SERVER_VERSION} (Tidemark {})", env!("CARGO_PKG_VERSION"));
                 build_text(Some(&version), Text)
@@ -128,16 +131,45 @@ impl Binder<'_> {
         Ok(ScalarExpr::new_if(ScalarExpr::new_is_null(value.expression), ScalarExpr::new_null(), array))
     }
 
+    /// Binds the `arguments` of `set_config`, and makes later calls of `current_setting` see its value.
+    pub(super) fn bind_set_config(&mut self, arguments: &[Expr]) -> SqlResult<Typed> {
+        let arguments = self.bind_expressions(arguments)?.into_iter().map(|argument| self.evaluate_once(argument));
+        let arguments = arguments.collect::<SqlResult<Vec<_>>>()?;
+        self.assigned_settings.push([arguments[0].clone(), arguments[1].clone()]);
+        let fields = arguments.into_iter().map(|argument| argument.expression).collect();
+        Ok(Typed::new(ScalarExpr::new_call(tidemark_expr::Function::MakeArray, fields), ScalarType::Record))
+    }
+
     fn bind_setting(&mut self, name: &Typed, missing_ok: Option<&Typed>) -> SqlResult<Typed> {
         let missing_ok = missing_ok.cloned().unwrap_or_else(|| Typed::new_bool(ScalarExpr::new_literal(false)));
         let name = self.coerce_argument(name.clone(), ScalarType::Text, "current_setting")?;
         let missing_ok = self.coerce_argument(missing_ok, ScalarType::Bool, "current_setting")?;
-        if let (Some(Datum::Text(name)), Some(Datum::Bool(missing_ok))) = (name.as_literal(), missing_ok.as_literal()) {
-            let setting = ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok };
-            return Ok(Typed::new(ScalarExpr::Context(setting), ScalarType::Text));
+        let mut value = self.bind_initial_setting(name.clone(), missing_ok)?;
+        // Only the session knows the canonical form of a value of a built-in setting, whose name has no dot.
+        let error = SqlError::unsupported("current_setting of a built-in setting after set_config in one select list");
+        let body = "CASE WHEN lower($1) = lower($2) THEN CASE WHEN strpos($1, '.') > 0 THEN coalesce($3, '') ELSE $4 END \
+                    ELSE $5 END";
+        for [assigned_name, assigned_value] in self.assigned_settings.clone() {
+            let [name, error] =
+                [name.clone(), ScalarExpr::Error(error.clone())].map(|text| Typed::new(text, ScalarType::Text));
+            value = self.expand_macro(body, vec![name, assigned_name, assigned_value, error, value])?;
+            super::check_expression_height(&value.expression)?;
         }
+        Ok(value)
+    }
+
+    /// Returns the value that the setting `name` has at the start of the statement.
+    fn bind_initial_setting(&mut self, name: ScalarExpr, missing_ok: ScalarExpr) -> SqlResult<Typed> {
         let error =
             ScalarExpr::Error(SqlError::new(SqlState::UNDEFINED_OBJECT, "unrecognized configuration parameter"));
+        if let (Some(Datum::Text(name)), Some(Datum::Bool(missing_ok))) = (name.as_literal(), missing_ok.as_literal()) {
+            let read =
+                |missing_ok| ScalarExpr::Context(ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok });
+            // A context value raises its error even if it is not needed, as after a `set_config` of a new setting.
+            let defers_error = !missing_ok && !self.assigned_settings.is_empty();
+            let value = if defers_error { ScalarExpr::Coalesce(vec![read(true), error]) } else { read(missing_ok) };
+            return Ok(Typed::new(value, ScalarType::Text));
+        }
         let arguments =
             vec![Typed::new(name, ScalarType::Text), Typed::new_bool(missing_ok), Typed::new(error, ScalarType::Text)];
         let body = "coalesce((SELECT setting FROM pg_catalog.pg_settings WHERE lower(name) = lower($1)), \

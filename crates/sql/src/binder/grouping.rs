@@ -1,5 +1,7 @@
 //! `GROUP BY`: the rewriting of expressions to the grouped columns, and grouping sets.
 
+use std::collections::BTreeMap;
+
 use tidemark_catalog::RowOrder;
 use tidemark_expr::{AggregateExpr, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
@@ -16,7 +18,43 @@ fn build_grouping_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::GROUPING_ERROR, message)
 }
 
+/// A key of a query with several grouping sets.
+pub(super) struct SetKey {
+    pub id: ColumnId,
+    pub value: Typed,
+    /// The index of the only target that the key stands for, if it names a constant or a repeated one.
+    pub only_target: Option<usize>,
+}
+
+/// Returns `expression` with the value of each of `keys` in place of its column.
+fn expand_keys(expression: &ScalarExpr, keys: &[SetKey]) -> ScalarExpr {
+    let mut expanded = expression.clone();
+    expanded.replace_columns(|id| {
+        keys.iter().find(|key| key.id == id).map_or(ScalarExpr::Column(id), |key| key.value.expression.clone())
+    });
+    expanded
+}
+
+/// Returns those of `keys` that have the expression and the type of `value`.
+fn find_equal_keys<'k>(value: &Typed, keys: &'k [SetKey]) -> impl Iterator<Item = &'k SetKey> + use<'k> {
+    let expanded = Typed::new(expand_keys(&value.expression, keys), value.scalar_type);
+    keys.iter().filter(move |key| key.value == expanded)
+}
+
 impl Binder<'_> {
+    /// If `value` is evaluated after a grouping with several sets and equals one of their keys, returns that key.
+    ///
+    /// A key is NULL where its set is absent, so it matters which key an expression reads. That is decided for each
+    /// node of the syntax, because a bound expression has lost some casts and has parts that nobody wrote.
+    pub(super) fn replace_set_key(&self, value: Typed) -> Typed {
+        let frame = self.frames.last().filter(|frame| !frame.set_keys.is_empty() && frame.clause.allows_aggregates);
+        let Some(frame) = frame.filter(|_| value.expression.as_literal().is_none()) else { return value };
+        match find_equal_keys(&value, &frame.set_keys).min_by_key(|key| key.only_target) {
+            Some(key) => Typed::new(ScalarExpr::Column(key.id), value.scalar_type),
+            None => value,
+        }
+    }
+
     /// Binds `GROUPING(arguments)`.
     pub(super) fn bind_grouping_call(&mut self, arguments: &[Expr]) -> SqlResult<Typed> {
         if !(1..=MAX_GROUPING_ARGUMENT_COUNT).contains(&arguments.len()) {
@@ -25,9 +63,15 @@ impl Binder<'_> {
             )));
         }
         let first_reference = self.references.len();
-        let arguments = self.bind_expressions(arguments)?.into_iter().map(|argument| argument.expression).collect();
+        let arguments = self.bind_expressions(arguments)?;
         let id = self.allocate_column(false);
-        self.find_aggregating_frame(first_reference)?.grouping_calls.push((id, arguments));
+        let frame = self.find_aggregating_frame(first_reference)?;
+        // Of several equal keys, it describes the one that `GROUP BY` names first.
+        let arguments = arguments.iter().map(|argument| match find_equal_keys(argument, &frame.set_keys).next() {
+            Some(key) => ScalarExpr::Column(key.id),
+            None => expand_keys(&argument.expression, &frame.set_keys),
+        });
+        frame.grouping_calls.push((id, arguments.collect()));
         Ok(Typed::new(ScalarExpr::Column(id), ScalarType::Int4))
     }
 
@@ -35,7 +79,7 @@ impl Binder<'_> {
     pub(super) fn build_reduce(
         &mut self,
         input: Node,
-        keys: Vec<(ColumnId, ScalarExpr)>,
+        mut keys: Vec<(ColumnId, ScalarExpr)>,
         sets: &[ColumnSet],
     ) -> SqlResult<Node> {
         let frame = self.get_frame();
@@ -48,6 +92,9 @@ impl Binder<'_> {
             let has_sort_keys = collecting.iter().all(|call| !call.get_sort_keys().is_empty());
             let order = self.derive_order(&mut input, has_sort_keys);
             collecting.into_iter().for_each(|call| call.extend_order(&order.columns));
+        }
+        if sets.len() > 1 {
+            input = input.map(self.extract_volatile_scalars(&mut keys, &mut aggregates));
         }
         let evaluate_calls = |set: &ColumnSet| -> SqlResult<Vec<_>> {
             calls.iter().map(|(id, arguments)| Ok((*id, compute_grouping_mask(arguments, &keys, set)?))).collect()
@@ -62,11 +109,9 @@ impl Binder<'_> {
                 .chain(aggregates.iter().flat_map(|(_, call)| AggregateExpr::list_scalars(call)))
         };
         self.count_copies((count_nodes(scalars()) + calls.len()) * sets.len())?;
-        if !input.is_correlated() {
-            let read: ColumnSet = scalars().flat_map(ScalarExpr::list_columns).collect();
-            let needed = input.list_columns().into_iter().filter(|id| read.contains(id)).collect();
-            input = self.share_node(input, needed)?;
-        }
+        let read: ColumnSet = scalars().flat_map(ScalarExpr::list_columns).collect();
+        let needed = input.list_columns().into_iter().filter(|id| read.contains(id)).collect();
+        input = self.share_union_input(input, needed)?;
         let ids = keys.iter().map(|(id, _)| *id).chain(aggregates.iter().map(|(id, _)| *id));
         let columns: Vec<_> = ids.chain(calls.iter().map(|(id, _)| *id)).collect();
         let mut inputs = Vec::new();
@@ -80,6 +125,31 @@ impl Binder<'_> {
         // Unlike those of `UNION ALL`, the rows have no order.
         Ok(Node::Union { inputs, columns }.apply(Operator::Order(RowOrder::default())))
     }
+
+    /// Replaces each volatile expression of `keys` and `aggregates` with a new column, and returns those columns.
+    fn extract_volatile_scalars(
+        &mut self,
+        keys: &mut [(ColumnId, ScalarExpr)],
+        aggregates: &mut [(ColumnId, AggregateExpr)],
+    ) -> Vec<(ColumnId, ScalarExpr)> {
+        let mut extracted = Vec::new();
+        let mut extract = |scalar: &mut ScalarExpr, filter: Option<&ScalarExpr>| {
+            if scalar.is_volatile() {
+                let id = self.allocate_column(true);
+                let value = std::mem::replace(scalar, ScalarExpr::Column(id));
+                extracted.push(match filter {
+                    Some(filter) => (id, ScalarExpr::new_if(filter.clone(), value, ScalarExpr::new_null())),
+                    None => (id, value),
+                });
+            }
+        };
+        keys.iter_mut().for_each(|(_, key)| extract(key, None));
+        for (_, AggregateExpr { arguments, filter, .. }) in aggregates {
+            filter.iter_mut().for_each(|filter| extract(filter, None));
+            arguments.iter_mut().for_each(|argument| extract(argument, filter.as_ref()));
+        }
+        extracted
+    }
 }
 
 /// Returns the value of `GROUPING(arguments)` in `set`: a bit for each argument that the set omits.
@@ -90,7 +160,8 @@ fn compute_grouping_mask(
 ) -> SqlResult<ScalarExpr> {
     let mut mask = 0i64;
     for argument in arguments {
-        let Some((id, _)) = keys.iter().find(|(_, key)| key == argument) else {
+        let key = keys.iter().find(|(id, _)| argument.as_column() == Some(*id));
+        let Some((id, _)) = key.or_else(|| keys.iter().find(|(_, key)| key == argument)) else {
             return Err(build_grouping_error(
                 "arguments to GROUPING must be grouping expressions of the associated query level",
             ));
@@ -105,22 +176,39 @@ pub(super) struct Grouping<'a> {
     pub scope: &'a Scope,
     pub input_columns: ColumnSet,
     pub keys: Vec<(ColumnId, ScalarExpr)>,
-    /// Whether there are several grouping sets, so that any key can be NULL in the output.
-    pub has_sets: bool,
+    /// The keys if there are several grouping sets, so that any key can be NULL in the output.
+    pub set_keys: &'a [SetKey],
+    pub merged_columns: &'a BTreeMap<ColumnId, ScalarExpr>,
 }
 
 impl Grouping<'_> {
+    fn has_sets(&self) -> bool {
+        !self.set_keys.is_empty()
+    }
+
+    fn reads_ungrouped_column(&self, expression: &ScalarExpr) -> bool {
+        let is_ungrouped = |id| self.input_columns.contains(&id) && self.keys.iter().all(|(key, _)| *key != id);
+        expression.contains(|node| node.as_column().is_some_and(is_ungrouped))
+    }
+
     pub fn rewrite(&mut self, expression: &mut ScalarExpr) -> SqlResult<()> {
         // A constant stays one, even if it is also a key that some grouping sets omit.
         if expression.as_literal().is_some() {
             return Ok(());
         }
-        if let Some((id, _)) = self.keys.iter().find(|(_, key)| key == expression) {
+        // `replace_set_key` has found the keys that were written. Any other is read only if there is no alternative.
+        if self.has_sets() && !self.reads_ungrouped_column(expression) {
+            return Ok(());
+        }
+        let expanded = self.has_sets().then(|| expand_keys(expression, self.set_keys));
+        if let Some((id, _)) = self.keys.iter().find(|(_, key)| key == expanded.as_ref().unwrap_or(expression)) {
             *expression = ScalarExpr::Column(*id);
             return Ok(());
         }
         if let Some(id) = expression.as_column().filter(|id| self.input_columns.contains(id)) {
-            return self.add_dependent_column(id);
+            let Some(merged) = self.merged_columns.get(&id) else { return self.add_dependent_column(id) };
+            *expression = merged.clone();
+            return self.rewrite(expression);
         }
         let mut result = Ok(());
         expression.visit_children_mut(|child| {
@@ -147,7 +235,7 @@ impl Grouping<'_> {
             Step::Subquery(node, _) => {
                 node.collect_scalars_mut(&mut scalars);
                 // In a subquery only a column reads a key, so `a + 1` is not NULL in a set that has just `a`.
-                if self.has_sets {
+                if self.has_sets() {
                     return scalars.into_iter().try_for_each(|scalar| self.rewrite_columns(scalar));
                 }
             }
@@ -163,7 +251,7 @@ impl Grouping<'_> {
 
     /// Adds the ungrouped column `id` to the keys if the primary key of its table is grouped.
     fn add_dependent_column(&mut self, id: ColumnId) -> SqlResult<()> {
-        let is_grouped = |id: &ColumnId| !self.has_sets && self.keys.iter().any(|(key, _)| key == id);
+        let is_grouped = |id: &ColumnId| !self.has_sets() && self.keys.iter().any(|(key, _)| key == id);
         let owner = self.scope.relations.iter().find_map(|relation| {
             relation.columns.iter().find(|column| column.id == id).map(|column| (relation, column))
         });

@@ -53,12 +53,6 @@ pub(super) fn test_not_null(operand: ScalarExpr) -> ScalarExpr {
     ScalarExpr::new_not(ScalarExpr::new_is_null(operand))
 }
 
-fn has_fallible_leaf(node: &Node, can_fail: fn(&ScalarExpr) -> bool) -> bool {
-    let mut is_found = false;
-    node.visit(&mut |node| is_found |= matches!(node, Node::Leaf { plan, .. } if has_scalar(plan, can_fail)));
-    is_found
-}
-
 fn is_repeatable(expression: &ScalarExpr) -> bool {
     !expression.is_volatile() && !uses_mz_now(expression)
 }
@@ -91,7 +85,7 @@ impl StepGuard<'_> {
             Step::Subquery(node, guards) => {
                 self.protect_node(node);
                 let can_fail = ScalarExpr::can_fail_for_row;
-                if node.has_scalar(can_fail) || has_fallible_leaf(node, can_fail) {
+                if node.has_scalar(can_fail) || node.has_leaf_scalar(can_fail) {
                     guards.push(self.column);
                     self.is_used = true;
                 }
@@ -121,7 +115,7 @@ impl StepGuard<'_> {
         let can_fail = if outer_columns.is_empty() { ScalarExpr::can_reject_row } else { ScalarExpr::can_fail_for_row };
         // The plan of a view cannot read the guard. Instead the correlated filter above it matches no row.
         if !outer_columns.is_empty()
-            && has_fallible_leaf(node, ScalarExpr::can_reject_row)
+            && node.has_leaf_scalar(ScalarExpr::can_reject_row)
             && let Node::Unary { operator: Operator::Filter(predicates), .. } = node
         {
             predicates.push(ScalarExpr::Column(self.column));

@@ -50,7 +50,7 @@ pub use upgrade::list_upgrade_operations;
 
 use crate::ast::WindowSpec;
 use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_RELATION_COUNT, build_limit_error};
-use crate::logical::{ColumnId, Lowering, Node};
+use crate::logical::{ColumnId, Lowering, Node, Operator};
 use crate::{BindContext, BoundStatement, Statement};
 
 /// Resolves the names and types of `statement` and checks the privileges of the context's user.
@@ -119,6 +119,14 @@ struct Binder<'a> {
     /// The fields of the columns that hold a record of a table function.
     record_fields: BTreeMap<ColumnId, Vec<Column>>,
     record_types: record::RecordTypes,
+    /// The value of each column that `USING` computes from the inputs of its join.
+    merged_columns: BTreeMap<ColumnId, ScalarExpr>,
+    /// For a relation's alias and a column that it renames, the name of that column in the catalog.
+    catalog_names: BTreeMap<(String, ColumnId), String>,
+    /// The name and the value of each call of `set_config` in the select list so far.
+    assigned_settings: Vec<[Typed; 2]>,
+    /// Whether the plan has a constant that `search_path` decides.
+    reads_search_path: bool,
     /// The columns of the type `name` that the statement has named so far.
     name_columns: BTreeSet<ColumnId>,
     derived_names: collation::DerivedNames,
@@ -155,6 +163,10 @@ impl<'a> Binder<'a> {
             columns: Vec::new(),
             record_fields: BTreeMap::new(),
             record_types: record::RecordTypes::default(),
+            merged_columns: BTreeMap::new(),
+            catalog_names: BTreeMap::new(),
+            assigned_settings: Vec::new(),
+            reads_search_path: false,
             name_columns: BTreeSet::new(),
             derived_names: collation::DerivedNames::default(),
             untyped_values: BTreeMap::new(),
@@ -207,7 +219,8 @@ impl<'a> Binder<'a> {
         if value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_)) {
             value.expression = self.refuse_lower_bound(value.expression)?;
         }
-        let literal_zone = self.stored.literal_zone.filter(|_| value.scalar_type == ScalarType::Unknown);
+        let literal_zone = self.stored.literal_zone.or(self.context.literal_time_zone);
+        let literal_zone = literal_zone.filter(|_| value.scalar_type == ScalarType::Unknown);
         match self.cast_object_name(&value, target, context)? {
             Some(converted) => Ok(converted),
             None => value.expression.cast(
@@ -304,6 +317,14 @@ impl<'a> Binder<'a> {
         let (id, plan) = (self.lowering.allocate_local_id(), self.lowering.lower(node, &columns)?);
         self.shared_plans.push((id, plan));
         Ok(Node::new_leaf(RelationExpr::LocalGet { id, arity: columns.len() }, columns, key))
+    }
+
+    /// Returns `node` in a form whose copies have the same values of `columns`, if they are all below one union.
+    fn share_union_input(&mut self, node: Node, columns: Vec<ColumnId>) -> SqlResult<Node> {
+        if !node.is_correlated() {
+            return self.share_node(node, columns);
+        }
+        Ok(if node.is_volatile() { node.apply(Operator::Shared(self.lowering.allocate_local_id())) } else { node })
     }
 
     /// Wraps `plan` in the shared plans that it needs.

@@ -226,6 +226,7 @@ impl Binder<'_> {
             Operator::TopK(_)
             | Operator::Reduce { .. }
             | Operator::Distinct(_)
+            | Operator::Shared(_)
             | Operator::Negate
             | Operator::Threshold => RowOrder::default(),
         }

@@ -265,9 +265,7 @@ impl Binder<'_> {
             SetOperator::Except => subtract_operands(left, right, ids.clone()),
             // The intersection of A and B is A - (A - B).
             SetOperator::Intersect => {
-                if !left.0.is_correlated() {
-                    left.0 = self.share_node(left.0, left.1.clone())?;
-                }
+                left.0 = self.share_union_input(left.0, left.1.clone())?;
                 let copy = (self.copy_node(&left.0)?, left.1.clone());
                 let difference_ids: Vec<_> = ids.iter().map(|_| self.allocate_column(true)).collect();
                 subtract_operands(

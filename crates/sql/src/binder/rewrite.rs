@@ -54,10 +54,9 @@ impl Binder<'_> {
             return Err(SqlError::unsupported("a whole-row reference to the nullable side of an outer join"));
         }
         let members = relation.columns.iter().flat_map(|column| {
-            [
-                Expr::String(column.name.clone()),
-                Expr::Column { relation: Some(name.clone()), name: column.name.clone() },
-            ]
+            // The row of a table or a view has the field names of its type, whatever the alias calls its columns.
+            let field_name = self.catalog_names.get(&(name.name.clone(), column.id)).unwrap_or(&column.name);
+            [Expr::String(field_name.clone()), Expr::Column { relation: Some(name.clone()), name: column.name.clone() }]
         });
         let arguments = vec![Expr::new_call(constructor, members.collect())];
         Ok(Some(FunctionCall { name: consumer.to_string(), arguments, ..call.clone() }))
@@ -75,7 +74,8 @@ impl Binder<'_> {
             [("rank", None), ("row_number", None), ("count", None), ("count", Some(super::window::WHOLE_FRAME))]
         {
             let operand = FunctionCall { name: name.to_owned(), has_star: name == "count", ..FunctionCall::default() };
-            arguments.push(self.bind_window_function(&operand, &WindowSpec { frame, ..spec.clone() })?);
+            let spec = WindowSpec { frame, frame_offsets: [None, None], ..spec.clone() };
+            arguments.push(self.bind_window_function(&operand, &spec)?);
         }
         for argument in &call.arguments {
             let count = self.bind_constant(argument, "ntile", |binder, value| {

@@ -3,6 +3,7 @@
 use tidemark_expr::{AggregateExpr, JoinKind, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
+use super::grouping::SetKey;
 use super::window::TableCall;
 use super::{Binder, Typed, has_one_representation};
 use crate::ast::{Alias, ObjectName, WindowSpec};
@@ -130,6 +131,8 @@ impl Clause {
     pub const SELECT: Self =
         Self { allows_aggregates: true, allows_windows: true, allows_table_functions: true, ..Self::new("SELECT") };
 
+    pub const FROM_FUNCTION: Self = Self::new("functions in FROM");
+
     /// Creates a clause that allows subqueries, but no aggregate, window or table function.
     pub const fn new(name: &'static str) -> Self {
         Self {
@@ -191,6 +194,8 @@ pub(super) struct Frame {
     pub aggregates: Vec<(ColumnId, AggregateExpr)>,
     /// The calls of `GROUPING`, with their arguments.
     pub grouping_calls: Vec<(ColumnId, Vec<ScalarExpr>)>,
+    /// With several grouping sets, the keys in the order of `GROUP BY`.
+    pub set_keys: Vec<SetKey>,
     pub named_windows: Vec<(String, WindowSpec)>,
 }
 
@@ -205,6 +210,7 @@ impl Frame {
             input_steps: Vec::new(),
             aggregates: Vec::new(),
             grouping_calls: Vec::new(),
+            set_keys: Vec::new(),
             named_windows: Vec::new(),
         }
     }

@@ -6,7 +6,7 @@ use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::expression::derive_column_name;
-use super::grouping::Grouping;
+use super::grouping::{Grouping, SetKey};
 use super::order::convert_to_positions;
 use super::query::BoundQuery;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, find_column};
@@ -33,7 +33,8 @@ struct Computed<'a> {
     value: Typed,
     id: ColumnId,
     /// For a group key, the index of the target that it names, if that is a constant or repeats an earlier one.
-    /// With grouping sets, such a key is NULL only in that target and not wherever its value occurs.
+    /// With grouping sets, such a key is NULL only in that target and not wherever its value occurs. A volatile one
+    /// has a value of its own.
     only_target: Option<usize>,
 }
 
@@ -102,7 +103,10 @@ impl Binder<'_> {
         let sets =
             group_by.map_or_else(|| vec![ColumnSet::new()], |group_by| group_by.sets.iter().map(to_ids).collect());
         if sets.len() > 1 {
-            keys.iter().for_each(|key| self.columns[key.id].is_nullable = true);
+            for Computed { id, value, only_target, .. } in &keys {
+                value.expression.list_columns().iter().chain([id]).for_each(|id| self.columns[*id].is_nullable = true);
+                self.get_frame().set_keys.push(SetKey { id: *id, value: value.clone(), only_target: *only_target });
+            }
         }
         let mut projection = self.bind_projection(select, order_by, &targets, &keys)?;
         let frame = self.get_frame();
@@ -111,7 +115,7 @@ impl Binder<'_> {
             || !frame.aggregates.is_empty()
             || !frame.grouping_calls.is_empty()
         {
-            let keys = self.rewrite_grouped_columns(&node, keys, sets.len() > 1, &mut projection)?;
+            let keys = self.rewrite_grouped_columns(&node, keys, &mut projection)?;
             node = self.build_reduce(node, keys, &sets)?;
         }
         self.attach_projection(node, projection, select.is_distinct)
@@ -238,12 +242,24 @@ impl Binder<'_> {
             let value = self.resolve_unknown(value)?;
             let first_target = targets.iter().position(|target| target.source == source);
             let is_separate = |index: &usize| first_target != Some(*index) || value.expression.as_literal().is_some();
-            let only_target = target.or(first_target).filter(|index| group_by.sets.len() > 1 && is_separate(index));
-            let is_duplicate =
-                |key: &&Computed<'_>| key.value.expression == value.expression && key.only_target == only_target;
+            let has_sets = group_by.sets.len() > 1;
+            let can_differ = has_sets || value.expression.is_volatile();
+            let only_target = target.or(first_target).filter(|index| can_differ && is_separate(index));
+            // A cast can leave the expression unchanged. With grouping sets, it still makes another key.
+            let has_key_type = |scalar_type| !has_sets || scalar_type == value.scalar_type;
+            let is_duplicate = |key: &&Computed<'_>| {
+                key.value.expression == value.expression
+                    && key.only_target == only_target
+                    && has_key_type(key.value.scalar_type)
+            };
             let duplicate = keys.iter().find(is_duplicate).map(|key| key.id);
-            let input_column =
-                value.expression.as_column().filter(|id| input_columns.contains(id) && only_target.is_none());
+            let scope = &self.get_frame().scope;
+            let mut columns = scope.relations.iter().flat_map(|relation| &relation.columns).chain(&scope.columns);
+            let input_column = value.expression.as_column().filter(|id| {
+                input_columns.contains(id)
+                    && only_target.is_none()
+                    && columns.any(|column| column.id == *id && has_key_type(column.scalar_type))
+            });
             let id = duplicate.or(input_column).unwrap_or_else(|| self.allocate_column(true));
             keys.push(Computed { source, value, id, only_target });
         }
@@ -257,12 +273,15 @@ impl Binder<'_> {
             Some(key) => self.copy_value(&key.value)?,
             None => self.bind_source(&source)?,
         };
+        let value = self.replace_set_key(value);
         Ok(Computed { id: self.allocate_output_column(&value), source, value, only_target: None })
     }
 
     /// Allocates the column of a select list that holds `value`.
     pub(super) fn allocate_output_column(&mut self, value: &Typed) -> ColumnId {
-        let id = self.allocate_column(self.is_nullable(&value.expression));
+        // Even a constant is NULL in some rows if it is a key of a grouping set.
+        let has_sets = !self.get_frame().set_keys.is_empty();
+        let id = self.allocate_column(has_sets || self.is_nullable(&value.expression));
         self.derived_names.copy_collation(value, id);
         if let Some(fields) = value.expression.as_column().and_then(|source| self.record_fields.get(&source)) {
             self.record_fields.insert(id, fields.clone());
@@ -333,19 +352,19 @@ impl Binder<'_> {
         &mut self,
         input: &Node,
         mut keys: Vec<Computed<'_>>,
-        has_sets: bool,
         projection: &mut Projection<'_>,
     ) -> SqlResult<Vec<(ColumnId, ScalarExpr)>> {
         for (id, index) in keys.iter().filter_map(|key| Some((key.id, key.only_target?))) {
             projection.computed[index].value.expression = ScalarExpr::Column(id);
             self.untyped_values.remove(&projection.computed[index].id);
         }
-        let frame = self.get_frame();
+        let frame = self.frames.last().expect("a query is bound inside its frame");
         let mut grouping = Grouping {
             scope: &frame.scope,
             input_columns: input.list_columns().into_iter().collect(),
             keys: Vec::new(),
-            has_sets,
+            set_keys: &frame.set_keys,
+            merged_columns: &self.merged_columns,
         };
         let key_ids: Vec<_> = keys.iter().map(|key| key.id).collect();
         // Any other expression with the value of several keys reads the one of the first target.

@@ -83,7 +83,7 @@ fn extract_effects(query: &Query) -> Option<(Query, Vec<(usize, Effect)>)> {
             cast => cast,
         });
         item.alias.get_or_insert_with(|| derive_column_name(&item.expression).to_owned());
-        item.expression = Expr::Row(casts.collect());
+        item.expression = if *effect == Effect::SetConfig { Expr::SetConfig } else { Expr::Row }(casts.collect());
         effects.push((index, *effect));
     }
     Some((Query { body: QueryBody::Select(select), ..query.clone() }, effects))
@@ -128,9 +128,12 @@ impl Binder<'_> {
             }
             StatementKind::Execute { name, arguments } => {
                 let arguments = arguments.iter().map(|argument| {
-                    self.bind_constant(argument, "EXECUTE", |binder, value| {
-                        binder.coerce_value(value, ScalarType::Text, CastContext::Explicit)
-                    })
+                    let mut scalar_type = ScalarType::Unknown;
+                    let expression = self.bind_constant(argument, "EXECUTE", |binder, value| {
+                        scalar_type = value.scalar_type;
+                        Ok(binder.resolve_unknown(value)?.expression)
+                    })?;
+                    Ok((expression, scalar_type))
                 });
                 (Plan::Execute { name: name.clone(), arguments: arguments.collect::<SqlResult<_>>()? }, None)
             }

@@ -88,6 +88,7 @@ impl Binder<'_> {
         self.stored.derived_name_columns = nested.stored.derived_name_columns;
         self.catalog.merge_nested(&nested.catalog);
         self.has_parameters |= nested.has_parameters;
+        self.reads_search_path |= nested.reads_search_path;
         self.stored.views = nested.stored.views;
         self.stored.widened_inputs.extend(nested.stored.widened_inputs);
         for (id, column_count) in nested.stored.used_definitions {
@@ -98,16 +99,25 @@ impl Binder<'_> {
 
     /// Returns the scope of an item or a system `relation`. Unqualified names cannot refer to its added columns.
     pub(super) fn build_input_scope(&mut self, mut relation: ScopeRelation, alias: Option<&Alias>) -> SqlResult<Scope> {
-        let Some(input) = self.catalog.find_input(&relation.name) else { return Scope::new(relation, alias) };
+        let Some(input) = self.catalog.find_input(&relation.name) else { return self.alias_input(relation, alias) };
         // A later build may order the columns of a system relation differently.
         relation.columns.sort_by_cached_key(|column| {
             input.columns.iter().position(|name| *name == column.name).unwrap_or(usize::MAX)
         });
         let added = relation.columns.iter().filter(|column| !input.columns.contains(&column.name));
         self.stored.added_columns.extend(added.map(|column| (column.id, input.name.clone())));
-        let mut scope = Scope::new(relation, alias)?;
+        let mut scope = self.alias_input(relation, alias)?;
         scope.columns.retain(|column| !self.stored.is_added_column(column.id));
         Ok(scope)
+    }
+
+    /// Like [`Scope::new`], and records the names that a whole-row reference keeps.
+    fn alias_input(&mut self, relation: ScopeRelation, alias: Option<&Alias>) -> SqlResult<Scope> {
+        if let Some(Alias { name, columns }) = alias {
+            let renamed = relation.columns.iter().take(columns.len());
+            self.catalog_names.extend(renamed.map(|column| ((name.clone(), column.id), column.name.clone())));
+        }
+        Scope::new(relation, alias)
     }
 
     /// Returns the inputs of the view whose query this binder has bound.

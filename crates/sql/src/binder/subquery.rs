@@ -168,6 +168,9 @@ impl Binder<'_> {
             Some((_, left, right)) => [left, right].into_iter().filter(|operand| self.is_nullable(operand)).collect(),
             None => vec![&condition],
         };
+        if !nullable_parts.is_empty() && node.is_correlated() && node.is_volatile() {
+            return Ok(self.count_comparisons(node, condition));
+        }
         if !nullable_parts.is_empty() && !node.is_correlated() {
             node = self.share_node(node, list_ids(&columns))?;
         }
@@ -178,6 +181,23 @@ impl Binder<'_> {
             is_unknown.push(Existence::new(self.copy_node(&node)?, ScalarExpr::new_is_null(part.clone())));
         }
         Ok(AnyTest { is_true: Existence::new(node, condition), is_unknown })
+    }
+
+    /// Tests `condition` in one pass over `node`, whose copies would have different rows.
+    fn count_comparisons(&mut self, node: Node, condition: ScalarExpr) -> AnyTest {
+        let count = build_aggregate(AggregateKind::Count.into(), Vec::new());
+        let aggregates = [condition.clone(), ScalarExpr::new_is_null(condition)]
+            .map(|filter| (self.allocate_column(false), AggregateExpr { filter: Some(filter), ..count.clone() }));
+        let [is_true, is_unknown] = aggregates.each_ref().map(|(id, _)| {
+            let (count, zero) = (ScalarExpr::Column(*id), ScalarExpr::new_literal(0i64));
+            Existence {
+                node: Node::new_unit(),
+                conditions: vec![ScalarExpr::new_comparison(Comparison::Gt, count, zero)],
+            }
+        });
+        let counts = node.apply(Operator::Reduce { keys: Vec::new(), aggregates: aggregates.into() });
+        self.get_frame().steps.push(Step::Subquery(counts, Vec::new()));
+        AnyTest { is_true, is_unknown: vec![is_unknown] }
     }
 
     /// Returns the answer to `test` as a Boolean that is never NULL.

@@ -80,6 +80,9 @@ impl Binder<'_> {
     ) -> SqlResult<(View, BTreeSet<CollectionId>)> {
         self.bind_nested(context, environment, |binder| {
             let mut bound = binder.bind_typed_query(&definition.query)?;
+            if definition.is_materialized && binder.reads_search_path {
+                return Err(SqlError::unsupported("a value that depends on search_path in a materialized view"));
+            }
             let alias = Alias { name: definition.name.name.clone(), columns: definition.columns.clone() };
             rename_columns(&mut bound.columns, &alias)?;
             let environment =

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 
 use tidemark_catalog::check_column_count;
 use tidemark_expr::{
-    ColumnOrder, FrameBound, Function, JoinKind, ScalarExpr, TableFunction, WindowExpr, WindowFrame, is_aggregate,
-    resolve_table_function,
+    CastContext, ColumnOrder, FrameBound, Function, JoinKind, ScalarExpr, TableFunction, WindowExpr, WindowFrame,
+    is_aggregate, resolve_table_function,
 };
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -61,6 +61,7 @@ impl Binder<'_> {
         let (mut window, (function, scalar_type)) = self.bind_in_clause(inner_clause, |binder| {
             Ok((binder.bind_window(&spec)?, binder.bind_window_call(call, spec.frame.unwrap_or(DEFAULT_FRAME))?))
         })?;
+        let function = self.bind_frame_offsets(function, &spec)?;
         let id = self.allocate_column(true);
         let frame = self.get_frame();
         frame.window_steps.extend(std::mem::replace(&mut frame.steps, outer_steps));
@@ -83,6 +84,19 @@ impl Binder<'_> {
             self.count_relation()?;
         }
         Ok(Typed::new(ScalarExpr::Column(id), scalar_type))
+    }
+
+    fn bind_frame_offsets(&mut self, function: WindowExpr, spec: &WindowSpec) -> SqlResult<WindowExpr> {
+        let mut factors = [1i64, 1].map(ScalarExpr::new_literal);
+        for (factor, offset) in factors.iter_mut().zip(&spec.frame_offsets) {
+            if let Some(offset) = offset {
+                let convert = |binder: &mut Self, value| binder.coerce_argument(value, ScalarType::Int8, "ROWS");
+                *factor = self.bind_constant(offset, "ROWS", convert)?;
+            }
+        }
+        let is_constant = factors.iter().all(|factor| factor.as_literal().is_some());
+        let function = WindowExpr::VariableFrame { function: Box::new(function), factors };
+        if is_constant { function.resolve_frame() } else { Ok(function) }
     }
 
     fn bind_window(&mut self, spec: &WindowSpec) -> SqlResult<Window> {
@@ -118,7 +132,8 @@ impl Binder<'_> {
                 let value = self.bind_expression(value)?;
                 let value = self.resolve_unknown(value)?;
                 let build = if name == "first_value" { WindowExpr::FirstValue } else { WindowExpr::LastValue };
-                Ok((build(value.expression, frame), value.scalar_type.without_modifier()))
+                let result_type = value.scalar_type.without_modifier();
+                Ok((build(self.coerce_value(value, result_type, CastContext::Implicit)?, frame), result_type))
             }
             (_, arguments) => Err(SqlError::unsupported(format_args!(
                 "the window function {name} with {} arguments",
@@ -224,7 +239,7 @@ impl Binder<'_> {
 
     /// Returns the rows of `calls` side by side, with NULLs after the end of a shorter result. The column
     /// `row_ordinal` numbers them.
-    fn zip_table_calls(&mut self, calls: Vec<TableCall>, row_ordinal: ColumnId) -> Node {
+    pub(super) fn zip_table_calls(&mut self, calls: Vec<TableCall>, row_ordinal: ColumnId) -> Node {
         let (mut zipped, mut ordinals) = (None::<Node>, Vec::new());
         for mut call in calls {
             let ordinal = self.allocate_column(true);
@@ -293,5 +308,6 @@ pub(super) fn resolve_window(spec: &WindowSpec, named: &[(String, WindowSpec)]) 
         partition_by: base.partition_by.clone(),
         order_by: [&base.order_by[..], &spec.order_by[..]].concat(),
         frame: spec.frame.or(base.frame),
+        frame_offsets: if spec.frame.is_some() { spec } else { base }.frame_offsets.clone(),
     })
 }

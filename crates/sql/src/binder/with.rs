@@ -134,15 +134,28 @@ impl Binder<'_> {
             1 => {}
             _ => return Err(build_recursion_error(&alias.name, "must not appear more than once")),
         }
-        let (terms, columns) = self.align_operands("UNION", initial, step)?;
+        let (mut terms, columns) = self.align_operands("UNION", initial, step)?;
         check_recursive_types(&working, &columns)?;
         let working_columns = list_ids(&working);
+        let mut working_table = None;
         if !self.is_inferring_types && !is_linear(&terms[1].0, &working_columns.iter().copied().collect(), !is_all) {
-            return Err(build_recursion_error(&alias.name, "must appear only below filters, joins and select lists"));
+            let id = *working_table.insert(self.lowering.allocate_local_id());
+            let plan = RelationExpr::LocalGet { id, arity: working_columns.len() };
+            let table = Node::new_leaf(plan, working_columns.clone(), None);
+            if !replace_working_row(&mut terms[1].0, &working_columns.iter().copied().collect(), &table) {
+                let requirement = "must not appear within an aggregate, a subquery, an outer join, INTERSECT or EXCEPT";
+                return Err(build_recursion_error(&alias.name, requirement));
+            }
+            if terms.iter().any(|(term, _)| term.is_correlated()) {
+                return Err(SqlError::unsupported(
+                    "DISTINCT, LIMIT, UNION or a window function in the recursive term of a correlated WITH query",
+                ));
+            }
         }
         let columns = self.allocate_scope_columns(&columns);
         terms.iter().for_each(|(_, sources)| self.derived_names.copy_collations(sources, &list_ids(&columns)));
-        let recursive = Recursive { terms, working_columns, columns: list_ids(&columns), is_distinct: !is_all };
+        let recursive =
+            Recursive { terms, working_columns, columns: list_ids(&columns), is_distinct: !is_all, working_table };
         Ok(Some((Node::Recursive(Box::new(recursive)), columns)))
     }
 
@@ -205,6 +218,25 @@ fn check_recursive_types(working: &[ScopeColumn], overall: &[Column]) -> SqlResu
         }
     }
     Ok(())
+}
+
+/// Makes `term` read `table` instead of one row of the `working` columns. Returns false if PostgreSQL does not allow
+/// a recursive reference at that position.
+fn replace_working_row(term: &mut Node, working: &ColumnSet, table: &Node) -> bool {
+    let reads_working = |node: &Node| !node.list_free_columns().is_disjoint(working);
+    if !reads_working(term) {
+        return true;
+    }
+    match term {
+        Node::Unary { input, operator: Operator::Map(_) } if !reads_working(input) => {
+            **input = table.clone();
+            true
+        }
+        Node::Unary { operator: Operator::Reduce { aggregates, .. }, .. } if !aggregates.is_empty() => false,
+        Node::Unary { operator: Operator::Threshold, .. } | Node::Join { kind: JoinKind::Full, .. } => false,
+        Node::Join { kind, right, .. } if *kind != JoinKind::Inner && reads_working(right) => false,
+        _ => term.list_inputs_mut().into_iter().all(|input| replace_working_row(input, working, table)),
+    }
 }
 
 /// Returns whether the result of `term` for a table is the union of its results for each `working` row.

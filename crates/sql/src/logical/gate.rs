@@ -74,6 +74,22 @@ fn read_through_gate(plan: &mut RelationExpr, gate_id: LocalId) {
     }
 }
 
+/// Returns whether `plan` reads the binding `id` as a gate. A subquery without columns is instead read through a
+/// `Distinct`, or with a condition.
+pub(crate) fn is_gate(id: LocalId, plan: &RelationExpr) -> bool {
+    let is_reference = |plan: &RelationExpr| matches!(plan, RelationExpr::LocalGet { id: other, .. } if *other == id);
+    let (mut reference_count, mut gate_count) = (0, 0);
+    plan.visit(&mut |operator| {
+        reference_count += usize::from(is_reference(operator));
+        if let RelationExpr::Barrier { input } = operator
+            && let RelationExpr::BinaryJoin { kind: JoinKind::Semi, right, keys, residual, .. } = &**input
+        {
+            gate_count += usize::from(is_reference(right) && keys.is_empty() && residual.is_empty());
+        }
+    });
+    gate_count > 0 && gate_count == reference_count
+}
+
 /// Returns the unoptimized `plan` with a gate for every subquery that can fail, if it has one. The rows are the same.
 pub fn gate_subqueries(plan: &RelationExpr) -> Option<RelationExpr> {
     let (mut first_id, mut has_subquery) = (0, false);

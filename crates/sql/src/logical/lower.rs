@@ -27,6 +27,8 @@ pub(crate) struct Lowering {
     pub representations: BTreeMap<ColumnId, ScalarExpr>,
     /// A left join that has one of these columns as a condition gets a [gate](super::gate).
     pub gate_columns: ColumnSet,
+    /// The [`Operator::Shared`] inputs that the unions which are being converted must bind.
+    shared_inputs: Vec<(LocalId, Lowered)>,
 }
 
 /// A positional plan and the position of each column in it. Several columns may share a position.
@@ -218,6 +220,7 @@ impl Lowering {
         }
         match node {
             Node::Leaf { plan, columns, .. } => Ok(Lowered::new(*plan, &columns)),
+            Node::Unary { input, operator: Operator::Shared(id) } => self.lower_shared_input(id, *input, domain),
             Node::Unary { input, operator } => lower_operator(self.lower_node(*input, domain)?, operator, domain),
             Node::Join { kind: JoinKind::Full, left, right, on } => self.lower_full_join(*left, *right, on, domain),
             Node::Join { kind, left, right, on } => {
@@ -229,16 +232,32 @@ impl Lowering {
         }
     }
 
+    fn lower_shared_input(&mut self, id: LocalId, input: Node, domain: Option<&Domain>) -> SqlResult<Lowered> {
+        let index = match self.shared_inputs.iter().position(|(shared_id, _)| *shared_id == id) {
+            Some(index) => index,
+            None => {
+                let lowered = self.lower_node(input, domain)?;
+                self.shared_inputs.push((id, lowered));
+                self.shared_inputs.len() - 1
+            }
+        };
+        let Lowered { ref positions, arity, .. } = self.shared_inputs[index].1;
+        Ok(Lowered { plan: RelationExpr::LocalGet { id, arity }, positions: positions.clone(), arity })
+    }
+
     fn lower_recursive(&mut self, recursive: Recursive, domain: Option<&Domain>) -> SqlResult<Lowered> {
-        let Recursive { terms: [initial, step], working_columns, columns, is_distinct } = recursive;
+        let Recursive { terms: [initial, step], working_columns, columns, is_distinct, working_table } = recursive;
         let initial = self.lower_node(initial.0, domain)?.project(&prepend_domain(domain, &initial.1))?;
-        let id = self.allocate_local_id();
+        let id = working_table.unwrap_or_else(|| self.allocate_local_id());
         let working = Lowered::new(
             RelationExpr::LocalGet { id, arity: initial.arity },
             &prepend_domain(domain, &working_columns),
         );
-        let step =
-            self.lower_join(JoinKind::Inner, working, step.0, Vec::new())?.project(&prepend_domain(domain, &step.1))?;
+        let rows = match working_table {
+            Some(_) => self.lower_node(step.0, None)?,
+            None => self.lower_join(JoinKind::Inner, working, step.0, Vec::new())?,
+        };
+        let step = rows.project(&prepend_domain(domain, &step.1))?;
         let with_ordinality = columns.len() > working_columns.len();
         let plan = RelationExpr::Recursive {
             id,
@@ -256,14 +275,18 @@ impl Lowering {
         columns: &[ColumnId],
         domain: Option<&Domain>,
     ) -> SqlResult<Lowered> {
-        let mut plans = Vec::new();
+        let (mut plans, first_shared) = (Vec::new(), self.shared_inputs.len());
         for (input, columns) in inputs {
             match self.lower_node(input, domain)?.project(&prepend_domain(domain, &columns))?.plan {
                 RelationExpr::Union { inputs } => plans.extend(inputs),
                 other => plans.push(other),
             }
         }
-        Ok(Lowered::new(RelationExpr::Union { inputs: plans }, &prepend_domain(domain, columns)))
+        let mut plan = RelationExpr::Union { inputs: plans };
+        for (id, shared) in self.shared_inputs.drain(first_shared..).rev() {
+            plan = RelationExpr::Let { id, value: Box::new(shared.plan), body: Box::new(plan) };
+        }
+        Ok(Lowered::new(plan, &prepend_domain(domain, columns)))
     }
 
     fn lower_full_join(
@@ -431,6 +454,7 @@ fn lower_operator(mut input: Lowered, operator: Operator, domain: Option<&Domain
         Operator::Window(window) => lower_window(input, window, domain),
         Operator::Barrier => Ok(input.wrap_plan(|input| RelationExpr::Barrier { input })),
         Operator::Order(_) => Ok(input),
+        Operator::Shared(_) => Err(SqlError::internal("a shared input is not below a union")),
         Operator::NumberCopies { columns, ordinal } => {
             let partition_key = columns.into_iter().map(ScalarExpr::Column).collect();
             let functions = vec![(ordinal, WindowExpr::RowNumber)];

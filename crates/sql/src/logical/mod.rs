@@ -13,7 +13,9 @@ use std::collections::BTreeSet;
 
 pub(crate) use lower::{Lowering, is_row_function};
 use tidemark_catalog::RowOrder;
-use tidemark_expr::{AggregateExpr, ColumnOrder, JoinKind, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
+use tidemark_expr::{
+    AggregateExpr, ColumnOrder, JoinKind, LocalId, RelationExpr, ScalarExpr, TableFunction, WindowExpr,
+};
 
 pub(crate) type ColumnId = usize;
 pub(crate) type ColumnSet = BTreeSet<ColumnId>;
@@ -54,6 +56,9 @@ pub(crate) struct Recursive {
     /// One for each working column, then the ordinality column if there is one.
     pub columns: Vec<ColumnId>,
     pub is_distinct: bool,
+    /// If the second term instead reads all rows of the previous iteration at once, the binding that holds them.
+    /// The query then has no free column.
+    pub working_table: Option<LocalId>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,6 +84,8 @@ pub(crate) enum Operator {
     Threshold,
     /// See [`RelationExpr::Barrier`].
     Barrier,
+    /// Marks copies of one correlated input, which is computed once. The nearest union above the first copy is above all.
+    Shared(LocalId),
     /// Declares the order of the rows. It computes nothing; an operator that depends on the order sorts.
     Order(RowOrder),
     /// Appends the column `ordinal`, which numbers the rows that are equal in `columns`. Predicates on them pass it.
@@ -126,6 +133,7 @@ macro_rules! list_scalars {
             | Self::TopK(_)
             | Self::NumberCopies { .. }
             | Self::Order(_)
+            | Self::Shared(_)
             | Self::Negate
             | Self::Threshold
             | Self::Barrier => Vec::new(),
@@ -153,7 +161,9 @@ impl Operator {
             Self::NumberCopies { ordinal, .. } => vec![*ordinal],
             Self::TopK(top_k) => top_k.columns.clone(),
             Self::Window(window) => window.functions.iter().map(|(id, _)| *id).collect(),
-            Self::Filter(_) | Self::Order(_) | Self::Negate | Self::Threshold | Self::Barrier => Vec::new(),
+            Self::Filter(_) | Self::Order(_) | Self::Shared(_) | Self::Negate | Self::Threshold | Self::Barrier => {
+                Vec::new()
+            }
         }
     }
 
@@ -235,6 +245,20 @@ impl Node {
     pub fn has_scalar(&self, predicate: impl Fn(&ScalarExpr) -> bool) -> bool {
         let mut is_found = false;
         self.visit(&mut |node| is_found |= node.list_scalars().into_iter().any(&predicate));
+        is_found
+    }
+
+    /// Returns whether the node calls a volatile function, also inside a view.
+    pub fn is_volatile(&self) -> bool {
+        self.has_scalar(ScalarExpr::is_volatile) || self.has_leaf_scalar(ScalarExpr::is_volatile)
+    }
+
+    /// Returns whether a scalar expression in the plan of a leaf satisfies `predicate`.
+    pub fn has_leaf_scalar(&self, predicate: fn(&ScalarExpr) -> bool) -> bool {
+        let mut is_found = false;
+        self.visit(&mut |node| {
+            is_found |= matches!(node, Self::Leaf { plan, .. } if gate::has_scalar(plan, predicate))
+        });
         is_found
     }
 

@@ -7,6 +7,7 @@ use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr};
 use super::growth::{MAX_ADDED_NODE_COUNT, measure_plan_height};
 use crate::binder::count_plan_nodes;
 use crate::limits::MAX_PLAN_DEPTH;
+use crate::logical::gate::is_gate;
 
 /// Gives every binding a unique identifier. Inlined views reuse identifiers.
 pub(super) fn rename_bindings(plan: &mut RelationExpr) {
@@ -46,22 +47,17 @@ pub(super) fn find_correlated_inputs(plan: &RelationExpr) -> HashSet<LocalId> {
     let mut ids = HashSet::new();
     plan.visit(&mut |operator| {
         if let RelationExpr::Let { id, body, .. } = operator
-            && let RelationExpr::Let { value: domain, body: join, .. } = &**body
-            && let RelationExpr::BinaryJoin { kind, left, keys, .. } = &**join
+            && let RelationExpr::Let { id: domain_id, value: domain, body: join } = &**body
+            && let RelationExpr::BinaryJoin { kind, left, right, keys, .. } = &**join
             && matches!(**domain, RelationExpr::Distinct { .. })
             && matches!(**left, RelationExpr::LocalGet { id: left_id, .. } if left_id == *id)
             && *kind != JoinKind::Full
-            && (keys.first().is_some_and(|key| key.nulls_equal) || is_gate(domain))
+            && (keys.first().is_some_and(|key| key.nulls_equal) || is_gate(*domain_id, right))
         {
             ids.insert(*id);
         }
     });
     ids
-}
-
-/// No query has a `DISTINCT` without columns, so only a gate binds one.
-fn is_gate(domain: &RelationExpr) -> bool {
-    domain.get_arity() == 0
 }
 
 /// Removes the bindings that are unused, used once, or, unless `kept`, no more expensive than a reference.

@@ -30,7 +30,7 @@ pub fn can_operator_fail(plan: &RelationExpr, catalog: &Catalog) -> bool {
         }
         RelationExpr::Window { input, functions, .. } => functions.iter().any(|function| match function {
             WindowExpr::Aggregate(aggregate, _) => can_aggregate_fail(aggregate, input, catalog),
-            _ => false,
+            other => matches!(other, WindowExpr::VariableFrame { .. }),
         }),
         _ => false,
     }

@@ -185,21 +185,22 @@ impl Parser<'_> {
         let base = if has_base { Some(self.parse_identifier()?) } else { None };
         let partition_by = self.parse_list_after(&["partition", "by"], Self::parse_expression)?;
         let order_by = self.parse_order_by()?;
-        let frame = if matches!(self.peek(), "rows" | "range") { Some(self.parse_frame()?) } else { None };
+        let (has_frame, mut frame_offsets) = (matches!(self.peek(), "rows" | "range"), [None, None]);
+        let frame = has_frame.then(|| self.parse_frame(&mut frame_offsets)).transpose()?;
         self.refuse_keywords("the window frame option", &["groups", "exclude"])?;
         self.expect(")")?;
-        Ok(WindowSpec { base, partition_by, order_by, frame })
+        Ok(WindowSpec { base, partition_by, order_by, frame, frame_offsets })
     }
 
-    fn parse_frame(&mut self) -> SqlResult<WindowFrame> {
+    fn parse_frame(&mut self, offsets: &mut [Option<Box<Expr>>; 2]) -> SqlResult<WindowFrame> {
         let is_rows = self.advance() == "rows";
         let current_row = if is_rows { FrameBound::Rows(0) } else { FrameBound::Peers };
         let has_end = self.accept("between");
-        let start = self.parse_frame_bound(current_row, "preceding")?;
+        let start = self.parse_frame_bound(current_row, "preceding", &mut offsets[0])?;
         let mut end = current_row;
         if has_end {
             self.expect("and")?;
-            end = self.parse_frame_bound(current_row, "following")?;
+            end = self.parse_frame_bound(current_row, "following", &mut offsets[1])?;
         }
         if matches!((start, end), (FrameBound::Rows(first), FrameBound::Rows(last)) if first.signum() > last.signum()) {
             return Err(SqlError::new(SqlState::WINDOWING_ERROR, "the window frame ends before it starts"));
@@ -207,7 +208,12 @@ impl Parser<'_> {
         Ok(WindowFrame { start, end })
     }
 
-    fn parse_frame_bound(&mut self, current_row: FrameBound, unbounded_direction: &str) -> SqlResult<FrameBound> {
+    fn parse_frame_bound(
+        &mut self,
+        current_row: FrameBound,
+        unbounded_direction: &str,
+        offset: &mut Option<Box<Expr>>,
+    ) -> SqlResult<FrameBound> {
         if self.accept("unbounded") {
             return self.expect(unbounded_direction).map(|()| FrameBound::Unbounded);
         }
@@ -217,7 +223,12 @@ impl Parser<'_> {
         if current_row == FrameBound::Peers {
             return Err(SqlError::unsupported("a RANGE frame with an offset"));
         }
-        let distance = i64::from(self.parse_integer::<u32>()?);
+        let expression = self.parse_expression()?;
+        let literal = if let Expr::Number(text) = &expression { text.parse::<i64>().ok() } else { None };
+        let distance = literal.filter(|distance| *distance >= 0).unwrap_or_else(|| {
+            *offset = Some(Box::new(expression));
+            1
+        });
         if self.accept("preceding") {
             return Ok(FrameBound::Rows(-distance));
         }

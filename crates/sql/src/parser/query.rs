@@ -6,6 +6,26 @@ use super::expression::Precedence;
 use super::{Parser, TokenKind};
 use crate::ast::*;
 
+/// Clauses around a parenthesized query belong to it, unless it has one of them already.
+fn merge_nested_query(outer: &mut Query) {
+    let QueryBody::Nested(inner) = &mut outer.body else { return };
+    let list_clauses = |with: &With, order_by: &[OrderItem], limit: &Option<Expr>, offset: &Option<Expr>| {
+        [!with.tables.is_empty(), !order_by.is_empty(), limit.is_some(), offset.is_some()]
+    };
+    let outer_clauses = list_clauses(&outer.with, &outer.order_by, &outer.limit, &outer.offset);
+    let inner_clauses = list_clauses(&inner.with, &inner.order_by, &inner.limit, &inner.offset);
+    if outer_clauses.into_iter().zip(inner_clauses).any(|(in_outer, in_inner)| in_outer && in_inner) {
+        return;
+    }
+    if outer.with.tables.is_empty() {
+        outer.with = std::mem::take(&mut inner.with);
+    }
+    outer.order_by.append(&mut inner.order_by);
+    outer.limit = outer.limit.take().or(inner.limit.take());
+    outer.offset = outer.offset.take().or(inner.offset.take());
+    outer.body = std::mem::replace(&mut inner.body, QueryBody::Values(Vec::new()));
+}
+
 impl Parser<'_> {
     /// Returns whether a query starts at `distance`. It looks past parentheses, which distinguishes
     /// `(SELECT 1) UNION ...` from `(SELECT 1) + 1` and from `(SELECT 1) t JOIN ...`.
@@ -39,17 +59,14 @@ impl Parser<'_> {
     }
 
     pub(super) fn parse_query_after_with(&mut self, with: With) -> SqlResult<Box<Query>> {
-        let mut query = match self.parse_nested(Self::parse_union)? {
-            // Clauses after a parenthesized query belong to it, unless it has them already.
-            QueryBody::Nested(inner) if !inner.has_finishing() && with.tables.is_empty() => inner,
-            body => Box::new(Query { with, ..Query::new(body) }),
-        };
+        let mut query = Box::new(Query { with, ..Query::new(self.parse_nested(Self::parse_union)?) });
         query.order_by = self.parse_order_by()?;
         self.parse_limits(&mut query)?;
         if self.peek() == "for" {
             return Err(SqlError::unsupported("a locking clause (FOR UPDATE or FOR SHARE)")
                 .with_hint("Read-write transactions are serializable without locks."));
         }
+        merge_nested_query(&mut query);
         Ok(query)
     }
 
@@ -287,7 +304,9 @@ impl Parser<'_> {
 
     fn parse_join_condition(&mut self) -> SqlResult<JoinCondition> {
         if self.accept("using") {
-            return self.parse_parenthesized_list(Self::parse_identifier).map(JoinCondition::Using);
+            let columns = self.parse_parenthesized_list(Self::parse_identifier)?;
+            let alias = self.accept_alias_keyword().then(|| self.parse_identifier()).transpose()?;
+            return Ok(JoinCondition::Using { columns, alias });
         }
         self.expect("on")?;
         self.parse_expression().map(JoinCondition::On)

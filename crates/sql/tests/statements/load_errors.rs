@@ -33,8 +33,10 @@ fn a_plan_returns_with_the_function_or_operator_that_was_missing() {
         CREATE VIEW loud AS SELECT id, upper(name) FROM carriers;
         CREATE MATERIALIZED VIEW direct AS SELECT *, upper(note) FROM notes;
         CREATE MATERIALIZED VIEW nested AS TABLE loud EXCEPT SELECT 1, 'A';
-        CREATE MATERIALIZED VIEW located AS SELECT upper(name || current_schema()) FROM carriers";
+        CREATE MATERIALIZED VIEW located AS SELECT upper(name || name('public'  )) FROM carriers";
     session.execute(definitions).unwrap();
+    // Only earlier builds accept this function in a materialized view.
+    session.catalog = replace_text(&session.catalog, "name('public'  )", "current_schema()");
     let without_function = upgrade_catalog(replace_text(&session.catalog, "upper(", "other("));
     assert!(["direct", "nested", "located"].iter().all(|name| has_failing_view(&without_function, name)));
     let with_function = upgrade_catalog(replace_text(&without_function, "other(", "upper("));

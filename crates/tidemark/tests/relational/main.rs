@@ -86,3 +86,71 @@ async fn literal_templates_keep_equal_expressions_equal() {
 async fn a_shared_parameter_has_the_type_of_postgresql() {
     compare_script("shared_parameters.sql").await;
 }
+
+#[tokio::test]
+async fn group_keys_match_whole_expressions_of_one_type() {
+    compare_script("group_key_identity.sql").await;
+}
+
+#[tokio::test]
+async fn constants_of_an_in_list_have_a_common_type() {
+    compare_script("in_list_types.sql").await;
+}
+
+#[tokio::test]
+async fn a_query_without_columns_is_not_a_gate() {
+    compare_script("queries_without_columns.sql").await;
+}
+
+#[tokio::test]
+async fn volatile_functions_are_called_once_for_each_row() {
+    compare_script("volatile_copies.sql").await;
+}
+
+#[tokio::test]
+async fn window_values_keep_their_padding() {
+    compare_script("window_padding.sql").await;
+}
+
+#[tokio::test]
+async fn execute_and_settings_convert_values_as_postgresql_does() {
+    compare_script("session_values.sql").await;
+}
+
+#[tokio::test]
+async fn less_common_query_forms_give_the_rows_of_postgresql() {
+    compare_script("query_forms.sql").await;
+}
+
+#[tokio::test]
+async fn a_materialized_view_cannot_depend_on_the_search_path() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    common::query_rows(&client, "CREATE VIEW paths AS SELECT current_schemas(false)::text").await;
+    for query in ["TABLE paths", "SELECT 1 WHERE current_schema() = 'public'"] {
+        let error = common::query_error(&client, &format!("CREATE MATERIALIZED VIEW stored AS {query}")).await;
+        assert_eq!(error.0, "0A000", "{query}");
+    }
+}
+
+#[tokio::test]
+async fn volatile_functions_are_called_for_each_equal_row_of_a_view() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, k int); INSERT INTO t SELECT g, 1 FROM generate_series(1, 60) g";
+    common::query_rows(&client, setup).await;
+    common::query_rows(&client, "CREATE MATERIALIZED VIEW copies AS SELECT k FROM t").await;
+    // A fair sample has all or none of 60 rows with the probability 2^-59.
+    let on = "ON t.id = c.k AND random() * t.id < 0.5 * c.k";
+    for sql in [
+        "SELECT count(DISTINCT gen_random_uuid()) = 60 FROM copies",
+        "SELECT count(DISTINCT u) = 60 FROM (SELECT lag(gen_random_uuid(), 0) OVER () u FROM copies) s",
+        "SELECT count(*) = 60 FROM (SELECT gen_random_uuid() FROM copies GROUP BY 1) s",
+        "SELECT count(*) FILTER (WHERE random() < 0.5) BETWEEN 1 AND 59 FROM copies",
+        &format!("SELECT count(t.id) BETWEEN 1 AND 59 FROM copies c LEFT JOIN t {on}"),
+        &format!("SELECT count(*) BETWEEN 1 AND 59 FROM t JOIN copies c {on}"),
+        &format!("SELECT count(c.k) BETWEEN 1 AND 59 FROM t LEFT JOIN copies c {on}"),
+    ] {
+        assert_eq!(common::query_rows(&client, sql).await, ["t"], "{sql}");
+    }
+}

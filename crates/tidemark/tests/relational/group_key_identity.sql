@@ -1,0 +1,20 @@
+CREATE TABLE bins (id int PRIMARY KEY, aisle smallint, tag varchar(4), size int NOT NULL);
+INSERT INTO bins VALUES (1, 1, 'x', 5), (2, 2, 'y', 5), (3, 2, 'y', 7), (4, NULL, NULL, 9);
+-- views: on
+SELECT tag::text, tag, grouping(tag::text), grouping(tag), count(*) FROM bins GROUP BY CUBE (tag::text, tag);
+SELECT aisle, b.aisle::int, aisle::bigint, aisle::int + 1 FROM bins b GROUP BY GROUPING SETS ((aisle::int), (aisle), (b.aisle::bigint));
+SELECT size::int, size FROM bins GROUP BY GROUPING SETS ((size::int), (size));
+SELECT upper(tag), count(*) FROM bins GROUP BY ROLLUP (tag::text);
+SELECT tag IS NOT NULL, tag IS NULL, tag FROM bins GROUP BY GROUPING SETS ((tag IS NULL), (tag));
+SELECT size NOT IN (5, 6), size NOT BETWEEN 1 AND 6, size FROM bins GROUP BY GROUPING SETS ((size IN (5, 6)), (size BETWEEN 1 AND 6), (size));
+SELECT CASE WHEN size > 8 THEN 'l' WHEN size > 6 THEN 'm' ELSE 's' END FROM bins GROUP BY GROUPING SETS ((CASE WHEN size > 6 THEN 'm' ELSE 's' END), (size));
+SELECT CASE size WHEN 5 THEN 1 ELSE 0 END FROM bins GROUP BY GROUPING SETS ((size = 5), (size));
+SELECT (size + 1) * 2, size + 1, (size + 1) * 3, sum(size + 1), sum(size + 1) OVER () FROM bins GROUP BY CUBE (size + 1, (size + 1) * 2);
+SELECT (SELECT max(id) FROM bins i WHERE i.size = o.size), count(*) FROM bins o GROUP BY ROLLUP (1);
+SELECT id FROM bins WHERE size NOT IN (SELECT 0 AS level FROM bins GROUP BY ROLLUP (level));
+SELECT id, id IN (SELECT b FROM (SELECT size a, size b FROM bins GROUP BY a, ROLLUP (b)) s) FROM bins;
+SELECT size::bigint NOT IN (SELECT id FROM bins) FROM bins GROUP BY ROLLUP (size::bigint);
+SELECT size - 4 FROM bins GROUP BY ROLLUP (size - 4) HAVING size - 4 IN (SELECT id FROM bins);
+SELECT count(*) FROM bins GROUP BY size > 5 AND id > 1 HAVING size > 5 AND id > 1;
+SELECT aisle, aisle + 1, count(*) FROM bins a FULL JOIN bins b USING (aisle) GROUP BY a.aisle, b.aisle;
+INSERT INTO bins VALUES (5, 3, 'z', 6);

@@ -1,0 +1,30 @@
+CREATE TABLE bays (id int PRIMARY KEY, name text);
+INSERT INTO bays VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'c');
+-- views: on
+(SELECT id FROM bays LIMIT 2) ORDER BY name DESC, id;
+(SELECT id FROM bays ORDER BY id OFFSET 1) LIMIT 2;
+WITH b AS (SELECT id FROM bays) (SELECT id FROM b LIMIT 1) ORDER BY id DESC OFFSET 1;
+(SELECT id FROM bays LIMIT 1) LIMIT 2;
+SELECT j.*, j.name, a.id FROM bays a FULL JOIN bays b USING (name) AS j;
+SELECT j.id FROM bays a JOIN bays b USING (name) AS j;
+SELECT * FROM unnest(ARRAY[1, 2, 3], ARRAY['x']) WITH ORDINALITY;
+SELECT id, u.* FROM bays, unnest(ARRAY[id], ARRAY[name, 'z'], NULL::int[]) u (a, b);
+SELECT row_to_json(b), to_jsonb(b) FROM bays b (x, y);
+SELECT row_to_json(b) FROM (SELECT * FROM bays) b (x, y);
+SELECT id, sum(id) OVER (ORDER BY id ROWS BETWEEN 9223372036854775807 PRECEDING AND 5000000000 FOLLOWING) FROM bays;
+INSERT INTO bays VALUES (5, 'e');
+-- views: off
+SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN $1 PRECEDING AND $2 FOLLOWING) FROM bays;
+PREPARE moving AS SELECT id, sum(id) OVER (ORDER BY id ROWS BETWEEN $2 PRECEDING AND $1::int FOLLOWING), now() IS NULL FROM bays;
+EXECUTE moving (1, 2);
+EXECUTE moving (0, 0);
+EXECUTE moving (-1, 0);
+EXECUTE moving (0, NULL);
+WITH RECURSIVE r (n) AS (VALUES (1), (1), (2) UNION ALL SELECT DISTINCT n / 2 + 3 FROM r WHERE n < 4) SELECT n FROM r;
+WITH RECURSIVE r (n) AS (VALUES (1), (2) UNION ALL (SELECT n + id FROM r, bays WHERE n < 12 ORDER BY 1 DESC LIMIT 2)) SELECT n FROM r WHERE n > 6;
+WITH RECURSIVE r (n, i) AS (VALUES (1, 0::bigint), (2, 0) UNION ALL SELECT n + 2, rank() OVER (ORDER BY n) FROM r WHERE n < 5) SELECT * FROM r;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION (SELECT n + 1 FROM r WHERE n < 3 UNION ALL SELECT 9)) SELECT n FROM r;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT max(n) FROM r) SELECT n FROM r;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT id FROM bays WHERE id IN (SELECT n FROM r)) SELECT n FROM r;
+SET statement_timeout = '20s';
+WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION ALL SELECT n + 1 FROM r) SELECT n * 2 FROM r WHERE n % 7 = 0 LIMIT 2 OFFSET 1;
