@@ -31,4 +31,9 @@ impl CollectionGraph for Metadata {
             (view, partitions.flat_map(|(partition, nodes)| nodes.iter().map(move |node| (partition, *node))))
         })
     }
+
+    fn list_table_replicas(&self) -> impl Iterator<Item = (PartitionId, &[NodeId])> {
+        let tables = self.catalog.list_collections().filter(|item| item.as_table().is_some());
+        tables.flat_map(|item| self.list_partitions(item.id)).map(|partition| (partition, self.get_replicas(partition)))
+    }
 }

@@ -1,31 +1,44 @@
 //! Restores the history that a rebuilt view owes to its holds.
 //!
-//! A second, temporary dataflow replays the inputs from the view's since to the snapshot of the
+//! A second, temporary dataflow [replays](crate::replay) the inputs from the view's since to the snapshot of the
 //! live one. Dataflows are deterministic, so its updates are exactly those that the lost replica
-//! emitted, and they lead to the live dataflow's snapshot. Until they are installed, requests for
-//! older times wait instead of failing. `RETAIN HISTORY` needs only the changes that its archive lacks.
+//! emitted, and they lead to the live dataflow's snapshot. Until they are stored, requests for
+//! older times wait instead of failing, and the times that they wait for go first. `RETAIN HISTORY` needs only the
+//! changes that its archive lacks.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidemark_client::StreamError;
-use tidemark_dataplane::{HISTORY_FILE_BYTES, HostedPartition};
-use tidemark_repr::{Timestamp, UpdateBatch};
-use tidemark_store::Changes;
-use tidemark_timeline::{Compaction, HoldKind};
+use tidemark_dataplane::HostedPartition;
+use tidemark_repr::Timestamp;
+use tidemark_timeline::{Backoff, Compaction};
+use tokio::time::Instant;
 
-use crate::pipeline::{Pipeline, PipelineError};
+use crate::replay::{Interruption, Replay};
+use crate::replay_plan::{Attempt, ReplayPlan};
 use crate::view::{COMPACTED_RETRY_DELAY, View};
 
 /// How long a restoration waits for the other views of the worker to hydrate.
 const HYDRATION_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A since that has overtaken a replay is moving, so the next attempt starts this much later.
+/// A new hold reaches the workers of the inputs within this time. Until then they refuse what they will restore.
+const HOLD_PROPAGATION_DELAY: Duration = Duration::from_millis(500);
+
+/// A since that has overtaken this many consecutive attempts is moving.
+const MAX_EXACT_RETRY_COUNT: u64 = 2;
+
+/// Each further attempt then starts this much later. The times in between stay pending.
 const RETRY_MARGIN_MS: u64 = 200;
 
-/// A replay starts again once the required since is this far ahead of it. A since that moves with the clock gets there
-/// only after the replay has become unnecessary, but one jumps when the coordinator learns what an archive has.
-const MAX_UNNEEDED_REPLAY_MS: u64 = 120_000;
+/// How long an attempt keeps its slot without input. It grows while attempts compute nothing, so slow inputs suffice.
+const STALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(32));
+
+/// The delays after an input or the disk has failed.
+const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(8));
+
+/// After this long with such failures their times are given up, because the archive cannot advance meanwhile.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Extends `partition`, whose snapshot is at `as_of`, back to the view's since as far as the inputs
 /// allow. It does not keep the partition registered.
@@ -35,34 +48,28 @@ pub(crate) async fn restore_history(view: Arc<View>, partition: Weak<HostedParti
     let _ = compaction_watch.wait_for(|compaction| compaction.get_index_since() > 0).await;
     let set_restoring =
         |is_restoring| partition.upgrade().inspect(|partition| partition.set_restoring_history(is_restoring));
-    if !is_history_required(&view, &view.worker.control.get_compaction(), as_of) {
-        set_restoring(false);
-        // `RETAIN HISTORY` may be set while a replica or a generation that is about to leave still serves earlier times.
-        let is_archived = |compaction: &Compaction| compaction.find_hold(HoldKind::Archive, view.item.id).is_some();
-        let has_expired = |compaction: &Compaction| compaction.get_partition_since(view.get_partition_id()) >= as_of;
-        let _ = compaction_watch.wait_for(|compaction| is_archived(compaction) || has_expired(compaction)).await;
-        if !is_history_required(&view, &view.worker.control.get_compaction(), as_of) {
-            return;
+    let is_required = |compaction: &Compaction| is_history_required(&view, compaction, as_of);
+    let has_expired = |compaction: &Compaction| compaction.get_partition_since(view.get_partition_id()) >= as_of;
+    let mut restoration = Restoration::new(&view, &partition, as_of);
+    loop {
+        if !is_required(&view.worker.control.get_compaction()) {
+            set_restoring(false);
+            // A hold may appear while a replica or a generation that is about to leave still serves earlier times.
+            let change = compaction_watch.wait_for(|compaction| is_required(compaction) || has_expired(compaction));
+            if !change.await.is_ok_and(|compaction| is_required(&compaction)) {
+                return;
+            }
+            set_restoring(true);
+            tokio::time::sleep(HOLD_PROPAGATION_DELAY).await;
         }
-        set_restoring(true);
+        tokio::select! {
+            biased;
+            true = async { compaction_watch.wait_for(|compaction| !is_required(compaction)).await.is_ok() } => {}
+            () = restoration.replay_pending_changes() => break,
+        }
     }
-    let history = tokio::select! {
-        biased;
-        _ = compaction_watch.wait_for(|compaction| !is_history_required(&view, compaction, as_of)) => None,
-        history = replay_with_retries(&view, as_of) => history,
-    };
-    // A spill of later changes, even one that is still running, frees these from memory without writing them.
-    if let Some((since, batches)) = history.clone() {
-        spill_changes(&view, since, Changes { batches, upper: as_of + 1 }).await;
-    }
-    let Some(partition) = partition.upgrade() else {
-        return;
-    };
-    if let Some((since, batches)) = history {
-        tracing::info!(view = %view.item.name, since, as_of, "restored the history of the view");
-        partition.get_store().restore_history(since, batches);
-    }
-    partition.set_restoring_history(false);
+    tracing::info!(view = %view.item.name, as_of, "restored the history of the view");
+    set_restoring(false);
 }
 
 /// The history that every collection keeps by default is promised to nobody, and is not replayed.
@@ -72,64 +79,113 @@ fn is_history_required(view: &View, compaction: &Compaction, as_of: Timestamp) -
         && compaction.is_history_promised(view.item.id, as_of)
 }
 
-/// Returns a since and all updates after it through `as_of`.
-async fn replay_with_retries(view: &View, as_of: Timestamp) -> Option<(Timestamp, Vec<UpdateBatch>)> {
-    let _ = tokio::time::timeout(HYDRATION_WAIT_TIMEOUT, view.worker.hydrating_views.closed()).await;
-    let mut since = view.get_required_since();
-    while since < as_of {
-        match replay_updates(view, since, as_of).await {
-            Ok(Some(history)) => return Some(history),
-            Ok(None) => since = view.get_required_since(),
-            Err(PipelineError::Input(StreamError::Compacted { since: input_since, .. })) => {
-                tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
-                let required_since = view.get_required_since();
-                // An input that was restored to exactly the required since leaves no room for a margin.
-                let is_available = required_since > since && required_since >= input_since;
-                since = if is_available { required_since } else { input_since.max(since) + RETRY_MARGIN_MS };
-            }
-            Err(error) => {
-                tracing::warn!(view = %view.item.name, %error, "cannot restore the history of the view");
-                break;
-            }
-        }
-    }
-    None
-}
-
-/// Like [`replay_with_retries`] for one attempt. Returns `None` if it should start again at a later time.
-async fn replay_updates(
-    view: &View,
-    mut since: Timestamp,
+/// The attempts to replay the history before one snapshot.
+struct Restoration<'a> {
+    view: &'a View,
+    partition: &'a Weak<HostedPartition>,
     as_of: Timestamp,
-) -> Result<Option<(Timestamp, Vec<UpdateBatch>)>, PipelineError> {
-    let mut pipeline = Pipeline::open(view, since)?;
-    let mut advance = pipeline.receive_advance().await?;
-    // The inputs have their history by now, so the holder of a slot waits for no other restoration.
-    let _slot = view.worker.restoration_slots.acquire().await;
-    pipeline.load_snapshot(&mut advance, None).await?;
-    let (mut batches, mut byte_count) = (Vec::new(), 0);
-    loop {
-        advance.updates.retain(|update| update.batch.timestamp <= as_of);
-        advance.upper = advance.upper.min(as_of + 1);
-        let upper = advance.upper;
-        pipeline.apply_advance(advance, |batch| {
-            byte_count += batch.get_byte_size();
-            batches.push(batch);
-        })?;
-        if upper > as_of {
-            return Ok(Some((since, batches)));
-        } else if view.get_required_since() > upper + MAX_UNNEEDED_REPLAY_MS {
-            return Ok(None);
-        } else if byte_count >= HISTORY_FILE_BYTES {
-            spill_changes(view, since, Changes { batches: std::mem::take(&mut batches), upper }).await;
-            (since, byte_count) = (upper - 1, 0);
-        }
-        advance = pipeline.receive_advance().await?;
-    }
+    plan: ReplayPlan,
+    retries: Retries,
 }
 
-async fn spill_changes(view: &View, after: Timestamp, changes: Changes) {
-    if let Err(error) = view.worker.host.spill_changes(view.get_partition_id(), after, changes).await {
-        tracing::warn!(view = %view.item.name, %error, "cannot write the restored history; older times may become unreadable");
+/// What has failed since an attempt last stored changes.
+struct Retries {
+    compacted_count: u64,
+    stall_timeout: Backoff,
+    failure_backoff: Backoff,
+    first_failed_at: Option<Instant>,
+}
+
+impl Retries {
+    const NONE: Self = Self {
+        compacted_count: 0,
+        stall_timeout: STALL_TIMEOUT,
+        failure_backoff: FAILURE_BACKOFF,
+        first_failed_at: None,
+    };
+}
+
+impl<'a> Restoration<'a> {
+    fn new(view: &'a View, partition: &'a Weak<HostedPartition>, as_of: Timestamp) -> Self {
+        Self { view, partition, as_of, plan: ReplayPlan::new(as_of), retries: Retries::NONE }
+    }
+
+    /// Returns once every required change is restored or lost. Cancel safe.
+    async fn replay_pending_changes(&mut self) {
+        let view = self.view;
+        let _ = tokio::time::timeout(HYDRATION_WAIT_TIMEOUT, view.worker.hydrating_views.closed()).await;
+        let (mut compaction_watch, mut preferred_since) = (view.worker.control.watch_compaction(), None);
+        while let Some(attempt) = self.choose_attempt(preferred_since.take()) {
+            let has_expired =
+                |compaction: &Arc<Compaction>| compaction.get_partition_since(view.get_partition_id()) >= attempt.last;
+            let replay = Replay::new(view, self.partition, self.as_of, &mut self.plan, attempt);
+            let (cursor, result) = tokio::select! {
+                biased;
+                outcome = replay.run_attempt(self.retries.stall_timeout.get_delay()) => outcome,
+                true = async { compaction_watch.wait_for(has_expired).await.is_ok() } => continue,
+            };
+            if cursor > attempt.since && !matches!(result, Err(Interruption::WriteFailed(_))) {
+                self.retries = Retries::NONE;
+            }
+            if let Err(interruption) = result {
+                preferred_since = self.handle_interruption(attempt, cursor, interruption).await;
+            }
+        }
+    }
+
+    /// Starts at `preferred_since`, or else at the earliest waiting reader, or else at the earliest required time.
+    fn choose_attempt(&self, preferred_since: Option<Timestamp>) -> Option<Attempt> {
+        let required_since = self.view.get_required_since();
+        let requested_times = self.partition.upgrade()?.list_requested_times();
+        let starts = preferred_since.into_iter().chain(requested_times).chain([required_since]);
+        let mut starts = starts.filter(|since| *since >= required_since);
+        let attempt = starts.find_map(|since| self.plan.find_attempt(since))?;
+        let margin_ms = RETRY_MARGIN_MS * self.retries.compacted_count.saturating_sub(MAX_EXACT_RETRY_COUNT);
+        Some(Attempt { since: (attempt.since + margin_ms).min(attempt.last - 1), ..attempt })
+    }
+
+    /// Handles the end of `attempt` after the time `cursor`. Returns where the next one should start.
+    async fn handle_interruption(
+        &mut self,
+        attempt: Attempt,
+        cursor: Timestamp,
+        interruption: Interruption,
+    ) -> Option<Timestamp> {
+        let name = &self.view.item.name;
+        match interruption {
+            Interruption::Preempted(since) => return Some(since),
+            Interruption::Stalled => drop(self.retries.stall_timeout.record_failure()),
+            Interruption::Input(StreamError::Compacted { timestamp, since, .. })
+                if timestamp.max(cursor) < since.min(attempt.last) =>
+            {
+                self.plan.record_loss(timestamp.max(cursor), since.min(attempt.last));
+                self.retries.compacted_count += 1;
+                tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
+            }
+            Interruption::Input(error) => self.handle_failure(attempt, &error.to_string()).await,
+            Interruption::WriteFailed(error) => self.handle_failure(attempt, &error.to_string()).await,
+            Interruption::SnapshotFailed(error) => {
+                tracing::warn!(view = %name, timestamp = cursor, %error, "cannot restore a time of the view");
+                self.plan.record_failed_snapshot(attempt);
+            }
+            // A dataflow that starts just before the step may need less memory.
+            Interruption::StepFailed(_) if cursor > attempt.since => return Some(cursor),
+            Interruption::StepFailed(error) => {
+                tracing::warn!(view = %name, timestamp = cursor + 1, %error, "cannot restore a time of the view");
+                self.plan.record_loss(cursor, cursor + 1);
+            }
+        }
+        None
+    }
+
+    /// Waits before `attempt` is repeated, or gives up the first half of its pending times.
+    async fn handle_failure(&mut self, attempt: Attempt, error: &str) {
+        let has_timed_out = self.retries.first_failed_at.get_or_insert_with(Instant::now).elapsed() > FAILURE_TIMEOUT;
+        tracing::warn!(view = %self.view.item.name, error, has_timed_out, "cannot restore the history of the view");
+        if !has_timed_out {
+            tokio::time::sleep(self.retries.failure_backoff.record_failure()).await;
+        } else if let Some(Attempt { since, last, .. }) = self.plan.find_attempt(attempt.since) {
+            self.plan.record_loss(since, since + (last - since).div_ceil(2));
+        }
     }
 }

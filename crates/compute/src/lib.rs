@@ -18,6 +18,8 @@ mod hydration;
 mod input_sinces;
 mod load;
 mod pipeline;
+mod replay;
+mod replay_plan;
 mod stage;
 mod view;
 mod worker;

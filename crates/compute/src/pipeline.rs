@@ -96,10 +96,14 @@ impl Pipeline {
         });
     }
 
+    /// Returns the next time at which a temporal filter changes the output without any input.
+    pub fn get_next_wakeup(&self) -> Option<Timestamp> {
+        self.dataflow.get_next_wakeup()
+    }
+
     /// Waits for the next complete timestamps of all inputs. Cancel safe.
     pub async fn receive_advance(&mut self) -> Result<StreamAdvance, StreamError> {
-        // A temporal filter changes the output at this time without any input.
-        let wakeup = self.dataflow.get_next_wakeup().unwrap_or(Timestamp::MAX);
+        let wakeup = self.get_next_wakeup().unwrap_or(Timestamp::MAX);
         let mut advance = match self.remainder.take() {
             Some(advance) => advance,
             None => self.stream.recv_unhandled(wakeup).await?,

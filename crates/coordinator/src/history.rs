@@ -1,6 +1,6 @@
 //! Connects the retention function to the replicated state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_protocol::control::HoldDescription;
@@ -22,6 +22,7 @@ impl HistoryPolicy {
         let frontends = state.metadata.list_nodes(Role::Frontend).filter(|node| node.status == NodeStatus::Up);
         let mut policy = RetentionPolicy::new(config, frontends.map(|node| node.id), now_ms);
         policy.record_subscriptions(state.subscribed.iter().copied(), state.last_cut);
+        policy.record_outages(&state.outage_sinces, state.last_cut);
         Self(policy)
     }
 
@@ -33,6 +34,11 @@ impl HistoryPolicy {
     pub(crate) fn find_subscription_change(&self, state: &State) -> Option<BTreeSet<CollectionId>> {
         let subscribed = self.0.list_subscribed();
         subscribed.clone().ne(&state.subscribed).then(|| subscribed.copied().collect())
+    }
+
+    /// Returns the outages of tables if they differ from the replicated ones.
+    pub(crate) fn find_outage_change(&self, state: &State) -> Option<BTreeMap<CollectionId, Timestamp>> {
+        Some(self.0.list_outages().collect()).filter(|sinces| *sinces != state.outage_sinces)
     }
 
     pub(crate) fn build_compaction(
@@ -85,6 +91,7 @@ fn build_inputs<'a>(
         published,
         skipped_time: &state.skipped_time,
         summary,
+        stored_subscriptions: &state.subscribed,
         list_archive_uppers,
     }
 }

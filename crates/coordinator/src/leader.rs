@@ -258,6 +258,7 @@ impl Leader {
                 .set(state.logs.values().map(|log| log.advances.len()).sum::<usize>() as f64);
             command.truncations = self.monitor.find_truncations(state);
             command.subscribed = self.history.find_subscription_change(state);
+            command.outage_sinces = self.history.find_outage_change(state);
         }
         if draft.has_changes() || now_ms >= self.next_placement_ms {
             self.next_placement_ms = now_ms + PLACEMENT_INTERVAL_MS;

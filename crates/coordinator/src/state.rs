@@ -43,6 +43,9 @@ pub(crate) struct Command {
     pub(crate) truncations: Vec<(LogId, Timestamp)>,
     /// Replaces the set of subscribed collections.
     pub(crate) subscribed: Option<BTreeSet<CollectionId>>,
+    /// Replaces [`State::outage_sinces`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) outage_sinces: Option<BTreeMap<CollectionId, Timestamp>>,
 }
 
 /// The cuts of one log that some replica may still need.
@@ -75,6 +78,9 @@ pub(crate) struct State {
     pub(crate) lineage: Lineage,
     pub(crate) skipped_time: SkippedTime,
     pub(crate) subscribed: BTreeSet<CollectionId>,
+    /// The tables whose log is or recently was down, with the since that their subscribers keep.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) outage_sinces: BTreeMap<CollectionId, Timestamp>,
     /// The highest node identifier ever assigned.
     pub(crate) last_node_id: u32,
     decisions: BTreeMap<TransactionId, Timestamp>,
@@ -124,6 +130,9 @@ impl State {
         }
         if let Some(subscribed) = &command.subscribed {
             self.subscribed.clone_from(subscribed);
+        }
+        if let Some(outage_sinces) = &command.outage_sinces {
+            self.outage_sinces.clone_from(outage_sinces);
         }
         let results = command.results.iter().map(|(id, result)| (*id, cut.get_oracle_value(), result.clone()));
         self.results.extend(results);

@@ -33,6 +33,9 @@ pub enum HoldKind {
     Retention,
     /// A transaction. Unlike all others, it keeps one timestamp and not the changes after it.
     Snapshot,
+    /// The last time at which the leader knew a subscriber. It acknowledges that the coordinators have stored the
+    /// subscription hold, which is earlier.
+    Subscriber,
 }
 
 impl HoldKind {
@@ -49,6 +52,7 @@ impl HoldKind {
             Self::Archive => "archive",
             Self::Retention => "retention",
             Self::Snapshot => "snapshot",
+            Self::Subscriber => "subscriber",
         }
     }
 }

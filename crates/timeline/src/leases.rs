@@ -13,10 +13,13 @@ use std::sync::Arc;
 
 use tidemark_repr::{CollectionId, NodeId, Timestamp};
 
-use crate::{Hold, HoldKind};
+use crate::{Compaction, Hold, HoldKind};
 
 /// The standing hold trails the published timestamp by this much.
 const STANDING_HOLD_MS: u64 = 500;
+/// A subscription need not wait for the leader if another one was reported this recently. If its frontend then fails
+/// before its next report, the hold ends this much earlier.
+const MAX_ACKNOWLEDGMENT_AGE_MS: u64 = 1000;
 /// A report lists at most this many snapshots; older ones are revoked.
 const MAX_SNAPSHOTS: usize = 8192;
 /// Read holds expire in generations of this many reports.
@@ -42,6 +45,19 @@ impl SnapshotHold {
 /// Keeps the history of one collection available for resumes until the last clone is dropped.
 #[derive(Clone, Debug)]
 pub struct SubscriptionHold(Arc<CollectionId>);
+
+impl SubscriptionHold {
+    /// Returns the held collection.
+    pub fn get_collection(&self) -> CollectionId {
+        *self.0
+    }
+
+    /// Returns whether `compaction` shows that the hold, which was taken at `timestamp`, outlives this frontend.
+    pub fn is_acknowledged(&self, compaction: &Compaction, timestamp: Timestamp) -> bool {
+        let reported_at = compaction.find_hold(HoldKind::Subscriber, *self.0);
+        reported_at.is_some_and(|reported_at| timestamp <= reported_at + MAX_ACKNOWLEDGMENT_AGE_MS)
+    }
+}
 
 /// Hands out holds and reports the live ones.
 #[derive(Debug, Default)]

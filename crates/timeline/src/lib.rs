@@ -80,6 +80,7 @@ mod lane;
 mod leases;
 mod lineage;
 mod oracle;
+mod outages;
 mod pacing;
 mod register_agreement;
 mod retention;

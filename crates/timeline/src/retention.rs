@@ -6,12 +6,13 @@
 //! Every duration counts back from the published timestamp in running time, so no since passes the time of a strict
 //! read, and neither an outage nor a clock jump erases history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
 
 use crate::leases::lower_since;
+use crate::outages::Outages;
 use crate::{Compaction, FrontierSummary, Hold, HoldKind, LeaseTable, PublishedTimestamp, SkippedTime};
 
 /// A lagging view holds this much before its upper, which covers the delay of its reports.
@@ -37,6 +38,8 @@ pub trait CollectionGraph {
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId>;
     /// Lists the placed views, each with the replicas of all its partitions.
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)>;
+    /// Lists the partitions of all tables, each with its replicas.
+    fn list_table_replicas(&self) -> impl Iterator<Item = (PartitionId, &[NodeId])>;
 }
 
 /// The configured durations of retention.
@@ -60,12 +63,14 @@ pub struct RetentionInputs<'a, Graph> {
     pub skipped_time: &'a SkippedTime,
     /// The lagging replicas.
     pub summary: &'a FrontierSummary,
+    /// The subscribed collections that the coordinators have stored.
+    pub stored_subscriptions: &'a BTreeSet<CollectionId>,
     /// Returns, for each partition of a collection, the upper of each copy of its archive, or 0 if that is unknown.
     pub list_archive_uppers: Box<dyn Fn(CollectionId) -> Vec<Vec<Timestamp>> + 'a>,
 }
 
 impl<Graph> RetentionInputs<'_, Graph> {
-    fn compute_since(&self, history: Duration) -> Timestamp {
+    pub(crate) fn compute_since(&self, history: Duration) -> Timestamp {
         self.skipped_time.subtract_duration(self.published.get_timestamp(), to_millis(history))
     }
 }
@@ -75,8 +80,9 @@ impl<Graph> RetentionInputs<'_, Graph> {
 pub struct RetentionPolicy {
     config: RetentionConfig,
     leases: LeaseTable,
-    /// When each collection last had a subscriber.
-    subscribed_at: BTreeMap<CollectionId, Timestamp>,
+    /// The first and the last cut at which each collection had a subscriber.
+    subscribed_at: BTreeMap<CollectionId, (Timestamp, Timestamp)>,
+    outages: Outages,
     /// The `RETAIN HISTORY` durations of the catalog with `catalog_version`.
     retentions: Vec<(CollectionId, Duration)>,
     catalog_version: Option<u64>,
@@ -86,12 +92,25 @@ impl RetentionPolicy {
     /// Starts a term. Until each of `frontends` has reported or expired, nothing is compacted.
     pub fn new(config: RetentionConfig, frontends: impl IntoIterator<Item = NodeId>, now_ms: u64) -> Self {
         let leases = LeaseTable::new(to_millis(config.hold_lease), frontends, now_ms);
-        Self { config, leases, subscribed_at: BTreeMap::new(), retentions: Vec::new(), catalog_version: None }
+        let (subscribed_at, outages) = Default::default();
+        Self { config, leases, subscribed_at, outages, retentions: Vec::new(), catalog_version: None }
     }
 
     /// Notes that `collections` had a subscriber at `last_cut`.
     pub fn record_subscriptions(&mut self, collections: impl IntoIterator<Item = CollectionId>, last_cut: Timestamp) {
-        self.subscribed_at.extend(collections.into_iter().map(|collection| (collection, last_cut)));
+        for collection in collections {
+            self.subscribed_at.entry(collection).or_insert((last_cut, last_cut)).1 = last_cut;
+        }
+    }
+
+    /// Continues the `outages` that an earlier leader has listed, as if they had lasted until `last_cut`.
+    pub fn record_outages(&mut self, outages: &BTreeMap<CollectionId, Timestamp>, last_cut: Timestamp) {
+        outages.iter().for_each(|(table, since)| self.outages.record_outage(*table, *since, last_cut));
+    }
+
+    /// Lists the tables whose log is or recently was down, ascending, with the since that their subscribers keep.
+    pub fn list_outages(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> + Clone {
+        self.outages.list_sinces()
     }
 
     /// Replaces the holds of `frontend` and renews its lease.
@@ -116,7 +135,8 @@ impl RetentionPolicy {
         let graph = inputs.graph;
         self.leases.expire_leases(now_ms);
         let resume_since = inputs.compute_since(self.config.resume_history);
-        self.subscribed_at.retain(|id, subscribed_at| *subscribed_at > resume_since && graph.has_collection(*id));
+        self.subscribed_at.retain(|id, (_, last_cut)| *last_cut > resume_since && graph.has_collection(*id));
+        self.outages.update_outages(inputs, resume_since);
         if self.catalog_version != Some(graph.get_catalog_version()) {
             self.catalog_version = Some(graph.get_catalog_version());
             self.retentions = graph.list_retentions().collect();
@@ -128,9 +148,15 @@ impl RetentionPolicy {
         // A rebuilt view replays the changes that holds name, and those within the default history are promised to nobody.
         let default_since = inputs.compute_since(self.config.default_history);
         holds.retain(|hold| hold.kind != HoldKind::View || hold.timestamp < default_since);
-        let is_extended = |hold: &&Hold| hold.kind == HoldKind::Archive || hold.timestamp < default_since;
-        holds.extend(derive_input_holds(holds.iter().filter(is_extended), graph));
-        holds.push(Hold::new_global(HoldKind::Standing, inputs.published.get_timestamp()));
+        holds.extend(derive_input_holds(holds.iter(), graph));
+        let published = inputs.published.get_timestamp();
+        for (collection, &(first_cut, last_cut)) in &self.subscribed_at {
+            // The command of `first_cut` may still remove the collection from the stored ones.
+            if first_cut <= published && inputs.stored_subscriptions.contains(collection) {
+                holds.push(Hold::new(HoldKind::Subscriber, *collection, last_cut.min(published)));
+            }
+        }
+        holds.push(Hold::new_global(HoldKind::Standing, published));
         holds.push(Hold::new_global(HoldKind::Default, default_since));
         Some(Compaction::new(holds, inputs.compute_since(PROTECTED_HISTORY)))
     }
@@ -161,8 +187,10 @@ impl RetentionPolicy {
                 ),
             );
         }
+        let outage_sinces = self.outages.find_sinces(self.list_subscribed().copied(), inputs.graph);
         for &collection in self.list_subscribed() {
-            add_hold(HoldKind::Subscription, collection, resume_since);
+            let since = outage_sinces.get(&collection).map_or(resume_since, |since| resume_since.min(*since));
+            add_hold(HoldKind::Subscription, collection, since);
         }
         if inputs.summary.is_empty() {
             return holds;

@@ -1,5 +1,6 @@
 //! The leader's holds on one table and one view.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
@@ -9,6 +10,7 @@ const TABLE: CollectionId = CollectionId(1);
 const VIEW: CollectionId = CollectionId(2);
 const FRONTEND: NodeId = NodeId(1);
 const WORKER: NodeId = NodeId(2);
+const INGEST_WORKERS: [NodeId; 2] = [NodeId(3), NodeId(4)];
 
 struct Graph {
     view_retention: Option<Duration>,
@@ -34,6 +36,10 @@ impl CollectionGraph for Graph {
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {
         std::iter::once((VIEW, std::iter::once((PartitionId::new(VIEW, 0), WORKER))))
     }
+
+    fn list_table_replicas(&self) -> impl Iterator<Item = (PartitionId, &[NodeId])> {
+        std::iter::once((PartitionId::new(TABLE, 0), &INGEST_WORKERS[..]))
+    }
 }
 
 struct Fixture {
@@ -42,6 +48,7 @@ struct Fixture {
     summary: FrontierSummary,
     skipped_time: SkippedTime,
     archive_uppers: Vec<Timestamp>,
+    stored_subscriptions: BTreeSet<CollectionId>,
 }
 
 impl Fixture {
@@ -53,16 +60,17 @@ impl Fixture {
             summary: FrontierSummary::default(),
             skipped_time: SkippedTime::default(),
             archive_uppers: vec![0; 3],
+            stored_subscriptions: BTreeSet::new(),
         }
     }
 
     fn build_compaction(&mut self, published: Timestamp) -> Compaction {
-        let Self { policy, graph, summary, skipped_time, archive_uppers } = self;
+        let Self { policy, graph, summary, skipped_time, archive_uppers, stored_subscriptions } = self;
         let list_archive_uppers = Box::new(|_| vec![archive_uppers.clone()]);
         let published = PublishedTimestamp::from_oracle_answer(published);
-        policy
-            .build_compaction(&RetentionInputs { graph, published, skipped_time, summary, list_archive_uppers }, 0)
-            .unwrap()
+        let inputs =
+            RetentionInputs { graph, published, skipped_time, summary, stored_subscriptions, list_archive_uppers };
+        policy.build_compaction(&inputs, 0).unwrap()
     }
 }
 
@@ -111,4 +119,37 @@ fn a_subscription_is_held_for_the_resume_history_after_its_last_report() {
     fixture.policy.record_holds(FRONTEND, Vec::new(), 100_100, 0);
     assert_eq!(fixture.build_compaction(159_999).get_since(VIEW), 99_999);
     assert_eq!(fixture.build_compaction(160_000).get_since(VIEW), 159_000);
+}
+
+#[test]
+fn a_subscription_within_the_default_history_extends_to_the_inputs() {
+    let mut fixture = Fixture::new();
+    fixture.policy.record_subscriptions([VIEW], 500);
+    assert!(fixture.build_compaction(900).is_history_promised(TABLE, 400));
+}
+
+#[test]
+fn a_subscription_is_acknowledged_only_if_it_is_stored_and_was_reported_recently() {
+    let (mut fixture, hold) = (Fixture::new(), LocalHolds::default().hold_subscription(VIEW));
+    fixture.policy.record_subscriptions([VIEW], 100_000);
+    assert!(!hold.is_acknowledged(&fixture.build_compaction(100_100), 100_000));
+    fixture.stored_subscriptions.insert(VIEW);
+    assert!(hold.is_acknowledged(&fixture.build_compaction(100_200), 100_000));
+    assert!(!hold.is_acknowledged(&fixture.build_compaction(159_000), 159_000));
+}
+
+#[test]
+fn a_subscription_hold_stops_with_the_log_of_an_input_also_under_a_new_leader() {
+    let find_hold = |fixture: &mut Fixture, published| {
+        fixture.policy.record_subscriptions([VIEW], published);
+        fixture.build_compaction(published).find_hold(HoldKind::Subscription, VIEW).unwrap()
+    };
+    let mut fixture = Fixture::new();
+    fixture.summary.lagging_nodes.insert(INGEST_WORKERS[0], 80_000);
+    assert_eq!([90_000, 99_000].map(|published| find_hold(&mut fixture, published)), [30_000, 39_000]);
+    fixture.summary.lagging_nodes.insert(INGEST_WORKERS[1], 99_900);
+    assert_eq!([100_000, 106_000, 300_000].map(|published| find_hold(&mut fixture, published)), [40_000; 3]);
+    let mut successor = Fixture::new();
+    successor.policy.record_outages(&fixture.policy.list_outages().collect(), 301_000);
+    assert_eq!([360_000, 362_000].map(|published| find_hold(&mut successor, published)), [40_000, 302_000]);
 }

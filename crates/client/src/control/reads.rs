@@ -131,6 +131,20 @@ impl ReadCoordinator {
         self.state.lock().holds.hold_subscription(collection)
     }
 
+    /// Waits until `holds`, which were taken at `timestamp`, outlive this frontend or their collections are dropped.
+    pub async fn wait_until_acknowledged(&self, holds: &[SubscriptionHold], timestamp: Timestamp) {
+        let mut compactions = self.control.watch_compaction();
+        loop {
+            let (compaction, metadata) = (compactions.borrow_and_update().clone(), self.control.get_metadata());
+            let mut live_holds = holds.iter().filter(|hold| metadata.catalog.get_item(hold.get_collection()).is_some());
+            if live_holds.all(|hold| hold.is_acknowledged(&compaction, timestamp))
+                || compactions.changed().await.is_err()
+            {
+                return;
+            }
+        }
+    }
+
     /// Pairs `value` with its catalog. If that version was skipped here, it uses a later published
     /// value, which is at least as fresh.
     async fn resolve_catalog(&self, mut value: OracleValue) -> ReadSnapshot {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use tidemark_protocol::history::Extent;
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
 use tidemark_runtime::fs::{self, NamedTempFile};
-use tidemark_store::Changes;
+use tidemark_store::{Changes, Scan};
 
 use super::file::{FileReader, FileWriter};
 use super::file_set::{FilePart, FileSet};
@@ -143,6 +144,21 @@ impl HistoryDirectory {
         self.finish_file(writer, partition, extent).await
     }
 
+    /// Stores the result of `scan` as the snapshot at `timestamp`.
+    pub(crate) async fn write_snapshot(
+        self: &Arc<Self>,
+        partition: PartitionId,
+        timestamp: Timestamp,
+        mut scan: Scan,
+    ) -> io::Result<()> {
+        let errors = UpdateBatch { timestamp, errors: scan.get_errors().to_vec(), ..UpdateBatch::default() };
+        let mut writer = self.write_batches(None, vec![errors]).await?;
+        for rows in &mut scan {
+            writer = self.write_batches(Some(writer), vec![UpdateBatch::new(timestamp, rows)]).await?;
+        }
+        self.finish_file(writer, partition, Extent::new_snapshot(timestamp)).await
+    }
+
     pub(super) fn create_reader(self: &Arc<Self>, parts: Vec<FilePart>) -> PartReader {
         PartReader { directory: Some(self.clone()), parts: parts.into(), current: None }
     }
@@ -182,7 +198,12 @@ impl HistoryDirectory {
         let mut usages = Vec::new();
         for partition in Vec::from_iter(state.partitions.keys().copied()) {
             let (since, is_archive) = find_since(partition);
-            state.update_files(partition, |files| files.expire_files(since, is_archive));
+            state.update_files(partition, |files| {
+                // The times of a view that precede a gap are readable only from a snapshot.
+                let is_held = |interval: &Range<Timestamp>| interval.end - 1 > since;
+                let has_held_snapshot = !self.is_durable && files.list_intervals().iter().any(is_held);
+                files.expire_files(since, is_archive || has_held_snapshot)
+            });
             let files = &state.partitions[&partition];
             if !files.is_empty() {
                 usages.push((partition, is_archive, files.count_bytes()));

@@ -68,22 +68,38 @@ fn create_empty_scan(timestamp: Timestamp, selection: Selection) -> Scan {
     partition.scan(timestamp, selection).expect("a new partition is readable at its first time")
 }
 
-/// Returns the result of `read` on `replica`, or the since in its memory if the time is compacted there.
+/// A read of a time before the since in memory.
+struct MemoryMiss<'a> {
+    since: Timestamp,
+    /// The replica, if it was restoring its history.
+    restoring_replica: Option<&'a Replica>,
+}
+
+/// Returns the result of `read` on `replica`, unless `timestamp` is not in its memory.
 fn read_memory<T>(
     replica: Option<&Replica>,
+    timestamp: Timestamp,
     read: impl FnOnce(&Replica) -> Result<T, Refusal>,
-) -> Result<Result<T, Timestamp>, Refusal> {
-    match replica.map(read) {
-        None => Ok(Err(Timestamp::MAX)),
-        Some(Err(Refusal::Compacted { since })) => Ok(Err(since)),
-        Some(result) => result.map(Ok),
+) -> Result<Result<T, MemoryMiss<'_>>, Refusal> {
+    let Some(replica) = replica else { return Ok(Err(MemoryMiss { since: Timestamp::MAX, restoring_replica: None })) };
+    match read(replica) {
+        Err(Refusal::Compacted { since }) => Ok(Err(MemoryMiss { since, restoring_replica: None })),
+        Err(Refusal::Unavailable) => match replica.store.get_since() {
+            since if timestamp < since => Ok(Err(MemoryMiss { since, restoring_replica: Some(replica) })),
+            _ => Err(Refusal::Unavailable),
+        },
+        result => result.map(Ok),
     }
 }
 
 /// Returns the refusal of `timestamp`, with the next time that is readable.
-fn build_refusal(files: &FileSet, timestamp: Timestamp, memory_since: Timestamp) -> Refusal {
+fn build_refusal(files: &FileSet, timestamp: Timestamp, miss: &MemoryMiss) -> Refusal {
+    if let Some(replica) = miss.restoring_replica {
+        replica.record_requested_time(timestamp);
+        return Refusal::Unavailable;
+    }
     let next_snapshot = files.find_next_snapshot(timestamp).unwrap_or(Timestamp::MAX);
-    Refusal::Compacted { since: files.extend_since(memory_since).min(next_snapshot) }
+    Refusal::Compacted { since: files.extend_since(miss.since).min(next_snapshot) }
 }
 
 impl HostState {
@@ -166,18 +182,18 @@ impl HostState {
         timestamp: Timestamp,
         selection: &Selection,
     ) -> Result<ScanPlan, Refusal> {
-        let memory_since = match read_memory(replica, |replica| replica.start_scan(timestamp, selection.clone()))? {
+        let miss = match read_memory(replica, timestamp, |replica| replica.start_scan(timestamp, selection.clone()))? {
             Ok(scan) => return Ok(ScanPlan { scan, parts: Vec::new(), sign: 1 }),
-            Err(since) => since,
+            Err(miss) => miss,
         };
-        let files = self.history.get_files(partition);
+        let (files, memory_since) = (self.history.get_files(partition), miss.since);
         let undo = replica.and_then(|replica| Some((replica, files.find_changes(timestamp + 1..memory_since + 1)?)));
         let undo_bytes = undo.as_ref().map_or(u64::MAX, |(_, parts)| count_part_bytes(parts));
         if let Some(parts) = files.find_contents(timestamp).filter(|parts| count_part_bytes(parts) < undo_bytes) {
             metrics::counter!("tidemark_history_reads_total", "source" => "snapshot").increment(1);
             return Ok(ScanPlan { scan: create_empty_scan(timestamp, selection.clone()), parts, sign: 1 });
         }
-        let (replica, parts) = undo.ok_or_else(|| build_refusal(&files, timestamp, memory_since))?;
+        let (replica, parts) = undo.ok_or_else(|| build_refusal(&files, timestamp, &miss))?;
         // If a compaction has intervened, a retry finds the files that replace its changes.
         let scan = replica.start_scan(memory_since, selection.clone()).map_err(|_| Refusal::Unavailable)?;
         metrics::counter!("tidemark_history_reads_total", "source" => "changes").increment(1);
@@ -206,13 +222,12 @@ impl HostState {
         limit_bytes: usize,
     ) -> Result<Changes, Refusal> {
         let read_changelog = |replica: &Replica| replica.read_store(|store| store.get_changes(after, limit_bytes));
-        let memory_since = match read_memory(replica, read_changelog)? {
+        let miss = match read_memory(replica, after, read_changelog)? {
             Ok(changes) => return Ok(changes),
-            Err(since) => since,
+            Err(miss) => miss,
         };
         let files = self.history.get_files(partition);
-        let part =
-            files.list_changes_from(after + 1).next().ok_or_else(|| build_refusal(&files, after, memory_since))?;
+        let part = files.list_changes_from(after + 1).next().ok_or_else(|| build_refusal(&files, after, &miss))?;
         metrics::counter!("tidemark_history_reads_total", "source" => "changes").increment(1);
         self.history.create_reader(vec![part]).read_block().await.ok().flatten().ok_or(Refusal::Unavailable)
     }

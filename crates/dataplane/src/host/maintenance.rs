@@ -1,6 +1,7 @@
 //! The rounds that compact, build indexes, and keep history within its budget and its quota.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidemark_catalog::Catalog;
@@ -61,7 +62,11 @@ fn find_file_since(host: &HostState, partition: PartitionId) -> (Timestamp, bool
         let is_known = compaction.find_hold(HoldKind::Retention, partition.collection).is_some();
         return (if is_known { compaction.get_since(partition.collection) } else { 0 }, true);
     }
-    let since = host.replicas.load().get(&partition).map(|replica| replica.get_required_since(&compaction));
+    // A restoration writes a snapshot before the changes that make it useful.
+    let since = host.replicas.load().get(&partition).map(|replica| {
+        let is_restoring = replica.store.is_hydrated() && replica.is_restoring_history.load(Ordering::SeqCst);
+        if is_restoring { 0 } else { replica.get_required_since(&compaction) }
+    });
     let is_dropped = metadata.catalog.get_item(partition.collection).is_none();
     (if is_dropped { Timestamp::MAX } else { since.unwrap_or(compaction.get_partition_since(partition)) }, false)
 }

@@ -4,6 +4,7 @@ mod budget;
 mod eviction;
 mod maintenance;
 mod replica;
+mod restoration;
 mod unregistered;
 
 use std::collections::BTreeSet;

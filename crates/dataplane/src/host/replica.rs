@@ -1,6 +1,6 @@
 //! One registered partition: its store, and those who wait for it to advance.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -19,6 +19,9 @@ use crate::stream::{CatchUpQueue, Fanout, LiveStream};
 
 /// The hold of a stream that is behind expires after this long without progress.
 const STREAM_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The times that readers wait for only order a restoration, so the earliest are forgotten beyond this number.
+const MAX_REQUESTED_TIME_COUNT: usize = 256;
 
 /// The since of a hold, and when it was last renewed.
 type HoldState = Mutex<(Timestamp, Instant)>;
@@ -46,6 +49,8 @@ pub(crate) struct Replica {
     pub id: PartitionId,
     pub store: Arc<Partition>,
     pub is_restoring_history: AtomicBool,
+    /// The times that were refused because the history is being restored.
+    pub(super) requested_times: Mutex<BTreeSet<Timestamp>>,
     /// The changes through this time leave memory whatever holds them.
     evicted_since: AtomicU64,
     /// The size of the changelog at the registration, until it is taken.
@@ -70,6 +75,7 @@ impl Replica {
             initial_change_bytes: AtomicUsize::new(store.get_stats().changelog_bytes),
             store,
             is_restoring_history: AtomicBool::new(false),
+            requested_times: Mutex::default(),
             catch_up_queue: CatchUpQueue::default(),
             evicted_since: AtomicU64::new(0),
             needs_key_index: AtomicBool::new(false),
@@ -196,6 +202,15 @@ impl Replica {
             ReadError::Compacted { since } if !was_restoring_history => Refusal::Compacted { since },
             _ => Refusal::Unavailable,
         })
+    }
+
+    /// Notes that a reader waits for the restoration of the changes after `timestamp`.
+    pub fn record_requested_time(&self, timestamp: Timestamp) {
+        let mut times = self.requested_times.lock();
+        times.insert(timestamp);
+        if times.len() > MAX_REQUESTED_TIME_COUNT {
+            times.pop_first();
+        }
     }
 
     pub fn start_scan(&self, timestamp: Timestamp, selection: Selection) -> Result<Scan, Refusal> {

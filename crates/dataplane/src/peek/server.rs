@@ -223,6 +223,8 @@ fn start_peek(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Progress {
     match read_without_waiting(replica, read_timestamp, &peek) {
         Ok(progress) => progress,
         Err(Refusal::Compacted { .. }) if read_timestamp == timestamp => Progress::Compacted(peek),
+        // The files may have the time already, although the history is still being restored.
+        Err(_) if read_timestamp == timestamp && timestamp < replica.store.get_since() => Progress::Compacted(peek),
         // The replica may have advanced and compacted past an earlier time; a retry reads a later one.
         Err(_) => Progress::Finished(Outcome::Refused(Refusal::Unavailable)),
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, Item};
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
@@ -188,6 +188,10 @@ impl Session {
         let compiled = self.resolve_plan(prepared, &current.catalog)?;
         let source = compiled.get_row_source();
         let mut collections = source.dependencies.clone();
+        // An input that the optimizer has removed needs to exist, but no subscription holds its history.
+        let is_newer = |item: &Item| current.catalog.get_first_timestamp(item) > current.timestamp;
+        collections
+            .retain(|id| current.catalog.get_item(*id).is_some_and(|item| !item.is_collection() || is_newer(item)));
         match &source.action {
             Action::Subscribe(plan) => collections.extend(plan.relation.list_collections()),
             _ => collections.extend(source.as_select()?.query.get_collections()),

@@ -20,6 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
+use tidemark_client::ReadCoordinator;
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, Timestamp};
@@ -72,7 +73,9 @@ pub struct Subscription {
     /// The size of the changes that were delivered since the caller last had no row left.
     output_bytes: usize,
     memory: MemoryReservation,
-    _holds: Vec<SubscriptionHold>,
+    holds: Vec<SubscriptionHold>,
+    /// The client and the time of `holds`, until a progress row may rely on them.
+    pending_acknowledgment: Option<(ReadCoordinator, Timestamp)>,
 }
 
 impl Subscription {
@@ -95,7 +98,8 @@ impl Subscription {
         let limit_bytes = frontend.config.max_result_bytes;
         let evaluation = Evaluation::new(&relation, plan, &catalog, as_of, first_live_time, limit_bytes)?;
         let sources = evaluation.get_sources();
-        let holds = sources.iter().map(|source| frontend.reads.hold_subscription(source.collection)).collect();
+        let collections = plan.relation.list_collections().into_iter();
+        let holds = collections.map(|collection| frontend.reads.hold_subscription(collection)).collect();
         let stream = InputStream::open(frontend, &catalog, sources, evaluation.get_stream_start(), limit_bytes)?;
         let envelope = Envelope {
             column_count: relation.get_arity(),
@@ -116,7 +120,8 @@ impl Subscription {
             failure: None,
             output_bytes: 0,
             memory: MemoryReservation::default(),
-            _holds: holds,
+            holds,
+            pending_acknowledgment: plan.with_progress.then(|| (frontend.reads.clone(), read_timestamp)),
         })
     }
 
@@ -199,6 +204,10 @@ impl Subscription {
 
     /// Waits until `due_time` is published. Then it delivers the published events, and fails if an error follows them.
     async fn wait_and_deliver_events(&mut self, due_time: Timestamp) -> SqlResult<()> {
+        if let Some((reads, timestamp)) = &self.pending_acknowledgment {
+            reads.wait_until_acknowledged(&self.holds, *timestamp).await;
+            self.pending_acknowledgment = None;
+        }
         let published = self.access.wait_until_readable(due_time).await?;
         let input_bytes = self.sequencer.get_buffered_bytes();
         self.sequencer.deliver_events(published, &self.access.watch_lineage().borrow(), &mut self.events);

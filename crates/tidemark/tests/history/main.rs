@@ -5,6 +5,8 @@ mod archives;
 mod common;
 mod limits;
 mod replacements;
+mod replays;
+mod resumes;
 
 use std::path::PathBuf;
 

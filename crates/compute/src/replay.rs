@@ -1,0 +1,201 @@
+//! One attempt to replay an interval of a view's history into the worker's files.
+//!
+//! An attempt has a slot, because its dataflow is as large as the view. Its inputs may need a replay themselves, and
+//! thus a slot. So it asks for one only once they have answered, and ends if they stop answering.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tidemark_client::{StreamAdvance, StreamError};
+use tidemark_dataplane::{HISTORY_FILE_BYTES, HostedPartition};
+use tidemark_repr::{SqlError, Timestamp, UpdateBatch};
+use tidemark_store::{Changes, Partition};
+use tokio::time::Instant;
+
+use crate::pipeline::Pipeline;
+use crate::replay_plan::{Attempt, ReplayPlan};
+use crate::view::View;
+
+/// An attempt runs this long, and as long as its snapshot took, before it yields to a later one. Snapshots then take
+/// at most half of the time.
+const MIN_ATTEMPT_DURATION: Duration = Duration::from_secs(1);
+
+/// A reader that is less than this ahead of an attempt waits for it.
+const MIN_PREEMPTION_DISTANCE_MS: u64 = 1000;
+
+/// Why an attempt has ended before its last time.
+pub(crate) enum Interruption {
+    /// The changes after this later time are more urgent.
+    Preempted(Timestamp),
+    /// The inputs have stopped answering.
+    Stalled,
+    Input(StreamError),
+    /// The view exceeds a limit at the first time of the attempt.
+    SnapshotFailed(SqlError),
+    /// The view exceeds a limit at the time after the cursor.
+    StepFailed(SqlError),
+    WriteFailed(std::io::Error),
+}
+
+/// The state of one attempt.
+pub(crate) struct Replay<'a> {
+    view: &'a View,
+    partition: &'a Weak<HostedPartition>,
+    /// The time of the live dataflow's snapshot.
+    as_of: Timestamp,
+    plan: &'a mut ReplayPlan,
+    attempt: Attempt,
+    /// The last time that is computed.
+    cursor: Timestamp,
+    /// The changes after `flushed_through`, and their size.
+    batches: Vec<UpdateBatch>,
+    byte_count: usize,
+    flushed_through: Timestamp,
+    write_error: Option<std::io::Error>,
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(
+        view: &'a View,
+        partition: &'a Weak<HostedPartition>,
+        as_of: Timestamp,
+        plan: &'a mut ReplayPlan,
+        attempt: Attempt,
+    ) -> Self {
+        let (cursor, flushed_through, batches) = (attempt.since, attempt.since, Vec::new());
+        Self {
+            view,
+            partition,
+            as_of,
+            plan,
+            attempt,
+            cursor,
+            batches,
+            byte_count: 0,
+            flushed_through,
+            write_error: None,
+        }
+    }
+
+    /// Stores what it computes, and records that in the plan. Returns the last computed time and the outcome. Inputs
+    /// that are silent for `stall_timeout` have stalled.
+    pub async fn run_attempt(mut self, stall_timeout: Duration) -> (Timestamp, Result<(), Interruption>) {
+        let result = self.compute_changes(stall_timeout).await;
+        self.flush_changes().await;
+        (self.cursor, self.write_error.map_or(result, |error| Err(Interruption::WriteFailed(error))))
+    }
+
+    async fn compute_changes(&mut self, stall_timeout: Duration) -> Result<(), Interruption> {
+        let view = self.view;
+        let mut pipeline = Pipeline::open(view, self.attempt.since).map_err(Interruption::SnapshotFailed)?;
+        let wait_for_slot = async {
+            let advance = pipeline.receive_advance().await.map_err(Interruption::Input)?;
+            Ok((advance, view.worker.restoration_slots.acquire().await))
+        };
+        let (mut advance, _slot) = tokio::select! {
+            biased;
+            result = wait_for_slot => result?,
+            since = self.wait_for_later_reader() => return Err(Interruption::Preempted(since)),
+        };
+        let started_at = Instant::now();
+        self.load_snapshot(&mut pipeline, &mut advance).await?;
+        let min_duration = MIN_ATTEMPT_DURATION.max(started_at.elapsed());
+        let preemptible_at = Instant::now() + min_duration;
+        loop {
+            self.apply_advance(&mut pipeline, advance, preemptible_at).await?;
+            if self.cursor == self.attempt.last {
+                return Ok(());
+            }
+            let result = tokio::time::timeout(stall_timeout.max(min_duration), pipeline.receive_advance()).await;
+            advance = result.map_err(|_| Interruption::Stalled)?.map_err(Interruption::Input)?;
+        }
+    }
+
+    async fn load_snapshot(&self, pipeline: &mut Pipeline, advance: &mut StreamAdvance) -> Result<(), Interruption> {
+        let Attempt { since, needs_snapshot, .. } = self.attempt;
+        let store = needs_snapshot.then(|| Arc::new(Partition::new(self.view.list_key_columns(), since)));
+        pipeline.load_snapshot(advance, store.as_ref()).await.map_err(Interruption::SnapshotFailed)?;
+        let Some(store) = store else { return Ok(()) };
+        store.advance_upper(since + 1);
+        let spill = self.view.worker.host.spill_snapshot(self.view.get_partition_id(), &store, since);
+        spill.await.map_err(Interruption::WriteFailed)
+    }
+
+    /// Steps through one timestamp at a time, because the output of a whole advance has no bound.
+    async fn apply_advance(
+        &mut self,
+        pipeline: &mut Pipeline,
+        advance: StreamAdvance,
+        preemptible_at: Instant,
+    ) -> Result<(), Interruption> {
+        let (upper, mut updates) = (advance.upper.min(self.attempt.last + 1), VecDeque::from(advance.updates));
+        loop {
+            let next_input = updates.front().map(|update| update.batch.timestamp);
+            let timestamp = next_input.into_iter().chain(pipeline.get_next_wakeup()).fold(upper, Ord::min);
+            self.cursor = timestamp - 1;
+            if timestamp == upper {
+                return Ok(());
+            } else if self.byte_count >= HISTORY_FILE_BYTES {
+                self.flush_changes().await;
+            }
+            let step_updates = std::iter::from_fn(|| updates.pop_front_if(|next| next.batch.timestamp == timestamp));
+            let step = StreamAdvance { updates: step_updates.collect(), upper: timestamp + 1 };
+            let emit = |batch: UpdateBatch| {
+                self.byte_count += batch.get_byte_size();
+                // The dataflow's own buffer counts toward the memory limit of the view.
+                self.batches.push(UpdateBatch { rows: batch.rows.copy_unshared(), ..batch });
+            };
+            pipeline.apply_advance(step, emit).map_err(Interruption::StepFailed)?;
+            self.cursor = timestamp;
+            if Instant::now() >= preemptible_at
+                && let Some(since) = self.find_later_reader().or_else(|| self.find_unexpired_start())
+            {
+                return Err(Interruption::Preempted(since));
+            }
+        }
+    }
+
+    /// Returns the time from which the latest waiting reader needs a replay, if that is far ahead of this one.
+    fn find_later_reader(&self) -> Option<Timestamp> {
+        let requested = self.partition.upgrade()?.list_requested_times();
+        let latest = requested.into_iter().rev().find_map(|timestamp| self.plan.find_attempt(timestamp))?;
+        Some(latest.since).filter(|since| *since > self.cursor + MIN_PREEMPTION_DISTANCE_MS)
+    }
+
+    async fn wait_for_later_reader(&self) -> Timestamp {
+        loop {
+            tokio::time::sleep(MIN_ATTEMPT_DURATION).await;
+            if let Some(since) = self.find_later_reader() {
+                return since;
+            }
+        }
+    }
+
+    /// Returns a later start if the holds have overtaken the cursor. From their since it would only be overtaken again.
+    fn find_unexpired_start(&self) -> Option<Timestamp> {
+        let required_since = self.view.get_required_since();
+        (required_since > self.cursor).then(|| required_since.midpoint(self.attempt.last))
+    }
+
+    /// Stores the changes through the cursor. Those that cannot be stored stay pending.
+    async fn flush_changes(&mut self) {
+        let (since, last) = (std::mem::replace(&mut self.flushed_through, self.cursor), self.cursor);
+        if since == last {
+            return;
+        }
+        let batches = std::mem::take(&mut self.batches);
+        self.byte_count = 0;
+        // A spill of later changes, even one that is still running, frees these from memory without writing them.
+        let changes = Changes { batches: batches.clone(), upper: last + 1 };
+        let result = self.view.worker.host.spill_changes(self.view.get_partition_id(), since, changes).await;
+        let partition = self.partition.upgrade().filter(|_| last == self.as_of);
+        if let Some(partition) = &partition {
+            partition.get_store().restore_history(since, batches);
+        }
+        match result {
+            Err(error) if partition.is_none() => self.write_error = Some(error),
+            _ => self.plan.record_changes(self.attempt, since, last),
+        }
+    }
+}

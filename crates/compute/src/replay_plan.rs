@@ -1,0 +1,168 @@
+//! Which changes of a rebuilt view are still to be replayed, and in which order. It does no I/O.
+//!
+//! The times before the view's snapshot are divided into segments. One is lost only if an input lacks it or the view
+//! fails there. A segment that is passed over for any other reason stays pending.
+
+use tidemark_repr::Timestamp;
+
+/// The first distance from a snapshot that has failed to the next one. It doubles until one succeeds, and the
+/// times in between are then bisected, so a failing interval costs a logarithmic number of snapshots.
+const FIRST_SKIP_MS: u64 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SegmentState {
+    /// `skip_ms` is 0 unless the view fails at the segment's since.
+    Pending {
+        skip_ms: u64,
+    },
+    /// `has_snapshot` says that the contents are readable without the later segments.
+    Restored {
+        has_snapshot: bool,
+    },
+    Lost,
+}
+
+/// The changes after `since` through `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Segment {
+    since: Timestamp,
+    last: Timestamp,
+    state: SegmentState,
+}
+
+/// A replay of the changes after `since` through `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Attempt {
+    pub since: Timestamp,
+    pub last: Timestamp,
+    /// Whether later changes are lost, so that the contents cannot be computed by undoing them.
+    pub needs_snapshot: bool,
+}
+
+/// Consecutive segments in ascending order.
+pub(crate) struct ReplayPlan(Vec<Segment>);
+
+impl ReplayPlan {
+    /// Starts with all changes through `as_of` pending.
+    pub fn new(as_of: Timestamp) -> Self {
+        Self(vec![Segment { since: 0, last: as_of, state: SegmentState::Pending { skip_ms: 0 } }])
+    }
+
+    /// Returns the attempt at the first pending changes after `from`.
+    pub fn find_attempt(&self, from: Timestamp) -> Option<Attempt> {
+        self.0.iter().filter(|segment| segment.last > from).find_map(|&Segment { since, last, state }| {
+            let SegmentState::Pending { skip_ms } = state else { return None };
+            let needs_snapshot = self.0.iter().any(|other| other.state == SegmentState::Lost && other.since >= last);
+            Some(Attempt { since: from.max(since + skip_ms.min((last - since) / 2)), last, needs_snapshot })
+        })
+    }
+
+    /// Records that `attempt` has stored its changes after `since` through `last`.
+    pub fn record_changes(&mut self, attempt: Attempt, since: Timestamp, last: Timestamp) {
+        self.set_state(since, last, SegmentState::Restored { has_snapshot: attempt.needs_snapshot });
+        if last < attempt.last {
+            self.set_state(last, attempt.last, SegmentState::Pending { skip_ms: 0 });
+        }
+    }
+
+    /// Records that the changes after `since` through `last` cannot be computed.
+    pub fn record_loss(&mut self, since: Timestamp, last: Timestamp) {
+        self.set_state(since, last, SegmentState::Lost);
+        for segment in self.0.iter_mut().filter(|segment| segment.last <= since) {
+            if segment.state == (SegmentState::Restored { has_snapshot: false }) {
+                segment.state = SegmentState::Pending { skip_ms: 0 };
+            }
+        }
+        self.0.dedup_by(|later, earlier| {
+            let is_merged =
+                later.state == earlier.state && !matches!(later.state, SegmentState::Pending { skip_ms: 1.. });
+            earlier.last = if is_merged { later.last } else { earlier.last };
+            is_merged
+        });
+    }
+
+    /// Records that the view fails at the first time of `attempt`.
+    pub fn record_failed_snapshot(&mut self, attempt: Attempt) {
+        let segment = self.0.iter().find(|segment| segment.last > attempt.since).expect("an attempt has a segment");
+        let Segment { since, state: SegmentState::Pending { skip_ms }, .. } = *segment else {
+            panic!("{attempt:?} is in {segment:?}, which is not pending");
+        };
+        let next_skip_ms = FIRST_SKIP_MS.max(skip_ms.saturating_mul(2));
+        self.set_state(attempt.since, attempt.last, SegmentState::Pending { skip_ms: next_skip_ms });
+        // The times between two failures are assumed to fail as well.
+        if skip_ms > 0 && since < attempt.since {
+            self.record_loss(since, attempt.since);
+        }
+        if attempt.since + 1 == attempt.last {
+            self.record_loss(attempt.since, attempt.last);
+        }
+    }
+
+    fn set_state(&mut self, since: Timestamp, last: Timestamp, state: SegmentState) {
+        assert!(since < last, "the segment after {since} through {last} is empty");
+        let earlier = self.0.iter().filter(|segment| segment.since < since);
+        let earlier = earlier.map(|segment| Segment { last: segment.last.min(since), ..*segment });
+        let later = self.0.iter().filter(|segment| segment.last > last);
+        let later = later.map(|segment| Segment { since: segment.since.max(last), ..*segment });
+        self.0 = earlier.chain([Segment { since, last, state }]).chain(later).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const AS_OF: Timestamp = 100_000;
+
+    /// Replays the times after `from` of a view that fails at `failing_times`. Returns the number of attempts.
+    fn run_attempts(plan: &mut ReplayPlan, from: Timestamp, failing_times: &[Range<Timestamp>]) -> usize {
+        let is_failing = |time: &Timestamp| failing_times.iter().any(|times| times.contains(time));
+        let mut attempt_count = 0;
+        while let Some(attempt) = plan.find_attempt(from) {
+            attempt_count += 1;
+            match (attempt.since..=attempt.last).find(is_failing) {
+                None => plan.record_changes(attempt, attempt.since, attempt.last),
+                Some(time) if time == attempt.since => plan.record_failed_snapshot(attempt),
+                Some(time) if time == attempt.since + 1 => plan.record_loss(attempt.since, time),
+                Some(time) => plan.record_changes(attempt, attempt.since, time - 1),
+            }
+        }
+        attempt_count
+    }
+
+    fn list_restored(plan: &ReplayPlan) -> Vec<(Timestamp, Timestamp, bool)> {
+        let mut restored: Vec<(Timestamp, Timestamp, bool)> = Vec::new();
+        for segment in &plan.0 {
+            let SegmentState::Restored { has_snapshot } = segment.state else { continue };
+            match restored.last_mut().filter(|previous| (previous.1, previous.2) == (segment.since, has_snapshot)) {
+                Some(previous) => previous.1 = segment.last,
+                None => restored.push((segment.since, segment.last, has_snapshot)),
+            }
+        }
+        restored
+    }
+
+    #[test]
+    fn only_the_failing_times_are_lost_and_the_earlier_ones_get_a_snapshot() {
+        let mut plan = ReplayPlan::new(AS_OF);
+        let attempt_count = run_attempts(&mut plan, 1_000, &[5_000..5_003, 20_000..61_234]);
+        assert_eq!(list_restored(&plan), [(1_000, 4_999, true), (5_003, 19_999, true), (61_234, AS_OF, false)]);
+        assert!(attempt_count < 50, "{attempt_count} attempts");
+    }
+
+    #[test]
+    fn a_view_that_always_fails_ends_its_replay() {
+        let mut plan = ReplayPlan::new(AS_OF);
+        assert!(run_attempts(&mut plan, 1_000, std::slice::from_ref(&(0..AS_OF + 1))) < 40);
+        assert_eq!(list_restored(&plan), []);
+    }
+
+    #[test]
+    fn times_that_an_attempt_has_passed_over_stay_pending() {
+        let mut plan = ReplayPlan::new(AS_OF);
+        assert_eq!(run_attempts(&mut plan, 90_000, &[]), 1);
+        assert_eq!(plan.find_attempt(1_000), Some(Attempt { since: 1_000, last: 90_000, needs_snapshot: false }));
+    }
+}

@@ -1,0 +1,32 @@
+# D15: a replay gives up all its times at the first error
+
+## How it showed
+
+The testers of streams and of leads found three ways to a permanent gap in retained history: a restart of a worker whose view has a large output per
+input, a moment above `--view-memory-limit-bytes`, and `AS OF` scans of another role that exhausted an ingest worker's limit for reads from disk.
+
+## Cause
+
+The outputs of a whole advance stayed charged to the dataflow's memory. Any error but a compacted input ended the replay and discarded its prefix.
+
+## Fix
+
+- A replay steps one timestamp at a time, and copies each output out of the dataflow's account.
+- `ReplayPlan` divides the history into pending, restored and lost segments. A segment is lost only if an input lacks it or the view fails there.
+  The end of a failing interval is found by doubling a distance and then bisecting it.
+- A failure of an input or of the disk is retried for 10 minutes.
+- A segment before a gap is replayed again with a snapshot in the worker's files.
+
+The first plan was only to keep the prefix. That is not enough: a worker reads an old time by undoing changes from the present, and an archive needs a
+snapshot from each new process, so nothing could have read the prefix. The expiry of files also deleted every snapshot outside an archive.
+
+## Cost
+
+Up to about 30 snapshots for a failing interval. The archive waits during them and during the retries, and its inputs keep their changes.
+Times between two failed probes count as failing, so a recovery that is shorter than the failure before it can be lost. Probing every timestamp would cost
+one snapshot at the memory limit for each.
+
+## Tests
+
+`the_output_of_a_replay_does_not_count_toward_the_memory_limit` and `only_the_times_above_the_memory_limit_are_missing_from_the_archive` in
+`tidemark/tests/history/replays.rs`, and the tests of `compute/src/replay_plan.rs`. The retry after an input's 53200 has no Rust test, because that limit is at least 1 GiB.
