@@ -322,6 +322,8 @@ impl Group {
     pub async fn close(&self) {
         self.replica.is_closing.set(()).ok();
         self.wait_until_closed().await;
+        // A series cannot be removed, and must not keep alerting for a replica that no longer exists.
+        self.replica.record_gauges(&GroupStatus::default());
     }
 
     /// Waits until the replica has stopped: after [`Group::close`], or after an unrecoverable error,

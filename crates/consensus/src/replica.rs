@@ -160,12 +160,17 @@ impl Replica {
             update(status);
             let has_changed = *status != previous;
             if has_changed {
-                let labels = [("group", self.id.to_string())];
-                metrics::gauge!("tidemark_raft_storage_error", &labels).set(u8::from(status.storage_error.is_some()));
-                metrics::gauge!("tidemark_raft_awaited_peers", &labels).set(status.awaited_peers.len() as f64);
+                self.record_gauges(status);
             }
             has_changed
         });
+    }
+
+    /// Exports the parts of `status` that alerts use.
+    pub fn record_gauges(&self, status: &GroupStatus) {
+        let labels = [("group", self.id.to_string())];
+        metrics::gauge!("tidemark_raft_storage_error", &labels).set(u8::from(status.storage_error.is_some()));
+        metrics::gauge!("tidemark_raft_awaited_peers", &labels).set(status.awaited_peers.len() as f64);
     }
 
     /// Returns the latest membership at or before `index`, which must not be below the snapshot.

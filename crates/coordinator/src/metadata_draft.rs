@@ -90,7 +90,7 @@ impl MetadataDraft {
     }
 
     fn register_node(&mut self, registration: Registration) -> SqlResult<()> {
-        let Registration { name, role, address, coordinator_index, cluster } = registration;
+        let Registration { name, role, address, coordinator_index, cluster, is_draining } = registration;
         let existing = self.metadata.find_node(&name).cloned();
         let is_same_node =
             |node: &NodeDescriptor| node.role == role && coordinator_index.is_none_or(|index| index == node.id.0);
@@ -122,7 +122,7 @@ impl MetadataDraft {
             cluster: cluster.map(|(name, _)| name),
             incarnation: self.metadata.version,
             status: NodeStatus::Up,
-            is_draining: existing.is_some_and(|node| node.is_draining),
+            is_draining: is_draining || existing.is_some_and(|node| node.is_draining),
             has_stored_identity: true,
             lost_cut: None,
         }))

@@ -59,9 +59,9 @@ pub(crate) struct ClusterWorkers {
 }
 
 impl ClusterWorkers {
-    /// A cluster without workers of its own shares all compute workers.
+    /// A cluster without workers of its own, or with only draining ones, shares all compute workers.
     pub(crate) fn new(metadata: &Metadata, cluster: &Cluster) -> Self {
-        let is_member = |node: &NodeDescriptor| node.cluster.as_ref() == Some(&cluster.name);
+        let is_member = |node: &NodeDescriptor| node.cluster.as_ref() == Some(&cluster.name) && !node.is_draining;
         let workers = metadata.list_nodes(Role::Compute);
         let is_shared = !workers.clone().any(is_member);
         let nodes: Vec<_> =

@@ -143,6 +143,8 @@ pub struct Registration {
     pub coordinator_index: Option<u32>,
     /// A compute worker's cluster, and the replication factor with which it is created if it is new.
     pub cluster: Option<(String, u32)>,
+    /// Whether the node drains from the start, and so leaves the deployment once its process has ended.
+    pub is_draining: bool,
 }
 
 /// Identifies one attempt to change the metadata. At most one cut applies it, however often it is sent.

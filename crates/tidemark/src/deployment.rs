@@ -88,10 +88,15 @@ impl TargetOptions {
         let (network, Deployment { deployment_id, coordinator_addresses }, deployment_identity) =
             self.bind_network().await?;
         let address = network.get_address().into();
-        let registration =
-            Registration { name: name.into(), role: Role::Frontend, address, coordinator_index: None, cluster: None };
+        let registration = Registration {
+            name: name.into(),
+            role: Role::Frontend,
+            address,
+            coordinator_index: None,
+            cluster: None,
+            is_draining: true,
+        };
         let control = start_control(&network, &coordinator_addresses, Some(registration)).await?;
-        control.drain_node(name).await?;
         let data_directory = self.data_dir.clone();
         Ok(NodeContext { name: name.into(), data_directory, deployment_id, deployment_identity, network, control })
     }

@@ -190,6 +190,7 @@ fn control_messages_keep_their_bytes() {
         address: "a".into(),
         coordinator_index: Some(2),
         cluster: Some(("c".into(), 3)),
+        is_draining: true,
     };
     let dependencies = CatalogDependencies {
         relations: vec![COLLECTION],

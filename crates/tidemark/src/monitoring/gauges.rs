@@ -1,6 +1,6 @@
 //! The metrics that are computed for each scrape, so that no series outlives its subject.
 //!
-//! Every node reports its process. Coordinators also report the state of the whole deployment.
+//! Every node reports its process. Coordinators that follow a leader also report the state of the whole deployment.
 
 use std::collections::BTreeMap;
 
@@ -12,12 +12,15 @@ use tidemark_protocol::control::ClusterDescription;
 use tidemark_repr::memory::{MemoryKind, NodeMemory};
 
 use super::Monitor;
+use super::readiness::MAX_STALL_DURATION;
 use crate::lag;
 
 /// Returns the metrics in Prometheus's text format.
 pub async fn render_gauges(monitor: &Monitor) -> String {
     let is_ready = monitor.check_readiness().await.is_ok();
-    let control = monitor.control.get().filter(|_| monitor.role == Role::Coordinator);
+    // Alerts aggregate over the coordinators, so the frozen metadata of one would override what the others report.
+    let is_current = monitor.get_stall_duration() <= MAX_STALL_DURATION;
+    let control = monitor.control.get().filter(|_| monitor.role == Role::Coordinator && is_current);
     let description = if control.is_some() { monitor.describe_cluster().await } else { None };
     let recorder = PrometheusBuilder::new().build_recorder();
     metrics::with_local_recorder(&recorder, || {

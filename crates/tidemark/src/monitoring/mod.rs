@@ -94,6 +94,9 @@ impl Monitor {
             // An alert on the increase of a counter misses its first event unless the series starts at 0.
             metrics::counter!("tidemark_log_checkpoint_failures_total").increment(0);
         }
+        if config.role == Role::Coordinator {
+            metrics::counter!("tidemark_coordinator_terms_led_total").increment(0);
+        }
         let listener =
             tidemark_runtime::net::TcpListener::bind(address, LISTEN_BACKLOG, |socket| socket.set_nodelay(true))
                 .with_context(|| format!("cannot listen on {address}"))?;

@@ -15,7 +15,7 @@ use super::{Monitor, STATUS_TIMEOUT};
 use crate::lag::{self, Lag, LagCause};
 
 /// Longer than a coordinator election, during which reads continue.
-const MAX_STALL_DURATION: Duration = Duration::from_secs(3);
+pub(super) const MAX_STALL_DURATION: Duration = Duration::from_secs(3);
 /// A worker that is, as a whole, further behind its inputs is not ready.
 const MAX_WORKER_LAG_MS: u64 = 1000;
 

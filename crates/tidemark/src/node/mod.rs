@@ -250,6 +250,7 @@ impl BoundNode {
             address: network.get_address().into(),
             coordinator_index,
             cluster: (options.role == Role::Compute).then_some((options.cluster, options.replication_factor)),
+            is_draining: false,
         };
         control.register_node(registration).await?;
         monitor.set_control(&control);

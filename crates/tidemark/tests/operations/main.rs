@@ -1,10 +1,12 @@
 //! The procedures of `docs/operations.md`, against real processes.
 
+mod alerts;
 mod backup;
 mod command_line;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
+mod drains;
 mod log_membership;
 mod membership;
 mod monitoring;
