@@ -110,7 +110,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     let host = PartitionHost::start(&context, config.host.clone(), &context.data_directory)?;
     let worker = Arc::new(Worker {
         host: host.clone(),
-        streams: StreamClient::new(&context),
+        streams: StreamClient::with_shared_budget(&context),
         input_sinces: InputSinces::new(IntrospectionClient::new(&context)),
         reporter: FrontierReporter::new(control.clone(), host),
         hydrating_views: watch::Sender::new(()),

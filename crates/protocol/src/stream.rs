@@ -7,7 +7,8 @@
 //! It checks that each message starts at its frontier, and fails the stream otherwise.
 //!
 //! Flow control is by credit in bytes, per stream. A stream without credit costs its worker no memory:
-//! it is only a position in the changelog.
+//! it is only a position in the changelog. Credit cannot bound a message with one large timestamp, so the worker
+//! announces that, and sends it once the consumer has admitted it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,6 +94,11 @@ pub enum StreamRequest {
         /// The stream, among those of the connection.
         id: u64,
     },
+    /// Answers one [`StreamResponse::LargeTimestamp`].
+    Admit {
+        /// The stream, among those of the connection.
+        id: u64,
+    },
 }
 
 /// What a worker sends to its consumers.
@@ -120,6 +126,13 @@ pub enum StreamResponse {
         id: u64,
         /// The reason.
         refusal: Refusal,
+    },
+    /// The changes at the stream's frontier wait for [`StreamRequest::Admit`].
+    LargeTimestamp {
+        /// The stream, among those of the connection.
+        id: u64,
+        /// Their size before the stream's transformation.
+        byte_count: usize,
     },
 }
 

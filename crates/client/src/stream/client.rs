@@ -13,6 +13,7 @@ use tidemark_runtime::Service;
 use tokio::sync::Semaphore;
 
 use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
+use super::large_timestamps::{LargeTimestamps, create_budget};
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError};
 use crate::ClusterView;
@@ -41,6 +42,7 @@ struct ClientState {
     cluster: ClusterView,
     links: LinkPool<StreamRoute>,
     options: StreamOptions,
+    large_timestamp_budget: Option<Arc<Semaphore>>,
     next_stream_id: AtomicU64,
     consumers: Mutex<Vec<Weak<Consumer>>>,
 }
@@ -100,12 +102,22 @@ impl StreamClient {
 
     /// Creates a client whose streams all have `options`.
     pub fn with_options(cluster: impl Into<ClusterView>, options: StreamOptions) -> Self {
-        let cluster = cluster.into();
+        Self::start(cluster.into(), options, None)
+    }
+
+    /// Creates a client whose streams receive large timestamps a few at a time. Each reader must ask for the next advance
+    /// as soon as it has processed one.
+    pub fn with_shared_budget(cluster: impl Into<ClusterView>) -> Self {
+        Self::start(cluster.into(), StreamOptions::default(), Some(create_budget()))
+    }
+
+    fn start(cluster: ClusterView, options: StreamOptions, large_timestamp_budget: Option<Arc<Semaphore>>) -> Self {
         let links = LinkPool::new(&cluster, Service::Stream);
         let state = Arc::new(ClientState {
             cluster,
             links,
             options,
+            large_timestamp_budget,
             next_stream_id: AtomicU64::new(0),
             consumers: Mutex::default(),
         });
@@ -142,7 +154,8 @@ impl StreamClient {
         self.open_consumer(state)
     }
 
-    fn open_consumer(&self, state: ConsumerState) -> UpdateStream {
+    fn open_consumer(&self, mut state: ConsumerState) -> UpdateStream {
+        state.large_timestamps.budget = self.0.large_timestamp_budget.clone();
         let consumer = Arc::new(Mutex::new(state));
         self.0.check_consumers(std::slice::from_ref(&consumer), false);
         self.0.consumers.lock().push(Arc::downgrade(&consumer));
@@ -184,6 +197,7 @@ impl UpdateStream {
             let result = state.take_advance().transpose();
             if result.is_none() {
                 state.waiting_reader = Some(WaitingReader { waker: context.waker().clone(), max_handled_upper });
+                state.admit_large_timestamp();
             }
             result.map_or(Poll::Pending, Poll::Ready)
         })
@@ -208,5 +222,6 @@ impl Drop for UpdateStream {
         // A network thread may still reference the consumer.
         state.inline_handler = None;
         state.snapshot_budget = None;
+        state.large_timestamps = LargeTimestamps::default();
     }
 }

@@ -13,6 +13,7 @@ use tidemark_repr::{NodeId, PartitionId, Timestamp, UpdateBatch, planted, prefet
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::generations::InputResolver;
+use super::large_timestamps::LargeTimestamps;
 use super::merger::Merger;
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError, StreamOptions};
@@ -50,6 +51,7 @@ pub(super) enum SourceEvent<'a> {
     SnapshotChunk(&'a UpdateBatch),
     Advance { batches: &'a [UpdateBatch], lower: Timestamp, upper: Timestamp },
     Refused(&'a Refusal),
+    LargeTimestamp(usize),
 }
 
 /// A source's stream on one replica. Dropping it closes that stream.
@@ -58,6 +60,8 @@ struct Attempt {
     link: Arc<Link<StreamRoute>>,
     /// The worker's credit once it has received every grant, less what has arrived here.
     credit_bytes: i64,
+    /// The size of the timestamp at the frontier, while the worker waits for its admission.
+    announced_bytes: Option<usize>,
     silent_check_count: u32,
     /// The link's response count at the previous check.
     link_response_count: u64,
@@ -106,6 +110,9 @@ pub(super) struct ConsumerState {
     pub snapshot_budget: Option<OwnedSemaphorePermit>,
     /// Covers the later updates until the reader takes them.
     backlog_memory: MemoryReservation,
+    pub large_timestamps: LargeTimestamps,
+    /// False only if no attempt has `announced_bytes`.
+    may_have_announcement: bool,
     failure: Option<StreamError>,
     pub waiting_reader: Option<WaitingReader>,
     pub inline_handler: Option<InlineHandler>,
@@ -128,6 +135,8 @@ impl ConsumerState {
             snapshot_memory: MemoryReservation::default(),
             snapshot_budget: None,
             backlog_memory: MemoryReservation::default(),
+            large_timestamps: LargeTimestamps::default(),
+            may_have_announcement: false,
             failure: None,
             waiting_reader: None,
             inline_handler: None,
@@ -144,6 +153,28 @@ impl ConsumerState {
             None => self.failure.clone().map_or(Ok(None), Err),
             advance => Ok(advance),
         }
+    }
+
+    /// Admits the timestamp that the reader waits for, once every source that lacks it has announced it.
+    pub fn admit_large_timestamp(&mut self) {
+        let (is_waiting, timestamp) = (self.waiting_reader.is_some(), self.merger.get_delivered_upper());
+        let is_processed = is_waiting && self.declined_advance.is_none();
+        self.large_timestamps.release_share(if is_processed { timestamp } else { 0 });
+        if !self.may_have_announcement || !is_processed {
+            return;
+        }
+        let get_announced_bytes = |source: &Source| source.attempt.as_ref()?.announced_bytes;
+        let blocking = self.sources.iter().enumerate().filter(|(index, _)| self.merger.is_blocking(*index));
+        let byte_count: Option<usize> = blocking.map(|(_, source)| get_announced_bytes(source)).sum();
+        if byte_count.is_some_and(|byte_count| byte_count > 0 && self.large_timestamps.try_admit(timestamp, byte_count))
+        {
+            let blocking = self.sources.iter_mut().enumerate().filter(|(index, _)| self.merger.is_blocking(*index));
+            for attempt in blocking.filter_map(|(_, source)| source.attempt.as_mut()) {
+                attempt.announced_bytes = None;
+                attempt.link.send(&StreamRequest::Admit { id: attempt.id });
+            }
+        }
+        self.may_have_announcement = self.sources.iter().any(|source| get_announced_bytes(source).is_some());
     }
 
     fn release_backlog_memory(&mut self) {
@@ -218,6 +249,7 @@ impl ConsumerState {
             };
             self.release_backlog_memory();
         }
+        self.admit_large_timestamp();
         let has_work = self.declined_advance.is_some() || self.merger.has_advance() || self.failure.is_some();
         self.waiting_reader.take_if(|_| has_work).map(|reader| reader.waker)
     }
@@ -271,6 +303,13 @@ impl ConsumerState {
                 }
             }
             SourceEvent::Refused(refusal) => self.record_refusal(index, id, refusal.clone()),
+            SourceEvent::LargeTimestamp(byte_count) => {
+                if self.accept_message(index, id, 0)
+                    && let Some(attempt) = &mut self.sources[index].attempt
+                {
+                    (attempt.announced_bytes, self.may_have_announcement) = (Some(byte_count), true);
+                }
+            }
         }
         Ok(())
     }
@@ -362,6 +401,7 @@ impl ConsumerState {
             return None;
         }
         self.resolve_sources(&context.routing);
+        self.admit_large_timestamp();
         // No source is behind the delivered upper, so none is stalled.
         if !self.may_lack_attempt
             && !context.is_review
@@ -432,7 +472,8 @@ impl ConsumerState {
         let response_count = attempt.link.get_response_count();
         let is_link_active = std::mem::replace(&mut attempt.link_response_count, response_count) != response_count;
         // A worker that sends anything is alive, and reports by itself which of its partitions lag.
-        let is_silent = !is_link_active && frontier <= routing.pace.latest && attempt.credit_bytes > 0;
+        let may_send = attempt.credit_bytes > 0 && attempt.announced_bytes.is_none();
+        let is_silent = !is_link_active && frontier <= routing.pace.latest && may_send;
         attempt.silent_check_count = if is_silent { attempt.silent_check_count + 1 } else { 0 };
         // A partial snapshot is too costly to abandon early.
         let is_stalled =
@@ -477,8 +518,14 @@ impl ConsumerState {
         }
         let request = StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes };
         let is_open = link.open_route(id, route, &request).is_ok();
-        self.sources[index].attempt =
-            Some(Attempt { id, link, credit_bytes, silent_check_count: 0, link_response_count: 0 });
+        self.sources[index].attempt = Some(Attempt {
+            id,
+            link,
+            credit_bytes,
+            announced_bytes: None,
+            silent_check_count: 0,
+            link_response_count: 0,
+        });
         if !is_open {
             self.record_refusal(index, id, Refusal::Unavailable);
         }

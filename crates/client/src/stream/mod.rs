@@ -3,6 +3,7 @@
 mod client;
 mod consumer;
 mod generations;
+mod large_timestamps;
 mod merger;
 mod route;
 

@@ -38,6 +38,9 @@ fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
                 }
             }
             StreamResponse::Refused { id, refusal } => events.push((*id, SourceEvent::Refused(refusal))),
+            StreamResponse::LargeTimestamp { id, byte_count } => {
+                events.push((*id, SourceEvent::LargeTimestamp(*byte_count)))
+            }
         }
     }
     events

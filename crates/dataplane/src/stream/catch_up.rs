@@ -7,7 +7,7 @@
 //! own pass.
 //!
 //! A message has whole timestamps, so a pass copies a large one for each of its streams. Such a timestamp gets a pass
-//! of its own, which a stream joins only once it has a permit for its copy.
+//! of its own, which a stream joins only once its consumer has admitted it and it has a permit for its copy.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_protocol::replica::Refusal;
+use tidemark_protocol::stream::StreamResponse;
 use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
@@ -26,6 +27,7 @@ use super::transformation::{CHUNK_BYTES, Transformation};
 use super::transformer::has_builtin;
 use crate::history::count_batch_bytes;
 use crate::host::{HostState, Replica};
+use crate::peek::wait_with_reports;
 
 /// The size of the changelog that one pass covers, unless a message is full earlier.
 const PASS_BYTES: usize = 2 << 20;
@@ -84,17 +86,30 @@ pub(super) async fn read_changes(
     task: &StreamTask,
     frontier: Timestamp,
 ) -> Result<(Message, Option<SemaphorePermit<'_>>), Refusal> {
-    let mut permit = None;
-    loop {
+    let read_prefix = async || {
         let mut changes = task.host.read_changes(&task.replica, frontier - 1, CHUNK_BYTES).await?;
-        let Some(byte_count) = truncate_at_large_timestamp(&mut changes).filter(|_| permit.is_none()) else {
-            return Ok((transform_changes(task, frontier, changes).await?, permit));
-        };
-        // Changes from disk are a copy too.
-        drop(changes);
-        let acquisition = task.stream.copy_budget.acquire_many(byte_count.min(COPY_BUDGET_BYTES) as u32);
-        permit = Some(acquisition.await.expect("the semaphore is never closed"));
+        Ok::<_, Refusal>((truncate_at_large_timestamp(&mut changes), changes))
+    };
+    let (stream, (large_bytes, changes)) = (&task.stream, read_prefix().await?);
+    let Some(byte_count) = large_bytes else {
+        return Ok((transform_changes(task, frontier, changes).await?, None));
+    };
+    if changes.batches[0].timestamp > frontier {
+        return Ok(((SmallVec::new(), changes.batches[0].timestamp), None));
     }
+    // Changes from disk are a copy too.
+    drop(changes);
+    stream.sender.send(&StreamResponse::LargeTimestamp { id: stream.id, byte_count }).ok();
+    stream.is_admitted.notified().await;
+    let copy_timestamp = async {
+        let permit = stream.copy_budget.acquire_many(byte_count.min(COPY_BUDGET_BYTES) as u32).await;
+        let message = transform_changes(task, frontier, read_prefix().await?.1).await?;
+        Ok((message, Some(permit.expect("the semaphore is never closed"))))
+    };
+    // The other streams of the connection may all wait too, and a client leaves a silent worker.
+    let send_heartbeat =
+        || drop(stream.sender.send(&StreamResponse::Advance { lower: 0, upper: 0, groups: SmallVec::new() }));
+    wait_with_reports(Box::pin(copy_timestamp), send_heartbeat).await
 }
 
 async fn transform_changes(task: &StreamTask, frontier: Timestamp, changes: Changes) -> CatchUpResult {

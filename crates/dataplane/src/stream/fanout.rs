@@ -44,6 +44,8 @@ pub(super) struct OpenStream {
     pub max_message_bytes: usize,
     pub credit_bytes: AtomicI64,
     pub has_credit: Notify,
+    /// Notified once for each large timestamp that the consumer admits.
+    pub is_admitted: Notify,
     pub is_closed: AtomicBool,
     /// Set by the fan-out when it drops the stream for its cost, and cleared by the task.
     pub is_evicted: AtomicBool,

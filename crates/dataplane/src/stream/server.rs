@@ -58,6 +58,7 @@ pub(crate) async fn serve_connection(
                     max_message_bytes,
                     credit_bytes: AtomicI64::new(credit_bytes),
                     has_credit: Notify::new(),
+                    is_admitted: Notify::new(),
                     is_closed: AtomicBool::new(false),
                     is_evicted: AtomicBool::new(false),
                 });
@@ -77,6 +78,11 @@ pub(crate) async fn serve_connection(
                 if let Some(StreamGuard { stream, .. }) = streams.get(&id) {
                     stream.credit_bytes.fetch_add(credit_bytes, Ordering::AcqRel);
                     stream.has_credit.notify_one();
+                }
+            }
+            StreamRequest::Admit { id } => {
+                if let Some(StreamGuard { stream, .. }) = streams.get(&id) {
+                    stream.is_admitted.notify_one();
                 }
             }
             StreamRequest::Close { id } => {

@@ -102,6 +102,7 @@ fn stream_messages_keep_their_bytes() {
         StreamRequest::AllowDelay { delay: Duration::from_millis(2) },
         StreamRequest::Grant { id: 1, credit_bytes: 2 },
         StreamRequest::Close { id: 1 },
+        StreamRequest::Admit { id: 1 },
     ];
     let batch = UpdateBatch { timestamp: 5, rows: build_rows(), errors: vec![(build_error(), 1)] };
     let group = StreamGroup { ids: smallvec![1, 2], batches: smallvec![batch.clone()] };
@@ -109,6 +110,7 @@ fn stream_messages_keep_their_bytes() {
         StreamResponse::SnapshotChunk { id: 1, batch },
         StreamResponse::Advance { lower: 4, upper: 7, groups: smallvec![group] },
         StreamResponse::Refused { id: 1, refusal: Refusal::Unavailable },
+        StreamResponse::LargeTimestamp { id: 1, byte_count: 2 },
     ];
     let mut encodings = Encodings::default();
     encodings.add_messages("StreamRequest", opens.into_iter().chain(requests));

@@ -11,7 +11,11 @@ const VIEW_COUNT: usize = 36;
 
 async fn create_table(cluster: &TestCluster) -> Client {
     let client = cluster.connect(0).await;
-    query_rows(&client, "CREATE TABLE parcels (id int PRIMARY KEY, route int, address text)").await;
+    query_rows(
+        &client,
+        "CREATE TABLE parcels (id int PRIMARY KEY, route int, address text) PARTITION BY HASH (id) PARTITIONS 4",
+    )
+    .await;
     client
 }
 
@@ -38,4 +42,5 @@ async fn a_bulk_write_is_copied_for_a_few_views_at_a_time() {
     query_rows(&client, INSERT).await;
     wait_for_totals(&client, &["39960"]).await;
     assert_peak_below(&cluster, "ingest-0", 1100);
+    assert_peak_below(&cluster, "compute-0", 900);
 }
