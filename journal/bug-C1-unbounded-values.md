@@ -28,11 +28,16 @@ keeps them above its joins (`is_leakproof`). Each predicate has its own count, s
 **Rejected.** Checking the arena after a call: `OR` discards errors, so a hundred operands would each still allocate. A limit per
 expression instead of per row: a select list has 1,600 of them.
 
-**Still without a limit.** A key of a grouping, a join or a sort that lists one large value many times, in forms that copy nothing
-such as `substr(body, n)`. The limits are per evaluation; their sum over concurrent statements is not limited here.
+**What I missed at first.** `substr(body, n)` copies nothing, so the arena does not see 1,600 of them, but a key does. Keys, the arguments
+and results of aggregates, `RETURNING` and the results of windows now have the limit of a row, and a sort key has each column once.
+The parts of a split text were listed before the array was built, at 40 bytes each; they are now streamed.
+
+**Not covered.** The limits are per evaluation; their sum over concurrent statements has none here. Parsing `jsonb` or an array, and
+casting an array, still list the elements first, which takes up to about 25 times the size of the value.
 
 **Cost.** One comparison per call and per projected column, and one more pass over each element of an array's text. Not measured.
 Above a barrier view with a join, `lower(name) = $1` is evaluated after the join.
 
-**Tests.** `the_text_of_a_nested_record_is_limited_wherever_it_is_built` and `values_are_limited_in_depth_and_in_their_total_per_row`
+**Tests.** `the_text_of_a_nested_record_is_limited_wherever_it_is_built`, `keys_and_rows_that_repeat_a_large_value_are_limited`
+and `values_are_limited_in_depth_and_in_their_total_per_row`
 (resource_limits), `a_limit_on_values_reveals_no_hidden_row` (access), and the last two of `crates/expr/tests/total_functions.rs`.

@@ -12,6 +12,8 @@
 |---|---|
 | The rows of a `COPY`, where defaults or exponents make them larger than the input | Reserved row by row |
 | The rows of `VALUES` | Checked row by row, instead of when all are built |
+| The rows that `ON CONFLICT DO UPDATE` computes | Checked against the limit of a transaction row by row |
+| The arguments of a window's aggregates | Checked against the memory limit row by row |
 | Lookup keys, which each repeat the constant parts | Reserved while they are built, and limited by `--max-result-bytes` |
 | The parameters of a portal | Reserved as long as the portal exists |
 | Folded constants | A computation keeps large ones until they have 128 MiB. Later calls stay in the plan, where the limits of a row apply |
@@ -25,5 +27,6 @@ only. The lazy DFAs of cached patterns are bounded by their number alone.
 
 **Cost.** A `COPY` reserves more than before if its table has large defaults. A pattern above 1 MiB is compiled for each row.
 
-**Tests.** `copied_rows_are_reserved_while_they_are_built` and `lookup_keys_and_the_parameters_of_portals_are_reserved`
+**Tests.** `copied_rows_are_reserved_while_they_are_built`, `an_upsert_and_a_window_stop_before_they_have_built_all_values`
+and `lookup_keys_and_the_parameters_of_portals_are_reserved`
 (resource_limits), `a_statement_folds_a_bounded_total_of_large_constants` and `the_cache_is_bounded_in_bytes` (tidemark-expr).

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tidemark_repr::limits::ValueTotal;
 use tidemark_repr::work::{COMPARISON_WORK, charge_work};
 use tidemark_repr::{Arena, Datum, HashRange, Key, SqlError, SqlResult, compute_partition, hash_key};
 
@@ -113,8 +114,9 @@ pub enum Function {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RouteId(pub u32);
 
-fn hash_arguments(arguments: &[Datum<'_>]) -> u16 {
-    hash_key(&Key::pack(arguments.iter().copied()))
+fn hash_arguments(arguments: &[Datum<'_>]) -> SqlResult<u16> {
+    ValueTotal::default().add_values(arguments)?;
+    Ok(hash_key(&Key::pack(arguments.iter().copied())))
 }
 
 /// Enough for the leading identifiers of a row to decide its order.
@@ -170,8 +172,8 @@ impl Function {
                 self.apply_quantified(*value, elements.iter(), arena)?
             }
             (Self::AbbreviatedKey, _) => abbreviate_key(arguments, arena),
-            (Self::IsInRange(range, _), _) => Datum::Bool(range.contains(hash_arguments(arguments))),
-            (Self::HasHash(hashes), _) => Datum::Bool(hashes.contains(&hash_arguments(arguments))),
+            (Self::IsInRange(range, _), _) => Datum::Bool(range.contains(hash_arguments(arguments)?)),
+            (Self::HasHash(hashes), _) => Datum::Bool(hashes.contains(&hash_arguments(arguments)?)),
             (Self::MakeArray, _) => {
                 charge_call(arguments);
                 arena.check_row_bytes()?;

@@ -169,7 +169,9 @@ impl TableFunction {
             Self::RegexpMatches => Regex::compile(call.get_text(1)?, call.get_text_or(2, ""))?
                 .list_selected_matches(call.get_text(0)?)
                 .try_for_each(|found| emit(&[build_array(found.list_captures(), &Arena::new())?])),
-            Self::RegexpSplitToTable => split_by_regex(&call)?.into_iter().try_for_each(|part| emit(&[part])),
+            Self::RegexpSplitToTable => {
+                split_by_regex(&call, |mut parts| Iterator::try_for_each(&mut parts, |part| emit(&[part])))
+            }
             Self::StringToTable => split_by_delimiter(&call).into_iter().flatten().try_for_each(|part| emit(&[part])),
         }
     }

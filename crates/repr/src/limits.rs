@@ -2,7 +2,7 @@
 //!
 //! Each check of a size or a depth depends on one row alone, so the retraction of a row fails as its insertion did, and cancels that error.
 
-use crate::{Diff, RowRef, SqlError, SqlResult, SqlState};
+use crate::{Datum, Diff, RowRef, SqlError, SqlResult, SqlState};
 
 /// The greatest size of a value that a function builds.
 pub const MAX_VALUE_BYTES: usize = 64 << 20;
@@ -36,6 +36,30 @@ fn report_excessive_size(subject: &str, byte_count: usize, limit_bytes: usize) -
 #[inline]
 pub fn check_value_size(byte_count: usize) -> SqlResult<()> {
     check_size("value", byte_count, MAX_VALUE_BYTES)
+}
+
+/// The size of the values that become a key or the arguments of aggregates. They can all borrow from one large value.
+#[derive(Default)]
+pub struct ValueTotal(usize);
+
+impl ValueTotal {
+    /// Adds `datum`, or fails with 54000 above [`MAX_ROW_BYTES`].
+    #[inline]
+    pub fn add_value(&mut self, datum: &Datum<'_>) -> SqlResult<()> {
+        self.0 += match datum {
+            Datum::Text(text) | Datum::PaddedText(text) | Datum::Json(text) | Datum::Jsonb(text) => text.len(),
+            Datum::Bytes(bytes) => bytes.len(),
+            Datum::Array(elements) => elements.as_bytes().len(),
+            _ => return Ok(()),
+        };
+        check_size("row", self.0, MAX_ROW_BYTES)
+    }
+
+    /// Adds each of `datums`.
+    #[inline]
+    pub fn add_values(&mut self, datums: &[Datum<'_>]) -> SqlResult<()> {
+        datums.iter().try_for_each(|datum| self.add_value(datum))
+    }
 }
 
 /// Checks that `byte_count` bytes of output are acceptable for `source`, which is a row, an array or a record. The limit

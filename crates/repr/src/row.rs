@@ -204,6 +204,13 @@ impl Row {
         packer.finish()
     }
 
+    /// Encodes computed `datums`. It stops at the first error, and as soon as the row is too large.
+    pub fn try_pack<'a>(datums: impl IntoIterator<Item = SqlResult<Datum<'a>>>) -> SqlResult<Row> {
+        let mut packer = RowPacker(Vec::with_capacity(64));
+        datums.into_iter().try_for_each(|datum| packer.try_extend([datum?]))?;
+        Ok(packer.finish())
+    }
+
     /// Returns the number of heap bytes that the row references.
     #[inline]
     pub fn get_heap_size(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_expr::ScalarExpr;
+use tidemark_repr::limits::ValueTotal;
 use tidemark_repr::{Arena, Datum, DatumBuffer, RowRef, SqlResult, WorkingSet};
 
 /// Decodes rows for a fixed set of expressions, without allocating.
@@ -111,6 +112,10 @@ impl KeyEvaluator {
             return Ok(());
         }
         let decoded = self.decoder.decode_row(row);
-        self.expressions.iter().try_for_each(|expression| decoded.evaluate(expression).map(&mut visit))
+        let mut total = ValueTotal::default();
+        self.expressions.iter().try_for_each(|expression| {
+            let datum = decoded.evaluate(expression)?;
+            total.add_value(&datum).map(|()| visit(datum))
+        })
     }
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tidemark_expr::{Accumulator, AggregateExpr, AggregateFunction, Mfp, MfpEvaluator, ScalarExpr};
+use tidemark_repr::limits::ValueTotal;
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, Row, RowPacker, SqlError, SqlResult, WorkingSet, prefetch_value};
 
 use super::RETAINED_LIST_CAPACITY;
@@ -154,6 +155,8 @@ impl Reduce {
         for aggregate in &self.aggregates {
             ranges.push(append_arguments(aggregate, &mut decoded.columns, decoded.arena)?);
         }
+        let mut total = ValueTotal::default();
+        ranges.iter().flatten().try_for_each(|range| total.add_values(&decoded.columns[range.clone()]))?;
         if group.is_key_row_known {
             group.key_rows.update_only_row(diff);
         } else {
@@ -194,7 +197,7 @@ impl Reduce {
         self.row_packer.clear();
         self.row_packer.push_row(key_row);
         for (function, index) in &self.results {
-            self.row_packer.push(group.accumulators[*index].finish(function, &self.arena)?);
+            self.row_packer.try_extend([group.accumulators[*index].finish(function, &self.arena)?])?;
         }
         let row = match &mut self.output_evaluator {
             Some(evaluator) => evaluator.evaluate(self.row_packer.as_row())?,

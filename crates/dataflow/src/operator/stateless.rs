@@ -1,7 +1,7 @@
 //! Operators that keep no state between steps.
 
 use tidemark_expr::{Mfp, MfpEvaluator, ScalarExpr, TableFunction};
-use tidemark_repr::{Arena, Datum, Diff, RowBatchBuilder, RowPacker, RowRef, SqlResult, WorkingSet};
+use tidemark_repr::{Arena, Datum, Diff, Row, RowBatchBuilder, RowPacker, RowRef, SqlResult, WorkingSet};
 
 use super::decoder::RowDecoder;
 use crate::consolidation::take_consolidated;
@@ -26,14 +26,10 @@ impl Operator for Values {
     }
 
     fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
-        let mut packer = RowPacker::new();
         for expressions in std::mem::take(&mut self.rows) {
             let arena = Arena::new();
             let datums = (expressions.iter()).map(|expression| expression.evaluate(&[], &arena));
-            match datums.collect::<SqlResult<Vec<_>>>() {
-                Ok(datums) => output.emit_row(packer.pack(datums), 1)?,
-                Err(error) => output.emit_error(error, 1)?,
-            }
+            output.emit_result(&Row::try_pack(datums), 1)?;
         }
         Ok(())
     }

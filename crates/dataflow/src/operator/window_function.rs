@@ -51,8 +51,8 @@ impl WindowFunctions {
     pub fn evaluate_rows(&self, entries: &[&[u8]], output: &Output) -> SqlResult<Vec<SqlResult<Row>>> {
         let rows = decode_rows(entries, &self.order);
         let argument_arena = Arena::new();
-        let mut evaluators: Vec<_> =
-            (self.functions.iter()).map(|function| Evaluator::new(function, &rows, &argument_arena)).collect();
+        let evaluators = self.functions.iter().map(|function| Evaluator::new(function, &rows, &argument_arena, output));
+        let mut evaluators = evaluators.collect::<SqlResult<Vec<_>>>()?;
         let mut packer = RowPacker::new();
         let mut arena = Arena::new();
         let mut results = Vec::with_capacity(entries.len());
@@ -61,10 +61,12 @@ impl WindowFunctions {
             arena.reset();
             packer.clear();
             packer.push_row(split_sort_entry(entry).1);
-            let status = evaluators.iter_mut().try_for_each(|evaluator| {
-                packer.push(evaluator.evaluate_row(index, &arena)?);
-                Ok(())
-            });
+            let mut status = Ok(());
+            for evaluator in &mut evaluators {
+                status = status.and_then(|()| packer.try_extend([evaluator.evaluate_row(index, &arena)?]));
+                // An aggregate can have copied the whole partition.
+                output.check_limits(0)?;
+            }
             charge_row(packer.as_row());
             result_bytes += packer.as_row().as_bytes().len();
             output.check_limits(result_bytes)?;
@@ -124,7 +126,7 @@ struct SlidingAggregate<'a> {
 }
 
 impl<'a> SlidingAggregate<'a> {
-    fn new(aggregate: &'a AggregateExpr, rows: &[InputRow<'a>], arena: &'a Arena) -> Self {
+    fn new(aggregate: &'a AggregateExpr, rows: &[InputRow<'a>], arena: &'a Arena, output: &Output) -> SqlResult<Self> {
         let (mut function, is_ordered) = (aggregate.function.clone(), aggregate.follows_input_order());
         function.order.extend(is_ordered.then_some(SortDirection { descending: false, nulls_first: false }));
         let evaluate_arguments = |(row, index): (&InputRow<'a>, i64)| {
@@ -135,13 +137,14 @@ impl<'a> SlidingAggregate<'a> {
             let sort_key = is_ordered.then_some(Datum::Int(index));
             Ok(range.map(|range| columns.drain(range).chain(sort_key).collect()))
         };
-        Self {
-            arguments: rows.iter().zip(0..).map(evaluate_arguments).collect(),
+        let arguments = rows.iter().zip(0..).map(|row| output.check_limits(0).map(|()| evaluate_arguments(row)));
+        Ok(Self {
+            arguments: arguments.collect::<SqlResult<_>>()?,
             accumulator: Accumulator::new(&function, aggregate.is_distinct),
             function,
             frame: 0..0,
             result: None,
-        }
+        })
     }
 
     fn update_rows(&mut self, indexes: Range<usize>, diff: Diff) {
@@ -170,13 +173,24 @@ impl<'a> SlidingAggregate<'a> {
 struct Evaluator<'a> {
     function: &'a WindowExpr,
     rows: &'a [InputRow<'a>],
-    argument_arena: &'a Arena,
+    /// Present if `function` is an aggregate.
     sliding_aggregate: Option<SlidingAggregate<'a>>,
 }
 
 impl<'a> Evaluator<'a> {
-    fn new(function: &'a WindowExpr, rows: &'a [InputRow<'a>], argument_arena: &'a Arena) -> Self {
-        Self { function, rows, argument_arena, sliding_aggregate: None }
+    fn new(
+        function: &'a WindowExpr,
+        rows: &'a [InputRow<'a>],
+        argument_arena: &'a Arena,
+        output: &Output,
+    ) -> SqlResult<Self> {
+        let sliding_aggregate = match function {
+            WindowExpr::Aggregate(aggregate, _) => {
+                Some(SlidingAggregate::new(aggregate, rows, argument_arena, output)?)
+            }
+            _ => None,
+        };
+        Ok(Self { function, rows, sliding_aggregate })
     }
 
     fn evaluate_row<'b>(&'b mut self, index: usize, arena: &'b Arena) -> SqlResult<Datum<'b>> {
@@ -201,8 +215,10 @@ impl<'a> Evaluator<'a> {
             }
             WindowExpr::FirstValue(value, frame) => evaluate_at(value, find_frame(frame, rows, index).next()),
             WindowExpr::LastValue(value, frame) => evaluate_at(value, find_frame(frame, rows, index).next_back()),
-            WindowExpr::Aggregate(aggregate, frame) => (self.sliding_aggregate)
-                .get_or_insert_with(|| SlidingAggregate::new(aggregate, rows, self.argument_arena))
+            WindowExpr::Aggregate(_, frame) => self
+                .sliding_aggregate
+                .as_mut()
+                .expect("an aggregate has a state")
                 .evaluate_row(index, find_frame(frame, rows, index), arena),
             WindowExpr::VariableFrame { .. } => {
                 Err(tidemark_repr::SqlError::internal("a window frame is not resolved"))

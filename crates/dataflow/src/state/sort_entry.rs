@@ -17,7 +17,12 @@ pub(crate) struct SortEntryPacker {
 
 impl SortEntryPacker {
     pub fn new(order: &[ColumnOrder]) -> Self {
-        Self { order: order.to_vec(), packer: KeyPacker::new() }
+        // A repeated column decides nothing, and would be copied into the key again.
+        let mut columns = std::collections::BTreeSet::new();
+        Self {
+            order: order.iter().filter(|item| columns.insert(item.column)).cloned().collect(),
+            packer: KeyPacker::new(),
+        }
     }
 
     /// Returns the entry of `row`.

@@ -3,7 +3,7 @@
 use tidemark_expr::{Accumulator, AggregateExpr, ColumnOrder, MfpEvaluator, ScalarExpr};
 use tidemark_protocol::peek::{PeekPlan, Reduction};
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::limits::RowCount;
+use tidemark_repr::limits::{RowCount, ValueTotal};
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{
     Arena, Datum, DatumBuffer, Diff, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError,
@@ -264,6 +264,8 @@ impl Aggregation {
         let (mut columns, mut arguments) = (self.columns.take(), self.arguments.take());
         columns.extend(row);
         evaluate_all(&self.group_key, &columns, &self.arena, &mut arguments)?;
+        let mut total = ValueTotal::default();
+        total.add_values(&arguments)?;
         // An unallocated buffer has a dangling pointer, which makes a vectorized `memcmp` very slow.
         let is_global = arguments.is_empty();
         let key = if is_global { &[0][..0] } else { self.key.pack(arguments.iter().copied()) };
@@ -280,6 +282,7 @@ impl Aggregation {
                 continue;
             }
             evaluate_all(&aggregate.arguments, &columns, &self.arena, &mut arguments)?;
+            total.add_values(&arguments)?;
             accumulator.update(&arguments, count);
         }
         self.columns.restore(columns);
@@ -297,7 +300,7 @@ impl Aggregation {
             self.group_row.push_row(group_row);
             self.arena.reset();
             for (aggregate, accumulator) in self.aggregates.iter().zip(accumulators) {
-                self.group_row.push(accumulator.finish(&aggregate.function, &self.arena)?);
+                self.group_row.try_extend([accumulator.finish(&aggregate.function, &self.arena)?])?;
             }
             rows.push(self.group_row.as_row(), 1);
         }

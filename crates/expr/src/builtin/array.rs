@@ -105,16 +105,16 @@ fn join_elements<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 }
 
 /// Splits the first argument at the second, or into characters if that is NULL.
-pub(crate) fn split_by_delimiter<'a>(call: &Call<'a, '_>) -> Option<Vec<Datum<'a>>> {
+pub(crate) fn split_by_delimiter<'a>(call: &Call<'a, '_>) -> Option<impl Iterator<Item = Datum<'a>> + use<'a>> {
     let text = call.get_datum(0).as_text()?;
-    let parts: Vec<&str> = match call.get_datum(1).as_text() {
-        _ if text.is_empty() => Vec::new(),
-        None => text.split_inclusive(|_| true).inspect(|_| charge_rows(1)).collect(),
-        Some("") => vec![text],
-        Some(delimiter) => text.split(delimiter).inspect(|_| charge_rows(1)).collect(),
+    let parts: Box<dyn Iterator<Item = &'a str>> = match call.get_datum(1).as_text() {
+        _ if text.is_empty() => Box::new(std::iter::empty()),
+        None => Box::new(text.split_inclusive(|_| true)),
+        Some("") => Box::new(std::iter::once(text)),
+        Some(delimiter) => Box::new(text.split(delimiter)),
     };
     let null_text = call.get_datum(2).as_text();
-    Some(parts.into_iter().map(|part| (Some(part) != null_text).then_some(part).into()).collect())
+    Some(parts.inspect(|_| charge_rows(1)).map(move |part| (Some(part) != null_text).then_some(part).into()))
 }
 
 fn split_to_array<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {

@@ -201,21 +201,21 @@ fn replace_matches<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
 }
 
 /// Splits the first argument at the matches of the second. Empty matches at either end or directly
-/// after another match do not split.
-pub(crate) fn split_by_regex<'a>(call: &Call<'a, '_>) -> SqlResult<Vec<Datum<'a>>> {
-    let text = call.get_text(0)?;
-    let (mut parts, mut start) = (Vec::new(), 0);
-    for Match { range, .. } in Regex::compile_non_global(call.get_text(1)?, call.get_text_or(2, ""))?.list_matches(text)
-    {
-        if range.end > start && range.start < text.len() {
-            parts.push(Datum::Text(&text[start..range.start]));
-            start = range.end;
-        }
-    }
-    parts.push(Datum::Text(&text[start..]));
-    Ok(parts)
+/// after another match do not split. The parts are not collected, because a list of them can be 24 times as large as the text.
+pub(crate) fn split_by_regex<'a, T>(
+    call: &Call<'a, '_>,
+    consume_parts: impl FnOnce(&mut dyn Iterator<Item = Datum<'a>>) -> SqlResult<T>,
+) -> SqlResult<T> {
+    let (text, regex) = (call.get_text(0)?, Regex::compile_non_global(call.get_text(1)?, call.get_text_or(2, ""))?);
+    let mut start = 0;
+    let separators = regex.list_matches(text).map(|found| Some(found.range)).chain([None]);
+    consume_parts(&mut separators.filter_map(|separator| match separator {
+        Some(range) if range.end <= start || range.start == text.len() => None,
+        Some(range) => Some(Datum::Text(&text[std::mem::replace(&mut start, range.end)..range.start])),
+        None => Some(Datum::Text(&text[start..])),
+    }))
 }
 
 fn split_to_array<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    build_array(split_by_regex(call)?, call.arena)
+    split_by_regex(call, |parts| build_array(parts, call.arena))
 }

@@ -21,6 +21,16 @@ use super::own_index::OwnIndex;
 /// The largest size of the encoded writes of one transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 200 << 20;
 
+/// Fails if writes of `byte_size` bytes exceed the limit of a transaction.
+#[inline]
+pub(super) fn check_write_size(byte_size: usize) -> SqlResult<()> {
+    if byte_size <= MAX_TRANSACTION_BYTES {
+        return Ok(());
+    }
+    let message = format!("the writes of the transaction exceed the limit of {MAX_TRANSACTION_BYTES} bytes");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Split it into several transactions."))
+}
+
 /// The latest own version of each written key. `None` is a deleted row.
 type TableIndex = HashMap<Key, Option<Row>>;
 
@@ -59,11 +69,7 @@ impl WriteBuffer {
     /// Appends the writes of one statement, or none of them if they exceed the size limit.
     pub(super) fn append_writes(&mut self, writes: Vec<PartitionWrites>) -> SqlResult<()> {
         let byte_size = self.byte_size + writes.iter().map(|writes| writes.changes.get_byte_size()).sum::<usize>();
-        if byte_size > MAX_TRANSACTION_BYTES {
-            let message = format!("the writes of the transaction exceed the limit of {MAX_TRANSACTION_BYTES} bytes");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-                .with_hint("Split it into several transactions."));
-        }
+        check_write_size(byte_size)?;
         self.memory.grow_to(byte_size)?;
         writes.into_iter().for_each(|writes| self.push_entry(writes));
         Ok(())

@@ -357,7 +357,7 @@ impl<'a> MutationWriter<'a> {
         if !self.returning.is_empty() {
             let arena = Arena::new();
             let values = self.returning.iter().map(|expression| expression.evaluate(datums, &arena));
-            self.result.returning.push(values.collect::<SqlResult<Row>>()?);
+            self.result.returning.push(Row::try_pack(values)?);
         }
         Ok(())
     }
@@ -417,7 +417,7 @@ impl<'a> MutationWriter<'a> {
         {
             return Ok(None);
         }
-        new_row.iter().map(|expression| expression.evaluate(&datums, &arena)).collect::<SqlResult<Row>>().map(Some)
+        Row::try_pack(new_row.iter().map(|expression| expression.evaluate(&datums, &arena))).map(Some)
     }
 
     /// Returns the rows that `DO UPDATE` would write if it assigns a key column, so that their keys can be read.

@@ -10,6 +10,7 @@ use tidemark_repr::{
     compute_partition,
 };
 
+use super::buffer::check_write_size;
 use crate::StatementContext;
 
 /// The largest size of a row, in which each value counts as at least [`SMALL_VALUE_BYTES`].
@@ -27,6 +28,8 @@ pub(super) struct TableWriter<'a> {
     checks: Vec<Cow<'a, ScalarExpr>>,
     partitions: Vec<RowBatchBuilder>,
     packer: RowPacker,
+    /// The size of the upserted rows, which can be far larger than the statement's input.
+    upserted_bytes: usize,
 }
 
 impl<'a> TableWriter<'a> {
@@ -38,6 +41,7 @@ impl<'a> TableWriter<'a> {
             checks: table.checks.iter().map(|check| context.bind_expression(&check.predicate.expression)).collect(),
             partitions: vec![RowBatchBuilder::new(); item.get_partition_count() as usize],
             packer: RowPacker::new(),
+            upserted_bytes: 0,
         })
     }
 
@@ -70,6 +74,8 @@ impl<'a> TableWriter<'a> {
     pub(super) fn upsert_row(&mut self, row: &RowRef, datums: &[Datum<'_>]) -> SqlResult<()> {
         self.check_row(datums)?;
         check_row_size(row, datums.len())?;
+        self.upserted_bytes += row.as_bytes().len();
+        check_write_size(self.upserted_bytes)?;
         push_change(&mut self.partitions, self.table, datums, row, UPSERT);
         Ok(())
     }

@@ -7,6 +7,7 @@ use tidemark_expr::{
     CastContext, ColumnOrder, FrameBound, Function, JoinKind, ScalarExpr, TableFunction, WindowExpr, WindowFrame,
     is_aggregate, resolve_table_function,
 };
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::function::refuse_aggregate_clauses;
@@ -100,6 +101,7 @@ impl Binder<'_> {
     }
 
     fn bind_window(&mut self, spec: &WindowSpec) -> SqlResult<Window> {
+        check_column_count(spec.partition_by.len() + spec.order_by.len())?;
         let partition_key = self.bind_expressions(&spec.partition_by)?.into_iter().map(|key| key.expression).collect();
         let order = spec.order_by.iter().map(|item| {
             let direction = ColumnOrder { column: 0, descending: item.descending, nulls_first: item.nulls_first };
@@ -212,7 +214,7 @@ impl Binder<'_> {
         // The window whose keys appear first in the query comes last, and one that needs a prefix of the sort of
         // another follows it.
         windows.sort_by_cached_key(|window| {
-            let find_index = |key: &ScalarExpr| keys.iter().position(|other| other == key);
+            let find_index = |key: &ScalarExpr| keys.iter().inspect(|_| charge_rows(1)).position(|other| other == key);
             let partition_key = window.partition_key.iter().map(|key| (find_index(key), false, false));
             let order = window.order.iter().map(|(key, item)| (find_index(key), item.descending, item.nulls_first));
             Reverse(partition_key.chain(order).collect::<Vec<_>>())

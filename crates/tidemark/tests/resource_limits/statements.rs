@@ -105,3 +105,20 @@ async fn fetch_all_adds_no_timestamp_above_its_row_limit() {
         row_count += fetched_count;
     }
 }
+
+#[tokio::test]
+async fn an_upsert_and_a_window_stop_before_they_have_built_all_values() {
+    let (_cluster, client) = start_cluster().await;
+    query_rows(
+        &client,
+        "CREATE TABLE drafts (id int PRIMARY KEY, body text); INSERT INTO drafts SELECT generate_series(1, 30)",
+    )
+    .await;
+    // The last row divides by zero, unless a limit stops the statement earlier.
+    let upsert = "INSERT INTO drafts SELECT generate_series(1, 30)
+        ON CONFLICT (id) DO UPDATE SET body = repeat('d', 10000000 + 0 / (30 - excluded.id))";
+    assert_eq!(query_error(&client, upsert).await.0, "54000");
+    // These arguments have 300 MB.
+    let window = "SELECT count(repeat('w', 3000000 + number)) OVER () FROM generate_series(1, 100) number";
+    assert_eq!(query_error(&client, window).await.0, "53200");
+}

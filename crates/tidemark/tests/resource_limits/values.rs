@@ -116,3 +116,38 @@ async fn no_sum_of_multiplicities_wraps() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn keys_and_rows_that_repeat_a_large_value_are_limited() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1"]));
+    let client = cluster.connect(0).await;
+    query_rows(
+        &client,
+        "CREATE TABLE pages (id int PRIMARY KEY, body text); INSERT INTO pages VALUES (1, repeat('b', 15000000))",
+    )
+    .await;
+    // No suffix is copied until it becomes part of a key or a row.
+    let suffixes = Vec::from_iter((1..=40).map(|start| format!("substr(body, {start})"))).join(", ");
+    let grouping = format!("SELECT count(*) FROM pages GROUP BY {suffixes}");
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW counts AS {grouping}")).await;
+    for sql in [grouping, "TABLE counts".to_owned(), format!("DELETE FROM pages RETURNING {suffixes}")] {
+        let (state, message) = query_error(&client, &sql).await;
+        assert!(state == "54000" && message.contains("row of"), "{sql}: {state} {message}");
+    }
+    query_rows(&client, "UPDATE pages SET body = 'short'").await;
+    wait_until_rows(&client, "TABLE counts", &["1"]).await;
+}
+
+#[tokio::test]
+async fn the_keys_of_a_window_are_limited() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1"]));
+    let client = cluster.connect(0).await;
+    let build_query = |clause, key_count| {
+        let keys = Vec::from_iter((0..key_count).map(|index| format!("number - {index}"))).join(", ");
+        format!("SELECT row_number() OVER ({clause} {keys}) FROM generate_series(1, 1) number")
+    };
+    for clause in ["PARTITION BY", "ORDER BY"] {
+        assert_eq!(query_rows(&client, &build_query(clause, 1600)).await, ["1"]);
+        assert_eq!(query_error(&client, &build_query(clause, 1601)).await.0, "54000");
+    }
+}
