@@ -10,11 +10,10 @@ uncorrelated copy was shared. A worker's aggregation and the executor's join eva
 
 **Fix.** A correlated volatile input is marked `Shared`, and becomes one `Let` under the domain of its subquery. Volatile keys and arguments are computed
 before the grouping sets. `IN` over such a subquery counts its true and NULL comparisons in one pass. A volatile key that names its own select item is
-separate. A volatile aggregation stays in the frontend, and a join with a volatile condition splits the copies of both inputs.
+separate. A volatile aggregation stays in the frontend, and a join with a volatile condition splits the copies of both inputs. A `FULL JOIN`
+with one finds its unmatched right rows by an identifier, instead of by a second evaluation.
 
 **Rejected.** 0A000 for each of these, because sampling with `random()` is ordinary SQL.
-
-**Not covered.** A `FULL JOIN` evaluates a volatile condition a second time to find the unmatched right rows.
 
 **Cost.** An aggregation with a volatile expression sends its input rows to the frontend.
 

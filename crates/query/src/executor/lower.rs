@@ -7,8 +7,10 @@
 use std::collections::HashMap;
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{AggregateExpr, ContextValue, Finishing, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
-use tidemark_repr::{SqlError, SqlResult};
+use tidemark_expr::{
+    AggregateExpr, ContextValue, Finishing, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr, resolve_function,
+};
+use tidemark_repr::{SqlError, SqlResult, TimeZone};
 use tidemark_sql::optimizer::scalar::remap_columns;
 use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT};
 
@@ -314,13 +316,26 @@ impl Lowering<'_> {
         let left = Stream::new(self.lower_to_slot(left, &Hints::default())?, left_arity);
         let right = Stream::new(self.lower_to_slot(right, &Hints::default())?, right_arity);
         let positions: Vec<usize> = (right_arity..right_arity + left_arity).chain(0..right_arity).collect();
-        let swapped_keys: Vec<JoinKey> = keys.iter().cloned().map(tidemark_sql::optimizer::swap_key).collect();
-        let swap_predicate = |predicate: &ScalarExpr| remap_columns(predicate.clone(), |column| positions[column]);
-        let swapped_residual: Vec<ScalarExpr> = residual.iter().map(swap_predicate).collect();
-        let unmatched = right.clone().join(JoinKind::Anti, left.clone(), &swapped_keys, &swapped_residual);
+        let (joined, unmatched) = if residual.iter().any(ScalarExpr::is_volatile) {
+            // A second evaluation would match other rows, so each right row gets an identifier that the join outputs.
+            let row_id =
+                ScalarExpr::new_call(resolve_function("gen_random_uuid", &[], TimeZone::UTC)?.function, Vec::new());
+            let right = self.restart_stream(right.split_copies_if(true).map(&[row_id]));
+            let joined =
+                self.restart_stream(left.split_copies_if(true).join(JoinKind::Left, right.clone(), keys, residual));
+            let [own_id, joined_id] = [right_arity, left_arity + right_arity].map(ScalarExpr::Column);
+            let key = JoinKey { left: own_id, right: joined_id, nulls_equal: false };
+            let unmatched = right.join(JoinKind::Anti, joined.clone(), &[key], &[]);
+            (joined.project(0..left_arity + right_arity), unmatched.project(0..right_arity))
+        } else {
+            let swapped_keys: Vec<JoinKey> = keys.iter().cloned().map(tidemark_sql::optimizer::swap_key).collect();
+            let swap_predicate = |predicate: &ScalarExpr| remap_columns(predicate.clone(), |column| positions[column]);
+            let swapped_residual: Vec<ScalarExpr> = residual.iter().map(swap_predicate).collect();
+            let unmatched = right.clone().join(JoinKind::Anti, left.clone(), &swapped_keys, &swapped_residual);
+            (left.join(JoinKind::Left, right, keys, residual), unmatched)
+        };
         let unmatched = unmatched.map(&vec![ScalarExpr::new_null(); left_arity]).project(positions);
-        let inputs =
-            [left.join(JoinKind::Left, right, keys, residual), unmatched].map(|stream| self.materialize_stream(stream));
+        let inputs = [joined, unmatched].map(|stream| self.materialize_stream(stream));
         let slot = self.concatenate_slots(inputs.to_vec());
         Ok(Stream::new(slot, left_arity + right_arity))
     }

@@ -13,4 +13,5 @@ SELECT count(DISTINCT u) FROM (SELECT max(gen_random_uuid()::text || 1 / (id - 1
 SELECT count(*) FROM (SELECT gen_random_uuid() a, gen_random_uuid() b FROM t GROUP BY a, b) s WHERE a = b;
 SELECT count(*) FROM t o WHERE id NOT IN (SELECT CASE WHEN random() < 0.5 THEN i.id END FROM t i WHERE i.id = o.id);
 SELECT count(*) FILTER (WHERE NOT is_member) FROM (SELECT id IN (SELECT CASE WHEN random() < 0.5 THEN o.id END) is_member FROM t o) s;
+SELECT count(a.id), count(DISTINCT a.id), count(b.id), count(DISTINCT b.id) FROM t a FULL JOIN t b ON a.id = b.id AND random() < 0.5;
 SELECT count(*) FROM t o WHERE id NOT IN (SELECT i.id + 1 FROM t i WHERE i.id = o.id AND random() < 2);
