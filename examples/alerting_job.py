@@ -84,7 +84,7 @@ def run_job(url: str) -> None:
                     failure_count = 0
                     print(f"stored {len(alerts)} alerts", flush=True)
         # Error 72000, a checkpoint older than the history, is not among these: it needs an operator.
-        except (psycopg.OperationalError, CheckpointMoved) as error:
+        except (psycopg.OperationalError, psycopg.errors.IdleInTransactionSessionTimeout, CheckpointMoved) as error:
             failure_count += 1
             if failure_count == MAX_ATTEMPT_COUNT:
                 raise

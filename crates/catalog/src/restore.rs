@@ -38,6 +38,9 @@ pub(crate) struct RestoreState {
     /// rows. A later backup copies that history, so its restore inherits the intervals.
     #[serde(default)]
     intervals: Vec<Range<Timestamp>>,
+    /// The default cluster of the last backup. The target's clusters are numbered in the order in which its workers started.
+    #[serde(default)]
+    default_cluster: Option<ClusterId>,
 }
 
 impl Catalog {
@@ -45,7 +48,21 @@ impl Catalog {
     pub fn build_restore_start(&self) -> RestoreStep {
         let mut source = Self { items: BTreeMap::new(), indexes: BTreeMap::new(), ..self.clone() };
         source.schemas.values_mut().for_each(|schema| Arc::make_mut(schema).items.clear());
+        source.restores.default_cluster = self.get_default_cluster().map(|cluster| cluster.id);
         RestoreStep::Start(source.into())
+    }
+
+    /// Returns the cluster of a materialized view that names none: that of the last backup, or else the oldest.
+    pub fn get_default_cluster(&self) -> Option<&Cluster> {
+        self.restores.default_cluster.and_then(|id| self.clusters.get(&id)).or_else(|| self.clusters.values().next())
+    }
+
+    /// Fails with 55000 if the last restore has finished, so that an earlier run of it writes nothing more.
+    pub fn check_restore_not_finished(&self) -> SqlResult<()> {
+        if self.is_restored() && self.restores.incomplete_backup.is_none() {
+            return Err(build_finished_error());
+        }
+        Ok(())
     }
 
     /// Returns whether a backup was ever restored into this catalog.
@@ -79,7 +96,7 @@ impl Catalog {
         if self.restores.incomplete_backup != Some(backup_timestamp) {
             self.check_no_restore()?;
             let RestoreStep::Start(source) = step else {
-                return Err(build_state_error("another process has finished the restore".into()));
+                return Err(build_finished_error());
             };
             self.check_empty()?;
             self.adopt_containers(source, backup_timestamp)?;
@@ -123,6 +140,7 @@ impl Catalog {
                 count: self.restores.count + 1,
                 first_new_item_id: source.next_item_id + used_id_count,
                 intervals: source.restores.intervals.clone(),
+                default_cluster: None,
             },
             schemas: source.schemas.clone(),
             roles: source.roles.clone(),
@@ -140,6 +158,10 @@ impl Catalog {
                 None => next.create_cluster(name, *replication_factor)?,
             }
         }
+        let default_cluster = source.restores.default_cluster.and_then(|id| source.clusters.get(&id));
+        let adopted =
+            next.clusters.values().find(|cluster| default_cluster.is_some_and(|old| old.name == cluster.name));
+        next.restores.default_cluster = adopted.map(|cluster| cluster.id);
         *self = next;
         Ok(())
     }
@@ -162,6 +184,10 @@ fn set_id_offset(item: &mut Item, id_offset: u32) {
             });
         }
     }
+}
+
+fn build_finished_error() -> SqlError {
+    build_state_error("another process has finished the restore".into())
 }
 
 fn build_state_error(message: String) -> SqlError {

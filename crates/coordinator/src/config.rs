@@ -39,8 +39,8 @@ pub struct Config {
     /// The number of replicas of a new log.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     pub log_replicas: u8,
-    /// No cut gets an earlier timestamp.
-    #[arg(long, default_value_t = 0)]
+    /// No cut gets an earlier timestamp, in milliseconds since 1970.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=crate::term::MAX_REQUESTED_TIMESTAMP))]
     pub min_timestamp: u64,
     /// For fault tests: a file with a signed number of milliseconds to add to the wall clock.
     #[arg(long, hide = true)]

@@ -25,7 +25,7 @@ const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// DDL waits this long for the stages of its views, which usually take a millisecond. Later ones are a second generation.
 const MAX_PLANNING_WAIT_MS: u64 = 1_000;
 /// The start of the year 3000. A greater value is most likely in another unit than milliseconds.
-const MAX_REQUESTED_TIMESTAMP: Timestamp = 32_503_680_000_000;
+pub(crate) const MAX_REQUESTED_TIMESTAMP: Timestamp = 32_503_680_000_000;
 
 pub(crate) struct LeaderTerm {
     coordinator: Arc<Coordinator>,

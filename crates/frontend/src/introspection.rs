@@ -58,6 +58,7 @@ pub async fn build_runtime_rows(
     let mut builder = RelationBuilder {
         frontend,
         catalog,
+        user,
         metadata: &frontend.node.control.get_metadata(),
         columns,
         rows: Vec::new(),
@@ -66,7 +67,7 @@ pub async fn build_runtime_rows(
         "tidemark.nodes" => builder.push_nodes().await?,
         "tidemark.frontiers" => builder.push_frontiers().await,
         "tidemark.placements" => builder.push_placements().await,
-        "tidemark.view_statistics" => builder.push_view_statistics(user).await?,
+        "tidemark.view_statistics" => builder.push_view_statistics().await?,
         "tidemark.archives" => builder.push_archives().await?,
         "tidemark.holds" => builder.push_holds().await?,
         "tidemark.memory" => builder.push_memory_usage().await,
@@ -93,6 +94,7 @@ pub async fn build_runtime_rows(
 struct RelationBuilder<'a> {
     frontend: &'a Frontend,
     catalog: &'a Catalog,
+    user: &'a RoleIdentity,
     metadata: &'a Metadata,
     columns: Vec<Column>,
     rows: Vec<Row>,
@@ -104,6 +106,18 @@ impl RelationBuilder<'_> {
         let find_value =
             |column: &Column| values.iter().find(|(name, _)| *name == column.name).map_or(Datum::Null, |value| value.1);
         self.rows.push(self.columns.iter().map(find_value).collect());
+    }
+
+    /// Returns whether the role may now read the rows of `id`, and so know their number and size.
+    fn may_read_rows(&self, id: CollectionId) -> bool {
+        let privileges = [(id, Privilege::Select)].into_iter().collect();
+        let catalog = &self.metadata.catalog;
+        catalog.get_item(id).is_some() && catalog.check_required_privileges(self.user, &privileges).is_ok()
+    }
+
+    /// Returns whether the role may also read all tables below `id`. A view's state and work depend on the rows that it hides.
+    fn may_read_inputs(&self, id: CollectionId) -> bool {
+        self.may_read_rows(id) && self.metadata.catalog.list_hidden_tables(&self.user.name, id).is_empty()
     }
 
     async fn describe_cluster(&self) -> SqlResult<ClusterDescription> {
@@ -162,7 +176,7 @@ impl RelationBuilder<'_> {
                     ("upper", convert_integer(Some(upper))),
                     ("lag_ms", convert_integer(Some((published + 1).saturating_sub(upper)))),
                     ("is_lagging", Datum::Bool(estimate.upper.max(upper) <= published)),
-                    ("history_bytes", convert_integer(Some(history_bytes))),
+                    ("history_bytes", convert_integer(self.may_read_inputs(item.id).then_some(history_bytes))),
                 ]);
             }
         }
@@ -201,7 +215,7 @@ impl RelationBuilder<'_> {
                 ("since", convert_integer(Some(status.since))),
                 ("upper", convert_integer(Some(status.upper))),
                 ("gap_count", convert_integer(Some(status.gap_count))),
-                ("file_bytes", convert_integer(Some(status.byte_count))),
+                ("file_bytes", convert_integer(self.may_read_inputs(item.id).then_some(status.byte_count))),
                 ("is_truncated", Datum::Bool(status.is_truncated)),
             ]);
         }
@@ -232,19 +246,19 @@ impl RelationBuilder<'_> {
         for (node_name, usages) in self.frontend.workers.fetch_memory_usage().await {
             for usage in usages {
                 let name = usage.collection.and_then(|id| self.catalog.get_item(id)).map(|item| &item.name);
+                let is_visible = usage.collection.filter(|_| name.is_some()).is_none_or(|id| self.may_read_inputs(id));
                 self.push_row(&[
                     ("node", Datum::Text(&node_name)),
                     ("kind", Datum::Text(usage.kind.get_name())),
                     ("name", convert_text(name.map(|name| name.item.as_str()))),
                     ("schema", convert_text(name.map(|name| name.schema.as_str()))),
-                    ("bytes", convert_integer(Some(usage.byte_count))),
+                    ("bytes", convert_integer(is_visible.then_some(usage.byte_count))),
                 ]);
             }
         }
     }
 
-    /// An error can quote a row, so only a role that may read the view sees it.
-    async fn push_view_statistics(&mut self, user: &RoleIdentity) -> SqlResult<()> {
+    async fn push_view_statistics(&mut self) -> SqlResult<()> {
         let (views, replicas) = tokio::join!(self.frontend.node.control.fetch_view_statistics(), self.fetch_replicas());
         let (catalog, metadata) = (self.catalog, self.metadata);
         let count_rows = |partition: PartitionId| {
@@ -253,19 +267,22 @@ impl RelationBuilder<'_> {
         };
         for (id, statistics) in views.map_err(report_silent_leader)? {
             let (Some(item), Some(layout)) = (catalog.get_item(id), metadata.layouts.get(&id)) else { continue };
-            let error = statistics
-                .error
-                .as_deref()
-                .filter(|_| catalog.check_item_privilege(&user.name, item, Privilege::Select).is_ok());
+            let (may_read_rows, may_read_inputs) = (self.may_read_rows(id), self.may_read_inputs(id));
+            let row_count = metadata.list_partitions(id).map(count_rows).sum::<Option<u64>>().filter(|_| may_read_rows);
+            let error = statistics.error.as_deref().filter(|_| may_read_rows).map(|error| match may_read_inputs {
+                true => error,
+                false => "the view fails; its error can quote a table that this role may not read",
+            });
+            let convert_statistic = |value| convert_integer(may_read_inputs.then_some(value));
             self.push_row(&[
                 ("name", Datum::Text(&item.name.item)),
                 ("schema", Datum::Text(&item.name.schema)),
                 ("partitions", Datum::Int(layout.get_current().get_range_count().into())),
-                ("row_count", convert_integer(metadata.list_partitions(id).map(count_rows).sum())),
-                ("state_bytes", convert_integer(Some(statistics.state_bytes))),
-                ("cpu_seconds", Datum::Float(statistics.cpu_us as f64 / 1e6)),
-                ("input_changes", convert_integer(Some(statistics.input_change_count))),
-                ("paced_ms", convert_integer(Some(statistics.paced_us / 1000))),
+                ("row_count", convert_integer(row_count)),
+                ("state_bytes", convert_statistic(statistics.state_bytes)),
+                ("cpu_seconds", may_read_inputs.then_some(Datum::Float(statistics.cpu_us as f64 / 1e6)).into()),
+                ("input_changes", convert_statistic(statistics.input_change_count)),
+                ("paced_ms", convert_statistic(statistics.paced_us / 1000)),
                 ("error", convert_text(error)),
             ]);
         }

@@ -34,12 +34,13 @@ pub(crate) struct BoundQuery {
 }
 
 impl ClockPlan {
-    /// Returns `None` if the unoptimized `relation`, sorted by `order`, at most passes the value of `mz_now()` on.
-    pub fn new(relation: &RelationExpr, order: &[ColumnOrder], catalog: &Catalog) -> Option<Arc<Self>> {
+    /// Returns `None` if the unoptimized `relation`, followed by `finishing`, at most passes the value of `mz_now()` on.
+    pub fn new(relation: &RelationExpr, finishing: &Finishing, catalog: &Catalog) -> Option<Arc<Self>> {
         let mut analysis = Analysis::default();
         let columns = analysis.find_clock_columns(relation);
         let bound_queries = OnceLock::new();
-        if order.iter().any(|item| columns.contains(&item.column)) {
+        let has_clock_limit = finishing.limit.iter().chain(&finishing.offset).any(uses_mz_now);
+        if has_clock_limit || finishing.order.iter().any(|item| columns.contains(&item.column)) {
             analysis.has_opaque_use = true;
             bound_queries.get_or_init(|| analysis.check_uses().map(|()| Vec::new()));
         }
@@ -57,6 +58,11 @@ impl ClockPlan {
             }
         });
         Some(Arc::new(Self { relation: relation.clone(), context_values, bound_queries }))
+    }
+
+    /// Returns the collections that the query names.
+    pub fn list_collections(&self) -> BTreeSet<CollectionId> {
+        self.relation.list_collections()
     }
 
     /// Returns one query for each comparison.
@@ -87,9 +93,7 @@ impl ClockPlan {
 }
 
 /// Returns the comparisons with `mz_now()` in `scalars`. It fails for a condition whose breakpoints are unknown.
-pub(crate) fn list_clock_comparisons<'a>(
-    scalars: impl Iterator<Item = &'a ScalarExpr>,
-) -> SqlResult<Vec<ClockComparison>> {
+pub fn list_clock_comparisons<'a>(scalars: impl Iterator<Item = &'a ScalarExpr>) -> SqlResult<Vec<ClockComparison>> {
     let (mut analysis, mut comparisons) = (Analysis::default(), Vec::new());
     for scalar in scalars {
         analysis.inspect_scalar(scalar, &ClockColumns::new(), &mut comparisons);

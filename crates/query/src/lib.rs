@@ -15,6 +15,7 @@ mod transaction;
 mod view_definition;
 mod written_views;
 
+pub use clock_plan::list_clock_comparisons;
 pub use cluster::{ClusterSource, SessionPrefetch};
 pub use explain::explain_plan;
 pub use prepared::PreparedQuery;

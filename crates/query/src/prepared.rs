@@ -75,7 +75,7 @@ impl PreparedQuery {
             });
         }
         let relation = relation.project(columns);
-        let clock_plan = ClockPlan::new(&relation, &finishing.order, catalog);
+        let clock_plan = ClockPlan::new(&relation, &finishing, catalog);
         let gated_plan = gate_subqueries(&relation)
             .map(|plan| Arc::new(FallbackPlan { is_optimized: false, ..FallbackPlan::new(plan, &finishing, None) }));
         let query = Self::from_optimized(optimize(relation, catalog), finishing, catalog)?;

@@ -20,12 +20,14 @@ mod monitoring;
 mod node;
 mod runtime;
 mod status;
+mod terminal;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the simulator does not run it")]
 mod up;
 
 use clap::Parser;
 pub use node::{RestartRequired, fetch_identity};
 pub use runtime::run_with_large_stack;
+pub use terminal::print_message;
 
 /// A distributed streaming SQL database on the PostgreSQL wire protocol.
 #[derive(Parser)]

@@ -19,7 +19,7 @@ fn main() -> ExitCode {
                 let Err(cause) = restart_program();
                 tracing::error!(%cause, "cannot restart the program");
             }
-            anstream::eprintln!("error: {error:#}");
+            tidemark::print_message("error", format_args!("{error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -78,5 +78,6 @@ pub fn print_table(title: &str, header: &[&str], rows: Vec<Vec<String>>) {
     if rows.is_empty() {
         return println!("\n{title}: none");
     }
+    let rows = rows.iter().map(|row| row.iter().map(|cell| crate::terminal::escape_control_characters(cell)));
     println!("\n{title}\n{}", Table::new().load_preset(presets::NOTHING).set_header(header).add_rows(rows).trim_fmt());
 }

@@ -160,6 +160,27 @@ async fn feed_loader_stores_each_row_once_despite_crashes_and_a_second_loader() 
 
 #[tokio::test]
 #[ignore = "needs tests/clients/run"]
+async fn feed_loader_follows_the_header_and_the_dates_and_refuses_another_file() {
+    let cluster = TestCluster::start_small();
+    let path = cluster.get_directory().join("scans.csv");
+    let is_loaded = |text: &str| {
+        std::fs::write(&path, text).unwrap();
+        let arguments = [&cluster.get_url(0), path.to_str().unwrap(), "--batch-size=1"];
+        ExampleProcess::start("feed_loader.py", &arguments).0.wait().unwrap().success()
+    };
+    let first_file = "Site,scanned_at,shipment_id\n7,02/03/2024,1\n8,02/28/2024,2\n";
+    assert!(is_loaded(first_file));
+    assert!(!is_loaded("site,scanned_at,shipment_id\n7,2024-05-01,3\n7,2024-05-01,4\n7,2024-05-01,5\n"));
+    assert!(is_loaded(&format!("{first_file}9,03/01/2024,6\n")));
+    let sql = "SELECT shipment_id, site, scanned_at::date FROM scans ORDER BY 1";
+    assert_eq!(
+        query_rows(&cluster.connect(0).await, sql).await,
+        ["1|7|2024-02-03", "2|8|2024-02-28", "6|9|2024-03-01"]
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs tests/clients/run"]
 async fn alerting_job_records_each_alert_once_across_restarts() {
     let cluster = TestCluster::start_small();
     let (client, url) = (cluster.connect(0).await, cluster.get_url(0));

@@ -220,9 +220,11 @@ impl HistoryServer {
         extent: Option<Extent>,
     ) -> Result<Option<u64>, Refusal> {
         // With older metadata, the worker would delete the file.
-        if !host.cluster.get_metadata().is_archiver(host.cluster.node_id, archive) {
+        let metadata = host.cluster.get_metadata();
+        if !metadata.is_archiver(host.cluster.node_id, archive) {
             return Err(Refusal::Unavailable);
         }
+        metadata.catalog.check_restore_not_finished().map_err(Refusal::Failed)?;
         let writer = match cursor.map(|cursor| self.remove_cursor(cursor)).transpose()? {
             Some(Cursor::File(writer)) => Some(*writer),
             Some(Cursor::Scan(..) | Cursor::Snapshot(..)) => return Err(Refusal::Unavailable),

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use tidemark_catalog::{Catalog, CatalogOp, RestoreStep};
 use tidemark_client::{HistoryClient, HistorySource, StreamClient, StreamError};
 use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, upload_file};
 use tidemark_protocol::stream::{StreamSource, StreamStart};
@@ -43,6 +44,26 @@ async fn comparisons_of_an_archive_that_starts_after_its_since_add_no_snapshot()
         assert!(copier.copy_missing_times(AS_OF..timestamp + 1).await.unwrap());
         assert_eq!((copier.get_upper(), count_snapshots(directory.path())), (timestamp + 1, 1));
     }
+}
+
+#[tokio::test]
+async fn no_file_is_uploaded_after_a_restore_has_finished() {
+    let deployment = Deployment::start().await;
+    for step in [Catalog::default().build_restore_start(), RestoreStep::Finish] {
+        deployment.apply_operation(CatalogOp::Restore { backup_timestamp: 1, step });
+    }
+    let (worker, _archiver) = (deployment.start_worker(1).await, deployment.start_worker(2).await);
+    let view = deployment.create_view("totals", &[1]);
+    deployment.retain_history(view, &[2], AS_OF);
+    let hosted = worker.host.create_partition(view, vec![0], 150);
+    rewrite_rows(&hosted, 150, 5);
+    let (client, directory) = (HistoryClient::new(deployment.client_view.clone()), tempfile::tempdir().unwrap());
+    let files = HistoryDirectory::open(directory.path().into(), false, u64::MAX).unwrap();
+    assert!(ArchiveCopier::new(client.clone(), files, view).copy_missing_times(AS_OF..151).await.unwrap());
+    let path = list_files(directory.path()).next().unwrap();
+    let file = Arc::new(HistoryFile::load_description(path).unwrap().unwrap());
+    let error = upload_file(&client, HistorySource::new(NodeId(2), view), file).await.unwrap_err();
+    assert!(format!("{error:#}").contains("has finished the restore"), "{error:#}");
 }
 
 #[tokio::test]

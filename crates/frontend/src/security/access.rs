@@ -106,6 +106,16 @@ impl ReadAccess {
         if let Some(item) = self.items.iter().find(|item| catalog.get_item(item.id).is_none()) {
             return Err(SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item)));
         }
+        // The plan has a barrier only around the views whose tables were hidden when it was bound.
+        let needs_new_barrier = |item: &&Arc<Item>| {
+            let was_hidden = self.checked_catalog.list_hidden_tables(&self.user.name, item.id);
+            !item.is_collection()
+                && catalog.list_hidden_tables(&self.user.name, item.id).iter().any(|table| !was_hidden.contains(table))
+        };
+        if let Some(view) = self.items.iter().find(needs_new_barrier) {
+            let message = format!("the subscription's role may no longer read a table of view \"{}\"", view.name.item);
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription."));
+        }
         if self.checked_metadata_version != Some(version - 1)
             && self.checked_catalog.may_have_interrupted_access(catalog, &self.user.name, &self.privileges)
         {

@@ -29,8 +29,9 @@ pub fn redact_error(
             || catalog.get_item(id).is_none()
             || !catalog.list_hidden_tables(&user.name, id).is_empty()
     };
-    let Some((id, _)) = required.iter().find(|(id, privilege)| *privilege == Privilege::Select && hides_data(*id))
-    else {
+    // An update evaluates the table's constraints on the stored values of the columns that it keeps.
+    let reads_rows = |privilege| matches!(privilege, Privilege::Select | Privilege::Update);
+    let Some((id, _)) = required.iter().find(|(id, privilege)| reads_rows(*privilege) && hides_data(*id)) else {
         return error;
     };
     let name = crate::introspection::format_collection_name(catalog, *id);
@@ -42,8 +43,8 @@ pub fn redact_error(
 /// Returns whether an error with `state` can come from evaluating an expression on a stored row.
 fn can_quote_inputs(state: SqlState) -> bool {
     // These classes concern the connection, a row that the statement itself writes, the transaction, resources,
-    // limits, the deployment, interruptions and the snapshot.
-    const INPUT_FREE_CLASSES: [&[u8]; 9] = [b"08", b"23", b"25", b"40", b"53", b"54", b"55", b"57", b"72"];
+    // the deployment, interruptions and the snapshot.
+    const INPUT_FREE_CLASSES: [&[u8]; 8] = [b"08", b"23", b"25", b"40", b"53", b"55", b"57", b"72"];
     !INPUT_FREE_CLASSES.contains(&&state.0[..2])
         && !matches!(state, SqlState::INSUFFICIENT_PRIVILEGE | SqlState::UNDEFINED_TABLE)
 }
@@ -55,6 +56,7 @@ fn describe_state(state: SqlState) -> &'static str {
         SqlState::INVALID_TEXT_REPRESENTATION | SqlState::INVALID_DATETIME_FORMAT => "invalid input syntax",
         SqlState::NUMERIC_VALUE_OUT_OF_RANGE | SqlState::DATETIME_FIELD_OVERFLOW => "value out of range",
         SqlState::STRING_DATA_RIGHT_TRUNCATION => "value too long",
+        SqlState::PROGRAM_LIMIT_EXCEEDED => "a value or the statement exceeds a limit",
         SqlState::FEATURE_NOT_SUPPORTED => "an operation is not supported",
         SqlState::INTERNAL_ERROR => "internal error",
         _ => "an expression cannot be evaluated",

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::{Context, ContextValue, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::DeploymentIdentity;
@@ -73,20 +74,30 @@ impl Context for SessionContext<'_> {
 }
 
 impl Session {
-    /// Evaluates an expression that reads no column, to a row of one column.
+    /// Gets the value of `mz_now()` for [`Self::evaluate_constant`], if it `is_needed`.
+    pub(super) async fn fetch_clock(&mut self, is_needed: bool) -> SqlResult<()> {
+        if is_needed && self.transaction.snapshot.is_none() {
+            Box::pin(self.ask_oracle()).await?;
+        }
+        Ok(())
+    }
+
+    /// Evaluates an expression that reads no column, to a row of one column. Call [`Self::fetch_clock`] first.
     pub(super) fn evaluate_constant(&self, expression: &ScalarExpr, parameters: &Row) -> SqlResult<Row> {
-        let published = self.frontend.node.control.get_published().timestamp;
-        let timestamp = self.transaction.snapshot.as_ref().map_or(published, |snapshot| snapshot.timestamp);
+        let context = match self.transaction.snapshot.as_ref().or_else(|| self.find_oracle_answer()) {
+            Some(snapshot) => borrow_context!(self, snapshot.timestamp),
+            None => SessionContext { timestamp: None, ..borrow_context!(self, 0) },
+        };
         let mut expression = expression.clone();
         self.connection.run_interruptibly(|| {
-            expression.bind(&parameters.unpack(), &borrow_context!(self, timestamp));
+            expression.bind(&parameters.unpack(), &context);
             Ok(Row::pack([expression.evaluate(&[], &Arena::new())?]))
         })?
     }
 
     /// Evaluates the optional `AS OF` or `UP TO` clause called `clause`.
-    pub(super) fn evaluate_timestamp(
-        &self,
+    pub(super) async fn evaluate_timestamp(
+        &mut self,
         expression: Option<&ScalarExpr>,
         parameters: &Row,
         clause: &str,
@@ -94,6 +105,7 @@ impl Session {
         let Some(expression) = expression else {
             return Ok(None);
         };
+        self.fetch_clock(uses_mz_now(expression)).await?;
         let value = self.evaluate_constant(expression, parameters)?;
         match value.get_datum(0) {
             Datum::Int(timestamp @ 0..) => Ok(Some(timestamp as Timestamp)),

@@ -83,6 +83,14 @@ impl Session {
     /// Runs a statement. Returns its rows, or `None` if it has sent its whole response.
     async fn start_statement(&mut self, portal: &mut Portal, position: Position) -> SqlResult<Option<RowSource>> {
         if let Action::Execute { name, arguments } = &portal.prepared.compiled.action {
+            // The statement can run again at another timestamp, and only the results of its arguments reach it.
+            if !tidemark_query::list_clock_comparisons(arguments.iter().map(|(expression, _)| expression))
+                .is_ok_and(|found| found.is_empty())
+            {
+                return Err(SqlError::unsupported("a condition on mz_now() in an argument of EXECUTE"));
+            }
+            let needs_clock = arguments.iter().any(|(expression, _)| tidemark_expr::clock::uses_mz_now(expression));
+            self.fetch_clock(needs_clock).await?;
             (portal.prepared, portal.parameters) =
                 self.run_computation(|session| session.bind_arguments(name, arguments, &portal.parameters)).await??;
             if self.needs_revocation_check() {

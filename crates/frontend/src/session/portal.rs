@@ -32,6 +32,8 @@ pub struct Portal {
     pub state: PortalState,
     /// Covers `parameters` once the portal belongs to a session.
     memory: MemoryReservation,
+    /// The number of portals that the session had opened before this one.
+    sequence_number: u64,
 }
 
 /// The progress of a [`Portal`].
@@ -47,7 +49,14 @@ pub enum PortalState {
 impl Portal {
     /// Creates a portal that has not started.
     pub fn new(prepared: Arc<Prepared>, parameters: Row, formats: Formats) -> Self {
-        Self { prepared, parameters, formats, state: PortalState::Unstarted, memory: MemoryReservation::default() }
+        Self {
+            prepared,
+            parameters,
+            formats,
+            state: PortalState::Unstarted,
+            memory: MemoryReservation::default(),
+            sequence_number: 0,
+        }
     }
 
     /// Returns whether the portal has a query without side effects that has not run.
@@ -99,6 +108,7 @@ impl RowSource {
 pub struct Portals {
     unnamed: Option<Portal>,
     named: tidemark_repr::hash::HashMap<String, Portal>,
+    opened_count: u64,
 }
 
 impl Portals {
@@ -124,7 +134,7 @@ impl Portals {
     }
 
     /// Adds a portal. Only the unnamed one can be replaced.
-    pub fn insert_portal(&mut self, name: &str, portal: Portal) -> SqlResult<()> {
+    pub fn insert_portal(&mut self, name: &str, mut portal: Portal) -> SqlResult<()> {
         if !name.is_empty() && self.named.contains_key(name) {
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
@@ -135,13 +145,15 @@ impl Portals {
             self.unnamed = None;
         }
         portal.memory.grow_to(portal.parameters.get_heap_size())?;
+        portal.sequence_number = self.opened_count;
+        self.opened_count += 1;
         self.restore_portal(name, portal);
         Ok(())
     }
 
-    /// Returns the names of the named portals.
-    pub fn list_names(&self) -> Vec<String> {
-        self.named.keys().cloned().collect()
+    /// Returns the number of portals that the session has opened so far.
+    pub fn get_opened_count(&self) -> u64 {
+        self.opened_count
     }
 
     /// Returns the name of a query that has been bound and has not run.
@@ -151,9 +163,9 @@ impl Portals {
         portals.find(|(_, portal)| portal.is_unstarted_query()).map(|(name, _)| name)
     }
 
-    /// Closes the named portals other than `names`.
-    pub fn retain_named(&mut self, names: &[String]) {
-        self.named.retain(|name, _| names.contains(name));
+    /// Closes the named portals that were opened after the first `opened_count`.
+    pub fn close_later_portals(&mut self, opened_count: u64) {
+        self.named.retain(|_, portal| portal.sequence_number < opened_count);
     }
 
     /// Closes all portals.

@@ -135,7 +135,8 @@ impl Session {
     }
 
     async fn run_select(&mut self, prepared: &Prepared, select: &Select, parameters: &Row) -> SqlResult<Vec<Row>> {
-        let (snapshot, _hold, scope) = match self.evaluate_timestamp(select.as_of.as_ref(), parameters, "AS OF")? {
+        let (snapshot, _hold, scope) = match self.evaluate_timestamp(select.as_of.as_ref(), parameters, "AS OF").await?
+        {
             Some(as_of) => {
                 let (snapshot, hold) = self.select_historical_snapshot(prepared, Some(as_of)).await?;
                 (snapshot, Some(hold), ReadScope::Historical)
@@ -207,8 +208,8 @@ impl Session {
         plan: &SubscribePlan,
         parameters: &Row,
     ) -> SqlResult<Box<Subscription>> {
-        let as_of = self.evaluate_timestamp(plan.as_of.as_ref(), parameters, "AS OF")?;
-        let up_to = self.evaluate_timestamp(plan.up_to.as_ref(), parameters, "UP TO")?;
+        let as_of = self.evaluate_timestamp(plan.as_of.as_ref(), parameters, "AS OF").await?;
+        let up_to = self.evaluate_timestamp(plan.up_to.as_ref(), parameters, "UP TO").await?;
         // This check precedes the wait for `as_of`, which another deployment's timestamp can make long.
         let deployment = plan.deployment.as_ref().map(|name| self.evaluate_constant(name, parameters)).transpose()?;
         let deployment = deployment.as_ref().and_then(|row| row.get_datum(0).as_text());

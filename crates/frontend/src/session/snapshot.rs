@@ -304,7 +304,7 @@ impl Session {
 
     /// Returns the text of `EXPLAIN TIMESTAMP`. It pins no snapshot and waits for no input.
     pub(super) async fn explain_timestamp(&mut self, select: &Select, parameters: &Row) -> SqlResult<String> {
-        let as_of = self.evaluate_timestamp(select.as_of.as_ref(), parameters, "AS OF")?;
+        let as_of = self.evaluate_timestamp(select.as_of.as_ref(), parameters, "AS OF").await?;
         let collections = select.query.get_collections().iter().copied().collect();
         let request = TimestampRequest { isolation: self.settings.isolation, as_of, collections: &collections };
         let Decision { oracle_answer, floor, inputs, result } = self.decide_timestamp(&request).await?;

@@ -33,7 +33,7 @@ struct Savepoint {
     name: String,
     settings: SettingsSnapshot,
     pending_ddl: Option<PendingDdl>,
-    portal_names: Vec<String>,
+    opened_portal_count: u64,
     has_written: bool,
     /// As in PostgreSQL, both `RELEASE` and `ROLLBACK TO` restore the access mode.
     is_read_only: Option<bool>,
@@ -210,7 +210,7 @@ impl Session {
             name: name.to_owned(),
             settings: self.settings.take_snapshot(),
             pending_ddl: self.transaction.pending_ddl.clone(),
-            portal_names: self.portals.list_names(),
+            opened_portal_count: self.portals.get_opened_count(),
             has_written: self.transaction.has_written,
             is_read_only: self.transaction.is_read_only,
         });
@@ -231,7 +231,7 @@ impl Session {
         self.transaction.savepoints.truncate(index + 1);
         let savepoint = &self.transaction.savepoints[index];
         self.settings.restore_snapshot(savepoint.settings.clone());
-        self.portals.retain_named(&savepoint.portal_names);
+        self.portals.close_later_portals(savepoint.opened_portal_count);
         self.transaction.pending_ddl = savepoint.pending_ddl.clone();
         self.transaction.has_written = savepoint.has_written;
         self.transaction.is_read_only = savepoint.is_read_only;

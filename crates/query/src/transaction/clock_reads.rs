@@ -9,12 +9,14 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_expr::ContextValue;
+use tidemark_catalog::Catalog;
 use tidemark_expr::clock::ClockComparison;
+use tidemark_expr::{ContextValue, ScalarExpr};
 use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, Timestamp};
 
 use super::Transaction;
-use crate::clock_plan::ClockPlan;
+use crate::clock_plan::{ClockPlan, list_clock_comparisons};
+use crate::prepared::is_data_error;
 use crate::{ReadSource, StatementContext};
 
 /// Bounds the memory of a long transaction that has not written yet.
@@ -27,6 +29,33 @@ struct ClockRead {
     /// The results of the plan's context values.
     values: Vec<SqlResult<Row>>,
     system_rows: Vec<(String, Vec<Row>)>,
+    /// Present if the query reads an item that the transaction has created, and that `ROLLBACK TO` can remove.
+    catalog: Option<Catalog>,
+    /// Whether the query failed on a row. The client has seen that, and a savepoint lets it go on.
+    has_failed: bool,
+}
+
+/// The comparisons with `mz_now()` in expressions that a write evaluates for each of its rows.
+pub(super) struct RowComparisons {
+    comparisons: Vec<ClockComparison>,
+    clock_reads: Arc<ClockReads>,
+    timestamp: Timestamp,
+}
+
+impl RowComparisons {
+    /// Lowers the deadline for an evaluation of the expressions on `datums`.
+    pub fn record_row(&self, datums: &[Datum<'_>]) {
+        for comparison in &self.comparisons {
+            let arena = Arena::new();
+            // A bound that fails gives the same result at every timestamp.
+            let bound = comparison.bound.evaluate(datums, &arena).unwrap_or(Datum::Null);
+            self.clock_reads.record_bound(comparison, bound, self.timestamp);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.comparisons.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -60,16 +89,40 @@ fn omit_values(error: SqlError) -> SqlError {
 }
 
 impl Transaction {
-    /// Records that the query of `plan` was executed with `parameters`.
+    /// Finds the comparisons in the unbound `scalars` of a write.
+    pub(super) fn find_row_comparisons<'a>(
+        &self,
+        scalars: impl Iterator<Item = &'a ScalarExpr>,
+        context: &StatementContext<'_>,
+    ) -> SqlResult<RowComparisons> {
+        let mut comparisons = list_clock_comparisons(scalars)?;
+        comparisons.iter_mut().for_each(|comparison| comparison.bound.bind(context.parameters, context.values));
+        Ok(RowComparisons { comparisons, clock_reads: self.clock_reads.clone(), timestamp: context.timestamp })
+    }
+
+    /// Records that the query of `plan` was executed with `parameters`, and ended with `error` if there is one.
     pub(super) async fn record_clock_read(
         &self,
         plan: &Arc<ClockPlan>,
         parameters: Row,
+        error: Option<&SqlError>,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<()> {
+        if error.is_some_and(|error| !is_data_error(error)) {
+            return Ok(());
+        }
         let values = plan.context_values.iter().map(|value| context.values.get_value(value)).collect();
-        let read = ClockRead { plan: plan.clone(), parameters, values, system_rows: context.system_rows.to_vec() };
+        let reads_created_item =
+            self.committed_catalog.is_some() && plan.list_collections().into_iter().any(|id| self.has_created(id));
+        let read = ClockRead {
+            plan: plan.clone(),
+            parameters,
+            values,
+            system_rows: context.system_rows.to_vec(),
+            catalog: reads_created_item.then(|| context.catalog.clone()),
+            has_failed: error.is_some(),
+        };
         self.clock_reads.pending.lock().push(Arc::new(read));
         if self.needs_validation() || self.clock_reads.pending.lock().len() >= MAX_PENDING_COUNT {
             self.resolve_clock_reads(context, source).await?;
@@ -103,9 +156,15 @@ impl Transaction {
             None => Err(SqlError::internal(format!("{value:?} was not recorded with its query"))),
         };
         let parameters = &read.parameters.unpack();
-        let context = StatementContext { parameters, values: &values, system_rows: &read.system_rows, ..*context };
-        for bounds in read.plan.get_bound_queries(context.catalog)? {
-            for row in self.run_query(&bounds.query, &context, source).await.map_err(omit_values)? {
+        let (catalog, system_rows) = (read.catalog.as_ref().unwrap_or(context.catalog), &read.system_rows);
+        let context = StatementContext { catalog, parameters, values: &values, system_rows, ..*context };
+        for bounds in read.plan.get_bound_queries(catalog)? {
+            let rows = match self.run_query(&bounds.query, &context, source).await {
+                // The comparison has no result, so the transaction has seen none.
+                Err(error) if read.has_failed && is_data_error(&error) => continue,
+                rows => rows.map_err(omit_values)?,
+            };
+            for row in rows {
                 self.clock_reads.record_bound(&bounds.comparison, row.get_datum(0), context.timestamp);
             }
         }

@@ -43,7 +43,7 @@ pub struct Transaction {
     writes: WriteBuffer,
     /// A rollback to a savepoint keeps the reads, because the client has seen their results.
     reads: Mutex<ReadSet>,
-    clock_reads: ClockReads,
+    clock_reads: Arc<ClockReads>,
     has_unrecorded_reads: AtomicBool,
     /// The catalog of the snapshot, once the transaction has DDL.
     committed_catalog: Option<Arc<Catalog>>,
@@ -89,12 +89,12 @@ impl Transaction {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
-        let rows = self.run_query(query, context, source).await?;
+        let rows = self.run_query(query, context, source).await;
         if let Some(plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) {
             let parameters = context.parameters.iter().copied().collect();
-            Box::pin(self.record_clock_read(plan, parameters, context, source)).await?;
+            Box::pin(self.record_clock_read(plan, parameters, rows.as_ref().err(), context, source)).await?;
         }
-        Ok(rows)
+        rows
     }
 
     async fn run_query(
@@ -155,10 +155,12 @@ impl Transaction {
                 results[index] = Box::pin(self.run_fallbacks(query, error.clone(), &context, merged_source)).await;
             }
         }
-        let success_count = results.iter().flatten().count();
-        for (index, (query, parameters)) in queries.iter().flatten().take(success_count).enumerate() {
+        for (index, query) in queries.iter().take(results.len()).enumerate() {
+            let Ok((query, parameters)) = query else { continue };
             let Some(plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) else { continue };
-            if let Err(error) = Box::pin(self.record_clock_read(plan, parameters.to_row(), context, source)).await {
+            let recording =
+                self.record_clock_read(plan, parameters.to_row(), results[index].as_ref().err(), context, source);
+            if let Err(error) = Box::pin(recording).await {
                 results.splice(index.., [Err(error)]);
                 break;
             }

@@ -21,8 +21,8 @@ use tidemark_sql::plan::{DeletePlan, InsertPlan, OnConflict, UpdatePlan};
 use tidemark_store::Selection;
 
 use super::Transaction;
+use super::clock_reads::RowComparisons;
 use super::table_writer::{TableWriter, generate_hidden_key, get_table};
-use crate::clock_plan::list_clock_comparisons;
 use crate::executor::MAX_KEYS_PER_PEEK;
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
@@ -138,6 +138,7 @@ pub(super) struct KeyLookup {
 struct MutationWriter<'a> {
     writer: TableWriter<'a>,
     returning: Vec<Cow<'a, ScalarExpr>>,
+    returning_comparisons: RowComparisons,
     keys: KeyStates,
     result: MutationResult,
 }
@@ -161,7 +162,7 @@ impl Transaction {
             }
             MutationKind::Update => self.update_rows(mutation, &rows, context, source).await,
             MutationKind::Delete => {
-                let mut writer = MutationWriter::new(item, &mutation.returning, context)?;
+                let mut writer = MutationWriter::new(self, item, &mutation.returning, context)?;
                 process_rows(&rows, |row| {
                     let datums = row.unpack();
                     writer.writer.delete_row(&datums)?;
@@ -182,11 +183,11 @@ impl Transaction {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<MutationResult> {
-        let mut writer = MutationWriter::new(item, returning, context)?;
+        let mut writer = MutationWriter::new(self, item, returning, context)?;
         let mut on_conflict = on_conflict.clone();
-        let mut comparisons = Vec::new();
+        let mut comparisons = None;
         if let OnConflict::DoUpdate { new_row, filter } = &mut on_conflict {
-            comparisons = list_clock_comparisons(new_row.iter().chain(&*filter))?;
+            comparisons = Some(self.find_row_comparisons(new_row.iter().chain(&*filter), context)?);
             new_row.iter_mut().chain(filter).for_each(|expression| expression.bind(context.parameters, context.values));
         }
         let has_conflict = match on_conflict {
@@ -209,13 +210,9 @@ impl Transaction {
             return self.finish_statement(writer);
         }
         if let OnConflict::DoUpdate { new_row, filter } = &on_conflict {
-            for comparison in &comparisons {
-                for datums in rows.iter().filter_map(|row| writer.find_conflict_datums(row)) {
-                    let arena = Arena::new();
-                    // A bound that fails gives the same result at every timestamp.
-                    let bound = comparison.bound.evaluate(&datums, &arena).unwrap_or(Datum::Null);
-                    self.clock_reads.record_bound(comparison, bound, context.timestamp);
-                }
+            if let Some(comparisons) = comparisons.filter(|comparisons| !comparisons.is_empty()) {
+                let conflicts = rows.iter().filter_map(|row| writer.find_conflict_datums(row));
+                conflicts.for_each(|datums| comparisons.record_row(&datums));
             }
             let moved_rows = writer.list_moved_rows(rows, new_row, filter.as_ref())?;
             writer.keys.rows.extend(self.look_up_keys(item, &moved_rows, context, source).await?.rows);
@@ -233,7 +230,7 @@ impl Transaction {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<MutationResult> {
-        let mut writer = MutationWriter::new(&mutation.table, &mutation.returning, context)?;
+        let mut writer = MutationWriter::new(self, &mutation.table, &mutation.returning, context)?;
         let table = writer.writer.table;
         let (mut vacated_keys, mut moved_rows) = (Vec::new(), Vec::new());
         process_rows(rows, |row| {
@@ -339,10 +336,16 @@ fn build_key_peeks(
 }
 
 impl<'a> MutationWriter<'a> {
-    fn new(item: &'a Item, returning: &'a [ScalarExpr], context: &StatementContext<'_>) -> SqlResult<Self> {
+    fn new(
+        transaction: &Transaction,
+        item: &'a Item,
+        returning: &'a [ScalarExpr],
+        context: &StatementContext<'_>,
+    ) -> SqlResult<Self> {
         Ok(Self {
             writer: TableWriter::new(item, context)?,
             returning: returning.iter().map(|expression| context.bind_expression(expression)).collect(),
+            returning_comparisons: transaction.find_row_comparisons(returning.iter(), context)?,
             keys: KeyStates::default(),
             result: MutationResult::default(),
         })
@@ -355,6 +358,7 @@ impl<'a> MutationWriter<'a> {
     fn count_row(&mut self, datums: &[Datum<'_>]) -> SqlResult<()> {
         self.result.row_count += 1;
         if !self.returning.is_empty() {
+            self.returning_comparisons.record_row(datums);
             let arena = Arena::new();
             let values = self.returning.iter().map(|expression| expression.evaluate(datums, &arena));
             self.result.returning.push(Row::try_pack(values)?);

@@ -195,6 +195,6 @@ mod tests {
         let admit = |identity, service: Service| build(Some(1)).admit_peer(&build(identity), service as u32);
         assert!(admit(Some(2), Service::Raft).unwrap_err().contains("0000000000000001, not 0000000000000002"));
         assert_eq!(admit(Some(2), Service::Identity), Ok(2));
-        assert_eq!([admit(Some(1), Service::Raft), admit(None, Service::Control)], [Ok(2), Ok(2)]);
+        assert_eq!([admit(Some(1), Service::Raft), admit(None, Service::Identity)], [Ok(2), Ok(2)]);
     }
 }

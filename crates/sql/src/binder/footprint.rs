@@ -123,8 +123,11 @@ impl<'a> CatalogReader<'a> {
     }
 
     /// Returns whether a plain `view` that the footprint covers reads a table from which the user may not select.
+    ///
+    /// A plan that DDL stores outlives the user's privileges, so for it the view of any other owner counts as hiding them.
     pub(super) fn has_hidden_tables(&self, view: &Item) -> bool {
-        !self.catalog.list_hidden_tables(&self.context.user.name, view.id).is_empty()
+        (self.conditions.borrow().is_some() && view.owner != self.context.user.name)
+            || !self.catalog.list_hidden_tables(&self.context.user.name, view.id).is_empty()
     }
 
     /// Returns the whole catalog. The statement then has no footprint.

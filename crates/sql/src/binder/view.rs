@@ -160,7 +160,7 @@ impl Binder<'_> {
     fn select_cluster(&self, name: Option<&str>) -> SqlResult<ClusterId> {
         match name.or(self.context.cluster.as_deref()) {
             Some(name) => Ok(self.resolve_cluster(name)?.id),
-            None => self.catalog.read_all().list_clusters().next().map(|cluster| cluster.id).ok_or_else(|| {
+            None => self.catalog.read_all().get_default_cluster().map(|cluster| cluster.id).ok_or_else(|| {
                 SqlError::new(SqlState::UNDEFINED_OBJECT, "no cluster exists")
                     .with_hint("Create one with CREATE CLUSTER.")
             }),

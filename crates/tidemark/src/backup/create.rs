@@ -58,7 +58,7 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     let manifest = loop {
         match copy_snapshot(&options, directory, &node, &reads).await {
             Err(error) if has_state(&error, SqlState::UNDEFINED_TABLE) && attempt < MAX_ATTEMPTS => {
-                eprintln!("warning: {error:#}; starting again at a later timestamp");
+                crate::print_message("warning", format_args!("{error:#}; starting again at a later timestamp"));
                 tidemark_runtime::fs::list_directory(directory)?
                     .iter()
                     .try_for_each(tidemark_runtime::fs::remove_file)?;

@@ -176,7 +176,7 @@ impl RecordReader {
             self.reader.read_exact(&mut body)?;
             let (value, errors) = tidemark_catalog::decode_with_definitions(&body)?;
             for error in errors {
-                eprintln!("warning: {}; statements that use it will fail", error.message);
+                crate::print_message("warning", format_args!("{}; statements that use it will fail", error.message));
             }
             Ok(Some(value))
         };

@@ -38,9 +38,12 @@ pub(super) async fn copy_archives(
             let is_complete = copy_archive(&mut copier, timestamp, waits_for_replica, is_discarded).await;
             if !matches!(is_complete, Ok(true)) && is_discarded() {
                 let upper = copier.get_upper();
-                eprintln!(
-                    "warning: the history of {} was dropped during the backup; it is included below timestamp {upper}",
-                    item.name
+                crate::print_message(
+                    "warning",
+                    format_args!(
+                        "the history of {} was dropped during the backup; it is included below timestamp {upper}",
+                        item.name
+                    ),
                 );
                 continue;
             }
@@ -49,9 +52,9 @@ pub(super) async fn copy_archives(
                 ensure!(item.as_table().is_none(), "no replica serves the history of {}", item.name);
                 waits_for_views = false;
                 let upper = copier.get_upper();
-                eprintln!(
-                    "warning: {} lags or has stopped; its history is included below timestamp {upper}",
-                    item.name
+                crate::print_message(
+                    "warning",
+                    format_args!("{} lags or has stopped; its history is included below timestamp {upper}", item.name),
                 );
             }
         }
@@ -105,7 +108,8 @@ pub(super) async fn restore_file(
     loop {
         match upload_to_replicas(client, archive, &file).await {
             Err(_) if backoff.get_delay() < backoff.get_max_delay() => {
-                tokio::time::sleep(backoff.record_failure()).await
+                client.get_cluster().get_metadata().catalog.check_restore_not_finished()?;
+                tokio::time::sleep(backoff.record_failure()).await;
             }
             result => return result,
         }

@@ -183,8 +183,11 @@ fn report_clusters_without_workers(control: &ControlClient, catalog: &Catalog) {
     let metadata = control.get_metadata();
     for name in catalog.list_clusters().map(|cluster| &cluster.name) {
         if !metadata.list_nodes(Role::Compute).any(|node| node.cluster.as_ref() == Some(name)) {
-            eprintln!(
-                "warning: cluster {name} has no worker; its views share all compute workers until one has --cluster {name}"
+            crate::print_message(
+                "warning",
+                format_args!(
+                    "cluster {name} has no worker; its views share all compute workers until one has --cluster {name}"
+                ),
             );
         }
     }

@@ -10,10 +10,7 @@ pub fn build_formatter() -> impl for<'writer> FormatFields<'writer> {
         if field.name() != "message" {
             write!(writer, "{field}=")?;
         }
-        format!("{value:?}").chars().try_for_each(|character| match character.is_control() {
-            true => write!(writer, "{}", character.escape_debug()),
-            false => writer.write_char(character),
-        })
+        writer.write_str(&crate::terminal::escape_control_characters(&format!("{value:?}")))
     })
     .delimited(" ")
 }

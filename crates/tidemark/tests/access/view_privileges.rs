@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::common::{TestCluster, query_rows};
+use crate::common::{TestCluster, query_rows, wait_until_rows};
 use crate::{assert_denied, connect_as, fetch_result};
 
 /// The role `customer` gets views of its own invoices. The memo of another customer's is not a number.
@@ -132,6 +132,64 @@ async fn a_replaced_view_keeps_its_owner_grants_and_object_identifier() {
     }
     query_rows(&superuser, "CREATE OR REPLACE VIEW report AS TABLE secrets").await;
     assert_denied(&reader, &["TABLE report"]).await;
+}
+
+#[tokio::test]
+async fn no_limit_constraint_or_statistic_quotes_a_hidden_value() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let schema = "CREATE VIEW padded AS SELECT length(repeat('x', id * 987654321)) FROM invoices WHERE id = 2;
+        CREATE MATERIALIZED VIEW amounts AS SELECT sum(memo::int) FROM invoices;
+        CREATE TABLE locks (is_open bool, pin text, CHECK (NOT is_open OR pin::int > 0));
+        INSERT INTO locks VALUES (false, 'confidential');
+        GRANT SELECT ON padded, amounts TO customer; GRANT UPDATE ON locks TO customer";
+    query_rows(&superuser, &format!("{INVOICES}; {schema}")).await;
+    let customer = connect_as(&cluster, "customer").await;
+    for (sql, hidden_value) in [("TABLE padded", "1975308642"), ("UPDATE locks SET is_open = true", "confidential")] {
+        for (client, may_read) in [(&superuser, true), (&customer, false)] {
+            let error = format!("{:?}", client.simple_query(sql).await.unwrap_err());
+            assert_eq!(error.contains(hidden_value), may_read, "{error}");
+        }
+    }
+    let sql = "SELECT error LIKE '%confidential%' FROM tidemark.view_statistics";
+    wait_until_rows(&superuser, sql, &["t"]).await;
+    assert_eq!(query_rows(&customer, sql).await, ["f"]);
+}
+
+#[tokio::test]
+async fn statistics_follow_the_privilege_to_read_the_rows_behind_them() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let grants = "GRANT SELECT ON invoices TO customer; GRANT CREATE ON SCHEMA public TO customer;
+        CREATE MATERIALIZED VIEW shared AS SELECT count(*) FROM invoices; GRANT SELECT ON shared TO customer";
+    query_rows(&superuser, &format!("{INVOICES}; {grants}")).await;
+    let customer = connect_as(&cluster, "customer").await;
+    query_rows(&customer, "CREATE MATERIALIZED VIEW own AS SELECT DISTINCT memo FROM invoices").await;
+    let sql = "SELECT name, coalesce(row_count, -1), state_bytes IS NULL, input_changes IS NULL, history_bytes IS NULL,
+            (SELECT count(bytes) = 0 FROM tidemark.memory m WHERE m.name = s.name)
+        FROM tidemark.view_statistics s JOIN tidemark.frontiers USING (name) ORDER BY 1";
+    wait_until_rows(&customer, sql, &["own|2|f|f|f|f", "shared|1|f|f|f|f"]).await;
+    query_rows(&superuser, "REVOKE SELECT ON invoices FROM customer").await;
+    wait_until_rows(&customer, sql, &["own|-1|t|t|t|t", "shared|1|t|t|t|t"]).await;
+}
+
+#[tokio::test]
+async fn a_running_plan_sees_no_row_that_a_revocation_hides() {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let schema = "DELETE FROM invoices WHERE id = 2; GRANT CREATE ON SCHEMA public TO customer;
+        CREATE VIEW own AS SELECT id, memo FROM invoices WHERE account IN (SELECT id FROM accounts WHERE id < 2);
+        GRANT SELECT ON invoices, accounts, own TO customer";
+    query_rows(&superuser, &format!("{INVOICES}; {schema}")).await;
+    let (customer, subscriber) = (connect_as(&cluster, "customer").await, connect_as(&cluster, "customer").await);
+    let query = "SELECT id FROM own WHERE memo::int > 5";
+    query_rows(&customer, &format!("CREATE MATERIALIZED VIEW large AS {query}")).await;
+    query_rows(&subscriber, &format!("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE ({query}); FETCH 1 changes")).await;
+
+    query_rows(&superuser, "REVOKE SELECT ON invoices FROM customer").await;
+    query_rows(&superuser, "INSERT INTO invoices VALUES (3, 2, 'confidential')").await;
+    assert_denied(&subscriber, &["FETCH 1 changes"]).await;
+    assert_eq!(query_rows(&customer, "TABLE large").await, ["1"]);
 }
 
 #[tokio::test]

@@ -169,6 +169,24 @@ async fn a_backup_survives_the_ddl_that_ends_a_table_or_a_history() {
 }
 
 #[tokio::test]
+async fn a_restore_keeps_the_default_cluster() {
+    let flags = [&SMALL_CLUSTER[..3], &["--workers-per-cluster=1"]].concat();
+    let (source, directory) = (TestCluster::start(&flags), tempfile::tempdir().unwrap());
+    let definition = "CREATE OR REPLACE MATERIALIZED VIEW answer AS SELECT 42";
+    let get_oid =
+        async |client: &Client| query_rows(client, &format!("{definition}; SELECT 'answer'::regclass::oid")).await;
+    let client = source.connect(0).await;
+    query_rows(&client, "DROP CLUSTER cluster_0").await;
+    let expected = get_oid(&client).await;
+    expect_success(run_on_backup(&source, &["backup"], directory.path()).await);
+    drop(source);
+
+    let target = TestCluster::start(&flags);
+    expect_success(run_on_backup(&target, &["restore"], directory.path()).await);
+    assert_eq!(get_oid(&target.connect(0).await).await, expected);
+}
+
+#[tokio::test]
 async fn a_restore_refuses_a_damaged_backup_and_a_used_deployment() {
     let (cluster, directory) = (TestCluster::start_small(), tempfile::tempdir().unwrap());
     let (client, backup) = (cluster.connect(0).await, directory.path());

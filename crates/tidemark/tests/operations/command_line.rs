@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::common::{TestCluster, get_binary_path, query_rows};
+use crate::common::{TestCluster, get_binary_path, query_rows, wait_until};
 
 #[tokio::test]
 async fn the_default_cluster_of_a_new_local_deployment_is_cluster_0() {
@@ -35,4 +35,29 @@ fn subcommands_finish_when_their_output_is_a_closed_pipe() {
         let status = command.stdout(writer.try_clone().unwrap()).stderr(writer).status().unwrap();
         assert_eq!(status.code(), Some(expected_code), "{arguments}");
     }
+}
+
+#[tokio::test]
+async fn status_escapes_the_control_characters_of_a_name() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let name = "\"a\u{7}\nforged\"";
+    let sql =
+        format!("CREATE TABLE {name} (id int); COMMIT; BEGIN; DECLARE c CURSOR FOR SUBSCRIBE {name} WITH (PROGRESS)");
+    query_rows(&client, &format!("{sql}; FETCH 1 c")).await;
+    let output = wait_until(async || {
+        let output = crate::expect_success(cluster.run_tool(&["status"]));
+        if output.contains("forged") { Ok(output) } else { Err(output) }
+    })
+    .await;
+    assert!(output.contains("a\\u{7}\\nforged"), "{output}");
+}
+
+#[test]
+fn a_coordinator_refuses_a_minimum_timestamp_in_microseconds() {
+    let directory = tempfile::tempdir().unwrap();
+    let flags = "node --role=coordinator --name=c --listen=127.0.0.1:0 --coordinators=127.0.0.1:0 --exit-with-stdin";
+    let mut command = Command::new(get_binary_path());
+    command.args(flags.split(' ')).arg("--min-timestamp=1800000000000000").arg("--data-dir").arg(directory.path());
+    crate::expect_failure(command.output().unwrap(), "32503680000000");
 }

@@ -13,7 +13,10 @@ const SCHEMA: &str = "
     CREATE VIEW closed_auctions AS SELECT id FROM auctions WHERE mz_now() - 1 >= closes_at";
 
 /// Each reads whether the auction `ID` is open.
-const READS: [&str; 10] = [
+const READS: [&str; 12] = [
+    "INSERT INTO notes SELECT closes_at FROM auctions WHERE id = ID RETURNING mz_now() < id",
+    "INSERT INTO auctions VALUES (ID, 0) ON CONFLICT (id) DO UPDATE SET closes_at = 0
+        WHERE mz_now() > auctions.closes_at + least(0, pg_backend_pid())",
     "SELECT * FROM open_auctions WHERE id = ID",
     "SELECT * FROM open_counts WHERE id = ID",
     "SELECT * FROM closed_auctions WHERE id = ID",
@@ -85,9 +88,64 @@ async fn a_read_is_validated_although_the_transaction_later_changes_its_row() {
 }
 
 #[tokio::test]
+async fn a_query_that_fails_only_while_an_auction_is_open_is_a_read_of_the_clock() {
+    let (cluster, client) = start_cluster().await;
+    let bidders = begin_before_closing(&cluster, &client, 3).await;
+    let failing_reads = [
+        "SELECT 1 / (id - 1) FROM open_auctions WHERE id = 1",
+        "SELECT 1 / (id - 2) FROM open_auctions WHERE id = 2",
+        "SELECT id FROM auctions WHERE mz_now() < closes_at / (id - id)",
+    ];
+    let mut outcomes = Vec::new();
+    for (bidder, read) in bidders.iter().zip(failing_reads) {
+        assert_eq!(query_error(bidder, &format!("SAVEPOINT s; {read}")).await.0, "22012");
+        let result = bidder.simple_query("ROLLBACK TO s; INSERT INTO notes VALUES (1); COMMIT").await;
+        outcomes.push(result.map_or_else(|error| error.code().unwrap().code().to_owned(), |_| "committed".into()));
+    }
+    assert_eq!(outcomes, ["40001", "committed", "committed"]);
+}
+
+#[tokio::test]
+async fn a_clock_read_outlives_the_relations_that_a_savepoint_removes() {
+    let (cluster, client) = start_cluster().await;
+    let bidders = begin_before_closing(&cluster, &client, 2).await;
+    let format_sql = |definition: &str| {
+        format!(
+            "SAVEPOINT s; CREATE {definition}; SELECT * FROM draft WHERE mz_now() < closes_at; ROLLBACK TO s;
+             INSERT INTO notes VALUES (1); COMMIT"
+        )
+    };
+    query_rows(&bidders[0], &format_sql("TABLE draft (closes_at bigint)")).await;
+    let (state, message) = query_error(&bidders[1], &format_sql("MATERIALIZED VIEW draft AS TABLE auctions")).await;
+    assert!(state == "40001" && message.contains("mz_now()"), "{state} {message}");
+}
+
+#[tokio::test]
+async fn the_clock_outside_a_query_follows_every_acknowledged_write() {
+    let cluster =
+        TestCluster::start(&["--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1", "--frontends=2"]);
+    let (writer, reader) = (cluster.connect(0).await, cluster.connect(1).await);
+    query_rows(&writer, "CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)").await;
+    query_rows(&reader, "PREPARE echo (bigint) AS SELECT $1").await;
+    let historical_read = reader.prepare("SELECT n FROM counter AS OF mz_now()").await.unwrap();
+    let argument_read = reader.prepare("EXECUTE echo (mz_now())").await.unwrap();
+    for expected in 1..=200 {
+        let sql = "UPDATE counter SET n = n + 1; COMMIT; SHOW last_commit_timestamp";
+        let committed_at = query_integer(&writer, sql).await;
+        if expected % 2 == 0 {
+            assert_eq!(reader.query_one(&historical_read, &[]).await.unwrap().get::<_, i32>(0), expected);
+        } else {
+            assert!(reader.query_one(&argument_read, &[]).await.unwrap().get::<_, i64>(0) >= committed_at);
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_value_of_the_clock_may_be_stored_but_not_hidden_in_a_condition() {
     let (_cluster, client) = start_cluster().await;
     query_rows(&client, "BEGIN; SELECT mz_now(); INSERT INTO notes VALUES (mz_now() / 1000); COMMIT").await;
+    query_rows(&client, "PREPARE add_note (bool) AS INSERT INTO notes SELECT 1 WHERE $1").await;
+    assert_eq!(query_error(&client, "EXECUTE add_note (mz_now() > 5)").await.0, "0A000");
     for condition in ["mz_now() % 1000 < id", "id < (SELECT max(mz_now() + id) FROM notes)"] {
         query_rows(&client, &format!("SELECT * FROM notes WHERE {condition}")).await;
         assert_eq!(query_error(&client, &format!("DELETE FROM notes WHERE {condition}")).await.0, "0A000");
@@ -107,6 +165,7 @@ async fn an_order_by_the_clock_is_refused_and_a_guarded_bound_raises_no_error() 
     }
     for opaque in [
         "ORDER BY abs(closes_at - mz_now()::bigint) LIMIT 1",
+        "LIMIT (mz_now() > 5)::int",
         "EXCEPT ALL SELECT sign(mz_now()::bigint - closes_at) FROM auctions",
     ] {
         assert_eq!(query_error(&client, &format_transaction(opaque)).await.0, "0A000");

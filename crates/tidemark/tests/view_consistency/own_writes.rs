@@ -256,3 +256,13 @@ async fn only_the_rows_that_a_transaction_sees_raise_errors() {
     assert_eq!(outcomes, ["22P02", "2", "22P02", "22P02", "22P02"]);
     assert_eq!(compare_with_commit(&client, "INSERT INTO audits VALUES (8)", &queries[3..]).await, ["22P02", "22P02"]);
 }
+
+#[tokio::test]
+async fn a_rollback_closes_a_cursor_that_reuses_an_earlier_name() {
+    let (_cluster, client) = start_with_statements(&[SCANS]).await;
+    let script =
+        "BEGIN; DECLARE kept CURSOR FOR SELECT 7; DECLARE reused CURSOR FOR TABLE scans; SAVEPOINT s; CLOSE reused;
+        INSERT INTO scans VALUES (1, 1, 1); DECLARE reused CURSOR FOR TABLE scans; ROLLBACK TO s; FETCH kept";
+    assert_eq!(query_rows(&client, script).await, ["7"]);
+    assert_eq!(query_error(&client, "FETCH reused").await.0, "34000");
+}

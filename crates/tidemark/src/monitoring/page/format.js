@@ -54,7 +54,7 @@ export function describeCollection(collection, timestamp) {
   const parts = [
     `since ${formatOffset(collection.since)}`,
     `upper ${formatOffset(collection.upper)}`,
-    `history ${formatBytes(collection.history_bytes)}`,
+    ...(collection.history_bytes === null ? [] : [`history ${formatBytes(collection.history_bytes)}`]),
     `on ${collection.nodes.join(", ") || "no worker"}`,
   ];
   return [...parts, ...(collection.lag ? [collection.lag.cause] : [])].join(" · ");
