@@ -1,0 +1,11 @@
+# K24: views and streams that are behind can starve
+
+**Open. Found by** the benchmarks (journal/cpu-pool.md).
+
+**How it shows.** 10,000 streams of one partition did not catch up.
+
+**Cause,** by reading. Work that is behind runs at background priority, and a view that is behind processes every timestamp.
+
+**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+
+**Test.** None: no script shows it on one machine.
