@@ -32,6 +32,11 @@ expression instead of per row: a select list has 1,600 of them.
 and results of aggregates, `RETURNING` and the results of windows now have the limit of a row, and a sort key has each column once.
 The parts of a split text were listed before the array was built, at 40 bytes each; they are now streamed.
 
+**A second bug behind it.** After an upgrade with the view of this bug, deleting the row did not clear the error: reads hung. The
+retraction takes longer than the longest stall timeout, so the compute worker left each replica before it had finished, 30 times in
+25 s. The release does the same for any slow filter, such as `upper(repeat(body, 9000000))`. A worker now sends heartbeats during a pass
+that calls functions (`a_view_advances_past_a_row_that_takes_longer_than_the_stall_timeout`).
+
 **Not covered.** The limits are per evaluation; their sum over concurrent statements has none here. Parsing `jsonb` or an array, and
 casting an array, still list the elements first, which takes up to about 25 times the size of the value.
 

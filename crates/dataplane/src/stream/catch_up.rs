@@ -107,9 +107,12 @@ pub(super) async fn read_changes(
         Ok((message, Some(permit.expect("the semaphore is never closed"))))
     };
     // The other streams of the connection may all wait too, and a client leaves a silent worker.
-    let send_heartbeat =
-        || drop(stream.sender.send(&StreamResponse::Advance { lower: 0, upper: 0, groups: SmallVec::new() }));
-    wait_with_reports(Box::pin(copy_timestamp), send_heartbeat).await
+    wait_with_reports(Box::pin(copy_timestamp), || send_heartbeat(task)).await
+}
+
+/// Sends an empty message, which tells the client that this worker is alive.
+fn send_heartbeat(task: &StreamTask) {
+    drop(task.stream.sender.send(&StreamResponse::Advance { lower: 0, upper: 0, groups: SmallVec::new() }));
 }
 
 async fn transform_changes(task: &StreamTask, frontier: Timestamp, changes: Changes) -> CatchUpResult {
@@ -120,7 +123,8 @@ async fn transform_changes(task: &StreamTask, frontier: Timestamp, changes: Chan
     let request = Request { frontier, mfp, reply };
     // Changes from disk are not read a second time, and do not delay the streams that read from memory.
     if has_builtin(&request.mfp) || frontier <= task.replica.store.get_since() {
-        run_pass(changes, &mut vec![request]).await;
+        // A client that left a silent worker would start this pass again on each replica, and none would complete it.
+        wait_with_reports(Box::pin(run_pass(changes, &mut vec![request])), || send_heartbeat(task)).await;
     } else if task.replica.catch_up_queue.push_request(request) {
         tidemark_runtime::spawn(run_rounds(task.host.clone(), task.replica.clone()));
     }

@@ -151,3 +151,16 @@ async fn the_keys_of_a_window_are_limited() {
         assert_eq!(query_error(&client, &build_query(clause, 1601)).await.0, "54000");
     }
 }
+
+#[tokio::test]
+async fn a_view_advances_past_a_row_that_takes_longer_than_the_stall_timeout() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=3"]));
+    let client = cluster.connect(0).await;
+    let lengths =
+        ["upper", "lower", "initcap"].map(|function| format!("length({function}(repeat(word, 8000000)))")).join(" + ");
+    let view = format!("CREATE MATERIALIZED VIEW long_words AS SELECT word FROM words WHERE {lengths} > 0");
+    query_rows(&client, &format!("CREATE TABLE words (word text); {view}")).await;
+    assert!(query_rows(&client, "TABLE long_words").await.is_empty());
+    query_rows(&client, "INSERT INTO words VALUES ('tide'); SET statement_timeout = '60s'").await;
+    assert_eq!(query_rows(&client, "TABLE long_words").await, ["tide"]);
+}
