@@ -1,5 +1,7 @@
 //! The computation of snapshots on the pool: how many run at a time, and how one uses several cores.
 
+pub(crate) mod snapshot_budget;
+
 use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
@@ -25,8 +27,8 @@ const STORE_WORK_FACTOR: u64 = 4;
 
 /// Admits the views of a worker to the computation of their snapshots.
 ///
-/// A view asks only once it has received its inputs, so an admitted view waits for no other. The sources bound the
-/// number of snapshots that they send.
+/// A view asks only once it has received its inputs, so an admitted view waits for no other. The
+/// [budget](crate::hydration::snapshot_budget) bounds the memory of those that wait.
 pub(crate) struct HydrationQueue {
     /// Small snapshots do not wait for large ones.
     small_snapshots: AdmissionQueue,

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::vec::Drain;
 
+use futures::future::BoxFuture;
 use tidemark_client::{SourceUpdate, StreamAdvance, StreamError, UpdateStream};
 use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_expr::RelationExpr;
-use tidemark_protocol::stream::StreamStart;
 use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};
 use tidemark_store::Partition;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::error_set::ErrorSet;
+use crate::hydration::snapshot_budget::{ReceivedSnapshot, SnapshotBudget};
 use crate::hydration::{PoolExecutor, SnapshotWriter, append_batch};
 use crate::load::{LoadMeter, RoutedKey, find_routed_key};
 use crate::view::View;
@@ -31,11 +33,28 @@ pub(crate) enum PipelineError {
     Evaluation(#[from] SqlError),
 }
 
+enum Input {
+    /// The snapshot has not arrived yet.
+    Opening(BoxFuture<'static, Result<ReceivedSnapshot, StreamError>>),
+    Open(UpdateStream),
+}
+
+impl Input {
+    fn get_stream(&mut self) -> &mut UpdateStream {
+        match self {
+            Self::Opening(_) => panic!("the pipeline has not received its snapshot"),
+            Self::Open(stream) => stream,
+        }
+    }
+}
+
 /// Computes a view's contents at `as_of`, and then its changes.
 pub(crate) struct Pipeline {
     collection: CollectionId,
     dataflow: Dataflow,
-    stream: UpdateStream,
+    input: Input,
+    /// Held until the snapshot is computed, if it did not fit the budget.
+    snapshot_slot: Option<OwnedSemaphorePermit>,
     /// The sources of the stream.
     pub inputs: Vec<PartitionId>,
     errors: ErrorSet,
@@ -54,8 +73,17 @@ pub(crate) struct Pipeline {
 }
 
 impl Pipeline {
-    /// Plans `view` and opens its inputs. An error depends only on the view's definition.
+    /// Plans `view`. The first receive opens its inputs. An error depends only on the view's definition.
     pub fn open(view: &View, as_of: Timestamp) -> SqlResult<Self> {
+        Self::open_with_budget(view, as_of, &view.worker.view_snapshots)
+    }
+
+    /// Like [`Pipeline::open`] for a replay of history.
+    pub fn open_replay(view: &View, as_of: Timestamp) -> SqlResult<Self> {
+        Self::open_with_budget(view, as_of, &view.worker.replay_snapshots)
+    }
+
+    fn open_with_budget(view: &View, as_of: Timestamp, budget: &SnapshotBudget) -> SqlResult<Self> {
         let plan = view.build_plan()?;
         let limits = Limits { memory_limit_bytes: view.worker.config.view_memory_limit_bytes };
         let dataflow = Dataflow::new(&plan)?.with_limits(limits.clone());
@@ -66,12 +94,12 @@ impl Pipeline {
             source_indexes.resize(sources.len(), source_index);
         }
         let inputs = sources.iter().map(|source| source.partition).collect();
-        let stream = view.worker.streams.open(sources, StreamStart::Snapshot { as_of });
         Ok(Self {
             collection: view.item.id,
             routed_keys: dataflow.get_sources().iter().map(|source| find_routed_key(&source.mfp)).collect(),
             dataflow,
-            stream,
+            input: Input::Opening(Box::pin(budget.clone().receive_snapshot(sources, as_of))),
+            snapshot_slot: None,
             inputs,
             errors: ErrorSet::new(view.get_range()),
             source_indexes,
@@ -87,7 +115,7 @@ impl Pipeline {
     /// From now on, [`Pipeline::receive_advance`] passes the uppers that need no step to `handle_progress`.
     /// See [`UpdateStream::set_inline_handler`].
     pub fn set_progress_handler(&mut self, mut handle_progress: impl FnMut(Timestamp) + Send + 'static) {
-        self.stream.set_inline_handler(move |advance| {
+        self.input.get_stream().set_inline_handler(move |advance| {
             if !advance.updates.is_empty() {
                 return Some(advance);
             }
@@ -101,12 +129,17 @@ impl Pipeline {
         self.dataflow.get_next_wakeup()
     }
 
-    /// Waits for the next complete timestamps of all inputs. Cancel safe.
+    /// Waits for the next complete timestamps of all inputs. Cancel safe. It must not be called after an error.
     pub async fn receive_advance(&mut self) -> Result<StreamAdvance, StreamError> {
         let wakeup = self.get_next_wakeup().unwrap_or(Timestamp::MAX);
-        let mut advance = match self.remainder.take() {
-            Some(advance) => advance,
-            None => self.stream.recv_unhandled(wakeup).await?,
+        let mut advance = match (self.remainder.take(), &mut self.input) {
+            (Some(advance), _) => advance,
+            (None, Input::Open(stream)) => stream.recv_unhandled(wakeup).await?,
+            (None, Input::Opening(snapshot)) => {
+                let ReceivedSnapshot { stream, advance, slot } = snapshot.await?;
+                (self.input, self.snapshot_slot) = (Input::Open(stream), slot);
+                advance
+            }
         };
         let limit = wakeup.saturating_add(MAX_TEMPORAL_ADVANCE_MS);
         if limit < advance.upper {
@@ -147,6 +180,8 @@ impl Pipeline {
         if let Some(store) = store {
             append_batch(store, rest);
         }
+        self.input.get_stream().release_snapshot_budget();
+        self.snapshot_slot = None;
         if self.is_copy {
             // The changes of a view stay consolidated, and no consumer expects that of a table's.
             self.dataflow.skip_consolidation_of_single_batches();

@@ -88,7 +88,7 @@ impl<'a> Replay<'a> {
 
     async fn compute_changes(&mut self, stall_timeout: Duration) -> Result<(), Interruption> {
         let view = self.view;
-        let mut pipeline = Pipeline::open(view, self.attempt.since).map_err(Interruption::SnapshotFailed)?;
+        let mut pipeline = Pipeline::open_replay(view, self.attempt.since).map_err(Interruption::SnapshotFailed)?;
         let wait_for_slot = async {
             let advance = pipeline.receive_advance().await.map_err(Interruption::Input)?;
             Ok((advance, view.worker.restoration_slots.acquire().await))

@@ -18,6 +18,7 @@ use crate::Config;
 use crate::copies::{define_copy, list_copies};
 use crate::frontiers::FrontierReporter;
 use crate::hydration::HydrationQueue;
+use crate::hydration::snapshot_budget::SnapshotBudget;
 use crate::input_sinces::InputSinces;
 use crate::load::SAMPLE_INTERVAL;
 use crate::view::View;
@@ -30,7 +31,9 @@ pub(crate) struct Worker {
     pub config: Config,
     pub control: ControlClient,
     pub host: PartitionHost,
-    pub streams: StreamClient,
+    pub view_snapshots: SnapshotBudget,
+    /// Separate, so that no view waits for the replay of another's history.
+    pub replay_snapshots: SnapshotBudget,
     pub input_sinces: InputSinces,
     pub reporter: FrontierReporter,
     /// Each view holds a receiver until it has loaded its snapshot.
@@ -108,9 +111,11 @@ impl Placements {
 pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::Result<()> {
     let control = context.control.clone();
     let host = PartitionHost::start(&context, config.host.clone(), &context.data_directory)?;
+    let streams = StreamClient::with_shared_budget(&context);
     let worker = Arc::new(Worker {
         host: host.clone(),
-        streams: StreamClient::with_shared_budget(&context),
+        view_snapshots: SnapshotBudget::new(streams.clone()),
+        replay_snapshots: SnapshotBudget::new(streams),
         input_sinces: InputSinces::new(IntrospectionClient::new(&context)),
         reporter: FrontierReporter::new(control.clone(), host),
         hydrating_views: watch::Sender::new(()),

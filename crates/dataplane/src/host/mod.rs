@@ -83,6 +83,7 @@ pub(crate) struct HostState {
     /// Admits the scans of large snapshots.
     pub snapshot_admissions: AdmissionQueue,
     pub parking_slots: Arc<Semaphore>,
+    pub scan_slots: peek::ScanSlots,
     /// The stream connections whose writes wait for [`PartitionHost::flush_streams`] or for their delay.
     pub delayed_connections: Mutex<Vec<Weak<Sender<StreamResponse>>>>,
     /// Why a partition that is placed here is not registered, for as long as the error is referenced.
@@ -156,6 +157,7 @@ impl PartitionHost {
             unregistered_stores: Mutex::default(),
             snapshot_admissions: AdmissionQueue::new(config.scan_threads),
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
+            scan_slots: peek::ScanSlots::new(),
             delayed_connections: Mutex::default(),
             failures: Mutex::default(),
             has_registered: Notify::new(),

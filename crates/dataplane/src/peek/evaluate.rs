@@ -34,6 +34,7 @@ pub(super) struct PlanEvaluator {
     reducer: Reducer,
     /// The input column that a top-k sorts by first, if it is stored in every row.
     sort_column: Option<usize>,
+    state_bytes: usize,
     max_bytes: usize,
 }
 
@@ -58,7 +59,7 @@ impl PlanEvaluator {
     pub fn new(plan: Option<PeekPlan>, max_bytes: usize) -> Self {
         let sort_column = plan.as_ref().and_then(find_stored_sort_column);
         let (mfp, reduction) = plan.map(|plan| (MfpEvaluator::new(plan.mfp), plan.reduction)).unzip();
-        Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), sort_column, max_bytes }
+        Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), sort_column, state_bytes: 0, max_bytes }
     }
 
     /// Declares whether the rows arrive sorted by the first column of a top-k.
@@ -74,11 +75,17 @@ impl PlanEvaluator {
         self.reducer.get_remaining_count()
     }
 
+    /// Returns the size of the result so far, or of the state that it is computed from.
+    pub fn get_state_bytes(&self) -> usize {
+        self.state_bytes
+    }
+
     pub fn push_rows(&mut self, input: &RowBatch) -> SqlResult<()> {
         if let (None, ReducerState::Rows { rows, remaining_count: None }) = (&self.mfp, &mut self.reducer.0) {
             input.iter().try_for_each(|(_, count)| check_multiplicity(count))?;
             rows.push_batch(input);
-            return check_size(rows.get_byte_size(), self.max_bytes);
+            self.state_bytes = rows.get_byte_size();
+            return check_size(self.state_bytes, self.max_bytes);
         }
         for (mut row, count) in input {
             if self.get_remaining_count() == Some(0) {
@@ -94,7 +101,8 @@ impl PlanEvaluator {
                 let Some(output) = mfp.evaluate(row)? else { continue };
                 row = output;
             }
-            check_size(self.reducer.push_row(row, count)?, self.max_bytes)?;
+            self.state_bytes = self.reducer.push_row(row, count)?;
+            check_size(self.state_bytes, self.max_bytes)?;
         }
         Ok(())
     }

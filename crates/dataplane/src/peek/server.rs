@@ -24,6 +24,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::evaluate::{PlanEvaluator, check_size};
+use super::memory::{AnswerQueue, MAX_QUEUED_BYTES, SMALL_SCAN_BYTES, ScanPermit};
 use crate::host::{HostState, Replica};
 
 /// The most index entries that one peek reads at a time, and on a network thread.
@@ -33,8 +34,6 @@ const MIN_CHUNK_ENTRY_COUNT: usize = 8;
 /// A scan that needs more slices than this continues in the background.
 const FOREGROUND_SLICE_COUNT: usize = 2;
 const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(25);
-/// No request is read while the client leaves this much of its responses unread.
-const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The oracle's answer is rarely more than two cuts after the published timestamp that a frontend knows.
 const MAX_VERSION_COUNT: usize = 3;
 /// A prefetch gets no further version once it has this many bytes, because most versions are never used. Two versions
@@ -51,6 +50,7 @@ pub(crate) async fn serve_connection(
     let mut server = Server {
         host,
         sender,
+        answers: Arc::default(),
         neighbours,
         lookup_count: metrics::counter!("tidemark_immediate_lookups_total"),
         tasks: JoinSet::new(),
@@ -74,6 +74,7 @@ pub(crate) async fn serve_connection(
 struct Server {
     host: Arc<HostState>,
     sender: Sender<PeekResponse>,
+    answers: Arc<AnswerQueue>,
     /// The workers for which this one is the client's gateway.
     neighbours: PeekGateway,
     lookup_count: metrics::Counter,
@@ -93,10 +94,10 @@ impl Server {
     }
 
     fn handle_request(&mut self, request: PeekRequest, batch: &Arc<ResponseBatch>) {
-        let Self { host, sender, .. } = self;
+        let Self { host, sender, answers, .. } = self;
         match request {
             PeekRequest::Read { id, timestamp, mode: ReadMode::Wait, peeks: PeekList::Decoded(peeks), .. } => {
-                if let Some(task) = serve_request(host, Responder { sender, id }, timestamp, peeks) {
+                if let Some(task) = serve_request(host, answers, Responder { sender, id }, timestamp, peeks) {
                     self.deferred_requests.insert(id, self.tasks.spawn(task));
                 }
             }
@@ -156,6 +157,7 @@ enum Progress {
 /// Answers the short peeks, and returns the task that answers the others.
 fn serve_request(
     host: &Arc<HostState>,
+    answers: &Arc<AnswerQueue>,
     responder: Responder<'_>,
     timestamp: Timestamp,
     peeks: Vec<(u32, Peek)>,
@@ -189,16 +191,27 @@ fn serve_request(
         return None;
     }
     metrics::counter!("tidemark_deferred_peeks_total").increment(deferred.len() as u64);
-    let (host, sender, id) = (host.clone(), responder.sender.clone(), responder.id);
+    let (host, answers, sender, id) = (host.clone(), answers.clone(), responder.sender.clone(), responder.id);
     Some(async move {
-        let (host, responder) = (&host, Responder { sender: &sender, id });
+        let (host, answers, responder) = (&host, &answers, Responder { sender: &sender, id });
         let mut peeks = FuturesUnordered::new();
         for (index, progress, slot) in deferred {
             peeks.push(async move {
                 let report_progress = || responder.send_outcomes(vec![(index, Outcome::Running)]);
-                let result = finish_peek(host, timestamp, progress, report_progress).await;
-                drop(slot);
-                responder.send_outcomes(vec![(index, result.unwrap_or_else(Outcome::Refused))]);
+                let mut permit = ScanPermit::new(&host.scan_slots);
+                let result = finish_peek(host, timestamp, progress, &mut permit, report_progress).await;
+                let is_large = matches!(&result, Ok(Outcome::Rows(rows)) if rows.get_byte_size() > SMALL_SCAN_BYTES);
+                let send_answer = || {
+                    drop(slot);
+                    responder.send_outcomes(vec![(index, result.unwrap_or_else(Outcome::Refused))]);
+                };
+                if !is_large {
+                    return send_answer();
+                }
+                let sending = Box::pin(answers.send_answer(responder.sender, send_answer));
+                if let Err(error) = wait_with_reports(sending, report_progress).await {
+                    responder.send_outcomes(vec![(index, Outcome::Failed(error))]);
+                }
             });
         }
         while peeks.next().await.is_some() {}
@@ -297,6 +310,7 @@ async fn finish_peek(
     host: &Arc<HostState>,
     timestamp: Timestamp,
     mut progress: Progress,
+    permit: &mut ScanPermit<'_>,
     report_progress: impl Fn(),
 ) -> Result<Outcome, Refusal> {
     loop {
@@ -315,7 +329,7 @@ async fn finish_peek(
                 Progress::Scanning(Box::new(ScanJob::new(scan, is_ordered, peek.plan, peek.max_bytes)))
             }
             Progress::Scanning(job) => {
-                Progress::Finished(wait_with_reports(Box::pin(job.run_on_pool()), &report_progress).await.into())
+                Progress::Finished(wait_with_reports(Box::pin(job.run_on_pool(permit)), &report_progress).await.into())
             }
         };
     }
@@ -356,6 +370,8 @@ struct ScanJob {
     entry_count: usize,
     /// Whether it aggregates a scan of all rows, as analytical queries do.
     is_full_aggregation: bool,
+    /// A slice on the pool ends once the state is larger.
+    admitted_bytes: usize,
     result: Option<SqlResult<RowBatch>>,
 }
 
@@ -369,6 +385,7 @@ impl ScanJob {
             is_full_aggregation,
             evaluator: PlanEvaluator::new(plan.map(Arc::unwrap_or_clone), max_bytes).with_ordered_input(is_ordered),
             entry_count: 0,
+            admitted_bytes: 0,
             result,
         }
     }
@@ -382,12 +399,15 @@ impl ScanJob {
         })
     }
 
-    async fn run_on_pool(mut self: Box<Self>) -> SqlResult<RowBatch> {
+    async fn run_on_pool(mut self: Box<Self>, permit: &mut ScanPermit<'_>) -> SqlResult<RowBatch> {
         let mut slice_count = 0;
         loop {
             let is_short = slice_count < FOREGROUND_SLICE_COUNT && !self.is_full_aggregation;
             let priority = if is_short { Priority::Foreground } else { Priority::Background };
-            self = pool::run_slice(priority, self, |job| job.run_step()).await;
+            self.admitted_bytes = permit.wait_for_bytes(self.evaluator.get_state_bytes()).await;
+            let run_step =
+                |job: &mut Box<Self>| job.run_step() && job.evaluator.get_state_bytes() <= job.admitted_bytes;
+            self = pool::run_slice(priority, self, run_step).await;
             slice_count += 1;
             if let Some(result) = self.result {
                 return result;

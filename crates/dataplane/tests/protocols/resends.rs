@@ -1,10 +1,10 @@
 //! Peeks whose connection is lost, or would be if all answers were queued at once.
 
 use tidemark_client::PeekClient;
-use tidemark_protocol::peek::{Outcome, PeekRequest, PeekResponse};
-use tidemark_repr::SqlState;
+use tidemark_protocol::peek::{Outcome, PeekList, PeekRequest, PeekResponse, ReadMode};
+use tidemark_repr::{Datum, NodeId, Row, SqlState};
 use tidemark_runtime::Service;
-use tidemark_store::Selection;
+use tidemark_store::{Change, Selection};
 
 use crate::fixture::*;
 
@@ -28,5 +28,39 @@ async fn a_scan_that_keeps_losing_its_worker_fails() {
     tokio::select! {
         result = run_with_timeout(call.wait()) => assert_eq!(result.unwrap_err().state, SqlState::INSUFFICIENT_RESOURCES),
         () = drop_connections => panic!("the listener has stopped"),
+    }
+}
+
+#[tokio::test]
+async fn answers_above_the_limit_of_a_connection_wait_for_their_client() {
+    const ANSWER_COUNT: u64 = 30;
+    const ROW_COUNT: i64 = 4000;
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let (hosted, text) = (worker.host.create_partition(partition, vec![0], AS_OF), "t".repeat(10_000));
+    let rows = Vec::from_iter((0..ROW_COUNT).map(|key| Row::pack([Datum::Int(key), Datum::Text(&text)])));
+    hosted.apply_upserts(AS_OF, rows.iter().map(|row| Change::Upsert(row)));
+    hosted.advance_upper(AS_OF + 1);
+    let view = &deployment.client_view;
+    let address = view.get_metadata().get_node(NodeId(1)).unwrap().address.clone();
+    let (sender, mut receiver) =
+        view.network.connect::<PeekRequest, PeekResponse>(&address, Service::Scan).await.unwrap();
+    for id in 0..ANSWER_COUNT {
+        let peeks = PeekList::Decoded(vec![(0, build_peek(partition, Selection::All))]);
+        sender.send(&PeekRequest::Read { id, node: NodeId(1), timestamp: AS_OF, mode: ReadMode::Wait, peeks }).unwrap();
+    }
+    // The client reads nothing while the worker could finish all scans.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    let mut answer_count = 0;
+    while answer_count < ANSWER_COUNT {
+        for (_, outcome) in run_with_timeout(receiver.receive()).await.expect("the connection is open").outcomes {
+            match outcome {
+                Outcome::Running => continue,
+                Outcome::Rows(rows) => assert_eq!(rows.len(), ROW_COUNT as usize),
+                _ => panic!("a scan has failed"),
+            }
+            answer_count += 1;
+        }
     }
 }

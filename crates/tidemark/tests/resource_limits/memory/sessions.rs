@@ -2,7 +2,7 @@
 
 use super::assert_peak_below;
 use crate::build_flags;
-use crate::common::{TestCluster, query_rows};
+use crate::common::{TestCluster, query_integer, query_rows};
 
 #[tokio::test]
 async fn idle_subscribers_leave_memory_to_others_and_lose_no_change() {
@@ -31,4 +31,18 @@ async fn idle_subscribers_leave_memory_to_others_and_lose_no_change() {
     ids.sort_unstable();
     assert_eq!(ids, Vec::from_iter(0..ROW_COUNT));
     assert_peak_below(&cluster, "frontend-0", 300);
+}
+
+#[tokio::test]
+async fn concurrent_large_aggregations_take_turns_on_their_worker() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE labels (id int PRIMARY KEY, code text)").await;
+    query_rows(&client, "INSERT INTO labels SELECT id, repeat('c', 200) || id FROM generate_series(1, 80000) id").await;
+    let run_query = async |_| {
+        let sql = "SELECT count(*) FROM labels GROUP BY code ORDER BY 1 DESC LIMIT 1";
+        assert_eq!(query_integer(&cluster.connect(0).await, sql).await, 1);
+    };
+    futures::future::join_all((0..48).map(run_query)).await;
+    assert_peak_below(&cluster, "ingest-0", 1600);
 }

@@ -4,6 +4,7 @@ use tokio_postgres::Client;
 
 use super::assert_peak_below;
 use crate::common::{TestCluster, query_rows, wait_until_rows};
+use crate::{build_flags, restart_node};
 
 /// 40 MB, which all views receive.
 const INSERT: &str = "INSERT INTO parcels SELECT id, id % 1000, repeat('a', 1000) FROM generate_series(1, 40000) id";
@@ -31,6 +32,30 @@ async fn wait_for_totals(client: &Client, expected: &[&str]) {
     for index in 0..VIEW_COUNT {
         wait_until_rows(client, &format!("SELECT total FROM totals_{index}"), expected).await;
     }
+}
+
+#[tokio::test]
+async fn a_restart_holds_the_snapshots_of_a_few_views_at_a_time() {
+    // Without a lookback all views restart at one time, as older ones do, and so share their scans.
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1", "--set=compute.rebuild-lookback=0ms"]));
+    let client = create_table(&cluster).await;
+    query_rows(&client, INSERT).await;
+    create_views(&client).await;
+    // These overflow the budget with the table's rows, and must not keep a slot from the views that they read.
+    for index in 0..4 {
+        let query = format!(
+            "SELECT address, count(*) AS total, sum(id) FROM \
+            (SELECT address, id FROM parcels UNION ALL SELECT address, 0 FROM totals_{}) AS addresses GROUP BY address",
+            VIEW_COUNT - 1 - index
+        );
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW combined_{index} AS {query}")).await;
+    }
+    restart_node(&cluster, "compute-0").await;
+    wait_for_totals(&client, &["39960"]).await;
+    for index in 0..4 {
+        wait_until_rows(&client, &format!("SELECT total FROM combined_{index}"), &["40001"]).await;
+    }
+    assert_peak_below(&cluster, "compute-0", 900);
 }
 
 #[tokio::test]

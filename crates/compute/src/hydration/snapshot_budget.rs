@@ -1,0 +1,123 @@
+//! Bounds the input snapshots that a worker holds, from their first chunk until they are computed.
+//!
+//! The size of a snapshot is unknown until it has arrived, and one that stopped receiving would stop the others of its
+//! scan. So all start at once and share a budget. One that does not fit is discarded, and starts again with one of a few
+//! slots, which have no limit.
+//!
+//! # Invariant
+//!
+//! A snapshot waits for a slot only while it holds no memory, and keeps a slot only while its inputs are readable.
+//! A view with a slot therefore never waits for a view that needs one.
+
+use std::sync::Arc;
+
+use tidemark_client::{StreamAdvance, StreamClient, StreamError, UpdateStream};
+use tidemark_protocol::stream::{StreamSource, StreamStart};
+use tidemark_repr::Timestamp;
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, LONG_CALL_TIMEOUT, MAINTENANCE_INTERVAL};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Hundreds of views of a few hundred thousand rows fit, and so keep sharing their scans.
+const BUDGET_BYTES: usize = 256 << 20;
+/// One snapshot arrives while another is computed.
+const SLOT_COUNT: usize = 2;
+
+/// A snapshot in memory.
+pub(crate) struct ReceivedSnapshot {
+    /// It holds the snapshot's part of the budget until [`UpdateStream::release_snapshot_budget`].
+    pub stream: UpdateStream,
+    /// The first advance of `stream`.
+    pub advance: StreamAdvance,
+    pub slot: Option<OwnedSemaphorePermit>,
+}
+
+/// Clones share the budget and the slots.
+#[derive(Clone)]
+pub(crate) struct SnapshotBudget {
+    client: StreamClient,
+    /// One permit per byte.
+    bytes: Arc<Semaphore>,
+    slots: Arc<Semaphore>,
+    /// Lets one discarded snapshot at a time try the budget again, so that endless views in all slots block only
+    /// the largest ones.
+    retry_slot: Arc<Semaphore>,
+}
+
+impl SnapshotBudget {
+    pub fn new(client: StreamClient) -> Self {
+        let [bytes, slots, retry_slot] = [BUDGET_BYTES, SLOT_COUNT, 1].map(|count| Arc::new(Semaphore::new(count)));
+        Self { client, bytes, slots, retry_slot }
+    }
+
+    /// Opens `sources`, and waits until their contents at `as_of` are in memory.
+    pub async fn receive_snapshot(
+        self,
+        sources: Vec<StreamSource>,
+        as_of: Timestamp,
+    ) -> Result<ReceivedSnapshot, StreamError> {
+        if let Some(result) = self.try_within_budget(&sources, as_of).await {
+            return result;
+        }
+        let mut may_retry = true;
+        loop {
+            self.wait_until_readable(&sources, as_of).await;
+            let slot = tokio::select! {
+                biased;
+                slot = self.slots.clone().acquire_owned() => slot.expect("the semaphore is never closed"),
+                _retry_slot = self.wait_for_retry(), if may_retry => {
+                    match self.try_within_budget(&sources, as_of).await {
+                        Some(result) => return result,
+                        None => may_retry = false,
+                    }
+                    continue;
+                }
+            };
+            let mut stream = self.client.open(sources.clone(), StreamStart::Snapshot { as_of });
+            tokio::select! {
+                biased;
+                advance = stream.recv() => return Ok(ReceivedSnapshot { advance: advance?, stream, slot: Some(slot) }),
+                () = self.wait_until_unreadable(&sources, as_of) => {}
+            }
+        }
+    }
+
+    /// Returns `None` if the snapshot does not fit the budget.
+    async fn try_within_budget(
+        &self,
+        sources: &[StreamSource],
+        as_of: Timestamp,
+    ) -> Option<Result<ReceivedSnapshot, StreamError>> {
+        let mut stream = self.client.open_with_snapshot_budget(sources.to_vec(), as_of, self.bytes.clone());
+        match stream.recv().await {
+            Err(StreamError::SnapshotTooLarge { .. }) => {
+                metrics::counter!("tidemark_view_snapshot_restarts_total").increment(1);
+                None
+            }
+            result => Some(result.map(|advance| ReceivedSnapshot { stream, advance, slot: None })),
+        }
+    }
+
+    /// Waits for the retry slot, and then until half of the budget is free.
+    async fn wait_for_retry(&self) -> impl Send {
+        let retry_slot = self.retry_slot.acquire().await;
+        while self.bytes.available_permits() < BUDGET_BYTES / 2 {
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        }
+        retry_slot
+    }
+
+    /// Waits until every source has passed `as_of`. It also returns after an error, which the snapshot's stream gets too.
+    async fn wait_until_readable(&self, sources: &[StreamSource], as_of: Timestamp) {
+        self.client.open(sources.to_vec(), StreamStart::After { time: as_of }).recv().await.ok();
+    }
+
+    /// Returns once a source has not been readable for a while, as when its own view is rebuilt.
+    async fn wait_until_unreadable(&self, sources: &[StreamSource], as_of: Timestamp) {
+        loop {
+            tokio::time::sleep(BACKGROUND_INTERVAL).await;
+            if tokio::time::timeout(LONG_CALL_TIMEOUT, self.wait_until_readable(sources, as_of)).await.is_err() {
+                return;
+            }
+        }
+    }
+}
