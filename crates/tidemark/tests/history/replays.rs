@@ -130,8 +130,9 @@ async fn a_subscriber_does_not_wait_for_the_replay_of_earlier_times() {
 async fn replays_whose_input_has_stopped_do_not_block_another_one() {
     let topology =
         ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=2", "--workers-per-cluster=1"];
-    let cluster =
-        TestCluster::start(&[&topology[..], &[LOOKBACK_FLAG, "--set=coordinator.default-history=1h"]].concat());
+    let cluster = TestCluster::start(
+        &[&topology[..], &[LOOKBACK_FLAG, RESUME_FLAG, "--set=coordinator.default-history=1h"]].concat(),
+    );
     let (client, workers) = (connect_client(&cluster).await, list_compute_workers(&cluster));
     let (input_cluster, reader_cluster) = ("cluster_0", "cluster_1");
     let mut schema = format!(
@@ -158,8 +159,8 @@ async fn replays_whose_input_has_stopped_do_not_block_another_one() {
     wait_until_true(&client, &format!("SELECT mz_now() > {rebuilt_at} + 1000 FROM first_reader, second_reader")).await;
     workers[0].send_signal(libc::SIGSTOP);
 
-    query_rows(&client, "ALTER MATERIALIZED VIEW unrelated SET (RETAIN HISTORY FOR '1h')").await;
-    wait_until_true(&client, &format!("SELECT since <= {timestamp} FROM tidemark.archives WHERE name = 'unrelated'"))
+    hold_resume_history(&client, "unrelated").await;
+    wait_until_true(&client, &format!("SELECT since <= {timestamp} FROM tidemark.frontiers WHERE name = 'unrelated'"))
         .await;
     assert_eq!(query_rows(&client, &format!("SELECT * FROM unrelated AS OF {timestamp}")).await, ["5"]);
     workers[0].send_signal(libc::SIGCONT);
