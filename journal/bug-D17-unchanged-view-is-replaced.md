@@ -19,3 +19,17 @@ only the text misses `DISTINCT *`, `NATURAL JOIN` and literals of another zone.
 and `CREATE`, do that.
 
 **Tests.** The module `replaced_views` in `access`.
+
+## Faults that a tester of the fix found
+
+**Two regressions** (`replace_ignores_changed_definition.py`). Both bindings folded the present identifier of a `regnamespace` literal, so a view
+kept that of a dropped schema. A materialized view with such a literal is now kept only if the new plan equals the stored one.
+`RETAIN HISTORY FOR '0s'` counted as an omitted option, and now applies.
+
+**An incomplete fix** (`replace_in_other_zone_drops_view.py`). Every call records its zone, so nearly all plans of two zones differed. The
+comparison now ignores the zone of a scalar call or cast that has no `timestamptz` and no record among its types.
+
+**Still open.** In another zone, a materialized view is replaced although its rows are the same if it has `generate_series`, a JSON aggregate,
+or a call on a `timestamptz` or a record that ignores the zone.
+
+**Tests.** New cases in the same module.

@@ -14,9 +14,18 @@ roles whose privileges it or the owner of a view uses, because only then can its
 **Rejected.** A task per subscription that checks every version still misses versions when its frontend stalls or reconnects. A list of
 recent catalogs has the same gap, and costs memory.
 
-**Cost.** One oracle round per request inside a transaction, which therefore waits while the coordinators have no majority. A subscription
-that is not being fetched can end after a revocation and a grant that did not concern its relations; it can be resumed. A new field in the stored
+**Cost.** One oracle round per request inside a transaction, which therefore waits while the coordinators have no majority. A new field in the stored
 catalog and in the protocol.
 
 **Tests.** `revocation::a_frontend_with_a_late_feed_uses_no_revoked_privilege` and
 `a_subscription_delivers_no_change_from_an_interval_without_its_privilege` in `access`.
+
+## A regression that a tester of the fix found
+
+`unrelated_grants_end_subscription.py`: the records had no object, so a migration of another table ended cursors with 42501. The catalog
+now records the last revocation for each role and object instead. A subscription that has skipped a version removes all later revocations from
+the catalog that it checked last, and continues if the remaining grants suffice.
+
+**Left.** If its only grant is exchanged for another one between two fetches, it ends with 42501 even if the new grant came first.
+
+**Test.** `revocation::a_subscription_survives_privilege_changes_that_leave_its_access`.

@@ -17,3 +17,13 @@ the wait ends after 1 s. The `COPY` then starts with the plan that it has, and c
 **Cost.** One oracle round before the response that starts a `COPY`, unless its transaction has a snapshot.
 
 **Test.** `changed_plans::a_running_copy_keeps_its_table_and_its_columns` in `view_consistency`.
+
+## A regression that a tester of the fix found
+
+`copy_misses_acknowledged_ddl.py`: after the 1 s, a `COPY` kept a plan from before acknowledged DDL, and gave 22P04 or 42P01 for valid input.
+The end of such a `COPY` now also accepts the fields of the widened table, and a new table whose fields have the same names in the same order.
+
+**Left.** For a new table with other fields, the frontend cannot tell whether the DDL preceded the start, and gives 40001. The last release
+loaded it by position, which is this bug.
+
+**Test.** `changed_plans::a_copy_that_starts_without_the_oracle_follows_acknowledged_ddl`.

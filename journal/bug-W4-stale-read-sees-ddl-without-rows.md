@@ -18,7 +18,21 @@ result columns after `Describe`.
 it can mean a relation later in the search path at a time when it did not. Columns that earlier releases added have no timestamp.
 
 **Cost.** A new field of tables in the stored catalog and in the protocol. A stale read of a new definition can wait for a lagging view.
-`SELECT * ... AS OF` a time before `ADD COLUMN` is now an error; the earlier columns stay readable by name.
 
 **Tests.** `definition_times::a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction` and
-`as_of_refuses_only_the_queries_that_use_a_later_column` in `view_consistency`.
+`as_of_refuses_only_the_queries_that_name_a_later_column` in `view_consistency`.
+
+## Faults that a tester of the fix found
+
+**A regression** (`resume_across_add_column.py`). `SELECT * ... AS OF` and the documented resume of `SUBSCRIBE table` gave 72000 before an
+`ADD COLUMN`, so a subscriber lost changes. Such a statement is now bound again with the columns of its timestamp. If it names a later column,
+it still gives 72000. If a query has the same result columns in both shapes, it runs in the earlier one. If `*` gives it further result
+columns, it runs in the current shape, as in the last release, because `Describe` has announced that shape before the time is known.
+
+**Open again.** In that last case the later column shows its default at earlier times, also if the migration filled it with other values.
+A refusal was worse: it made retained history unreadable, whereas a resume delivers the filling as updates at its timestamp.
+
+**An incomplete fix** (`stale_transaction_sees_half_migration.py`). Only queries were checked, and not below a materialized view of their own
+transaction. A write that reads now gives 40001 in a stale transaction, and such a view counts as using every column of its inputs.
+
+**Tests.** `a_resume_across_an_added_column_delivers_every_change`, and new cases in the two tests above.

@@ -19,3 +19,13 @@ old identifier was gone. A replaced view is now checked by its successor's grant
 and applies that DDL again. The 40001 and 42P01 above are new errors.
 
 **Test.** `revocation::no_ddl_hides_a_revocation_from_an_open_transaction` in `access`.
+
+## Faults that a tester of the fix found
+
+**A regression** (`subscribe_in_transaction_after_replacement.py`). `SUBSCRIBE` and `AS OF` run in the current catalog, but the check used the
+transaction's plan, and gave 42P01 for a replaced materialized view. They now skip it, since their own binding checks the current privileges.
+
+**An incomplete fix** (`replaced_view_hides_owner_revocation.py`). The owner of a replaced view was checked for the successor's inputs, although
+the statement runs the predecessor. It is now also checked for the inputs at the snapshot. A dropped input of another owner gives 42P01.
+
+**Test.** `revocation::an_open_transaction_is_checked_for_the_definitions_that_it_runs`.

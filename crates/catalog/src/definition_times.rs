@@ -3,7 +3,7 @@
 //! A query is bound in a recent catalog, also if it reads at an earlier timestamp. That is correct only if the parts of
 //! the catalog that it uses existed then. Otherwise it would see a transaction's DDL without that transaction's rows.
 
-use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{Row, SqlError, SqlResult, SqlState, Timestamp};
 
 use crate::*;
 
@@ -40,9 +40,41 @@ impl Catalog {
             Some((added_at, item, Some(column))) => {
                 let column = &item.get_columns()[column].name;
                 Err(build_error(format!("column \"{column}\" of {} was added at {added_at}", item.name))
-                    .with_hint("List the columns that existed at that timestamp, without * or a whole-row reference."))
+                    .with_hint("Use only the columns that existed at that timestamp, or a later timestamp."))
             }
         }
+    }
+
+    /// Returns a copy in which the tables among `definitions` have only the columns that they had at `timestamp`.
+    pub fn remove_later_columns(&self, definitions: &UsedDefinitions, timestamp: Timestamp) -> Self {
+        let mut earlier = self.clone();
+        for id in definitions.keys() {
+            let Some(ItemKind::Table(table)) = earlier.items.get_mut(id).map(|item| &mut Arc::make_mut(item).kind)
+            else {
+                continue;
+            };
+            let later_count = table.column_timestamps.iter().filter(|added_at| **added_at > timestamp).count();
+            let column_count = table.columns.len() - later_count;
+            table.columns.truncate(column_count);
+            table.defaults.truncate(column_count);
+            table.column_timestamps.truncate(table.column_timestamps.len() - later_count);
+            table.padding = Row::pack(table.padding.iter().take(table.padding.iter().count() - later_count));
+            let indexes =
+                self.list_indexes(*id).filter(|(_, index)| index.columns.iter().all(|key| *key < column_count));
+            earlier.indexes.insert(*id, Arc::new(indexes.map(|(item, _)| item.id).collect()));
+        }
+        earlier
+    }
+
+    /// Returns `definitions` with those below each of their materialized views that the `committed` catalog lacks. Such a
+    /// view is computed at the timestamp of its transaction, and counts as using every column of its inputs.
+    pub fn expand_uncommitted_views(&self, definitions: &UsedDefinitions, committed: &Self) -> UsedDefinitions {
+        let is_uncommitted = |item: &Item| committed.get_item(item.id).is_none();
+        let is_computed = |item: &Item| !item.is_collection() || is_uncommitted(item);
+        let items = definitions.keys().filter_map(|id| self.get_item(*id));
+        let views = items.filter(|item| item.as_materialized_view().is_some() && is_uncommitted(item));
+        let inputs = views.flat_map(|view| self.list_reachable_items(view.id, is_computed));
+        definitions.clone().into_iter().chain(inputs.map(|input| (input.id, usize::MAX))).collect()
     }
 
     /// Lists the time of each plain view, and of each table's last used column with its index. The since of a collection

@@ -198,7 +198,7 @@ impl Catalog {
     }
 
     /// Returns `id` and, transitively, the dependencies of each returned item for which `is_expanded` holds.
-    pub fn list_reachable_items(&self, id: CollectionId, is_expanded: fn(&Item) -> bool) -> Vec<&Arc<Item>> {
+    pub fn list_reachable_items(&self, id: CollectionId, is_expanded: impl Fn(&Item) -> bool) -> Vec<&Arc<Item>> {
         let mut pending = BTreeSet::from([id]);
         let mut items = Vec::new();
         // Dependencies have smaller identifiers, so descending order visits each item once.

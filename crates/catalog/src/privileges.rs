@@ -89,16 +89,22 @@ impl Catalog {
         while let Some(id) = pending.pop_last() {
             let view = self.require_item(id)?;
             for input in self.list_read_inputs(view) {
-                // As in PostgreSQL, `USAGE` on the schema was needed only to resolve the name.
-                if !self.has_privilege(&view.owner, Privilege::Select, &input.owner, &input.grants) {
-                    let (view_type, name, owner) = (view.kind.get_type(), &view.name, &view.owner);
-                    let detail = format!("The {view_type} {name} reads it as its owner, role \"{owner}\".");
-                    return Err(build_item_denial(input).with_detail(detail));
-                }
+                self.check_view_input(view, input)?;
                 pending.insert(input.id);
             }
         }
         Ok(())
+    }
+
+    /// Fails with 42501 if the owner of `view` may not select from `input`.
+    pub fn check_view_input(&self, view: &Item, input: &Item) -> SqlResult<()> {
+        // As in PostgreSQL, `USAGE` on the schema was needed only to resolve the name.
+        if self.has_privilege(&view.owner, Privilege::Select, &input.owner, &input.grants) {
+            return Ok(());
+        }
+        let (view_type, name, owner) = (view.kind.get_type(), &view.name, &view.owner);
+        let detail = format!("The {view_type} {name} reads it as its owner, role \"{owner}\".");
+        Err(build_item_denial(input).with_detail(detail))
     }
 
     /// Returns whether the role `name` exists and is a superuser.

@@ -3,11 +3,25 @@
 //! Functions and casts carry the zone in which they were resolved. A zone that the SQL names, as in
 //! `AT TIME ZONE`, is an argument and is unaffected.
 
-use tidemark_repr::TimeZone;
+use tidemark_repr::{ScalarType, TimeZone};
 
 use crate::{AggregateExpr, AggregateKind, Function, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
 
+/// Returns whether a value of `scalar_type` is or can contain a `timestamptz`. Only its conversions use a zone.
+pub(crate) fn may_contain_instant(scalar_type: ScalarType) -> bool {
+    matches!(scalar_type.get_element_type().unwrap_or(scalar_type), ScalarType::TimestampTz | ScalarType::Record)
+}
+
 impl Function {
+    fn uses_time_zone(&self) -> bool {
+        match self {
+            Self::Any(operator) | Self::All(operator) => operator.uses_time_zone(),
+            Self::Cast(cast) => may_contain_instant(cast.from) || may_contain_instant(cast.to),
+            Self::Builtin(builtin) => builtin.uses_time_zone(),
+            _ => false,
+        }
+    }
+
     fn get_time_zone(&self) -> Option<TimeZone> {
         match self {
             Self::Any(operator) | Self::All(operator) => operator.get_time_zone(),
@@ -60,6 +74,20 @@ impl AggregateExpr {
 }
 
 impl RelationExpr {
+    /// Gives UTC to each scalar call and cast that ignores its zone, so that plans of two zones can be compared.
+    pub fn reset_unused_time_zones(&mut self) {
+        self.visit_mut(&mut |operator| {
+            for scalar in operator.list_scalars_mut() {
+                scalar.visit_mut(&mut |expression| match expression {
+                    ScalarExpr::Call { function, .. } if !function.uses_time_zone() => {
+                        function.set_time_zone(TimeZone::UTC);
+                    }
+                    _ => {}
+                });
+            }
+        });
+    }
+
     /// Returns the zone in which the plan was resolved, if one of its calls records it.
     pub fn find_time_zone(&self) -> Option<TimeZone> {
         let operator_zone = match self {

@@ -130,6 +130,12 @@ impl Builtin {
         self.definition.declaration
     }
 
+    /// Returns whether the result can depend on the zone.
+    pub(crate) fn uses_time_zone(&self) -> bool {
+        ["timestamptz", "record"].iter().any(|name| self.definition.declaration.contains(name))
+            || self.argument_types.iter().copied().any(crate::time_zone::may_contain_instant)
+    }
+
     pub(crate) fn is_strict(&self) -> bool {
         self.definition.is_strict
     }

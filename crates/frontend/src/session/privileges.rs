@@ -5,6 +5,7 @@
 //! with the transaction's own DDL applied to it.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use tidemark_catalog::{Catalog, DEFAULT_ROLE, Item, Privilege, build_concurrent_ddl_error};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
@@ -12,7 +13,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 use super::Session;
 use super::prepare::Prepared;
 use crate::security::redaction::redact_error;
-use crate::statement::Compiled;
+use crate::statement::{Action, Compiled};
 
 impl Session {
     /// Returns whether a privilege can have been revoked since the transaction took its snapshot.
@@ -36,6 +37,12 @@ impl Session {
 
     /// If the user has lost a privilege that `prepared` needs, waits until that change is published, and fails.
     pub(super) async fn wait_and_fail_if_revoked(&mut self, prepared: &Prepared) -> SqlResult<()> {
+        // These statements are bound in the oracle's catalog, not in that of the transaction.
+        match &prepared.compiled.get_row_source().action {
+            Action::Subscribe(_) => return Ok(()),
+            Action::Select(select) if select.as_of.is_some() => return Ok(()),
+            _ => {}
+        }
         if self.needs_current_catalog() {
             self.ask_oracle().await?;
         }
@@ -74,9 +81,12 @@ impl Session {
                 if is_superuser {
                     continue;
                 }
-                return Err(SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item)));
+                return Err(build_dropped_error(item));
             };
             latest.check_item_privilege(user, latest_item, privilege)?;
+            if privilege == Privilege::Select {
+                check_replaced_views(item, catalog, &latest)?;
+            }
             // The plan has no barrier and its errors are not redacted for a table that was readable in `catalog`.
             if privilege == Privilege::Select && !is_superuser {
                 let hidden_tables = catalog.list_hidden_tables(user, id);
@@ -99,6 +109,29 @@ impl Session {
     pub(super) fn redact_error(&self, error: SqlError, compiled: &Compiled, catalog: &Catalog) -> SqlError {
         redact_error(error, catalog, &self.settings.bind_context.user, &compiled.privileges)
     }
+}
+
+/// Fails unless, in `latest`, the owner of `root` and of each view below it may select from the inputs that the view has
+/// in `catalog`. The statement runs those definitions, whose successors can have other inputs.
+fn check_replaced_views(root: &Item, catalog: &Catalog, latest: &Catalog) -> SqlResult<()> {
+    let mut pending = BTreeSet::from([root.id]);
+    // Dependencies have smaller identifiers, so descending order visits each item once.
+    while let Some(id) = pending.pop_last() {
+        let view = catalog.require_item(id)?;
+        for input in catalog.list_read_inputs(view) {
+            pending.insert(input.id);
+            if latest.has_ownership(&view.owner, &input.owner) {
+                continue;
+            }
+            let input = find_successor(input, latest).ok_or_else(|| build_dropped_error(input))?;
+            latest.check_view_input(view, input)?;
+        }
+    }
+    Ok(())
+}
+
+fn build_dropped_error(item: &Item) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item))
 }
 
 /// Returns `item` in the later `catalog`, or the view that has replaced it and inherited its grants.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, Item};
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
@@ -24,7 +25,9 @@ use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
-use crate::subscribe::{SubscribedQuery, Subscription, SubscriptionRequest, check_position, check_resume_time};
+use crate::subscribe::{
+    SubscribedQuery, Subscription, SubscriptionRequest, check_no_added_column, check_position, check_resume_time,
+};
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
 /// Estimates the size of a result from its row count.
@@ -72,8 +75,8 @@ impl Session {
         let is_stale = scope != ReadScope::Historical && self.settings.isolation != Isolation::StrictSerializable;
         let queries: smallvec::SmallVec<[_; 1]> = requests
             .map(|request| {
-                if let Some(snapshot) = self.transaction.snapshot.as_ref().filter(|_| is_stale) {
-                    self.timeline.check_definitions(request.compiled, snapshot)?;
+                if let Some(held) = self.transaction.snapshot.as_ref().filter(|_| is_stale) {
+                    self.timeline.check_definitions(request.compiled, &snapshot.catalog, held)?;
                 }
                 let query = &request.compiled.as_select()?.query;
                 if !query.get_collections().is_empty() {
@@ -198,8 +201,35 @@ impl Session {
             _ => collections.extend(source.as_select()?.query.get_collections()),
         }
         self.check_readable(&current, &collections)?;
-        current.catalog.check_definitions(&source.definitions, current.timestamp)?;
-        Ok((StatementSnapshot { timestamp: current.timestamp, catalog: current.catalog }, current.hold))
+        let catalog = self.select_historical_catalog(prepared, source, &current.catalog, current.timestamp)?;
+        Ok((StatementSnapshot { timestamp: current.timestamp, catalog }, current.hold))
+    }
+
+    /// Returns the catalog in which `prepared` reads at `timestamp`. `source` is its plan for the `current` one.
+    fn select_historical_catalog(
+        &self,
+        prepared: &Prepared,
+        source: &Compiled,
+        current: &Arc<Catalog>,
+        timestamp: tidemark_repr::Timestamp,
+    ) -> SqlResult<Arc<Catalog>> {
+        let Err(refusal) = current.check_definitions(&source.definitions, timestamp) else {
+            return Ok(current.clone());
+        };
+        let earlier = Arc::new(current.remove_later_columns(&source.definitions, timestamp));
+        earlier.check_definitions(&source.definitions, timestamp)?;
+        match (self.resolve_plan(prepared, &earlier), &source.action) {
+            (Err(error), _) if error.state == SqlState::UNDEFINED_COLUMN => return Err(refusal),
+            (Err(error), _) if error.state == SqlState::QUERY_CANCELED => return Err(error),
+            // The client has been told of the result columns that `*` has now. A later one has its default until it is added.
+            (Err(_), _) => {}
+            (Ok(_), Action::Subscribe(plan)) if plan.with_snapshot => {}
+            (Ok(_), Action::Subscribe(_)) => {
+                check_no_added_column(source, earlier.list_column_counts(source.definitions.keys().copied()), current)?;
+            }
+            (Ok(_), _) => return Ok(earlier),
+        }
+        Ok(current.clone())
     }
 
     async fn start_subscription(

@@ -61,11 +61,19 @@ impl SessionTimeline {
         self.discard_oracle_answer();
     }
 
-    /// Fails with 72000 if `compiled` uses a definition that is newer than the stale `snapshot`. The session's next
-    /// snapshot is then recent enough.
-    pub fn check_definitions(&mut self, compiled: &Compiled, snapshot: &ReadSnapshot) -> SqlResult<()> {
-        let result = snapshot.catalog.check_definitions(&compiled.definitions, snapshot.timestamp);
-        result.inspect_err(|_| self.raise_floor(snapshot.catalog.get_definition_timestamp(&compiled.definitions)))
+    /// Fails with 72000 if `compiled`, a plan for the transaction's `catalog`, uses a definition that is newer than the
+    /// stale `snapshot`. The session's next snapshot is then recent enough.
+    pub fn check_definitions(
+        &mut self,
+        compiled: &Compiled,
+        catalog: &Catalog,
+        snapshot: &ReadSnapshot,
+    ) -> SqlResult<()> {
+        let has_ddl = !std::ptr::eq(catalog, &*snapshot.catalog);
+        let expanded = has_ddl.then(|| catalog.expand_uncommitted_views(&compiled.definitions, &snapshot.catalog));
+        let definitions = expanded.as_ref().unwrap_or(&compiled.definitions);
+        let result = snapshot.catalog.check_definitions(definitions, snapshot.timestamp);
+        result.inspect_err(|_| self.raise_floor(snapshot.catalog.get_definition_timestamp(definitions)))
     }
 
     /// Remembers the `inputs` of a transaction that has ended.

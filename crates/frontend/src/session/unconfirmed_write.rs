@@ -14,6 +14,7 @@ use tidemark_repr::{Row, SqlResult, SqlState, planted};
 
 use super::Session;
 use super::prepare::Prepared;
+use super::write::CopyData;
 
 impl Session {
     /// Runs a write at an unconfirmed snapshot. If it returns `None`, the transaction is still fresh.
@@ -21,7 +22,7 @@ impl Session {
         &mut self,
         prepared: &Prepared,
         parameters: &Row,
-        copy_data: &[u8],
+        copy_data: CopyData<'_>,
     ) -> SqlResult<Option<MutationResult>> {
         if !prepared.compiled.may_skip_oracle() || self.find_oracle_answer().is_some() {
             return Ok(None);

@@ -12,7 +12,7 @@ use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
-use tidemark_timeline::Backoff;
+use tidemark_timeline::{Backoff, Isolation};
 use tokio::time::{Instant, timeout};
 
 use super::Session;
@@ -29,7 +29,7 @@ use crate::statement::{Action, Compiled};
 
 /// An autocommit statement that still conflicts after this time fails with 40001.
 pub(super) const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
-/// After this wait for the oracle, a `COPY` starts with the plan that it has, and fails at its end if its table is another.
+/// After this wait for the oracle, a `COPY` starts with the plan that it has, which can miss acknowledged DDL.
 /// That is far above a round trip, and its commit needs no oracle.
 const COPY_ORACLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A statement that has conflicted for this long reserves its reads for each further attempt.
@@ -43,6 +43,14 @@ const MAX_UNRESERVED_KEY_COUNT: usize = 16;
 /// The bound of the random pause between attempts. It spreads the sessions that contend for one row.
 const CONFLICT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(32));
 
+/// The input of `COPY FROM`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CopyData<'a> {
+    bytes: &'a [u8],
+    /// Whether the plan of the start includes all DDL that was acknowledged before it.
+    is_start_confirmed: bool,
+}
+
 impl Session {
     /// Runs `INSERT`, `UPDATE` or `DELETE`. Returns the rows of `RETURNING`, if it has that clause.
     pub(super) async fn execute_mutation(
@@ -54,7 +62,7 @@ impl Session {
         position: Position,
     ) -> SqlResult<Option<RowSource>> {
         self.check_writable(mutation.get_command())?;
-        let result = self.execute_write(prepared, parameters, &[], position).await?;
+        let result = self.execute_write(prepared, parameters, CopyData::default(), position).await?;
         let columns = prepared.compiled.columns.clone();
         if columns.is_none() {
             self.connection.output.write_tagged_completion(tag, result.row_count);
@@ -66,7 +74,11 @@ impl Session {
     /// Runs `COPY FROM STDIN`. Its start fixes the table and the columns. It takes its snapshot only after all input has arrived.
     pub(super) async fn execute_copy_from(&mut self, prepared: &Prepared, position: Position) -> SqlResult<()> {
         self.check_writable("COPY FROM")?;
-        let prepared = &Prepared::new(prepared.parsed.clone(), self.resolve_copy_plan(prepared).await?);
+        let confirmed_plan = self.resolve_copy_plan(prepared).await?;
+        let is_start_confirmed = confirmed_plan.is_some();
+        let compiled =
+            confirmed_plan.or_else(|| prepared.get_replacement()).unwrap_or_else(|| prepared.compiled.clone());
+        let prepared = &Prepared::new(prepared.parsed.clone(), compiled);
         let plan = get_copy_plan(&prepared.compiled)?;
         resolve_encoding(&plan.options)?;
         let field_count = plan.columns.len() + usize::from(plan.is_changes);
@@ -74,20 +86,21 @@ impl Session {
         self.connection.flush().await?;
         let memory = MemoryReservation::default();
         let data = self.receive_copy_data(&memory).await?;
-        let result = self.execute_write(prepared, &Row::EMPTY, &data, position).await?;
+        let result =
+            self.execute_write(prepared, &Row::EMPTY, CopyData { bytes: &data, is_start_confirmed }, position).await?;
         self.connection.output.write_counted_completion("COPY", result.row_count);
         Ok(())
     }
 
-    /// Returns the plan of a `COPY FROM` that starts now.
-    async fn resolve_copy_plan(&mut self, prepared: &Prepared) -> SqlResult<Arc<Compiled>> {
+    /// Returns the plan of a `COPY FROM` that starts now, or `None` if the oracle does not answer in time.
+    async fn resolve_copy_plan(&mut self, prepared: &Prepared) -> SqlResult<Option<Arc<Compiled>>> {
         if let Some(catalog) = self.find_catalog() {
-            return self.resolve_plan(prepared, catalog);
+            return self.resolve_plan(prepared, catalog).map(Some);
         }
         let reads = &self.frontend.reads;
         match self.connection.wait_for(timeout(COPY_ORACLE_TIMEOUT, reads.acquire_read_snapshot())).await? {
-            Ok(snapshot) => self.resolve_plan(prepared, &snapshot.catalog),
-            Err(_) => Ok(prepared.get_replacement().unwrap_or_else(|| prepared.compiled.clone())),
+            Ok(snapshot) => self.resolve_plan(prepared, &snapshot.catalog).map(Some),
+            Err(_) => Ok(None),
         }
     }
 
@@ -133,7 +146,7 @@ impl Session {
         &mut self,
         prepared: &Prepared,
         parameters: &Row,
-        copy_data: &[u8],
+        copy_data: CopyData<'_>,
         position: Position,
     ) -> SqlResult<MutationResult> {
         let is_autocommit = self.transaction.block == Block::Implicit
@@ -195,7 +208,7 @@ impl Session {
         &mut self,
         prepared: &Prepared,
         parameters: &Row,
-        copy_data: &[u8],
+        copy_data: CopyData<'_>,
     ) -> SqlResult<MutationResult> {
         let mut retries = self.count_snapshot_retries();
         loop {
@@ -210,13 +223,20 @@ impl Session {
         &mut self,
         prepared: &Prepared,
         parameters: &Row,
-        copy_data: &[u8],
+        copy_data: CopyData<'_>,
     ) -> SqlResult<MutationResult> {
         let snapshot = self.ensure_snapshot().await?;
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
+        let is_stale = self.settings.isolation != Isolation::StrictSerializable;
         let system_rows = match &compiled.action {
             Action::Mutate { mutation, .. } => {
-                self.transaction.has_read |= !mutation.get_query().get_collections().is_empty();
+                let is_read = !mutation.get_query().get_collections().is_empty();
+                if let Some(held) = self.transaction.snapshot.as_ref().filter(|_| is_read && is_stale) {
+                    // As for any conflict of a write, the client repeats the transaction.
+                    let result = self.timeline.check_definitions(&compiled, &snapshot.catalog, held);
+                    result.map_err(|error| SqlError::new(SqlState::SERIALIZATION_FAILURE, error.message.clone()))?;
+                }
+                self.transaction.has_read |= is_read;
                 self.load_system_rows(mutation.get_query(), &snapshot.catalog).await?
             }
             _ => Vec::new(),
@@ -232,10 +252,11 @@ impl Session {
                 self.connection.wait_for(work.execute_mutation(mutation, &context, source)).await
             }
             (Action::CopyFrom(plan), Some(work)) => {
-                let plan = &merge_copy_plans(get_copy_plan(&prepared.compiled)?, plan)?;
-                let time_zone = self.settings.bind_context.time_zone;
-                let rows = self.connection.run_interruptibly(|| decode_copy_data(plan, copy_data, time_zone))??;
-                let outcome = self.connection.wait_for(work.copy_rows(plan, &rows, &context, source)).await;
+                let (initial, time_zone) = (get_copy_plan(&prepared.compiled)?, self.settings.bind_context.time_zone);
+                let (plan, rows) = self
+                    .connection
+                    .run_interruptibly(|| select_plan_and_decode(initial, plan, copy_data, time_zone))??;
+                let outcome = self.connection.wait_for(work.copy_rows(&plan, &rows, &context, source)).await;
                 outcome.map(|result| result.map(|row_count| MutationResult { row_count, returning: Vec::new() }))
             }
             _ => return Err(SqlError::internal("a write was compiled to another statement")),
@@ -252,13 +273,35 @@ fn get_copy_plan(compiled: &Compiled) -> SqlResult<&CopyFromPlan> {
     }
 }
 
-/// Returns the plan that loads the fields of `initial` into the table of `latest`. An added column takes its default.
-fn merge_copy_plans(initial: &CopyFromPlan, latest: &CopyFromPlan) -> SqlResult<CopyFromPlan> {
-    if initial.table.id != latest.table.id {
-        let message = format!("table {} was dropped or hidden by another one during COPY", initial.table.name);
-        return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
+/// Returns the plan that loads `data` into the table of `latest`, with the rows. `initial` is the plan of the start.
+///
+/// The fields are those of `initial`, and an added column takes its default. After an unconfirmed start, DDL between the
+/// two plans can also precede the `COPY`. Then `latest` applies wherever no value can land in a wrong column.
+fn select_plan_and_decode(
+    initial: &CopyFromPlan,
+    latest: &CopyFromPlan,
+    data: CopyData<'_>,
+    time_zone: TimeZone,
+) -> SqlResult<(CopyFromPlan, RowBatch)> {
+    let decode = |plan: CopyFromPlan| decode_copy_data(&plan, data.bytes, time_zone).map(|rows| (plan, rows));
+    if initial.table.id == latest.table.id {
+        let result = decode(CopyFromPlan { table: latest.table.clone(), ..initial.clone() });
+        // The number of fields fits only one of the two plans.
+        let may_fit_latest = !data.is_start_confirmed && initial.columns != latest.columns;
+        return match result {
+            Err(error) if may_fit_latest && error.state == SqlState::BAD_COPY_FILE_FORMAT => decode(latest.clone()),
+            result => result,
+        };
     }
-    Ok(CopyFromPlan { table: latest.table.clone(), ..initial.clone() })
+    if !data.is_start_confirmed && list_field_names(initial).eq(list_field_names(latest)) {
+        return decode(latest.clone());
+    }
+    let state = if data.is_start_confirmed { SqlState::UNDEFINED_TABLE } else { SqlState::SERIALIZATION_FAILURE };
+    Err(SqlError::new(state, format!("table {} was dropped or hidden by another one during COPY", initial.table.name)))
+}
+
+fn list_field_names(plan: &CopyFromPlan) -> impl Iterator<Item = &str> {
+    plan.columns.iter().map(|&index| plan.table.get_columns()[index].name.as_str())
 }
 
 fn decode_copy_data(plan: &CopyFromPlan, copy_data: &[u8], time_zone: TimeZone) -> SqlResult<RowBatch> {

@@ -240,7 +240,7 @@ pub(crate) struct CreateView {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ViewOptions {
-    pub retain_history_ms: u64,
+    pub retain_history_ms: Option<u64>,
     pub partition_count: Option<u32>,
     pub is_security_barrier: bool,
     pub time_zone: Option<tidemark_repr::TimeZone>,

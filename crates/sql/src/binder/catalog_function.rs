@@ -239,6 +239,7 @@ impl Binder<'_> {
             return Ok(oid);
         }
         let name = parse_object_name(text)?;
+        self.stored.has_schema_oid |= target == RegNamespace;
         match target {
             RegClass => self.resolve_relation_oid(&name),
             RegNamespace => find_schema_oid(self.catalog.read_all(), &name.name).ok_or_else(|| {

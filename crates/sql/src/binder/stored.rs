@@ -41,6 +41,8 @@ pub(super) struct StoredState {
     /// The columns that are newer than their table, each with that table and its index there.
     dated_columns: BTreeMap<ColumnId, (CollectionId, usize)>,
     pub used_definitions: UsedDefinitions,
+    /// Whether the plan has the object identifier of a schema as a constant. No dependency records that schema.
+    pub has_schema_oid: bool,
 }
 
 impl StoredState {
@@ -89,6 +91,7 @@ impl Binder<'_> {
         self.catalog.merge_nested(&nested.catalog);
         self.has_parameters |= nested.has_parameters;
         self.reads_search_path |= nested.reads_search_path;
+        self.stored.has_schema_oid |= nested.stored.has_schema_oid;
         self.stored.views = nested.stored.views;
         self.stored.widened_inputs.extend(nested.stored.widened_inputs);
         for (id, column_count) in nested.stored.used_definitions {

@@ -38,7 +38,7 @@ impl Binder<'_> {
                 query_sql,
                 environment: view.environment,
                 cluster: self.select_cluster(definition.cluster.as_deref())?,
-                retain_history_ms: options.retain_history_ms,
+                retain_history_ms: options.retain_history_ms.unwrap_or(0),
                 partition_count: options.partition_count,
             })
         } else {
@@ -117,7 +117,7 @@ impl Binder<'_> {
         existing: &Item,
         definition: &CreateView,
         context: &BindContext,
-        new: View,
+        mut new: View,
     ) -> SqlResult<bool> {
         let (Some((_, stored_plan, _)), Some((_, environment))) =
             (existing.get_view_parts(), self.catalog.find_view_source(existing))
@@ -127,11 +127,17 @@ impl Binder<'_> {
         if *stored_plan == new.plan {
             return Ok(true);
         }
+        // The second binding would fold the identifier that the schema has now, not the one in the stored plan.
+        if definition.is_materialized && self.stored.has_schema_oid {
+            return Ok(false);
+        }
         // A plain view has only its literals in the zone of its creation.
         let time_zone = if definition.is_materialized { environment.time_zone } else { context.time_zone };
         let context = BindContext { time_zone, ..context.clone() };
         let mut binder = Binder::new(self.catalog.create_nested(&context, &[]), &context, "");
-        let (old, _) = binder.bind_view_query(definition, &context, &environment)?;
+        let (mut old, _) = binder.bind_view_query(definition, &context, &environment)?;
+        old.plan.reset_unused_time_zones();
+        new.plan.reset_unused_time_zones();
         // The optimizer removes an added column that only the `*` of a subquery includes.
         let catalog = self.catalog.read_all();
         Ok(old.order == new.order
@@ -172,8 +178,8 @@ impl Binder<'_> {
 fn list_option_changes(existing: &Item, options: &ViewOptions) -> Vec<CatalogOp> {
     let Some(view) = existing.as_materialized_view() else { return Vec::new() };
     let (id, &ViewOptions { retain_history_ms, partition_count, .. }) = (existing.id, options);
-    let retention = (retain_history_ms != 0 && retain_history_ms != view.retain_history_ms)
-        .then_some(CatalogOp::SetRetainHistory { id, retain_history_ms });
+    let retention = (retain_history_ms.filter(|duration_ms| *duration_ms != view.retain_history_ms))
+        .map(|retain_history_ms| CatalogOp::SetRetainHistory { id, retain_history_ms });
     let partitioning = (partition_count.is_some() && partition_count != view.partition_count)
         .then_some(CatalogOp::SetPartitionCount { id, partition_count });
     retention.into_iter().chain(partitioning).collect()

@@ -42,7 +42,7 @@ impl Parser<'_> {
 
     fn parse_view_option(&mut self, options: &mut ViewOptions, is_materialized: bool) -> SqlResult<()> {
         match self.peek() {
-            "retain" if is_materialized => options.retain_history_ms = self.parse_retain_history_option()?,
+            "retain" if is_materialized => options.retain_history_ms = Some(self.parse_retain_history_option()?),
             "partitions" if is_materialized => options.partition_count = Some(self.parse_partitions_option()?),
             "security_barrier" if !is_materialized => {
                 let name = self.advance();

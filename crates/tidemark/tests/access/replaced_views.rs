@@ -14,6 +14,7 @@ async fn run_and_get_creation_time(client: &Client, sql: &str) -> i64 {
 async fn a_repeated_definition_replaces_a_view_only_if_its_meaning_has_changed() {
     let cluster = TestCluster::start_small();
     let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE SCHEMA s").await;
     let (add_column, set_zone) = ("ALTER TABLE trips ADD fare int DEFAULT 3", "SET TimeZone = 'Asia/Tokyo'");
     for kind in ["VIEW", "MATERIALIZED VIEW"] {
         for (query, change, is_kept) in [
@@ -22,6 +23,15 @@ async fn a_repeated_definition_replaces_a_view_only_if_its_meaning_has_changed()
             ("SELECT * FROM trips", add_column, false),
             ("SELECT count(*) FROM (SELECT DISTINCT * FROM trips) t", add_column, false),
             ("SELECT max(at) FROM trips", set_zone, true),
+            ("SELECT abs(id % 7) AS a, upper(id::text) || id AS b FROM trips", set_zone, true),
+            ("SELECT concat(id, at) FROM trips", set_zone, kind == "VIEW"),
+            ("SELECT to_jsonb(trips) FROM trips", set_zone, kind == "VIEW"),
+            ("SELECT date_trunc('day', at) FROM trips", set_zone, kind == "VIEW"),
+            (
+                "SELECT id FROM trips WHERE id = 's'::regnamespace::oid",
+                "DROP SCHEMA s; CREATE SCHEMA s",
+                kind == "VIEW",
+            ),
             ("SELECT id FROM trips WHERE at > '2020-01-01'", set_zone, false),
             ("SELECT at::date FROM trips", set_zone, kind == "VIEW"),
         ] {
@@ -43,7 +53,9 @@ async fn other_options_alter_a_materialized_view_in_place() {
     query_rows(&client, "CREATE TABLE trips (id int)").await;
     let created_at = run_and_get_creation_time(&client, &define("")).await;
     query_rows(&client, "ALTER MATERIALIZED VIEW v SET (RETAIN HISTORY FOR '1s')").await;
-    for (options, retention_ms) in [("", 1000), ("WITH (RETAIN HISTORY FOR '2s')", 2000)] {
+    for (options, retention_ms) in
+        [("", 1000), ("WITH (RETAIN HISTORY FOR '2s')", 2000), ("WITH (RETAIN HISTORY FOR '0s')", 0)]
+    {
         assert_eq!(run_and_get_creation_time(&client, &define(options)).await, created_at);
         let sql = "SELECT retain_history_ms FROM tidemark.objects WHERE name = 'v'";
         assert_eq!(query_integer(&client, sql).await, retention_ms);

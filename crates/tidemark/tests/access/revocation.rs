@@ -67,3 +67,48 @@ async fn a_subscription_delivers_no_change_from_an_interval_without_its_privileg
     assert_eq!(query_error(&auditor, "FETCH 1 changes").await.0, "42501");
     assert_eq!(query_rows(&clerk, "FETCH 1 changes").await.len(), 1);
 }
+
+#[tokio::test]
+async fn a_subscription_survives_privilege_changes_that_leave_its_access() {
+    let cluster = TestCluster::start_small();
+    let operator = cluster.connect(0).await;
+    query_rows(&operator, SCHEMA).await;
+    query_rows(&operator, "CREATE ROLE interns; GRANT interns TO clerk").await;
+    let clerk = connect_as(&cluster, "clerk").await;
+    query_rows(&clerk, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE wages WITH (SNAPSHOT = false)").await;
+    for sql in [
+        "REVOKE ALL ON kept FROM clerk",
+        "REVOKE ALL ON wages FROM PUBLIC",
+        "REVOKE DELETE ON wages FROM clerk",
+        "REVOKE interns FROM clerk",
+        "GRANT SELECT ON kept TO clerk",
+        "INSERT INTO wages VALUES (3)",
+    ] {
+        query_rows(&operator, sql).await;
+    }
+    assert_eq!(query_rows(&clerk, "FETCH 1 changes").await.len(), 1);
+    for sql in ["REVOKE SELECT ON wages FROM clerk", "INSERT INTO wages VALUES (4)", "GRANT SELECT ON wages TO clerk"] {
+        query_rows(&operator, sql).await;
+    }
+    assert_eq!(query_error(&clerk, "FETCH 1 changes").await.0, "42501");
+}
+
+#[tokio::test]
+async fn an_open_transaction_is_checked_for_the_definitions_that_it_runs() {
+    let cluster = TestCluster::start_small();
+    let operator = cluster.connect(0).await;
+    query_rows(&operator, SCHEMA).await;
+    let define_total =
+        |query| format!("CREATE OR REPLACE MATERIALIZED VIEW total AS {query}; GRANT ALL ON total TO guest");
+    query_rows(&operator, &format!("CREATE ROLE guest LOGIN; {}", define_total("SELECT max(id) FROM wages"))).await;
+    let (clerk, guest) = (connect_as(&cluster, "clerk").await, connect_as(&cluster, "guest").await);
+    query_rows(&clerk, "CREATE VIEW ids AS SELECT id FROM wages; GRANT SELECT ON ids TO guest").await;
+    query_rows(&guest, "BEGIN; TABLE ids").await;
+    query_rows(&operator, &define_total("SELECT max(-id) FROM wages")).await;
+    let rows = query_rows(&guest, "DECLARE changes CURSOR FOR SUBSCRIBE total; FETCH 1 changes").await;
+    assert!(rows[0].ends_with("|1|-1"), "{rows:?}");
+
+    query_rows(&operator, "REVOKE SELECT ON wages FROM clerk").await;
+    query_rows(&clerk, "CREATE OR REPLACE VIEW ids AS SELECT 0 AS id").await;
+    assert_eq!(query_error(&guest, "TABLE ids").await.0, "42501");
+}

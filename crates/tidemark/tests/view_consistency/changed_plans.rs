@@ -66,3 +66,30 @@ async fn a_query_that_is_folded_from_the_catalog_waits_for_acknowledged_ddl() {
         assert_eq!(query_error(&client, sql).await.0, "57014", "{sql}");
     }
 }
+
+#[tokio::test]
+async fn a_copy_that_starts_without_the_oracle_follows_acknowledged_ddl() {
+    let (cluster, operator) = start_with_statements(&[]).await;
+    let frontend = ProxiedFrontend::start(&cluster).await;
+    let (loader, connection) = tokio_postgres::connect(&frontend.url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let create = |columns| format!("DROP TABLE IF EXISTS sizes; CREATE TABLE sizes ({columns})");
+    for (migration, input, expected) in [
+        ("ALTER TABLE sizes ADD depth int".to_owned(), "1\t2\t3\n", Ok(vec!["1|2|3".to_owned()])),
+        (create("width int, height bigint"), "1\t2\n", Ok(vec!["1|2".to_owned()])),
+        (create("height int, width int"), "1\t2\n", Err("40001".to_owned())),
+    ] {
+        query_rows(&loader, &create("width int, height int")).await;
+        let statement = loader.prepare("COPY sizes FROM STDIN").await.unwrap();
+        frontend.set_link_blocked(0, true);
+        query_rows(&operator, &migration).await;
+        let mut sink = std::pin::pin!(loader.copy_in(&statement).await.unwrap());
+        frontend.set_link_blocked(0, false);
+        sink.send(input.as_bytes()).await.unwrap();
+        let result = match sink.finish().await {
+            Ok(_) => Ok(query_rows(&operator, "TABLE sizes").await),
+            Err(error) => Err(error.code().unwrap().code().to_owned()),
+        };
+        assert_eq!(result, expected, "{migration}");
+    }
+}

@@ -11,7 +11,7 @@ async fn a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction() {
             SELECT count(*) FROM ticks, generate_series(1, id) g WHERE md5(repeat('x', 100000) || g) < '8'";
     let (cluster, writer) = start_with_statements(&[schema, "TABLE lagging"]).await;
     let mut readers = Vec::new();
-    for _ in 0..3 {
+    for _ in 0..5 {
         readers.push(cluster.connect(0).await);
         query_rows(&readers[readers.len() - 1], "SET transaction_isolation = serializable; TABLE lagging").await;
     }
@@ -27,6 +27,14 @@ async fn a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction() {
         assert!(has_stale_rows(reader).await);
         assert_eq!(query_error(reader, &format!("SET statement_timeout = '300ms'; {sql}")).await.0, "57014", "{sql}");
     }
+    for (reader, (sql, expected_state)) in readers[3..].iter().zip([
+        ("DELETE FROM parcels WHERE unit = 'kg'", "40001"),
+        ("CREATE MATERIALIZED VIEW own AS TABLE kilos; TABLE own", "72000"),
+    ]) {
+        query_rows(reader, "BEGIN").await;
+        assert!(has_stale_rows(reader).await);
+        assert_eq!(query_error(reader, sql).await.0, expected_state, "{sql}");
+    }
     query_rows(&readers[2], "BEGIN").await;
     assert!(has_stale_rows(&readers[2]).await);
     assert_eq!(query_error(&readers[2], "TABLE kilos").await.0, "72000");
@@ -34,21 +42,25 @@ async fn a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction() {
 }
 
 #[tokio::test]
-async fn as_of_refuses_only_the_queries_that_use_a_later_column() {
+async fn as_of_refuses_only_the_queries_that_name_a_later_column() {
     let schema = "CREATE TABLE parcels (id int) WITH (RETAIN HISTORY FOR '1h');
-        CREATE TABLE units (unit text) WITH (RETAIN HISTORY FOR '1h');
+        CREATE TABLE units (unit text) WITH (RETAIN HISTORY FOR '1h'); INSERT INTO units VALUES ('kg');
         CREATE VIEW documents AS SELECT row_to_json(parcels) FROM parcels; CREATE VIEW plain AS TABLE parcels";
     let (_cluster, client) = start_with_statements(&[schema]).await;
     let before = commit_write(&client, "INSERT INTO parcels VALUES (1)").await;
     let after = commit_write(&client, "ALTER TABLE parcels ADD unit text DEFAULT 'g'").await;
-    for sql in [
-        "SELECT * FROM parcels",
-        "SELECT id FROM parcels WHERE unit = 'g'",
-        "SELECT id FROM parcels NATURAL JOIN units",
-        "SELECT * FROM documents",
+    query_rows(&client, "CREATE INDEX ON parcels (unit)").await;
+    let named = "SELECT id FROM parcels WHERE unit = 'g'";
+    assert_eq!(query_error(&client, &format!("{named} AS OF {before}")).await.0, "72000");
+    assert_eq!(query_rows(&client, &format!("{named} AS OF {after}")).await, ["1"]);
+    for (sql, expected_before, expected_after) in [
+        ("SELECT * FROM parcels", "1|g", "1|g"),
+        ("SELECT count(*) FROM units WHERE EXISTS (SELECT * FROM parcels)", "1", "1"),
+        ("SELECT count(*) FROM parcels NATURAL JOIN units", "1", "0"),
+        ("SELECT * FROM documents", r#"{"id":1}"#, r#"{"id":1,"unit":"g"}"#),
     ] {
-        assert_eq!(query_error(&client, &format!("{sql} AS OF {before}")).await.0, "72000", "{sql}");
-        query_rows(&client, &format!("{sql} AS OF {after}")).await;
+        assert_eq!(query_rows(&client, &format!("{sql} AS OF {before}")).await, [expected_before], "{sql}");
+        assert_eq!(query_rows(&client, &format!("{sql} AS OF {after}")).await, [expected_after], "{sql}");
     }
     assert_eq!(
         query_rows(&client, &format!("SELECT parcels.id, plain.* FROM parcels, plain AS OF {before}")).await,
@@ -66,6 +78,10 @@ async fn an_added_column_ends_the_subscriptions_whose_meaning_it_changes() {
         ("SELECT count(*) FROM (SELECT DISTINCT * FROM parcels) p", true),
         ("SELECT id FROM parcels", false),
         ("TABLE parcels", false),
+        ("SELECT * FROM parcels UNION ALL SELECT 7 WHERE false", false),
+        ("SELECT p.* FROM parcels p GROUP BY id", false),
+        ("WITH c AS (SELECT * FROM parcels) SELECT id FROM c", false),
+        ("SELECT id FROM parcels p WHERE EXISTS (SELECT * FROM parcels q WHERE q.id = p.id)", false),
     ] {
         let client = cluster.connect(0).await;
         query_rows(&client, &format!("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE ({query}); FETCH 1 changes")).await;
@@ -81,6 +97,24 @@ async fn an_added_column_ends_the_subscriptions_whose_meaning_it_changes() {
             assert_eq!(query_rows(&client, "FETCH 1 changes").await, [format!("{after}|1|2")], "{query}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_resume_across_an_added_column_delivers_every_change() {
+    let (_cluster, client) =
+        start_with_statements(&["CREATE TABLE parcels (id int) WITH (RETAIN HISTORY FOR '1h')"]).await;
+    let position = commit_write(&client, "INSERT INTO parcels VALUES (1)").await;
+    let deleted = commit_write(&client, "UPDATE parcels SET id = 2").await;
+    let migration = "ALTER TABLE parcels ADD unit text DEFAULT 'g'; UPDATE parcels SET unit = 'kg'";
+    let migrated = commit_write(&client, migration).await;
+    let options = format!("WITH (SNAPSHOT = false) AS OF {position} UP TO {}", migrated + 1);
+    assert_eq!(
+        query_sorted_rows(&client, &format!("SUBSCRIBE parcels {options}")).await,
+        [(deleted, "-1|1|g"), (deleted, "1|2|g"), (migrated, "-1|2|g"), (migrated, "1|2|kg")]
+            .map(|(time, change)| format!("{time}|{change}"))
+    );
+    let sql = format!("SUBSCRIBE (SELECT id FROM (SELECT * FROM parcels) p WHERE id > $1) {options}");
+    assert_eq!(client.query(&sql, &[&1i32]).await.unwrap().len(), 1);
 }
 
 #[tokio::test]
