@@ -20,3 +20,8 @@ be replaced again during each attempt.
 **Test.** `a_first_statement_uses_the_replacement_of_a_view_that_it_waited_for` in `crates/tidemark/tests/dropped_relations.rs`.
 Its first version resumed the paused worker and failed in 18 of 60 runs on one core: the worker answered from the old view, which is right
 at the statement's timestamp. It now kills the worker.
+
+**A fault in the fix**, found by a tester of the fix. After `BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY`, a retried read and `RELEASE s`,
+an `INSERT` gave 25006 although `transaction_read_only` was `off`. The retry created the record of work with the present access mode, and
+that record never changes its mode. It now gets the mode of the first savepoint, as it does without a retry, and so also records the read
+for validation. The test is `a_repeated_first_read_keeps_the_access_mode_of_its_savepoint`.

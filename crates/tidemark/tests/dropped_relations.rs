@@ -119,3 +119,31 @@ async fn a_first_statement_uses_the_replacement_of_a_view_that_it_waited_for() {
     tokio::join!(futures::future::join_all(statements), replace_views);
     assert_eq!(query_rows(&operator, "TABLE quotes").await, ["21"]);
 }
+
+#[tokio::test]
+async fn a_repeated_first_read_keeps_the_access_mode_of_its_savepoint() {
+    let cluster = TestCluster::start_small();
+    let (operator, worker) = (cluster.connect(0).await, cluster.get_node("compute-0"));
+    let format_view = |base| format!("CREATE OR REPLACE MATERIALIZED VIEW stock AS SELECT count(*) + {base} FROM bins");
+    query_rows(&operator, "CREATE TABLE bins (id int); CREATE TABLE orders (id int)").await;
+    query_rows(&operator, &format_view(100)).await;
+    worker.send_signal(libc::SIGSTOP);
+    query_rows(&operator, "INSERT INTO bins VALUES (1)").await;
+    let transactions = ["RELEASE outer_block", "ROLLBACK TO outer_block"].map(async |restoration| {
+        let client = cluster.connect(0).await;
+        query_rows(&client, "BEGIN; SAVEPOINT outer_block; SET TRANSACTION READ ONLY; SAVEPOINT inner_block").await;
+        assert_eq!(query_integer(&client, "TABLE stock").await, 201);
+        assert_eq!(query_error(&client, "INSERT INTO orders VALUES (0)").await.0, "25006");
+        query_rows(&client, "ROLLBACK TO inner_block").await;
+        assert_eq!(query_rows(&client, "SHOW transaction_read_only").await, ["on"]);
+        query_rows(&client, &format!("{restoration}; INSERT INTO orders VALUES (1); COMMIT")).await;
+    });
+    let replace_view = async {
+        let count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'TABLE stock'";
+        common::wait_until_rows(&operator, count_waiting, &["2"]).await;
+        query_rows(&operator, &format_view(200)).await;
+        worker.send_signal(libc::SIGKILL);
+    };
+    tokio::join!(futures::future::join_all(transactions), replace_view);
+    assert_eq!(query_rows(&operator, "TABLE orders").await, ["1", "1"]);
+}

@@ -198,7 +198,10 @@ impl Session {
 
     /// Forgets the reads and writes of the transaction's first statement. The savepoints precede it, and stay.
     pub(super) fn restart_work(&mut self) -> SqlResult<()> {
-        (self.transaction.work, self.transaction.has_written) = (None, false);
+        // The end of the first savepoint restores its access mode, which can be writable while the present one is not.
+        let is_read_only = self.transaction.savepoints.first().and_then(|savepoint| savepoint.is_read_only);
+        self.transaction.work = is_read_only.map(|is_read_only| Box::new(Transaction::new(is_read_only)));
+        self.transaction.has_written = false;
         let names = Vec::from_iter(self.transaction.savepoints.iter().map(|savepoint| savepoint.name.clone()));
         names.iter().try_for_each(|name| self.ensure_work().create_savepoint(name))
     }
