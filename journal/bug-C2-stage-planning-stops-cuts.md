@@ -26,8 +26,25 @@ at most 1 s. Only a view that takes longer starts with one partition and is repa
 
 The first version delayed the generation for `SET (RETAIN HISTORY ...)` on a split view by one cut, so a time right after
 that statement gave 72000 in one of five runs of `an_archived_time_is_readable_while_a_split_generation_remains`. That
-statement is now planned beforehand too. If its stages are late, its cut adds a generation with one partition, and no other
-generation replaces that while it hydrates.
+statement is now planned beforehand too. No other generation replaces the new one while it hydrates.
+
+## A regression of the fix
+
+A tester of the fix found it. If the stages for `SET (RETAIN HISTORY ...)` were late, its cut added a generation with one
+partition. A view that fits its memory limit only with its partitions then failed with 53200 at each rebuild, got no archive,
+and ignored `SET (PARTITIONS ...)` for good. It took a slow view in the planner, or only a concurrent `SET (PARTITIONS ...)`,
+after which the planned stages belonged to another definition.
+
+Late stages are now derived from those of the newest generation: its output becomes an exchange, and a stage with one
+partition reads it (`PhysicalPlan::gather_output`). That needs no optimizer, and keeps the partitions and the cut. Two other
+ways were rejected without a trial. Adding the generation later loses the history in between. Deferring the DDL makes it fail
+whenever another view is slow to plan.
+
+The generation can still be too small, if its own `PARTITIONS` is. The leader does not learn of 53200, so a higher count
+replaces it once it has been pending for 60 s. The history since the DDL can then be missing, also if it was only slow.
+
+Still open: `CREATE MATERIALIZED VIEW ... WITH (PARTITIONS = n)` behind a slow view starts with one partition. If that exceeds
+the memory limit, reads fail with 53200 until the planner is free and the split generation has taken over.
 
 ## Cost
 
@@ -38,3 +55,5 @@ The optimizer itself cannot be interrupted, so a slow view delays the planning o
 
 - `coordinator/src/tests/command_limits.rs`
 - `sql`: `a_view_is_not_split_if_that_copies_too_much`
+- `coordinator/src/tests/generations.rs`: `retained_history_keeps_the_partitions_of_a_view_without_the_planner` and
+  `more_partitions_replace_a_generation_that_does_not_start_its_archive`

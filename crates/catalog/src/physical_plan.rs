@@ -58,6 +58,20 @@ impl PhysicalPlan {
         }
     }
 
+    /// Returns this plan with one more stage, which has all rows of the output in one partition.
+    pub fn gather_output(&self) -> Self {
+        let id = Self::get_exchange_id(self.exchanges.len() as u16);
+        Self {
+            exchanges: self.exchanges.iter().chain([&self.output]).cloned().collect(),
+            output: StagePlan {
+                relation: RelationExpr::new_get(id, self.output.relation.get_arity()),
+                is_split: false,
+            },
+            columns: None,
+            hot_keys: self.hot_keys.clone(),
+        }
+    }
+
     /// Returns the identifier under which stages read the exchange at `index`. The catalog assigns none that high.
     pub fn get_exchange_id(index: u16) -> CollectionId {
         CollectionId(u32::MAX - u32::from(index))

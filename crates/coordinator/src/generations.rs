@@ -19,8 +19,12 @@ use crate::view_placement::ClusterWorkers;
 
 /// The size of the stages of all views, which every node receives with the catalog. Usual stages take a few KB.
 const MAX_TOTAL_STAGE_BYTES: usize = 64 << 20;
-/// Each generation costs as much as the view, so a further one waits until the oldest is removed.
+/// Each generation costs as much as the view, so a further one waits until the oldest is removed. The one that
+/// starts an archive is exempt, because the others are not removed before that archive has passed them.
 const MAX_GENERATION_COUNT: usize = 3;
+/// A generation that is to start an archive and has not taken over after this long may exceed its memory limit, so a
+/// higher `PARTITIONS` replaces it. An earlier replacement would discard the history of one that only hydrates.
+const FIRST_ARCHIVE_TIMEOUT_MS: u64 = 60_000;
 /// The policy repartitions one view at a time for this many compute workers, because each reads snapshots of its inputs.
 const WORKERS_PER_REPARTITIONING: usize = 4;
 /// Every row of a route is compared with its hot keys. Few keys can each have a large share of a partition.
@@ -127,7 +131,16 @@ impl GenerationPolicy {
         }
         let request =
             PlanRequest { catalog: metadata.catalog.clone(), item: item.clone(), hot_keys: shape.hot_keys.clone() };
-        let plan = self.plans.take_or_request(request)?.plan.filter(|plan| self.reserve_stage_bytes(metadata, plan));
+        let plan = match self.plans.take_or_request(request) {
+            Some(result) => result.plan,
+            // Retained history cannot wait for the planner, and the view may not fit into one partition.
+            None => {
+                let newest = get_newest(metadata.layouts.get(&item.id)?);
+                let split_plan = newest.plan.as_ref().filter(|_| needs_one_output(item, newest))?;
+                Some(split_plan.gather_output()).filter(PhysicalPlan::is_storable).map(Arc::new)
+            }
+        };
+        let plan = plan.filter(|plan| self.reserve_stage_bytes(metadata, plan));
         if plan.is_none() {
             tracing::info!(view = %item.name, "the view cannot be split, or its stages exceed a size limit");
         }
@@ -148,13 +161,17 @@ impl GenerationPolicy {
     fn find_next_shape(&mut self, item: &Item, layout: &Layout, review: &Review<impl WorkerHealth>) -> Option<Shape> {
         let (view, state) = (item.as_materialized_view()?, self.views.entry(item.id).or_default());
         let valid_count = layout.list_generations().len() - usize::from(layout.get_pending().is_some());
-        if valid_count >= MAX_GENERATION_COUNT {
+        let awaits_archive = needs_one_output(item, layout.get_current());
+        if valid_count >= MAX_GENERATION_COUNT && !awaits_archive {
             return None;
         }
         let newest = get_newest(layout);
         // A generation in place of this pending one would lack the retained history since its creation.
-        if needs_one_output(item, layout.get_current()) && !needs_one_output(item, newest) {
-            return None;
+        if awaits_archive && !needs_one_output(item, newest) {
+            let is_overdue = newest.created_at + FIRST_ARCHIVE_TIMEOUT_MS < review.published;
+            if !is_overdue || view.partition_count <= Some(newest.get_range_count()) {
+                return None;
+            }
         }
         let mut shape = Shape::from_generation(newest);
         // More ranges do not relieve a stage that has one partition.

@@ -53,7 +53,7 @@ fn a_view_that_is_planned_before_its_creation_starts_with_its_partitions() {
 
 #[test]
 fn retained_history_gets_its_generation_in_the_cut_of_the_ddl_and_keeps_it() {
-    for (is_planned_before, expected_count) in [(true, 2), (false, 1)] {
+    for is_planned_before in [true, false] {
         let mut harness = start_with_table();
         harness.execute_ddl(DEFINITION);
         harness.run_for(1_000);
@@ -68,7 +68,7 @@ fn retained_history_gets_its_generation_in_the_cut_of_the_ddl_and_keeps_it() {
         harness.run_for(2_000);
         let mut generations = harness.state.metadata.layouts.values().flat_map(|layout| layout.list_generations());
         let generation = generations.find(|generation| generation.created_at == altered_at).unwrap();
-        assert_eq!(generation.get_range_count(), expected_count);
+        assert_eq!(generation.get_range_count(), 2);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tidemark_catalog::metadata::Layout;
 use tidemark_protocol::load::PartitionLoad;
-use tidemark_repr::PartitionId;
+use tidemark_repr::{PartitionId, Stage};
 
 use super::*;
 
@@ -149,4 +149,63 @@ fn many_small_views_even_out_within_seconds_and_noise_then_moves_none() {
         harness.state.metadata.version
     };
     assert_eq!(run_with_noise(&mut harness), run_with_noise(&mut harness));
+}
+
+const RETAIN_DOCKS: &str = "ALTER MATERIALIZED VIEW docks SET (RETAIN HISTORY FOR '1 hour')";
+
+/// Returns the numbers of ranges and of output partitions of each generation of `docks`.
+fn list_dock_shapes(harness: &Harness) -> Vec<(u32, u32)> {
+    let generations = harness.get_layout("docks").list_generations().iter();
+    generations.map(|generation| (generation.get_range_count(), generation.count_partitions(Stage::Output))).collect()
+}
+
+fn repartition_docks(harness: &mut Harness, partition_count: u32) {
+    harness.execute_ddl(&format!("ALTER MATERIALIZED VIEW docks SET (PARTITIONS = {partition_count})"));
+    harness.run_with_loads(1_000, |_, id, _| build_load(id, 1));
+}
+
+#[test]
+fn retained_history_keeps_the_partitions_of_a_view_without_the_planner() {
+    let (mut harness, _) = start_with_views(2, &["docks"]);
+    repartition_docks(&mut harness, 6);
+    harness.plan_stages = None;
+    harness.execute_ddl(RETAIN_DOCKS);
+    assert_eq!(list_dock_shapes(&harness), [(1, 1), (6, 6), (6, 1)]);
+    let catalog = &harness.state.metadata.catalog;
+    let item = catalog.find_item("public", "docks").unwrap();
+    let expected_plan = tidemark_sql::optimizer::plan_stages(catalog, item, &Default::default());
+    assert_eq!(harness.get_layout("docks").get_pending().unwrap().plan.as_deref(), expected_plan.as_ref());
+}
+
+#[test]
+fn retained_history_gets_a_fourth_generation_and_no_fifth_follows() {
+    let (mut harness, _) = start_with_views(2, &["docks"]);
+    repartition_docks(&mut harness, 5);
+    repartition_docks(&mut harness, 7);
+    harness.execute_ddl(RETAIN_DOCKS);
+    let expected_shapes = [(1, 1), (5, 5), (7, 7), (7, 1)];
+    assert_eq!(list_dock_shapes(&harness), expected_shapes);
+    repartition_docks(&mut harness, 9);
+    assert_eq!(list_dock_shapes(&harness), expected_shapes);
+    assert!(harness.get_layout("docks").get_pending().is_none());
+}
+
+#[test]
+fn more_partitions_replace_a_generation_that_does_not_start_its_archive() {
+    let (mut harness, _) = start_with_views(2, &["docks"]);
+    repartition_docks(&mut harness, 3);
+    harness.execute_ddl(RETAIN_DOCKS);
+    let created_at = harness.state.last_cut;
+    // No worker reports the pending generation as hydrated.
+    harness.silent.extend(harness.state.metadata.nodes.keys());
+    repartition_docks(&mut harness, 8);
+    let mut run_until = |timestamp| {
+        while harness.state.last_cut < timestamp {
+            harness.run_for(100);
+            harness.leader.record_publication(harness.state.get_oracle_value(), &harness.state, harness.now_ms);
+        }
+        harness.get_layout("docks").get_pending().unwrap().get_range_count()
+    };
+    assert_eq!(run_until(created_at + 55_000), 3);
+    assert_eq!(run_until(created_at + 65_000), 8);
 }
