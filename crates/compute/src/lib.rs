@@ -43,6 +43,9 @@ pub struct Config {
     /// How far before the present a rebuilt view starts. Older history is restored separately.
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub rebuild_lookback: Duration,
+    /// How long after its snapshot a new replica delays a move and /readyz, while earlier times are held.
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    pub hold_wait_timeout: Duration,
     /// The threads on which each join or aggregation of a view computes a large snapshot. With 0, it uses
     /// the thread of the view.
     #[arg(long, default_value_t = select_snapshot_thread_count())]

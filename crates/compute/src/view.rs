@@ -9,7 +9,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -55,6 +55,10 @@ pub(crate) struct View {
     /// Set, under the lock of the frontiers, when the placement is removed.
     pub is_cancelled: Arc<AtomicBool>,
     pub task_control: TaskControl,
+    /// The time of the snapshot of the latest build.
+    as_of: AtomicU64,
+    /// The since of that build at the last sample. It precedes `as_of` once history is restored.
+    sampled_since: AtomicU64,
     meter: Mutex<LoadMeter>,
 }
 
@@ -70,6 +74,8 @@ impl View {
             catalog,
             generation,
             is_cancelled: Arc::default(),
+            as_of: AtomicU64::new(0),
+            sampled_since: AtomicU64::new(0),
             meter: Mutex::default(),
             task_control: TaskControl::new_batched(Priority::Background),
         }
@@ -102,7 +108,44 @@ impl View {
     }
 
     fn report_hydrating(&self, as_of: Timestamp) {
-        self.update_frontiers(|frontiers, id| frontiers.insert_partition(id, as_of + 1));
+        self.update_frontiers(|frontiers, id| {
+            self.as_of.store(as_of, Ordering::Relaxed);
+            self.sampled_since.store(as_of, Ordering::Relaxed);
+            frontiers.insert_partition(id, as_of + 1);
+            frontiers.set_incomplete(id, self.is_incomplete());
+        });
+    }
+
+    /// Returns whether a held time precedes this replica, so that another one has to stay. An idle transaction must not
+    /// block moves and restarts for good, so that ends after `--hold-wait-timeout`.
+    fn is_incomplete(&self) -> bool {
+        let (control, as_of) = (&self.worker.control, self.as_of.load(Ordering::Relaxed));
+        let age = Duration::from_millis(control.get_published().timestamp.saturating_sub(as_of));
+        // The previous generation serves the earlier times.
+        let created_at =
+            self.generation.as_ref().map_or(0, |generation| generation.created_at).max(self.item.created_at);
+        // Restored changes expire with their own holds, so they keep no snapshot.
+        let lacks_held_time = self.get_required_since().max(created_at)
+            < self.sampled_since.load(Ordering::Relaxed).min(as_of)
+            || control.get_compaction().has_snapshot_within(created_at..as_of);
+        lacks_held_time
+            && age < self.worker.config.hold_wait_timeout
+            && !self.partition.is_copy()
+            && control.get_metadata().get_replicas(self.partition).len() > 1
+    }
+
+    /// Tells the leader once the latest build is no longer incomplete.
+    async fn report_completion(self: Arc<Self>) {
+        let mut compaction_watch = self.worker.control.watch_compaction();
+        let mut is_incomplete = true;
+        while is_incomplete && !self.is_cancelled.load(Ordering::Relaxed) {
+            // The lock orders this check with the start of the next build.
+            self.update_frontiers(|frontiers, id| {
+                is_incomplete = self.is_incomplete();
+                frontiers.set_incomplete(id, is_incomplete);
+            });
+            is_incomplete = is_incomplete && compaction_watch.changed().await.is_ok();
+        }
     }
 
     fn advance_upper(&self, partition: &HostedPartition, upper: Timestamp) {
@@ -166,6 +209,9 @@ impl View {
                 self.meter.lock().record_state(required_bytes, Some(failure));
             }
             self.report_hydrating(self.select_as_of(min_as_of));
+            if failure.is_some() {
+                self.update_frontiers(WorkerFrontiers::mark_stopped);
+            }
             self.task_control.set_priority(Priority::Background);
             tokio::time::sleep(delay).await;
             as_of = self.select_as_of(min_as_of);
@@ -203,6 +249,8 @@ impl View {
 
         let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of);
         let _restoration_task = pool::spawn_task(TaskControl::new_batched(Priority::Background), restoration);
+        let _completion_task =
+            pool::spawn_task(TaskControl::new_batched(Priority::Background), self.clone().report_completion());
         let mut is_promoted = false;
         self.promote_if_current(partition.get_store().get_upper(), &mut is_promoted);
         let (view, idle_partition) = (self.clone(), partition.clone());
@@ -273,6 +321,7 @@ impl View {
 
     /// Ends an interval of the measurements. `status` is that of the view's partition, if it is registered.
     pub fn sample_load(&self, status: Option<&PartitionStatus>) -> PartitionLoad {
+        status.inspect(|status| self.sampled_since.store(status.since, Ordering::Relaxed));
         let upper = status.filter(|status| status.since < status.upper).map(|status| status.upper);
         let mut load = self.meter.lock().take_sample(self.partition, self.task_control.get_cpu_time(), upper);
         load.statistics.state_bytes += status.map_or(0, |status| status.live_bytes as u64);

@@ -61,11 +61,13 @@ impl HistoryPolicy {
     ) -> Vec<HoldDescription> {
         let describe_hold = |(frontend, Hold { collection, kind, timestamp }): (Option<NodeId>, Hold)| {
             let (owner, created_at) = match collection {
-                Some(id) => state.metadata.catalog.get_item(id).map(|item| (&item.name.item, item.created_at))?,
-                None => (&state.metadata.get_node(frontend?)?.name, 0),
+                Some(id) => {
+                    state.metadata.catalog.get_item(id).map(|item| (item.name.item.clone(), item.created_at))?
+                }
+                None => (state.metadata.get_node(frontend?).map_or("a removed frontend", |node| &node.name).into(), 0),
             };
             let timestamp = timestamp.max(created_at);
-            Some(HoldDescription { owner: owner.clone(), kind: kind.get_name().into(), collection, timestamp })
+            Some(HoldDescription { owner, kind: kind.get_name().into(), collection, timestamp })
         };
         self.0
             .list_holds(&build_inputs(state, published, summary, monitor))

@@ -128,6 +128,10 @@ impl Leader {
 
     pub(crate) fn record_report(&mut self, NodeReport { node, sequence, report }: NodeReport, now_ms: u64) {
         if !self.monitor.is_current_incarnation(node, sequence.0) {
+            // A draining frontend that was removed during a pause still has sessions. No other node gets its identifier.
+            if let (Report::Holds(holds), false) = (report, self.monitor.nodes.contains_key(&node)) {
+                self.history.record_holds(node, holds, self.last_cut, self.active_ms);
+            }
             return;
         }
         match (report, self.monitor.accept_report(node, sequence, self.active_ms)) {
@@ -314,7 +318,7 @@ impl Leader {
             self.placement_version = draft.get_metadata().version;
         }
         draft.push_changes(views.into_iter().chain(logs));
-        draft.push_changes(placement::remove_drained_nodes(draft.get_metadata()));
+        draft.push_changes(placement::remove_drained_nodes(draft.get_metadata(), &health));
     }
 
     pub(crate) fn get_loads(&self) -> &ViewLoads {
@@ -448,6 +452,19 @@ impl WorkerHealth for ReportedHealth<'_> {
         let replicas = self.metadata.get_replicas(partition).iter();
         let highest = replicas.filter_map(|replica| self.find_upper(partition, *replica)).max().unwrap_or(0);
         self.find_upper(partition, node).is_some_and(|upper| upper + CATCH_UP_MARGIN_MS >= highest)
+            && self
+                .frontiers
+                .get_report(node)
+                .is_some_and(|report| report.incomplete.binary_search(&partition).is_err())
+    }
+
+    fn is_stopped(&self, partition: PartitionId, node: NodeId) -> bool {
+        let mut exceptions = self.frontiers.get_report(node).into_iter().flat_map(|report| &report.exceptions);
+        exceptions.any(|exception| exception.partition == partition && exception.is_stopped)
+    }
+
+    fn has_lease_expired(&self, node: NodeId) -> bool {
+        self.monitor.get_silence_ms(node, self.active_ms) >= to_millis(self.config.hold_lease)
     }
 
     fn is_lost(&self, node: NodeId) -> bool {

@@ -19,8 +19,12 @@ pub(crate) trait WorkerHealth {
     fn find_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp>;
     /// Returns the upper of a replica that is known to hydrate or to lag.
     fn find_lagging_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp>;
-    /// Returns whether `node` has hydrated `partition` and is not behind its other replicas.
+    /// Returns whether `node` has hydrated `partition`, is not behind its other replicas, and lacks no held time.
     fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool;
+    /// Returns whether `partition` has failed on `node`, so that it answers no read.
+    fn is_stopped(&self, partition: PartitionId, node: NodeId) -> bool;
+    /// Returns whether `node` has been silent for so long that the holds of a frontend expire.
+    fn has_lease_expired(&self, node: NodeId) -> bool;
     /// Returns whether `node` has been silent long enough to lose its log replicas.
     fn is_lost(&self, node: NodeId) -> bool;
     /// Returns whether the replicas of `log` have copied its archives and held changes from the former ones.
@@ -193,10 +197,11 @@ fn replace_log_replica(
 }
 
 /// Returns the removal of each drained node that holds nothing and has stopped.
-pub(crate) fn remove_drained_nodes(metadata: &Metadata) -> Vec<MetadataChange> {
+pub(crate) fn remove_drained_nodes(metadata: &Metadata, health: &impl WorkerHealth) -> Vec<MetadataChange> {
     let stopped = metadata.nodes.values().filter(|node| node.is_draining && node.status == NodeStatus::Down);
     stopped
         .filter(|node| metadata.count_replicas(node.id) == 0)
+        .filter(|node| node.role != Role::Frontend || health.has_lease_expired(node.id))
         .map(|node| MetadataChange::RemoveNode(node.id))
         .collect()
 }

@@ -1,14 +1,14 @@
 //! The placement of the hash ranges of views: pure functions from the metadata to the changes that it needs.
 //!
-//! A replica on a live worker is removed only after its replacement has caught up, so draining and
-//! rebalancing interrupt no read.
+//! A replica that answers reads is removed only after the remaining ones have caught up and have every held time, so
+//! draining and rebalancing interrupt no read and no transaction.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange, NodeDescriptor, Role};
 use tidemark_catalog::{Cluster, Item};
-use tidemark_repr::{ClusterId, CollectionId, NodeId};
+use tidemark_repr::{ClusterId, CollectionId, NodeId, PartitionId};
 use tidemark_timeline::Lane;
 
 use crate::loads::{Cost, Period, ViewLoads};
@@ -39,9 +39,17 @@ impl Range<'_> {
         &self.generation.replicas[self.index]
     }
 
-    fn has_caught_up(&self, node: NodeId, health: &impl WorkerHealth) -> bool {
+    fn list_partitions(&self) -> impl Iterator<Item = PartitionId> {
         let partitions = self.generation.list_partitions(self.item.id).map(|(partition, _)| partition);
-        partitions.filter(|id| id.index as usize == self.index).all(|id| health.has_caught_up(id, node))
+        partitions.filter(|id| id.index as usize == self.index)
+    }
+
+    fn has_caught_up(&self, node: NodeId, health: &impl WorkerHealth) -> bool {
+        self.list_partitions().all(|id| health.has_caught_up(id, node))
+    }
+
+    fn is_stopped(&self, node: NodeId, health: &impl WorkerHealth) -> bool {
+        self.list_partitions().any(|id| health.is_stopped(id, node))
     }
 
     fn build_change(&self, nodes: Vec<NodeId>) -> MetadataChange {
@@ -236,7 +244,9 @@ impl Placer<'_> {
             self.count_replica(range, node);
             kept.push(node);
         }
-        if kept.iter().all(|node| current.contains(node) && range.has_caught_up(*node, health)) {
+        // A view that has stopped everywhere never catches up, and no replica of it has anything to hand over.
+        let is_stopped = current.iter().all(|node| range.is_stopped(*node, health));
+        if kept.iter().all(|node| current.contains(node) && (is_stopped || range.has_caught_up(*node, health))) {
             leaving.clear();
             while kept.len() > workers.replica_count {
                 // Among equally loaded workers the oldest replica leaves, which completes a move.
@@ -247,7 +257,7 @@ impl Placer<'_> {
                 self.uncount_replica(range, kept.remove(index));
             }
         }
-        leaving.retain(|node| is_up(metadata, *node));
+        leaving.retain(|node| is_up(metadata, *node) && !range.is_stopped(*node, health));
         [leaving, kept].concat()
     }
 

@@ -98,8 +98,12 @@ async fn run_worker(options: Options, control: ControlClient, advances: Advances
         frontiers.classify_partitions(&control.get_pace());
         let report = frontiers.take_report().map(|report| match options.mode {
             Mode::PerView => {
-                let uppers =
-                    partitions.clone().map(|partition| FrontierException { partition, upper, is_hydrated: true });
+                let uppers = partitions.clone().map(|partition| FrontierException {
+                    partition,
+                    upper,
+                    is_hydrated: true,
+                    is_stopped: false,
+                });
                 FrontierReport { exceptions: uppers.collect(), ..report }
             }
             Mode::Relayed | Mode::Direct => report,

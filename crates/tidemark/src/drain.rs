@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
+use tidemark_repr::NodeId;
+use tidemark_timeline::FrontierSummary;
 
 use crate::deployment::TargetOptions;
 
@@ -22,16 +25,49 @@ pub struct DrainOptions {
 pub async fn drain_node(DrainOptions { node: name, timeout, target }: DrainOptions) -> anyhow::Result<()> {
     let (_, control) = target.connect().await?;
     control.drain_node(&name).await?;
-    let count_replicas = |metadata: &tidemark_catalog::metadata::Metadata| {
-        metadata.find_node(&name).map_or(0, |node| metadata.count_replicas(node.id))
-    };
+    let count_replicas =
+        |metadata: &Metadata| metadata.find_node(&name).map_or(0, |node| metadata.count_replicas(node.id));
     println!("draining {name}: {} replicas to move", count_replicas(&control.get_metadata()));
     let mut metadata = control.watch_metadata();
     let is_empty = metadata.wait_for(|metadata| count_replicas(metadata) == 0);
     tokio::time::timeout(timeout, is_empty).await.with_context(|| {
-        let replica_count = count_replicas(&control.get_metadata());
-        format!("{name} still holds {replica_count} replicas after {timeout:?}; another live worker must be able to take them")
+        let metadata = control.get_metadata();
+        let (replica_count, reason) =
+            (count_replicas(&metadata), describe_wait(&metadata, &control.get_summary(), &name));
+        format!("{name} still holds {replica_count} replicas after {timeout:?}; {reason}")
     })??;
     println!("{name} is empty; it leaves the deployment once it is stopped");
     Ok(())
+}
+
+/// Returns why the node `name` still has replicas.
+fn describe_wait(metadata: &Metadata, summary: &FrontierSummary, name: &str) -> String {
+    let reason = metadata.find_node(name).and_then(|node| match node.role {
+        Role::Ingest => describe_log_wait(metadata, node.id),
+        _ => describe_view_wait(metadata, summary, node.id),
+    });
+    reason.unwrap_or_else(|| "another live worker must be able to take them".into())
+}
+
+fn describe_log_wait(metadata: &Metadata, drained: NodeId) -> Option<String> {
+    let (id, _) = metadata.logs.iter().find(|(_, log)| log.retiring.contains(&drained))?;
+    Some(format!("log {id} or its history is still being copied; see `tidemark logs` and /readyz of its workers"))
+}
+
+fn describe_view_wait(metadata: &Metadata, summary: &FrontierSummary, drained: NodeId) -> Option<String> {
+    let partitions = metadata.list_view_partitions().filter(|(_, nodes)| nodes.contains(&drained));
+    let mut replicas = partitions.flat_map(|(partition, nodes)| nodes.iter().map(move |node| (partition, *node)));
+    replicas.find_map(|(partition, id)| {
+        let node = metadata.get_node(id).filter(|node| !node.is_draining && node.status == NodeStatus::Up)?;
+        let (view, worker) = (&metadata.catalog.get_item(partition.collection)?.name, &node.name);
+        Some(match summary.exceptions.get(&(partition, id)) {
+            Some(exception) if exception.is_stopped => format!("{view} has stopped on {worker}; see that worker's log"),
+            Some(exception) if !exception.is_hydrated => format!("{view} is hydrating on {worker}"),
+            _ if summary.get_lagging_upper(partition, id).is_some() => format!("{view} is catching up on {worker}"),
+            _ if summary.incomplete_counts.contains_key(&id) => {
+                format!("replicas on {worker} start after a held time; see tidemark.holds")
+            }
+            _ => return None,
+        })
+    })
 }

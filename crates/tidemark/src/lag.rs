@@ -22,6 +22,8 @@ pub enum LagCause {
     Input(CollectionId),
     /// The replica on this worker is loading its snapshot.
     Hydrating(NodeId),
+    /// The replica on this worker has failed, as above its memory limit, and no rebuild has succeeded.
+    Stopped(NodeId),
     /// This worker is behind on all its collections.
     WorkerBehind(NodeId),
     /// Its inputs are current, and its own maintenance on this worker is too slow.
@@ -36,6 +38,7 @@ impl LagCause {
             Self::WorkerDown(_) => "worker_down",
             Self::Input(_) => "input",
             Self::Hydrating(_) => "hydrating",
+            Self::Stopped(_) => "stopped",
             Self::WorkerBehind(_) => "worker_behind",
             Self::SlowMaintenance(_) => "slow_maintenance",
         }
@@ -52,6 +55,7 @@ impl LagCause {
                 None => "waits for a dropped input".into(),
             },
             Self::Hydrating(node) => format!("hydrating on {}", get_name(node)),
+            Self::Stopped(node) => format!("stopped on {}; a read of it gives the error", get_name(node)),
             Self::WorkerBehind(node) => format!("{} is behind as a whole", get_name(node)),
             Self::SlowMaintenance(node) => format!("too slow to maintain on {}", get_name(node)),
         }
@@ -88,12 +92,17 @@ struct Diagnosis<'a> {
 impl Diagnosis<'_> {
     fn find_lags(&self) -> BTreeMap<CollectionId, Lag> {
         let mut lags = BTreeMap::<CollectionId, Lag>::new();
+        let mut stopped = BTreeSet::new();
         // Creation order puts each collection after its inputs.
         for item in self.metadata.catalog.list_collections() {
             let partitions = self.metadata.list_partitions(item.id);
             let slowest = partitions.filter_map(|id| self.find_partition_lag(item, id)).max_by_key(|lag| lag.lag_ms);
             let Some(mut lag) = slowest.filter(|lag| lag.lag_ms >= MIN_LAG_MS) else { continue };
-            if !matches!(lag.cause, LagCause::Unplaced | LagCause::WorkerDown(_)) {
+            if let LagCause::Stopped(_) = lag.cause {
+                lag.cause =
+                    list_inputs(item).intersection(&stopped).next().map_or(lag.cause, |id| LagCause::Input(*id));
+                stopped.insert(item.id);
+            } else if !matches!(lag.cause, LagCause::Unplaced | LagCause::WorkerDown(_)) {
                 let inputs = list_inputs(item).into_iter().filter_map(|id| Some((lags.get(&id)?.lag_ms, id)));
                 let blocking = inputs.max().filter(|(input_lag_ms, _)| input_lag_ms + MIN_LAG_MS > lag.lag_ms);
                 lag.cause = blocking.map_or(lag.cause, |(_, input)| LagCause::Input(input));
@@ -121,6 +130,7 @@ impl Diagnosis<'_> {
         match self.summary.exceptions.get(&(partition, node)) {
             None => LagCause::WorkerBehind(node),
             Some(exception) if exception.is_hydrated => LagCause::SlowMaintenance(node),
+            Some(exception) if exception.is_stopped => LagCause::Stopped(node),
             Some(_) => LagCause::Hydrating(node),
         }
     }

@@ -27,10 +27,12 @@ pub struct FrontierException {
     pub upper: Timestamp,
     /// Whether it has finished loading its snapshot.
     pub is_hydrated: bool,
+    /// Whether it has failed, and no rebuild has succeeded since.
+    pub is_stopped: bool,
 }
 
 /// The frontiers of all partitions of one worker.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrontierReport {
     /// The report covers the placements of this metadata version.
     pub metadata_version: u64,
@@ -40,6 +42,8 @@ pub struct FrontierReport {
     pub median_upper: Timestamp,
     /// The hydrating and lagging partitions, in ascending order.
     pub exceptions: Vec<FrontierException>,
+    /// The hydrated partitions that start after a held time, which another replica may have. In ascending order.
+    pub incomplete: Vec<PartitionId>,
 }
 
 /// What every node knows about the uppers of all partitions. It only guides choices.
@@ -49,6 +53,8 @@ pub struct FrontierSummary {
     pub lagging_nodes: BTreeMap<NodeId, Timestamp>,
     /// The hydrating and lagging replicas.
     pub exceptions: BTreeMap<(PartitionId, NodeId), FrontierException>,
+    /// The length of [`FrontierReport::incomplete`] for each worker where it is not 0.
+    pub incomplete_counts: BTreeMap<NodeId, usize>,
 }
 
 impl FrontierSummary {
@@ -109,8 +115,7 @@ pub struct FrontierMerger {
 impl FrontierMerger {
     /// Adds a worker that has not reported yet, as lagging.
     pub fn add_worker(&mut self, node: NodeId) {
-        let report = FrontierReport { metadata_version: 0, upper: 0, median_upper: 0, exceptions: Vec::new() };
-        self.workers.insert(node, WorkerState { report, health: Health::NEW });
+        self.workers.insert(node, WorkerState { report: FrontierReport::default(), health: Health::NEW });
         self.are_lanes_outdated = true;
     }
 
@@ -204,6 +209,9 @@ impl FrontierMerger {
         let mut summary = FrontierSummary::default();
         let exception_count: usize = self.workers.values().map(|worker| worker.report.exceptions.len()).sum();
         for (&node, worker) in &self.workers {
+            if !worker.report.incomplete.is_empty() {
+                summary.incomplete_counts.insert(node, worker.report.incomplete.len());
+            }
             let least_upper = || worker.report.exceptions.iter().map(|exception| exception.upper).min();
             if let Some(upper) = (exception_count > MAX_SUMMARY_EXCEPTIONS).then(least_upper).flatten() {
                 summary.lagging_nodes.insert(node, upper.min(worker.report.upper));
@@ -275,10 +283,10 @@ mod tests {
     #[test]
     fn a_lane_waits_for_the_other_replica_of_its_exception() {
         let mut merger = build_merger(&[&[0, 1]]);
-        let exceptions = vec![FrontierException { partition: VIEW, upper: 0, is_hydrated: false }];
+        let exceptions = vec![FrontierException { partition: VIEW, upper: 0, is_hydrated: false, is_stopped: false }];
         merger.record_report(
             NodeId(0),
-            FrontierReport { metadata_version: 1, upper: 102, median_upper: 102, exceptions },
+            FrontierReport { metadata_version: 1, upper: 102, median_upper: 102, exceptions, incomplete: Vec::new() },
         );
         assert_eq!(report_uppers(&mut merger, 121, [122, 112, 122, 122]).0, 112);
     }

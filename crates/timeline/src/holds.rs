@@ -7,6 +7,8 @@
 //! Holds provide liveness only. A replica checks its own since on every read and never lowers it, so a hold that
 //! expires or is revoked costs an error, never a wrong answer. To revoke a hold is to compact once without it.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, PartitionId, Timestamp};
 
@@ -31,6 +33,8 @@ pub enum HoldKind {
     Archive,
     /// `RETAIN HISTORY`. The archive keeps these changes, and a replica only while it has the memory.
     Retention,
+    /// A running `AS OF` query, whose time the indexes no longer have. It keeps changes as `Retention` does.
+    Historical,
     /// A transaction. Unlike all others, it keeps one timestamp and not the changes after it.
     Snapshot,
     /// The last time at which the leader knew a subscriber. It acknowledges that the coordinators have stored the
@@ -51,9 +55,15 @@ impl HoldKind {
             Self::Stream => "stream",
             Self::Archive => "archive",
             Self::Retention => "retention",
+            Self::Historical => "historical",
             Self::Snapshot => "snapshot",
             Self::Subscriber => "subscriber",
         }
+    }
+
+    /// Returns whether a replica must have the held changes itself, and so replays them after a rebuild.
+    pub fn is_required_of_replicas(self) -> bool {
+        !matches!(self, Self::Retention | Self::Historical)
     }
 }
 
@@ -192,7 +202,13 @@ impl Compaction {
     /// Returns whether a hold on `collection` itself needs a replica to have changes before `timestamp`.
     pub fn is_history_promised(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
         self.list_named_holds(Some(collection))
-            .any(|hold| hold.kind != HoldKind::Retention && hold.timestamp < timestamp)
+            .any(|hold| hold.kind.is_required_of_replicas() && hold.timestamp < timestamp)
+    }
+
+    /// Returns whether a snapshot hold has a time within `times`.
+    pub fn has_snapshot_within(&self, times: Range<Timestamp>) -> bool {
+        let first_index = self.holds.partition_point(|hold| *hold < Hold::new_global(HoldKind::Snapshot, times.start));
+        self.holds.get(first_index).is_some_and(|hold| *hold < Hold::new_global(HoldKind::Snapshot, times.end))
     }
 
     /// Returns the time from which `collection` should be readable.
@@ -202,7 +218,8 @@ impl Compaction {
 
     /// Returns the time after which a replica of `partition` must have every change itself, without the archive.
     pub fn get_partition_since(&self, partition: PartitionId) -> Timestamp {
-        let is_required = |hold: &Hold| hold.kind != HoldKind::Retention && applies_to_partition(hold.kind, partition);
+        let is_required =
+            |hold: &Hold| hold.kind.is_required_of_replicas() && applies_to_partition(hold.kind, partition);
         Retention::from_holds(self.list_range_holds(partition.collection).filter(is_required)).since
     }
 }

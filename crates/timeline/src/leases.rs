@@ -9,7 +9,7 @@
 //! per collection.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tidemark_repr::{CollectionId, NodeId, Timestamp};
 
@@ -20,8 +20,6 @@ const STANDING_HOLD_MS: u64 = 500;
 /// A subscription need not wait for the leader if another one was reported this recently. If its frontend then fails
 /// before its next report, the hold ends this much earlier.
 const MAX_ACKNOWLEDGMENT_AGE_MS: u64 = 1000;
-/// A report lists at most this many snapshots; older ones are revoked.
-const MAX_SNAPSHOTS: usize = 8192;
 /// Read holds expire in generations of this many reports.
 const REPORTS_PER_GENERATION: u64 = 10;
 const GENERATION_COUNT: usize = 5;
@@ -59,11 +57,19 @@ impl SubscriptionHold {
     }
 }
 
+/// Keeps the changes that one `AS OF` query must undo, until it is dropped.
+#[derive(Debug)]
+pub struct HistoricalHold {
+    _reference: Arc<()>,
+}
+
 /// Hands out holds and reports the live ones.
 #[derive(Debug, Default)]
 pub struct LocalHolds {
+    /// Bounded by the number of sessions. Only a worker knows what a snapshot costs, so only a worker revokes one.
     snapshots: BTreeMap<Timestamp, SnapshotHold>,
     subscriptions: BTreeMap<CollectionId, SubscriptionHold>,
+    historical_reads: BTreeMap<(CollectionId, Timestamp), Vec<Weak<()>>>,
     /// The read holds by the generation in which they were last renewed, newest first.
     reads: VecDeque<BTreeMap<CollectionId, Timestamp>>,
     report_count: u64,
@@ -75,6 +81,19 @@ impl LocalHolds {
     /// Holds `timestamp`. A time that is already compacted is not revived.
     pub fn hold_snapshot(&mut self, timestamp: Timestamp) -> SnapshotHold {
         self.snapshots.entry(timestamp).or_insert_with(|| SnapshotHold(timestamp.into())).clone()
+    }
+
+    /// Holds the changes of `collections` after `timestamp`. A time that is already compacted is not revived.
+    pub fn hold_history(
+        &mut self,
+        collections: impl IntoIterator<Item = CollectionId>,
+        timestamp: Timestamp,
+    ) -> HistoricalHold {
+        let reference = Arc::new(());
+        for collection in collections {
+            self.historical_reads.entry((collection, timestamp)).or_default().push(Arc::downgrade(&reference));
+        }
+        HistoricalHold { _reference: reference }
     }
 
     /// Marks `collection` as subscribed.
@@ -100,11 +119,16 @@ impl LocalHolds {
         let since = previous.saturating_sub(STANDING_HOLD_MS);
         let mut holds = vec![Hold::new_global(HoldKind::Standing, since)];
         self.snapshots.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
-        let snapshots = self.snapshots.range(..since).rev().take(MAX_SNAPSHOTS);
+        let snapshots = self.snapshots.range(..since).rev();
         holds.extend(snapshots.map(|(timestamp, _)| Hold::new_global(HoldKind::Snapshot, *timestamp)));
         // The leader sets the time. A subscription shorter than the report interval is still reported once.
         holds.extend(self.subscriptions.keys().map(|collection| Hold::new(HoldKind::Subscription, *collection, 0)));
         self.subscriptions.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
+        self.historical_reads.retain(|_, references| {
+            references.retain(|reference| reference.strong_count() > 0);
+            !references.is_empty()
+        });
+        holds.extend(self.historical_reads.keys().map(|&(id, since)| Hold::new(HoldKind::Historical, id, since)));
         let mut reads = BTreeMap::new();
         for (collection, since) in self.reads.iter().flatten() {
             lower_since(&mut reads, *collection, *since);
@@ -185,6 +209,14 @@ mod tests {
         assert_eq!(holds.build_report(10_100), expected);
         drop(old);
         assert_eq!(report_times(&mut holds, 10_200, HoldKind::Snapshot), []);
+    }
+
+    #[test]
+    fn the_snapshots_of_the_most_sessions_are_all_reported() {
+        let mut holds = LocalHolds::default();
+        let snapshots: Vec<_> = (0..20_000).map(|timestamp| holds.hold_snapshot(timestamp)).collect();
+        holds.build_report(30_000);
+        assert_eq!(report_times(&mut holds, 30_100, HoldKind::Snapshot).len(), snapshots.len());
     }
 
     #[test]

@@ -216,7 +216,7 @@ impl RetentionPolicy {
 /// Returns the holds on the transitive inputs of the collections of `holds`.
 fn derive_input_holds<'a>(holds: impl Iterator<Item = &'a Hold>, graph: &impl CollectionGraph) -> Vec<Hold> {
     let mut pending = BTreeMap::new();
-    for hold in holds.filter(|hold| hold.kind != HoldKind::Retention) {
+    for hold in holds.filter(|hold| hold.kind.is_required_of_replicas()) {
         let Some(collection) = hold.collection else { continue };
         let input_kind = if hold.kind == HoldKind::Archive { hold.kind } else { HoldKind::Input };
         lower_since(&mut pending, (collection, input_kind), hold.timestamp);

@@ -2,7 +2,7 @@
 //!
 //! A partition that lags by the [health rule](crate::Pace) is an exception, which pacing ignores.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_repr::{PartitionId, Timestamp};
 
@@ -14,6 +14,7 @@ struct PartitionState {
     upper: Timestamp,
     health: Health,
     is_hydrated: bool,
+    is_stopped: bool,
 }
 
 /// Tracks the uppers of one worker's partitions and says when a report is due.
@@ -22,6 +23,8 @@ pub struct WorkerFrontiers {
     partitions: BTreeMap<PartitionId, PartitionState>,
     /// The number of healthy partitions at each upper.
     healthy_counts: BTreeMap<Timestamp, usize>,
+    /// The partitions that may start after a held time.
+    incomplete: BTreeSet<PartitionId>,
     metadata_version: u64,
     reported_upper: Option<Timestamp>,
     median_upper: Timestamp,
@@ -39,8 +42,22 @@ impl WorkerFrontiers {
 
     /// Adds `partition`, or resets it, as hydrating. Its inputs are held at `upper - 1`.
     pub fn insert_partition(&mut self, partition: PartitionId, upper: Timestamp) {
+        let is_stopped = self.partitions.get(&partition).is_some_and(|state| state.is_stopped);
         self.remove_partition(partition);
-        self.partitions.insert(partition, PartitionState { upper, health: Health::NEW, is_hydrated: false });
+        self.partitions
+            .insert(partition, PartitionState { upper, health: Health::NEW, is_hydrated: false, is_stopped });
+    }
+
+    /// Marks the hydrating `partition` as failed, until its hydration ends.
+    pub fn mark_stopped(&mut self, partition: PartitionId) {
+        self.partitions.entry(partition).and_modify(|state| state.is_stopped = true);
+        self.have_exceptions_changed = true;
+    }
+
+    /// Records whether `partition` starts after a held time.
+    pub fn set_incomplete(&mut self, partition: PartitionId, is_incomplete: bool) {
+        self.have_exceptions_changed |=
+            if is_incomplete { self.incomplete.insert(partition) } else { self.incomplete.remove(&partition) };
     }
 
     /// Removes `partition`.
@@ -48,6 +65,7 @@ impl WorkerFrontiers {
         if let Some(state) = self.partitions.remove(&partition) {
             state.uncount(&mut self.healthy_counts);
         }
+        self.incomplete.remove(&partition);
         self.have_exceptions_changed = true;
     }
 
@@ -59,7 +77,7 @@ impl WorkerFrontiers {
         state.uncount(&mut self.healthy_counts);
         state.upper = upper;
         self.have_exceptions_changed |= !state.is_hydrated;
-        state.is_hydrated = true;
+        (state.is_hydrated, state.is_stopped) = (true, false);
         state.count(&mut self.healthy_counts);
     }
 
@@ -99,12 +117,16 @@ impl WorkerFrontiers {
             partition,
             upper: state.upper,
             is_hydrated: state.is_hydrated,
+            is_stopped: state.is_stopped,
         });
+        let is_hydrated =
+            |partition: &PartitionId| self.partitions.get(partition).is_some_and(|state| state.is_hydrated);
         Some(FrontierReport {
             metadata_version: self.metadata_version,
             upper,
             median_upper,
             exceptions: exceptions.collect(),
+            incomplete: self.incomplete.iter().copied().filter(is_hydrated).collect(),
         })
     }
 

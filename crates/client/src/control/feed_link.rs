@@ -99,7 +99,7 @@ impl LinkState {
     /// once, per-view reports would otherwise overload the leader and prolong the stall.
     fn abbreviate_report(&mut self, report: Report) -> Report {
         if let Report::Frontiers(frontiers) = &report {
-            let interval = INTERVAL_PER_EXCEPTION * frontiers.exceptions.len() as u32;
+            let interval = INTERVAL_PER_EXCEPTION * (frontiers.exceptions.len() + frontiers.incomplete.len()) as u32;
             if self.exceptions_sent_at.is_some_and(|sent_at| sent_at.elapsed() < interval) {
                 return Report::Upper(frontiers.upper);
             }

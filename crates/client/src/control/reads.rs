@@ -10,7 +10,7 @@ use tidemark_protocol::control::Report;
 use tidemark_repr::{CollectionId, Timestamp, planted};
 use tidemark_runtime::Network;
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
-use tidemark_timeline::{LocalHolds, OracleSamples, OracleValue, SnapshotHold, SubscriptionHold};
+use tidemark_timeline::{HistoricalHold, LocalHolds, OracleSamples, OracleValue, SnapshotHold, SubscriptionHold};
 use tokio::time::Instant;
 
 use super::{ControlClient, OracleClient};
@@ -119,6 +119,15 @@ impl ReadCoordinator {
     /// Holds a time other than a snapshot's own, such as that of `AS OF`.
     pub fn hold_snapshot(&self, timestamp: Timestamp) -> SnapshotHold {
         self.state.lock().holds.hold_snapshot(timestamp)
+    }
+
+    /// Keeps the changes of `collections` after `timestamp`, for a query at a time that their indexes no longer have.
+    pub fn hold_history(
+        &self,
+        collections: impl IntoIterator<Item = CollectionId>,
+        timestamp: Timestamp,
+    ) -> HistoricalHold {
+        self.state.lock().holds.hold_history(collections, timestamp)
     }
 
     /// Keeps the changes of `collections` after `since` for the next 4 s at least.

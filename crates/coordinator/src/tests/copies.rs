@@ -70,9 +70,10 @@ fn a_range_retires_only_after_its_successors_have_hydrated() {
         assert_eq!(fixture.list_ranges(), moving_ranges);
         let range = metadata.serving_ranges.iter().find(|range| range.node == new_worker).unwrap().range;
         let partition = metadata.list_copy_partitions(range).last().unwrap();
-        let exceptions = vec![FrontierException { partition, upper: 0, is_hydrated: false }];
+        let exceptions = vec![FrontierException { partition, upper: 0, is_hydrated: false, is_stopped: false }];
         let (metadata_version, upper) = (metadata.version, Timestamp::MAX);
-        let report = FrontierReport { metadata_version, upper, median_upper: upper, exceptions };
+        let report =
+            FrontierReport { metadata_version, upper, median_upper: upper, exceptions, incomplete: Vec::new() };
         fixture.harness.send_report(new_worker, Report::Frontiers(report));
     }
     fixture.harness.silent.clear();

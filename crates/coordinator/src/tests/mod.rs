@@ -65,7 +65,7 @@ impl Harness {
             metadata_version: metadata.version,
             upper: Timestamp::MAX,
             median_upper: Timestamp::MAX,
-            exceptions: Vec::new(),
+            ..FrontierReport::default()
         };
         for node in metadata.nodes.keys().filter(|node| !self.silent.contains(node)).copied().collect::<Vec<_>>() {
             self.send_report(node, Report::Frontiers(frontiers.clone()));

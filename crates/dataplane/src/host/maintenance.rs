@@ -41,7 +41,11 @@ pub(super) async fn maintain_replicas(host: Arc<HostState>) {
 pub(super) async fn maintain_files(host: Arc<HostState>) {
     metrics::gauge!("tidemark_history_quota_bytes").set(host.history.get_quota_bytes() as f64);
     // An alert on an increase needs a sample before it.
-    for name in ["tidemark_archive_truncations_total", "tidemark_history_write_failures_total"] {
+    for name in [
+        "tidemark_archive_truncations_total",
+        "tidemark_history_write_failures_total",
+        "tidemark_hold_revocations_total",
+    ] {
         metrics::counter!(name).increment(0);
     }
     loop {

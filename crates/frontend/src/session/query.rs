@@ -153,6 +153,9 @@ impl Session {
         let compiled = self.run_computation(|session| session.resolve_plan(prepared, &snapshot.catalog)).await??;
         let compiled = compiled.get_row_source();
         let select = compiled.as_select()?;
+        let _history_hold = matches!(scope, ReadScope::Historical).then(|| {
+            self.frontend.reads.hold_history(select.query.get_collections().iter().copied(), snapshot.timestamp)
+        });
         let system_rows = self.load_system_rows(&select.query, &snapshot.catalog).await?;
         let results = self
             .run_queries(std::iter::once(QueryRequest { compiled, parameters }), &snapshot, &system_rows, scope)

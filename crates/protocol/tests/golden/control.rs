@@ -26,7 +26,8 @@ const ARCHIVE: tidemark_protocol::history::ArchiveStatus = tidemark_protocol::hi
     is_complete: false,
 };
 const VALUE: OracleValue = OracleValue { timestamp: 21, metadata_version: 22 };
-const EXCEPTION: FrontierException = FrontierException { partition: PARTITION, upper: 23, is_hydrated: true };
+const EXCEPTION: FrontierException =
+    FrontierException { partition: PARTITION, upper: 23, is_hydrated: true, is_stopped: false };
 
 fn build_statistics() -> ViewStatistics {
     ViewStatistics { state_bytes: 1, cpu_us: 2, input_change_count: 3, paced_us: 4, error: Some("e".into()) }
@@ -43,7 +44,13 @@ fn build_advance() -> LogAdvance {
 }
 
 fn build_frontiers() -> FrontierReport {
-    FrontierReport { metadata_version: 1, upper: 2, median_upper: 3, exceptions: vec![EXCEPTION] }
+    FrontierReport {
+        metadata_version: 1,
+        upper: 2,
+        median_upper: 3,
+        exceptions: vec![EXCEPTION],
+        incomplete: vec![PARTITION],
+    }
 }
 
 fn build_operations() -> Vec<CatalogOp> {
@@ -130,8 +137,11 @@ fn feed_messages_keep_their_bytes() {
     lineage.enter_epoch(7);
     let holds = vec![Hold::new_global(HoldKind::Standing, 2), Hold::new(HoldKind::Retention, COLLECTION, 3)];
     let compaction = Compaction::new(holds.clone(), 4);
-    let summary =
-        FrontierSummary { lagging_nodes: [(NODE, 1)].into(), exceptions: [((PARTITION, NODE), EXCEPTION)].into() };
+    let summary = FrontierSummary {
+        lagging_nodes: [(NODE, 1)].into(),
+        exceptions: [((PARTITION, NODE), EXCEPTION)].into(),
+        incomplete_counts: [(NODE, 1)].into(),
+    };
     let events = [
         FeedEvent::Lineage(Arc::new(lineage)),
         FeedEvent::Snapshot(Arc::new(build_metadata())),

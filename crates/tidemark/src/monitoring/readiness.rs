@@ -77,14 +77,19 @@ impl Monitor {
 fn check_worker(control: &ControlClient) -> Result<(), String> {
     let (node, summary) = (control.get_node_id(), control.get_summary());
     let local = summary.exceptions.iter().filter(|((_, worker), _)| *worker == node);
-    let hydrating_count = local.filter(|(_, exception)| !exception.is_hydrated).count();
+    // No wait repairs a stopped view. It is reported as a lag of its own.
+    let hydrating_count = local.filter(|(_, exception)| !exception.is_hydrated && !exception.is_stopped).count();
     if hydrating_count > 0 {
         return Err(format!("{hydrating_count} replicas are hydrating"));
     }
     let published = control.get_published().timestamp;
     let lag_ms = summary.lagging_nodes.get(&node).map_or(0, |upper| published.saturating_sub(*upper));
     let is_current = lag_ms <= MAX_WORKER_LAG_MS || lag_ms <= compute_input_lag_ms(control) + MAX_WORKER_LAG_MS;
-    require(is_current, "catching up with the read timestamp")
+    require(is_current, "catching up with the read timestamp")?;
+    match summary.incomplete_counts.get(&node) {
+        Some(count) => Err(format!("{count} replicas start after a held time; see tidemark.holds")),
+        None => Ok(()),
+    }
 }
 
 /// Returns the least lag that lagging inputs cause among this worker's views. It is 0 if the worker

@@ -1,7 +1,9 @@
 //! The series of the alerts, and `tidemark logs`, describe only what exists.
 
+use std::process::Stdio;
+
 use crate::common::http::HttpClient;
-use crate::common::{TestCluster, query_rows, wait_until_rows};
+use crate::common::{TestCluster, get_binary_path, query_rows, wait_until, wait_until_rows};
 use crate::{SMALL_CLUSTER, expect_success};
 
 #[tokio::test]
@@ -16,6 +18,15 @@ async fn a_coordinator_without_a_leader_reports_no_node_as_up() {
     assert!(!metrics.contains("tidemark_node_up") && !metrics.contains("tidemark_underreplicated_views"), "{metrics}");
     peers.iter().for_each(|peer| peer.send_signal(libc::SIGCONT));
     http.wait_for_response("/metrics", 200, "\ntidemark_node_up{").await;
+}
+
+#[tokio::test]
+async fn the_counter_of_revocations_starts_at_zero() {
+    let cluster = TestCluster::start_small();
+    for name in ["ingest-0", "compute-0"] {
+        let http = HttpClient::new(&cluster.get_node(name).http_address);
+        http.wait_for_response("/metrics", 200, "\ntidemark_hold_revocations_total 0").await;
+    }
 }
 
 #[cfg(target_os = "linux")]
@@ -36,4 +47,26 @@ async fn a_removed_log_replica_reports_no_storage_error() {
     http.wait_for_response("/metrics", 200, "tidemark_raft_storage_error{group=\"log-0\"} 1").await;
     expect_success(cluster.run_tool(&["drain", &node.name, "--timeout=100s"]));
     http.wait_for_response("/metrics", 200, "tidemark_raft_storage_error{group=\"log-0\"} 0").await;
+}
+
+#[tokio::test]
+async fn a_dead_worker_does_not_list_the_replicas_of_the_worker_at_its_address() {
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..2], &SMALL_CLUSTER[3..], &["--restart-delay=1h"]].concat());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)").await;
+    let sql = "SELECT address FROM tidemark.nodes WHERE name IN ('coordinator-0', 'ingest-2') ORDER BY name";
+    let addresses = query_rows(&client, sql).await;
+    cluster.get_node("ingest-2").send_signal(libc::SIGKILL);
+    wait_until_rows(&client, "SELECT status FROM tidemark.nodes WHERE name = 'ingest-2'", &["down"]).await;
+    let mut command = tokio::process::Command::new(get_binary_path());
+    command.args(["node", "--role=ingest", "--name=successor", "--data-dir=successor", "--http-listen=127.0.0.1:0"]);
+    command.args(["--join", &addresses[0], "--listen", &addresses[1]]);
+    let _process =
+        command.current_dir(cluster.get_directory()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let listing = wait_until(async || {
+        let listing = expect_success(cluster.run_tool(&["logs"]));
+        if listing.contains("successor") { Ok(listing) } else { Err(listing) }
+    })
+    .await;
+    assert!(!listing.contains("ingest-2") && listing.matches("successor").count() == 1, "{listing}");
 }

@@ -7,6 +7,7 @@ mod command_line;
 mod common;
 mod deployment;
 mod drains;
+mod held_times;
 mod log_membership;
 mod membership;
 mod monitoring;

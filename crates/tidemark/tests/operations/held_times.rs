@@ -1,0 +1,107 @@
+//! Moves, restarts and compaction leave held times readable.
+
+use tokio_postgres::Client;
+
+use crate::common::http::HttpClient;
+use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
+use crate::{SMALL_CLUSTER, expect_failure, expect_success};
+
+/// Starts two compute workers whose rebuilds start at the present, and creates the view `total`.
+async fn start_cluster(flags: &[&str]) -> (TestCluster, Client) {
+    let settings = [
+        "--workers-per-cluster=2",
+        "--restart-delay=100ms",
+        "--set=frontend.cache-bytes=0",
+        "--set=compute.rebuild-lookback=0s",
+        "--set=coordinator.default-history=1s",
+    ];
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..4], &settings, flags].concat());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE parcels (id int PRIMARY KEY); INSERT INTO parcels VALUES (3), (4)").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM parcels").await;
+    (cluster, client)
+}
+
+/// Returns a transaction in which `total` is 7, and then changes that.
+async fn begin_transaction(cluster: &TestCluster, client: &Client) -> Client {
+    let transaction = cluster.connect(0).await;
+    query_rows(&transaction, "SET idle_in_transaction_session_timeout = 0").await;
+    assert_eq!(query_rows(&transaction, "BEGIN; TABLE total").await, ["7"]);
+    query_rows(client, "INSERT INTO parcels VALUES (5)").await;
+    transaction
+}
+
+async fn fetch_worker(client: &Client) -> String {
+    query_rows(client, "SELECT node FROM tidemark.placements WHERE name = 'total'").await.remove(0)
+}
+
+/// Waits until the read timestamp has advanced by `duration_ms`.
+async fn wait_for_timeline(client: &Client, duration_ms: i64) {
+    let timestamp = query_integer(client, "SELECT mz_now()").await + duration_ms;
+    wait_until_rows(client, &format!("SELECT mz_now() > {timestamp}"), &["t"]).await;
+}
+
+#[tokio::test]
+async fn a_replica_stays_until_the_transactions_that_precede_its_successor_end() {
+    let (cluster, client) = start_cluster(&[]).await;
+    let (transaction, drained) = (begin_transaction(&cluster, &client).await, fetch_worker(&client).await);
+    expect_failure(cluster.run_tool(&["drain", &drained, "--timeout=1ms"]), "still holds");
+    wait_until_rows(&client, "SELECT bool_and(is_hydrated) FROM tidemark.placements", &["t"]).await;
+    wait_for_timeline(&client, 2500).await;
+    assert_eq!(query_rows(&transaction, "TABLE total").await, ["7"]);
+    wait_until(async || {
+        let error = String::from_utf8(cluster.run_tool(&["drain", &drained, "--timeout=1ms"]).stderr).unwrap();
+        if error.contains("start after a held time") { Ok(()) } else { Err(error) }
+    })
+    .await;
+    query_rows(&transaction, "COMMIT").await;
+    expect_success(cluster.run_tool(&["drain", &drained, "--timeout=45s"]));
+    assert_eq!(query_rows(&client, "TABLE total").await, ["12"]);
+}
+
+#[tokio::test]
+async fn an_idle_transaction_delays_a_drain_only_until_the_timeout() {
+    let (cluster, client) = start_cluster(&["--set=compute.hold-wait-timeout=2s"]).await;
+    let _transaction = begin_transaction(&cluster, &client).await;
+    expect_success(cluster.run_tool(&["drain", &fetch_worker(&client).await, "--timeout=45s"]));
+}
+
+#[tokio::test]
+async fn a_restarted_worker_is_not_ready_while_only_its_peer_has_a_held_time() {
+    let (cluster, client) = start_cluster(&["--replication-factor=2"]).await;
+    let hydrated_count = "SELECT count(*) FROM tidemark.placements WHERE name = 'total' AND is_hydrated";
+    wait_until_rows(&client, hydrated_count, &["2"]).await;
+    let (transaction, node) = (begin_transaction(&cluster, &client).await, cluster.get_node("compute-1"));
+    node.send_signal(libc::SIGKILL);
+    wait_until(async || (cluster.get_node(&node.name).pid != node.pid).then_some(()).ok_or("not restarted".into()))
+        .await;
+    wait_for_timeline(&client, 2500).await;
+    let http = HttpClient::new(&node.http_address);
+    assert_eq!(http.fetch_path("/readyz").await.0, 503);
+    http.wait_for_response("/readyz", 503, "1 replicas start after a held time").await;
+    assert_eq!(query_rows(&transaction, "TABLE total; COMMIT").await, ["7"]);
+    http.wait_for_response("/readyz", 200, "ready").await;
+}
+
+#[tokio::test]
+async fn compaction_does_not_pass_a_running_historical_read() {
+    let flags = ["--set=coordinator.default-history=5s", "--set=frontend.cache-bytes=0"];
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..], &flags].concat());
+    let (client, reader) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&client, "CREATE TABLE parcels (id int PRIMARY KEY, dock int); INSERT INTO parcels VALUES (1, 8)").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW first AS SELECT min(id) AS id FROM parcels").await;
+    let timestamp = query_integer(&client, "SELECT mz_now() FROM first").await;
+    query_rows(&client, "UPDATE parcels SET dock = 9").await;
+    // The indexes pass the timestamp. The lookup in `parcels` then has to wait for the paused worker's answer.
+    wait_for_timeline(&client, 1200).await;
+    let worker = cluster.get_node("compute-0");
+    worker.send_signal(libc::SIGSTOP);
+    let sql = format!("SELECT dock FROM first LEFT JOIN parcels USING (id) AS OF {timestamp}");
+    let (rows, ()) = tokio::join!(query_rows(&reader, &sql), async {
+        wait_for_timeline(&client, 4500).await;
+        worker.send_signal(libc::SIGCONT);
+    });
+    assert_eq!(rows, ["8"]);
+    let is_compacted = format!("SELECT min(since) > {timestamp} FROM tidemark.frontiers WHERE name = 'parcels'");
+    wait_until_rows(&client, &is_compacted, &["t"]).await;
+}
