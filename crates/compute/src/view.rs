@@ -22,7 +22,7 @@ use tidemark_protocol::replica::PartitionStatus;
 use tidemark_repr::work::{QUOTA, Work};
 use tidemark_repr::{PartitionId, SqlError, SqlState, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::pool::{self, Priority, TaskControl};
-use tidemark_timeline::{Backoff, WorkerFrontiers, get_cut_upper};
+use tidemark_timeline::{Backoff, HoldKind, WorkerFrontiers, get_cut_upper};
 use tokio::time::Instant;
 
 use crate::history::restore_history;
@@ -39,6 +39,9 @@ pub(crate) const COMPACTED_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// How often a view that waits for its snapshot checks the sinces of the views that it reads.
 const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A build starts this much after the since of its inputs, which keeps moving until the hold of the build arrives.
+const INPUT_SINCE_MARGIN_MS: u64 = 1000;
 
 /// A view that works through a backlog reports its upper after this much work.
 const PROGRESS_REPORT_WORK: Work = 5 * QUOTA;
@@ -96,7 +99,23 @@ impl View {
         let published = self.worker.control.get_published().timestamp;
         // The previous generation serves the earlier times, and all stages of a new one start at the same time.
         let created_at = self.generation.as_ref().map_or(0, |generation| generation.created_at);
-        published.saturating_sub(lookback_ms).max(created_at).max(self.get_required_since()).max(min_as_of)
+        let recent = published.saturating_sub(lookback_ms);
+        // After an input has refused a time, the build must not race its since again.
+        let start = self.find_start_before_transactions(recent).filter(|_| min_as_of == 0).unwrap_or(recent);
+        start.max(created_at).max(self.get_required_since()).max(min_as_of)
+    }
+
+    /// Returns the start of the default history if a transaction has a time between it and `recent`. A build from there
+    /// need not wait for that transaction, and its longer catch-up delays no read while another replica serves.
+    fn find_start_before_transactions(&self, recent: Timestamp) -> Option<Timestamp> {
+        let compaction = self.worker.control.get_compaction();
+        let default_hold = compaction.list_holds(self.partition).find(|hold| hold.kind == HoldKind::Default)?;
+        let start = default_hold.timestamp + INPUT_SINCE_MARGIN_MS;
+        (self.has_other_replica() && compaction.has_snapshot_within(start..recent)).then_some(start)
+    }
+
+    fn has_other_replica(&self) -> bool {
+        !self.partition.is_copy() && self.worker.control.get_metadata().get_replicas(self.partition).len() > 1
     }
 
     fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers, PartitionId)) {
@@ -128,10 +147,7 @@ impl View {
         let lacks_held_time = self.get_required_since().max(created_at)
             < self.sampled_since.load(Ordering::Relaxed).min(as_of)
             || control.get_compaction().has_snapshot_within(created_at..as_of);
-        lacks_held_time
-            && age < self.worker.config.hold_wait_timeout
-            && !self.partition.is_copy()
-            && control.get_metadata().get_replicas(self.partition).len() > 1
+        lacks_held_time && age < self.worker.config.hold_wait_timeout && self.has_other_replica()
     }
 
     /// Tells the leader once the latest build is no longer incomplete.

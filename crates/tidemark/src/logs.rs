@@ -82,11 +82,16 @@ async fn call_workers<'a>(
         let result = tokio::time::timeout(CALL_TIMEOUT, client.call(request.clone())).await;
         let replicas = result.map_err(anyhow::Error::from).and_then(|result| Ok(result?));
         let replicas = replicas.inspect_err(|error| eprintln!("{} does not answer: {error}", worker.name));
-        replicas.unwrap_or_default().into_iter().map(move |replica| (worker, replica))
+        let replicas = replicas.unwrap_or_default();
+        if replicas.iter().any(|replica| replica.node != worker.id) {
+            eprintln!("{} does not answer: another worker has its address {}", worker.name, worker.address);
+        }
+        replicas.into_iter().filter_map(|replica| Some((metadata.get_node(replica.node)?, replica)))
     };
     let answers = futures::future::join_all(metadata.list_nodes(Role::Ingest).map(call_worker)).await;
     let mut replicas: Vec<_> = answers.into_iter().flatten().collect();
     replicas.sort_by_key(|(worker, replica)| (replica.log, &worker.name));
+    replicas.dedup_by_key(|(worker, replica)| (replica.log, worker.id));
     replicas
 }
 

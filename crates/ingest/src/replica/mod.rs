@@ -107,6 +107,7 @@ impl ReplicaHandle {
             checkpoint_timestamp: context.checkpoint_timestamp.load(Ordering::Relaxed),
             storage_error: status.storage_error,
             has_complete_history: context.worker.host.has_complete_history(context.log),
+            node: context.worker.control.get_node_id(),
         }
     }
 

@@ -34,4 +34,6 @@ pub struct LogReplicaStatus {
     pub storage_error: Option<String>,
     /// Whether its worker has the log's archives and held changes, as far as the other members have them.
     pub has_complete_history: bool,
+    /// The worker that answers, which may have taken over the address of another one.
+    pub node: NodeId,
 }

@@ -172,6 +172,7 @@ fn write_messages_keep_their_bytes() {
         checkpoint_timestamp: 4,
         storage_error: Some("e".into()),
         has_complete_history: true,
+        node: NODE,
     };
     let mut encodings = Encodings::default();
     encodings.add_messages("WriteRequest", operations.map(|operation| WriteRequest { log: LogId(9), operation }));

@@ -7,13 +7,14 @@ use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_unt
 use crate::{SMALL_CLUSTER, expect_failure, expect_success};
 
 /// Starts two compute workers whose rebuilds start at the present, and creates the view `total`.
-async fn start_cluster(flags: &[&str]) -> (TestCluster, Client) {
+async fn start_cluster(default_history: &str, flags: &[&str]) -> (TestCluster, Client) {
+    let default_history = format!("--set=coordinator.default-history={default_history}");
     let settings = [
+        &default_history,
         "--workers-per-cluster=2",
         "--restart-delay=100ms",
         "--set=frontend.cache-bytes=0",
         "--set=compute.rebuild-lookback=0s",
-        "--set=coordinator.default-history=1s",
     ];
     let cluster = TestCluster::start(&[&SMALL_CLUSTER[..4], &settings, flags].concat());
     let client = cluster.connect(0).await;
@@ -35,6 +36,13 @@ async fn fetch_worker(client: &Client) -> String {
     query_rows(client, "SELECT node FROM tidemark.placements WHERE name = 'total'").await.remove(0)
 }
 
+async fn restart_node(cluster: &TestCluster, name: &str) -> HttpClient {
+    let node = cluster.get_node(name);
+    node.send_signal(libc::SIGKILL);
+    wait_until(async || (cluster.get_node(name).pid != node.pid).then_some(()).ok_or("not restarted".into())).await;
+    HttpClient::new(&node.http_address)
+}
+
 /// Waits until the read timestamp has advanced by `duration_ms`.
 async fn wait_for_timeline(client: &Client, duration_ms: i64) {
     let timestamp = query_integer(client, "SELECT mz_now()").await + duration_ms;
@@ -43,7 +51,7 @@ async fn wait_for_timeline(client: &Client, duration_ms: i64) {
 
 #[tokio::test]
 async fn a_replica_stays_until_the_transactions_that_precede_its_successor_end() {
-    let (cluster, client) = start_cluster(&[]).await;
+    let (cluster, client) = start_cluster("1s", &[]).await;
     let (transaction, drained) = (begin_transaction(&cluster, &client).await, fetch_worker(&client).await);
     expect_failure(cluster.run_tool(&["drain", &drained, "--timeout=1ms"]), "still holds");
     wait_until_rows(&client, "SELECT bool_and(is_hydrated) FROM tidemark.placements", &["t"]).await;
@@ -61,26 +69,34 @@ async fn a_replica_stays_until_the_transactions_that_precede_its_successor_end()
 
 #[tokio::test]
 async fn an_idle_transaction_delays_a_drain_only_until_the_timeout() {
-    let (cluster, client) = start_cluster(&["--set=compute.hold-wait-timeout=2s"]).await;
+    let (cluster, client) = start_cluster("1s", &["--set=compute.hold-wait-timeout=2s"]).await;
     let _transaction = begin_transaction(&cluster, &client).await;
     expect_success(cluster.run_tool(&["drain", &fetch_worker(&client).await, "--timeout=45s"]));
 }
 
 #[tokio::test]
 async fn a_restarted_worker_is_not_ready_while_only_its_peer_has_a_held_time() {
-    let (cluster, client) = start_cluster(&["--replication-factor=2"]).await;
+    let (cluster, client) = start_cluster("1s", &["--replication-factor=2"]).await;
     let hydrated_count = "SELECT count(*) FROM tidemark.placements WHERE name = 'total' AND is_hydrated";
     wait_until_rows(&client, hydrated_count, &["2"]).await;
-    let (transaction, node) = (begin_transaction(&cluster, &client).await, cluster.get_node("compute-1"));
-    node.send_signal(libc::SIGKILL);
-    wait_until(async || (cluster.get_node(&node.name).pid != node.pid).then_some(()).ok_or("not restarted".into()))
-        .await;
+    let transaction = begin_transaction(&cluster, &client).await;
+    let http = restart_node(&cluster, "compute-1").await;
     wait_for_timeline(&client, 2500).await;
-    let http = HttpClient::new(&node.http_address);
     assert_eq!(http.fetch_path("/readyz").await.0, 503);
     http.wait_for_response("/readyz", 503, "1 replicas start after a held time").await;
     assert_eq!(query_rows(&transaction, "TABLE total; COMMIT").await, ["7"]);
     http.wait_for_response("/readyz", 200, "ready").await;
+}
+
+#[tokio::test]
+async fn a_transaction_within_the_default_history_survives_a_rolling_restart() {
+    let (cluster, client) = start_cluster("100s", &["--replication-factor=2"]).await;
+    let transaction = begin_transaction(&cluster, &client).await;
+    wait_for_timeline(&client, 2000).await;
+    for name in ["compute-0", "compute-1"] {
+        restart_node(&cluster, name).await.wait_for_response("/readyz", 200, "ready").await;
+    }
+    assert_eq!(query_rows(&transaction, "TABLE total").await, ["7"]);
 }
 
 #[tokio::test]
