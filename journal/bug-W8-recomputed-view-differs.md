@@ -18,3 +18,13 @@ prices. A comparison of `weight / pallets` failed on a row that the view's join 
 **Cost.** After an own write, a comparison of a computed column no longer restricts the evaluation. No index served it before.
 
 **Test.** `a_comparison_of_a_computed_column_stays_above_the_groups_and_joins_of_a_view` (view_consistency).
+
+## The review of the fix
+
+A second tester found that the rule was both too wide and too narrow.
+
+- A lookup by `lower(code)` in a view that only maps a table evaluated the whole view, and gave 53200 on a large one. My "no index served it
+  before" was true and beside the point: the worker had filtered the rows. A single scan now takes every comparison, and a conversion
+  counts only above an operator that merges equal values. Test: `lookups_and_unaffected_views_do_not_evaluate_a_whole_definition`.
+- The comparison reached the cast through a join key, `ON code = price::text`. What a join key implies now follows the same rule, in every
+  query. It costs the early filter of a group whose key is a function, if only a join restricts that key.

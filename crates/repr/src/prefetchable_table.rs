@@ -158,13 +158,15 @@ mod tests {
 
     #[test]
     fn most_entries_are_in_their_predicted_bucket_after_growing_and_shrinking() {
-        let mut table = PrefetchableTable::<(u32, i64)>::from_entries(std::iter::empty());
-        (0..100_000).for_each(|element| table.insert_entry((element, 1)));
-        for removed_elements in [0..0, 1_000..100_000] {
-            for element in removed_elements {
+        // The fraction below assumes uniform hashes, which about 3 % of the seeds do not give to consecutive integers.
+        let create_key = |index: u32| std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::new().hash_one(index);
+        let mut table = PrefetchableTable::<(u64, i64)>::from_entries(std::iter::empty());
+        (0..100_000).for_each(|index| table.insert_entry((create_key(index), 1)));
+        for removed_indexes in [0..0, 1_000..100_000] {
+            for element in removed_indexes.map(create_key) {
                 assert!(table.update_entry(&element, |_| false));
             }
-            let is_predicted = |entry: &&(u32, i64)| {
+            let is_predicted = |entry: &&(u64, i64)| {
                 table.predict_addresses(hash_key(table.get_salt(), &entry.0)).1 == std::ptr::from_ref(*entry).addr()
             };
             // Linear probing at a load of 0.76 leaves 62 % of the entries in their first bucket.

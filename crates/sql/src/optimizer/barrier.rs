@@ -12,15 +12,22 @@ use super::scalar::Constraint;
 
 impl Pushdown<'_> {
     /// Returns a plan for the rows of `plan` that pass `comparisons`, which compare its columns with constants.
-    ///
-    /// A comparison of a computed column stays on top. Below, its expression could fail on a row that a join discards, or
-    /// split a group of equal values such as `1.5` and `1.50`.
     pub(super) fn push_comparisons(&mut self, plan: RelationExpr, comparisons: Vec<ScalarExpr>) -> RelationExpr {
-        let is_unsafe = |definition: &ScalarExpr| definition.can_fail() || has_conversion(definition);
-        let (remaining, pushed) = comparisons
-            .into_iter()
-            .partition(|comparison| self.has_definition(&plan, Vec::from_iter(comparison.list_columns()), is_unsafe));
+        let (remaining, pushed) =
+            comparisons.into_iter().partition(|comparison| self.must_stay_above(&plan, comparison));
         self.push_predicates(plan, pushed).filter(remaining)
+    }
+
+    /// Returns whether `predicate`, which the query does not state for `plan`, must see only the final rows of `plan`.
+    ///
+    /// Further down, a column's expression could fail on a row that a join discards, or split a group of equal values such
+    /// as `1.5` and `1.50`.
+    pub(super) fn must_stay_above(&self, plan: &RelationExpr, predicate: &ScalarExpr) -> bool {
+        let is_unsafe =
+            |definition: &ScalarExpr, input: &RelationExpr| definition.can_fail() || can_split_group(definition, input);
+        !is_single_scan(plan)
+            && (can_split_group(predicate, plan)
+                || self.has_definition(plan, Vec::from_iter(predicate.list_columns()), is_unsafe))
     }
 
     /// Returns a plan for the rows of the barrier around `input` that pass `predicates`.
@@ -62,12 +69,18 @@ impl Pushdown<'_> {
 
     /// Returns whether `expression` can fail, by a limit too, once its columns are replaced with their definitions in `plan`.
     fn can_fail_when_inlined(&self, plan: &RelationExpr, expression: &ScalarExpr) -> bool {
-        let can_leak = |expression: &ScalarExpr| !expression.is_leakproof();
-        can_leak(expression) || self.has_definition(plan, Vec::from_iter(expression.list_columns()), can_leak)
+        let can_leak = |expression: &ScalarExpr, _: &RelationExpr| !expression.is_leakproof();
+        can_leak(expression, plan) || self.has_definition(plan, Vec::from_iter(expression.list_columns()), can_leak)
     }
 
-    /// Returns whether an expression that pushdown would substitute for one of `columns` of `plan` satisfies `is_unsafe`.
-    fn has_definition(&self, plan: &RelationExpr, mut columns: Vec<usize>, is_unsafe: fn(&ScalarExpr) -> bool) -> bool {
+    /// Returns whether an expression that pushdown would substitute for one of `columns` of `plan` satisfies `is_unsafe`,
+    /// which also gets the input of that expression.
+    fn has_definition(
+        &self,
+        plan: &RelationExpr,
+        mut columns: Vec<usize>,
+        is_unsafe: fn(&ScalarExpr, &RelationExpr) -> bool,
+    ) -> bool {
         columns.sort_unstable();
         columns.dedup();
         match plan {
@@ -78,7 +91,7 @@ impl Pushdown<'_> {
                     if !columns.contains(&(input_arity + index)) {
                         continue;
                     }
-                    if is_unsafe(expression) {
+                    if is_unsafe(expression, input) {
                         return true;
                     }
                     columns.extend(expression.list_columns());
@@ -88,7 +101,7 @@ impl Pushdown<'_> {
             }
             RelationExpr::Reduce { input, group_key, .. } => {
                 let keys = columns.iter().filter_map(|column| group_key.get(*column));
-                keys.clone().any(is_unsafe)
+                keys.clone().any(|key| is_unsafe(key, input))
                     || self.has_definition(input, keys.flat_map(ScalarExpr::list_columns).collect(), is_unsafe)
             }
             RelationExpr::Let { id, value, body } if self.correlated_inputs.contains(id) => {
@@ -118,6 +131,18 @@ impl Pushdown<'_> {
             }),
         }
     }
+}
+
+/// Returns whether `expression` can tell values apart that an operator of `input` treats as one.
+fn can_split_group(expression: &ScalarExpr, input: &RelationExpr) -> bool {
+    use RelationExpr::{Distinct, Reduce, TopK, Window};
+    let mut has_groups = false;
+    if has_conversion(expression) {
+        input.visit(&mut |node| {
+            has_groups |= matches!(node, Reduce { .. } | Distinct { .. } | TopK { .. } | Window { .. })
+        });
+    }
+    has_groups
 }
 
 /// Returns whether `plan` only filters one collection, and then maps and projects its rows.

@@ -124,14 +124,15 @@ impl Pushdown<'_> {
         for (input, range) in inputs.iter().zip(&ranges) {
             self.collect_facts(input, range, &mut graph);
         }
-        for ((input, range), mut predicates) in inputs.iter_mut().zip(&ranges).zip(local_predicates) {
-            let (fallible, implied): (Vec<_>, Vec<_>) =
-                graph.list_implied_predicates(range, &self.budget).into_iter().partition(ScalarExpr::can_fail_for_row);
-            predicates.extend(implied);
+        for ((input, range), predicates) in inputs.iter_mut().zip(&ranges).zip(local_predicates) {
             let shift = |predicate| remap_columns(predicate, |column| column - range.start);
-            *input = self.push_predicates(input.take(), predicates.into_iter().map(shift).collect());
-            // A key is evaluated only on the rows of its input, so what it implies goes no deeper if it can fail.
-            *input = input.take().filter(fallible.into_iter().map(shift).collect());
+            // A key is evaluated only on the rows of its input, so what it implies goes no deeper if that could show.
+            let (remaining, implied): (Vec<_>, Vec<_>) =
+                (graph.list_implied_predicates(range, &self.budget).into_iter())
+                    .map(shift)
+                    .partition(|predicate| predicate.can_fail_for_row() || self.must_stay_above(input, predicate));
+            let pushed = predicates.into_iter().map(shift).chain(implied).collect();
+            *input = self.push_predicates(input.take(), pushed).filter(remaining);
             self.collect_facts(input, range, &mut graph);
         }
         graph.build_tree(inputs, &self.analyzer).filter(deferred).project(positions)
@@ -202,17 +203,18 @@ impl Pushdown<'_> {
         }
 
         let left = self.push_predicates(*left, left_predicates);
-        let mut fallible = Vec::new();
+        let mut final_predicates = Vec::new();
         for key in keys.iter_mut().filter(|_| kind != JoinKind::Full) {
             let Some(column) = key.left.as_column() else { continue };
             key.nulls_equal &= !self.analyzer.is_non_null(&left, column);
             if !key.nulls_equal {
                 let facts = self.analyzer.list_facts(&left, column);
-                let target = if key.right.can_fail() { &mut fallible } else { &mut right_predicates };
+                let is_final = key.right.can_fail() || self.must_stay_above(&right, &key.right);
+                let target = if is_final { &mut final_predicates } else { &mut right_predicates };
                 target.extend(facts.iter().filter_map(|fact| fact.copy_predicate(&key.right, &self.budget)));
             }
         }
-        let right = self.push_predicates(*right, right_predicates).filter(fallible);
+        let right = self.push_predicates(*right, right_predicates).filter(final_predicates);
         RelationExpr::BinaryJoin { kind, left: Box::new(left), right: Box::new(right), keys, residual: conditions }
             .filter(remaining)
     }

@@ -164,6 +164,7 @@ async fn lookups_and_unaffected_views_do_not_evaluate_a_whole_definition() {
     let statements = [
         "CREATE MATERIALIZED VIEW loads AS SELECT dock, sum(weight * 2) AS total FROM scans GROUP BY dock",
         "CREATE MATERIALIZED VIEW halves AS SELECT dock, total / 2 AS half FROM loads",
+        "CREATE MATERIALIZED VIEW codes AS SELECT id::text AS code, weight FROM scans",
         "BEGIN; INSERT INTO notes VALUES (1)",
     ];
     run_statements(&client, &statements).await;
@@ -173,6 +174,7 @@ async fn lookups_and_unaffected_views_do_not_evaluate_a_whole_definition() {
     assert_eq!(query_rows(&client, "SELECT sum(half) FROM halves WHERE dock BETWEEN 6 AND 8").await, ["16"]);
     let join = "SELECT sum(half) FROM generate_series(1, 200) n JOIN halves ON dock = n";
     assert_eq!(query_rows(&client, join).await, ["410"]);
+    assert_eq!(query_rows(&client, "SELECT weight FROM codes WHERE code = '-1'").await, ["10"]);
     // The whole definition exceeds the memory limit, so no earlier read has evaluated it.
     assert_eq!(query_error(&client, "SELECT sum(half) FROM halves").await.0, "53200");
 }
@@ -220,6 +222,10 @@ async fn a_comparison_of_a_computed_column_stays_above_the_groups_and_joins_of_a
         "CREATE MATERIALIZED VIEW ranked AS SELECT route, duration::text AS label, n
             FROM (SELECT *, row_number() OVER (PARTITION BY route, duration ORDER BY id) AS n FROM legs) numbered",
         "CREATE MATERIALIZED VIEW paces AS SELECT id, route, 100 / stops AS pace FROM legs JOIN planned USING (id)",
+        "CREATE TABLE labels (label text PRIMARY KEY); INSERT INTO labels VALUES ('1 day'), ('24:00:00')",
+        "CREATE VIEW counts AS SELECT duration, count(*) FROM legs GROUP BY duration",
+        "CREATE MATERIALIZED VIEW joined AS SELECT label, count FROM labels JOIN counts ON label = duration::text",
+        "CREATE MATERIALIZED VIEW padded AS SELECT label, count FROM labels LEFT JOIN counts ON label = duration::text",
     ])
     .await;
     let queries = [
@@ -227,9 +233,14 @@ async fn a_comparison_of_a_computed_column_stays_above_the_groups_and_joins_of_a
         "SELECT count FROM grouped WHERE route = 1 AND label = '24:00:00'",
         "SELECT n FROM ranked WHERE route = 1 AND label = '24:00:00'",
         "SELECT id FROM paces WHERE route = 1 AND pace > 30",
+        "SELECT count FROM joined WHERE label = '1 day'",
+        "SELECT count FROM joined WHERE label = '24:00:00'",
+        "SELECT coalesce(count, 0) FROM padded WHERE label = '1 day'",
+        "SELECT coalesce(count, 0) FROM padded WHERE label = '24:00:00'",
     ];
     let outcomes = compare_with_commit(&client, "INSERT INTO legs VALUES (4, 2, '1 hour', 1)", &queries).await;
     assert_eq!([&outcomes[..2].concat(), &outcomes[2], &outcomes[3]], ["3", "2 3", "1"]);
+    assert_eq!(outcomes[4..6].concat(), "3");
 }
 
 #[tokio::test]

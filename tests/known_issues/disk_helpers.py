@@ -1,0 +1,114 @@
+"""Helpers that the scripts of this directory share."""
+
+import atexit
+import glob
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+
+from harness import Cluster, is_error
+
+IS_CONTROL = "--control" in sys.argv[2:]
+
+
+def start_thread(function, *arguments):
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+def get_timestamp(connection):
+    return int(connection.run_query("SELECT mz_now()")[0][0])
+
+
+def commit_statement(connection, sql):
+    """Runs `sql` and returns its commit timestamp."""
+    connection.run_query(sql)
+    return int(connection.run_query("SHOW last_commit_timestamp")[0][0])
+
+
+def list_exited_nodes(cluster):
+    return [key for key, process in cluster.processes.items() if process.poll() is not None]
+
+
+def grep_log(cluster, key, pattern):
+    return [line[:330] for line in cluster.read_log(key).splitlines() if re.search(pattern, line)]
+
+
+def query_with_retry(cluster, sql, timeout, index=0, statement_timeout=2):
+    """Repeats `sql` until it succeeds. Returns its rows, or the last SqlError after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while is_error(result := cluster.try_query(sql, index, statement_timeout)) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return result
+
+
+def mount_tmpfs(directory, size_mib):
+    """Mounts a tmpfs on `directory` until the process exits."""
+    os.makedirs(directory, exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", directory], check=True)
+    atexit.register(subprocess.run, ["umount", "-l", directory])
+
+
+def fill_disk(directory, free_bytes):
+    """Appends to a file until `free_bytes` remain on the file system of `directory`, and returns its path."""
+    path, status = f"{directory}/filler", os.statvfs(directory)
+    with open(path, "ab") as file:
+        byte_count = status.f_bavail * status.f_frsize - free_bytes
+        if byte_count > 0:
+            os.posix_fallocate(file.fileno(), os.path.getsize(path), byte_count)
+    return path
+
+
+def read_files(pattern):
+    """Returns the contents of the files that match `pattern`, by path."""
+    return {path: open(path, "rb").read() for path in glob.glob(pattern)}
+
+
+def write_files(contents_by_path):
+    for path, contents in contents_by_path.items():
+        with open(path, "wb") as file:
+            file.write(contents)
+
+
+def run_between_lineage_writes(cluster, run_attempt, max_attempt_count=12):
+    """Calls `run_attempt(index)` until no node writes its fsynced `lineage.json` meanwhile, and then kills all nodes.
+
+    Returns the number of attempts. The nodes are paused while the files are compared."""
+    pattern = f"{cluster.directory}/*/lineage.json"
+    for index in range(max_attempt_count):
+        # After an idle second, each node writes the file at the first change and then waits for a second.
+        time.sleep(1.5)
+        cluster.try_query(f"CREATE SCHEMA first_change_{index}")
+        time.sleep(0.3)
+        lineages = read_files(pattern)
+        run_attempt(index)
+        cluster.pause_nodes(*cluster.names)
+        if lineages == read_files(pattern):
+            cluster.kill_nodes(*cluster.names)
+            return index + 1
+        cluster.resume_nodes(*cluster.names)
+    raise RuntimeError(f"lineage.json changed in all of max_attempt_count={max_attempt_count} attempts")
+
+
+class SmallDiskCluster(Cluster):
+    """A deployment in which each ingest worker has its own tmpfs of `size_mib`."""
+
+    def __init__(self, size_mib, ingest_count=3, **options):
+        self.disk_root = tempfile.mkdtemp(prefix="disks-")
+        atexit.register(shutil.rmtree, self.disk_root, ignore_errors=True)
+        self.disk_directories = [f"{self.disk_root}/ingest-{index:02}" for index in range(ingest_count)]
+        for directory in self.disk_directories:
+            mount_tmpfs(directory, size_mib)
+        super().__init__(ingest_count=ingest_count, **options)
+
+    def get_data_directory(self, key):
+        return f"{self.disk_root}/{key}/data" if key.startswith("ingest") else super().get_data_directory(key)
+
+    def fill_disks(self, free_bytes):
+        return [fill_disk(directory, free_bytes) for directory in self.disk_directories]
