@@ -29,3 +29,4 @@ One more snapshot for each stall.
 `replays_whose_input_has_stopped_do_not_block_another_one` in `tidemark/tests/history/replays.rs`.
 Its first version started the unrelated replay with `SET (RETAIN HISTORY ...)`, and sometimes hung under load. Times before that statement are not promised,
 and an archive that starts before the view has seen its hold probably ends the need for them. The test now uses a `subscription` hold, which stays.
+That version passed without the stall timeout too: a read of the unrelated view took a hold, which replayed it early. Without that read, the test hangs if the timeout is disabled.

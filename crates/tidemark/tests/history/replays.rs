@@ -147,15 +147,15 @@ async fn replays_whose_input_has_stopped_do_not_block_another_one() {
         );
     }
     query_rows(&client, &schema).await;
-    let current_read = "SELECT mz_now() FROM first_reader, second_reader, unrelated";
-    query_rows(&client, current_read).await;
+    query_rows(&client, "SELECT * FROM first_reader, second_reader, unrelated").await;
     workers[1].send_signal(libc::SIGSTOP);
     for version in 0..100 {
         query_rows(&client, &format!("UPDATE notes SET body = rpad('{version}', 2000, 'x')")).await;
     }
     let timestamp = commit_statement(&client, "UPDATE notes SET body = 'final'").await;
     kill_worker_after(&client, &workers[1], timestamp).await;
-    let rebuilt_at = query_integer(&client, &format!("{current_read} WHERE first_reader.count > 0")).await;
+    // A read of `unrelated` would take a hold, which starts its replay.
+    let rebuilt_at = query_integer(&client, "SELECT mz_now() FROM first_reader, second_reader").await;
     wait_until_true(&client, &format!("SELECT mz_now() > {rebuilt_at} + 1000 FROM first_reader, second_reader")).await;
     workers[0].send_signal(libc::SIGSTOP);
 
