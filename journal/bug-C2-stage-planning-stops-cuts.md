@@ -40,8 +40,9 @@ partition reads it (`PhysicalPlan::gather_output`). That needs no optimizer, and
 ways were rejected without a trial. Adding the generation later loses the history in between. Deferring the DDL makes it fail
 whenever another view is slow to plan.
 
-The generation can still be too small, if its own `PARTITIONS` is. The leader does not learn of 53200, so a higher count
-replaces it once it has been pending for 60 s. The history since the DDL can then be missing, also if it was only slow.
+The generation can still be too small, if its own `PARTITIONS` is. The leader does not learn of 53200, so 68b66ca let a higher count
+replace it once it had been pending for 60 s. That could lose the history since the DDL of a view that was only slow, which trades an
+outage for a loss, so it was removed. The count now waits, and `RESET (RETAIN HISTORY)` is the explicit way out.
 
 Still open: `CREATE MATERIALIZED VIEW ... WITH (PARTITIONS = n)` behind a slow view starts with one partition. If that exceeds
 the memory limit, reads fail with 53200 until the planner is free and the split generation has taken over.
@@ -56,4 +57,4 @@ The optimizer itself cannot be interrupted, so a slow view delays the planning o
 - `coordinator/src/tests/command_limits.rs`
 - `sql`: `a_view_is_not_split_if_that_copies_too_much`
 - `coordinator/src/tests/generations.rs`: `retained_history_keeps_the_partitions_of_a_view_without_the_planner` and
-  `more_partitions_replace_a_generation_that_does_not_start_its_archive`
+  `more_partitions_replace_the_generation_of_an_archive_only_after_a_reset`

@@ -22,9 +22,6 @@ const MAX_TOTAL_STAGE_BYTES: usize = 64 << 20;
 /// Each generation costs as much as the view, so a further one waits until the oldest is removed. The one that
 /// starts an archive is exempt, because the others are not removed before that archive has passed them.
 const MAX_GENERATION_COUNT: usize = 3;
-/// A generation that is to start an archive and has not taken over after this long may exceed its memory limit, so a
-/// higher `PARTITIONS` replaces it. An earlier replacement would discard the history of one that only hydrates.
-const FIRST_ARCHIVE_TIMEOUT_MS: u64 = 60_000;
 /// The policy repartitions one view at a time for this many compute workers, because each reads snapshots of its inputs.
 const WORKERS_PER_REPARTITIONING: usize = 4;
 /// Every row of a route is compared with its hot keys. Few keys can each have a large share of a partition.
@@ -168,10 +165,7 @@ impl GenerationPolicy {
         let newest = get_newest(layout);
         // A generation in place of this pending one would lack the retained history since its creation.
         if awaits_archive && !needs_one_output(item, newest) {
-            let is_overdue = newest.created_at + FIRST_ARCHIVE_TIMEOUT_MS < review.published;
-            if !is_overdue || view.partition_count <= Some(newest.get_range_count()) {
-                return None;
-            }
+            return None;
         }
         let mut shape = Shape::from_generation(newest);
         // More ranges do not relieve a stage that has one partition.

@@ -191,7 +191,7 @@ fn retained_history_gets_a_fourth_generation_and_no_fifth_follows() {
 }
 
 #[test]
-fn more_partitions_replace_a_generation_that_does_not_start_its_archive() {
+fn more_partitions_replace_the_generation_of_an_archive_only_after_a_reset() {
     let (mut harness, _) = start_with_views(2, &["docks"]);
     repartition_docks(&mut harness, 3);
     harness.execute_ddl(RETAIN_DOCKS);
@@ -199,13 +199,14 @@ fn more_partitions_replace_a_generation_that_does_not_start_its_archive() {
     // No worker reports the pending generation as hydrated.
     harness.silent.extend(harness.state.metadata.nodes.keys());
     repartition_docks(&mut harness, 8);
-    let mut run_until = |timestamp| {
+    let run_until = |harness: &mut Harness, timestamp| {
         while harness.state.last_cut < timestamp {
             harness.run_for(100);
             harness.leader.record_publication(harness.state.get_oracle_value(), &harness.state, harness.now_ms);
         }
         harness.get_layout("docks").get_pending().unwrap().get_range_count()
     };
-    assert_eq!(run_until(created_at + 55_000), 3);
-    assert_eq!(run_until(created_at + 65_000), 8);
+    assert_eq!(run_until(&mut harness, created_at + 65_000), 3);
+    harness.execute_ddl("ALTER MATERIALIZED VIEW docks RESET (RETAIN HISTORY)");
+    assert_eq!(run_until(&mut harness, created_at + 70_000), 8);
 }
