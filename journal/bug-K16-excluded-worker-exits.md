@@ -23,3 +23,9 @@ The fault harness no longer excuses any exit after an exclusion (T4).
 **Cost.** None in speed. The process identifier stays the same across this restart. If the binary has been deleted, it exits as before.
 
 **Test.** `an_excluded_worker_returns_without_a_service_manager` (fencing).
+
+**A regression, found by a tester of the fix.** An excluded worker that was drained and removed while it was silent restarted, registered as a
+new worker, and took new logs. Its feed can deliver the exclusion before the removal, so a check before `exec` is not enough. The restarted
+process checks instead: if it found the `superseded` marker and its name is not in the metadata, it deletes the marker and exits with an error. A
+service manager that starts it once more adds it as a new worker, as in the released version.
+Test: `an_excluded_worker_that_was_removed_does_not_register_again` (fencing).

@@ -240,7 +240,16 @@ impl BoundNode {
             metadata.find_node(&options.name).is_none_or(|node| node.status == NodeStatus::Down)
         };
         let vacancy = async { _ = control.watch_metadata().wait_for(is_vacant).await };
-        SupersededMarker::new(&options.data_dir).wait_if_marked("the other process is down", vacancy).await?;
+        let marker = SupersededMarker::new(&options.data_dir);
+        let was_superseded = marker.wait_if_marked("the other process is down", vacancy).await?;
+        // An excluded process restarts without an operator, possibly before its feed has delivered the removal.
+        ensure!(
+            !was_superseded
+                || options.role != Role::Ingest
+                || control.get_metadata().find_node(&options.name).is_some(),
+            "{} was removed from the deployment; to add it again, start it with an empty data directory",
+            options.name
+        );
         if let Err(error) = files::write_json(&get_deployment_path(&options.data_dir), &deployment) {
             tracing::warn!("{error:#}");
         }

@@ -24,8 +24,10 @@ impl SupersededMarker {
     }
 
     /// If the file exists, waits for `vacancy`, which `condition` describes, and then deletes the file.
-    pub async fn wait_if_marked(&self, condition: &str, vacancy: impl Future<Output = ()>) -> std::io::Result<()> {
-        if tidemark_runtime::fs::exists(&self.0) {
+    /// Returns whether it existed.
+    pub async fn wait_if_marked(&self, condition: &str, vacancy: impl Future<Output = ()>) -> std::io::Result<bool> {
+        let is_marked = tidemark_runtime::fs::exists(&self.0);
+        if is_marked {
             tracing::warn!(
                 "the last process of this node on this data directory was superseded; standing by until {condition}; \
                  to take over at once, delete {} and restart",
@@ -34,6 +36,6 @@ impl SupersededMarker {
             vacancy.await;
             tidemark_runtime::fs::remove_file(&self.0)?;
         }
-        Ok(())
+        Ok(is_marked)
     }
 }
