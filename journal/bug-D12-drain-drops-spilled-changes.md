@@ -28,3 +28,17 @@ A drain takes as long as the copy. A worker that cannot write the files waits on
 
 `a_drain_moves_the_spilled_changes_that_a_stopped_view_needs` in `tidemark/tests/history/replacements.rs`, and
 `a_retiring_replica_stays_until_its_successor_has_the_history` in `coordinator/src/tests/mod.rs`.
+
+## A regression: two dead retiring members
+
+A tester of the fix found it. A member died, and so did its replacement before it had joined. The next one stayed at 503, and no drain of the log returned.
+Retiring members that were down counted against half of `replicas`, so two made every comparison inconclusive, and only a conclusive one clears `retiring`.
+
+Now an archive without a gap, from the required since to the first comparison after the peers went down, is complete however many are down. Otherwise the
+drained retiring members that are down count as one, so a drain ends the wait. Ignoring all retiring members was rejected: two that return may be the only
+ones with a time, and the metadata cannot tell a member that never joined from a former voter.
+
+Cost: times that only two drained, dead workers have are given up. A copy with a gap, or of a stopped view, waits until one of two dead members returns or
+both are drained. Still open: with `--log-replicas=1`, a retiring worker that dies for good before its history is copied blocks the replacement.
+
+Test: `a_replacement_ends_although_two_retiring_members_are_dead` (fencing).

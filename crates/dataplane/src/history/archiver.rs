@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tidemark_timeline::{Backoff, HoldKind};
 use tokio::sync::Semaphore;
@@ -52,7 +52,8 @@ pub(super) async fn follow_archive(
     drop(compactions.wait_for(|holds| holds.find_hold(HoldKind::Retention, archive.collection).is_some()).await);
     let is_table = host.cluster.get_metadata().get_log(archive).is_some();
     let copier = ArchiveCopier::new(host.history_client.clone(), host.history.clone(), archive);
-    let mut archiver = Archiver { host, archive, copier, slots, completeness, next_comparison_at: Instant::now() };
+    let mut archiver =
+        Archiver { host, archive, copier, slots, completeness, next_comparison_at: Instant::now(), outage: None };
     let mut interval = COPY_INTERVAL;
     loop {
         let is_comparison = archiver.copier.get_upper() == 0
@@ -89,6 +90,8 @@ struct Archiver {
     slots: Arc<Semaphore>,
     completeness: Arc<Completeness>,
     next_comparison_at: Instant,
+    /// The peers that were down at the last comparison, and the upper at the first comparison that found them so.
+    outage: Option<(Vec<NodeId>, Timestamp)>,
 }
 
 impl Archiver {
@@ -110,6 +113,11 @@ impl Archiver {
         let files = host.history.get_files(archive);
         let times = self.copier.get_required_since().max(files.truncated_since)..upper;
         let own_intervals = files.list_intervals();
+        // A copy without a gap lacks no time of the peers that are down, however many they are.
+        self.outage.take_if(|(down_nodes, _)| down_nodes != peers.get_down_nodes());
+        let (_, outage_upper) = *self.outage.get_or_insert_with(|| (peers.get_down_nodes().to_vec(), upper));
+        let has_no_gap = own_intervals.iter().any(|own| own.start <= times.start && outage_upper <= own.end);
+        let is_conclusive = is_conclusive || (has_no_gap && replies.len() == peers.count_up_nodes());
         // After a longer copy, the other copies are ahead by more than the holds cover.
         let is_recent = started_at.elapsed() < COMPARISON_INTERVAL;
         if !replies.iter().all(|(_, intervals)| contains_intervals(&own_intervals, intervals, &times)) {

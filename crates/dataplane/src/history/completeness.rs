@@ -26,12 +26,26 @@ impl Peers {
         let metadata = host.cluster.get_metadata();
         let nodes = metadata.list_archivers(partition).filter(|node| *node != host.cluster.node_id);
         let (down_nodes, up_nodes): (Vec<_>, Vec<_>) = nodes.partition(|node| host.history_client.is_node_down(*node));
+        let replicas = metadata.get_archive_replicas(partition);
+        let (down_replicas, down_retiring): (Vec<NodeId>, Vec<NodeId>) =
+            down_nodes.iter().partition(|node| replicas.contains(node));
+        // Drained members that are down count as one. Otherwise no command could end the wait for several of them.
+        let is_undrained = |node: &&NodeId| metadata.get_node(**node).is_some_and(|node| !node.is_draining);
+        let retiring_count = down_retiring.iter().filter(is_undrained).count().max(down_retiring.len().min(1));
         Self {
             up_sources: up_nodes.into_iter().map(|node| HistorySource::new(node, partition)).collect(),
-            is_majority_down: down_nodes.len() > metadata.get_archive_replicas(partition).len() / 2,
+            is_majority_down: down_replicas.len() + retiring_count > replicas.len() / 2,
             down_nodes,
             lost_file_count: host.history.get_files(partition).lost_file_count,
         }
+    }
+
+    pub fn get_down_nodes(&self) -> &[NodeId] {
+        &self.down_nodes
+    }
+
+    pub fn count_up_nodes(&self) -> usize {
+        self.up_sources.len()
     }
 
     /// Returns the replies of the peers that are up, and whether they stand for all copies.

@@ -5,6 +5,7 @@
 mod common;
 mod connections;
 mod deployment;
+mod drains;
 mod duplicates;
 mod foreign_directories;
 mod old_directories;

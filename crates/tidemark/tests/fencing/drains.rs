@@ -1,0 +1,53 @@
+//! Drains of ingest workers that are silent or dead.
+
+use crate::common::{query_rows, reserve_address, wait_until};
+use crate::deployment::{Deployment, insert_and_check_items};
+
+async fn require_tool(deployment: &Deployment, arguments: &[&str]) -> String {
+    let output = deployment.run_tool("frontend-0", arguments).await;
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn an_excluded_worker_that_was_removed_does_not_register_again() {
+    let mut deployment = Deployment::start(1, 3).await;
+    deployment.send_signal("ingest-0", libc::SIGSTOP);
+    deployment.kill_processes("ingest-2").await;
+    deployment.start_nodes("ingest-2").await;
+    deployment.wait_for_log_line("coordinator-0", "excluding a member").await;
+    deployment.start_process("ingest-3", &[]).await;
+    deployment.wait_until_ready("ingest-3").await;
+    require_tool(&deployment, &["drain", "ingest-0"]).await;
+    wait_until(async || {
+        let text = require_tool(&deployment, &["status"]).await;
+        (!text.contains("ingest-0")).then_some(()).ok_or(text)
+    })
+    .await;
+    deployment.send_signal("ingest-0", libc::SIGCONT);
+    deployment.wait_for_failure("ingest-0", "was removed from the deployment").await;
+    assert!(!require_tool(&deployment, &["status"]).await.contains("ingest-0"));
+}
+
+#[tokio::test]
+async fn a_replacement_ends_although_two_retiring_members_are_dead() {
+    let mut deployment = Deployment::start(1, 3).await;
+    let client = deployment.connect("frontend-0").await;
+    query_rows(&client, "ALTER TABLE items SET (RETAIN HISTORY FOR '1h')").await;
+    // No leader reaches the first replacement, so it never joins.
+    deployment.start_process("ingest-3", &[]).await;
+    deployment.wait_until_ready("ingest-3").await;
+    let (closed_address, _socket) = reserve_address();
+    deployment.get_proxy("ingest-3").set_target(&closed_address);
+    deployment.kill_processes("ingest-0").await;
+    deployment.run_tool("frontend-0", &["drain", "ingest-0", "--timeout=1ms"]).await;
+    deployment.wait_for_log_line("ingest-3", "started a log replica").await;
+    deployment.kill_processes("ingest-3").await;
+    deployment.start_process("ingest-4", &[]).await;
+    deployment.wait_until_ready("ingest-4").await;
+    for node in ["ingest-3", "ingest-0"] {
+        require_tool(&deployment, &["drain", node, "--timeout=60s"]).await;
+    }
+    deployment.wait_until_all_ready().await;
+    insert_and_check_items(&client, 21).await;
+}
