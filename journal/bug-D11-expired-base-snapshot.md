@@ -31,3 +31,8 @@ One request per archive and peer every 30 s (`ListIntervals`, protocol version 3
 ## Test
 
 `expiry_during_an_upload_in_any_order_keeps_every_retained_time` in `dataplane/src/history/file_set.rs`.
+
+## A regression: extra snapshots of a new view
+
+A tester of the fix found it. A copy that had started from a peer's archive took the view's replica for another build, and wrote a second snapshot. A backup
+of an unchanged view doubled. The preference for archives stays; the comparison of contents in [D13](bug-D13-archive-grows-without-changes.md) removes the snapshot.

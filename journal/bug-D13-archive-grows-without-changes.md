@@ -25,3 +25,16 @@ None.
 ## Test
 
 `comparisons_of_an_archive_that_starts_after_its_since_add_no_snapshot` in `dataplane/tests/protocols/archives.rs`.
+
+## The remainder: a snapshot for each change of the source
+
+A tester of the fix found it. Each restart of an ingest worker added a snapshot to every view's archive, because the last source is only in memory. Since D11,
+so did the switch from a peer's archive to the view's replica. The quota then deleted retained history.
+
+Before it continues from another source, the copier now compares a checksum of that source's contents with one of its own files, and writes a snapshot only
+if they differ. The checksum is the sum of each update's 64-bit hash times its diff, so neither side must consolidate. Storing the last source would have
+left the other switches, and the restarts of compute workers.
+
+Cost: a change of the source still reads one snapshot over the network, and now the local files too. Different contents are fetched twice.
+
+Test: `another_source_adds_a_snapshot_only_if_its_contents_differ` in `dataplane/tests/protocols/archives.rs`.

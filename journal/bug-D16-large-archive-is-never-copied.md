@@ -28,3 +28,15 @@ Such a snapshot has up to three times the size of the rows, until it expires. On
 ## Test
 
 `a_large_snapshot_is_served_without_the_memory_of_reads` in `dataplane/src/history/tests.rs`.
+
+## A regression: the unconsolidated snapshot exceeded half of the quota
+
+A tester of the fix found it. A view of 30 MB with one expired bulk update was sent as a file of 85 MB, which a quota of 150 MB refused: a drain never ended,
+and a backup could not be restored.
+
+The threshold of 32 MiB is gone. The source consolidates within the memory limit of reads, and streams only a plain snapshot file or after 53200. A copied
+file with retractions may take the whole quota, as the files of its source did.
+
+Cost: the attempt can fill the memory of reads, so other reads of history on that worker can get 53200 meanwhile, as in the released version.
+
+Tests: `a_copied_snapshot_omits_the_expired_changes` and `an_unconsolidated_snapshot_may_take_the_whole_quota` in `dataplane/tests/protocols/archives.rs`.

@@ -2,6 +2,7 @@
 //!
 //! The same procedure follows a view, fills a new or damaged copy, and writes a backup.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,7 +10,8 @@ use anyhow::Context;
 use tidemark_client::{HistoryClient, HistorySource};
 use tidemark_protocol::history::{Extent, HistorySpan};
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_repr::{Diff, NodeId, PartitionId, Timestamp, UpdateBatch, work};
+use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
 
 use super::directory::{PartReader, count_batch_bytes};
@@ -152,9 +154,8 @@ impl ArchiveCopier {
         let (since, upper) = (span.since, upper.min(span.upper));
         let is_view = self.client.get_cluster().get_metadata().get_log(self.archive).is_none();
         let may_be_other_build = is_view && (span.has_snapshot || *position != Some((source, since)));
-        if may_be_other_build
-            || self.directory.get_files(self.archive).is_snapshot_due(since, self.get_required_since())
-        {
+        let is_snapshot_due = self.directory.get_files(self.archive).is_snapshot_due(since, self.get_required_since());
+        if is_snapshot_due || (may_be_other_build && !self.has_equal_contents(source, since).await?) {
             self.copy_snapshot(source, since).await?;
         }
         *position = Some((source, since));
@@ -167,14 +168,51 @@ impl ArchiveCopier {
         Ok(last_timestamp)
     }
 
+    /// Returns whether the directory has the rows and errors of `source` at `timestamp`. The later changes of `source`
+    /// then need no snapshot, whichever build has computed them.
+    async fn has_equal_contents(&self, source: HistorySource, timestamp: Timestamp) -> Result<bool, Refusal> {
+        let Some(parts) = self.directory.get_files(self.archive).find_contents(timestamp) else { return Ok(false) };
+        let (mut scan, mut difference) = (self.client.create_snapshot_scan(source, timestamp), 0_u64);
+        while let Some(batch) = scan.fetch_batch().await? {
+            difference = difference.wrapping_add(compute_checksum(vec![batch]).await);
+        }
+        let mut reader = self.directory.create_reader(parts);
+        loop {
+            match reader.read_block().await {
+                Ok(Some(changes)) => difference = difference.wrapping_sub(compute_checksum(changes.batches).await),
+                Ok(None) => return Ok(difference == 0),
+                // The reader has reported the file, and a new snapshot does not depend on it.
+                Err(_) => return Ok(false),
+            }
+        }
+    }
+
     async fn copy_snapshot(&self, source: HistorySource, timestamp: Timestamp) -> anyhow::Result<()> {
         let (mut scan, mut writer) = (self.client.create_snapshot_scan(source, timestamp), None);
         while let Some(batch) = scan.fetch_batch().await? {
-            writer = Some(self.directory.write_batches(writer, vec![batch]).await?);
+            writer = Some(self.directory.write_copied_batches(writer, vec![batch]).await?);
         }
         let writer = writer.context("a scan has no reply")?;
         Ok(self.directory.finish_file(writer, self.archive, Extent::new_snapshot(timestamp)).await?)
     }
+}
+
+/// Returns the sum of each update's hash times its diff, which depends neither on their order nor on consolidation.
+async fn compute_checksum(batches: Vec<UpdateBatch>) -> u64 {
+    fn hash_update(value: impl Hash, diff: Diff) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        value.hash(&mut hasher);
+        hasher.finish().wrapping_mul(diff as u64)
+    }
+    let sum_hashes = move || {
+        let hashes = batches.iter().flat_map(|batch| {
+            work::charge_rows(batch.rows.len());
+            let rows = batch.rows.iter().map(|(row, diff)| hash_update(row.as_bytes(), diff));
+            rows.chain(batch.errors.iter().map(|(error, diff)| hash_update(error, *diff)))
+        });
+        hashes.fold(0, u64::wrapping_add)
+    };
+    pool::run_job(Priority::Background, sum_hashes).await
 }
 
 /// Returns the changes of `source` after `since` and below `upper`, as far as they fit one file.

@@ -84,20 +84,43 @@ impl HistoryDirectory {
         writer: Option<FileWriter>,
         batches: Vec<UpdateBatch>,
     ) -> io::Result<FileWriter> {
+        self.append_batches(writer, batches, false).await
+    }
+
+    /// Like [`Self::write_batches`], for a snapshot of another node or a file of a backup. With retractions it stands
+    /// for several files of its source, so it may take the whole quota, as those did.
+    pub(super) async fn write_copied_batches(
+        self: &Arc<Self>,
+        writer: Option<FileWriter>,
+        batches: Vec<UpdateBatch>,
+    ) -> io::Result<FileWriter> {
+        self.append_batches(writer, batches, true).await
+    }
+
+    async fn append_batches(
+        self: &Arc<Self>,
+        writer: Option<FileWriter>,
+        batches: Vec<UpdateBatch>,
+        is_copy: bool,
+    ) -> io::Result<FileWriter> {
         let directory = self.clone();
         run_file_job(move || {
             let added_bytes = count_batch_bytes(&batches);
-            directory.check_space(writer.as_ref().map_or(0, FileWriter::get_length) + added_bytes, added_bytes)?;
+            let is_unconsolidated = writer.as_ref().is_some_and(|writer| writer.is_unconsolidated)
+                || (is_copy && batches.iter().any(|batch| batch.rows.iter().any(|(_, diff)| diff < 0)));
+            let file_bytes = writer.as_ref().map_or(0, FileWriter::get_length) + added_bytes;
+            directory.check_space(file_bytes, added_bytes, is_unconsolidated)?;
             let mut writer = writer.map_or_else(|| FileWriter::create(&directory.path, directory.is_durable), Ok)?;
+            writer.is_unconsolidated = is_unconsolidated;
             writer.write_batches(batches).map(|()| writer)
         })
         .await
     }
 
-    fn check_space(&self, file_bytes: u64, added_bytes: u64) -> io::Result<()> {
+    fn check_space(&self, file_bytes: u64, added_bytes: u64, is_unconsolidated: bool) -> io::Result<()> {
         let reserve_bytes = self.reserve_bytes.load(Ordering::Relaxed);
         // A larger snapshot would be written again whenever a few changes had followed it.
-        let cause = if file_bytes > self.quota_bytes / 2 {
+        let cause = if file_bytes > self.quota_bytes / if is_unconsolidated { 1 } else { 2 } {
             format!("one file exceeds half of --history-quota-bytes={}", self.quota_bytes)
         } else if fs::measure_free_bytes(&self.path).is_some_and(|free_bytes| free_bytes < reserve_bytes + added_bytes)
         {

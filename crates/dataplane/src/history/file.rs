@@ -91,6 +91,8 @@ pub(super) struct FileWriter {
     blocks: Vec<BlockEntry>,
     pending_batches: Vec<StoredBatch>,
     pending_bytes: usize,
+    /// Whether it is a copy that has retractions, and can therefore be larger than the rows that it sums to.
+    pub is_unconsolidated: bool,
 }
 
 impl FileWriter {
@@ -104,6 +106,7 @@ impl FileWriter {
             blocks: Vec::new(),
             pending_batches: Vec::new(),
             pending_bytes: 0,
+            is_unconsolidated: false,
         })
     }
 

@@ -10,8 +10,8 @@
 //!
 //! A read at `t` sums a snapshot or a replica's contents with the changes of every time between that one and `t`, or
 //! is refused. Files only state what a replica has computed, so they may overlap and may come from any node. Two builds
-//! of the server can evaluate a view differently, so in the archive of a view each snapshot and the changes up to the
-//! next one come from one process.
+//! of the server can evaluate a view differently, so the archive of a view continues with the changes of another
+//! process only after a snapshot of that process, or if its contents at that time are equal.
 
 mod archiver;
 mod completeness;

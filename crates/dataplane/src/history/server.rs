@@ -16,15 +16,12 @@ use tokio::time::Instant;
 
 use super::directory::PartReader;
 use super::file::FileWriter;
-use super::file_set::{FileSet, count_part_bytes};
+use super::file_set::FileSet;
 use crate::host::{HostState, Replica};
 
 /// The size of the rows or changes in one reply.
 const REPLY_BYTES: usize = 1 << 20;
 const MAX_CURSOR_COUNT: usize = 1024;
-/// A snapshot from files of up to this size is consolidated in memory, which takes a few percent of the `ReadLimits`.
-/// From larger files it is streamed, and then has the size of those files.
-const MAX_CONSOLIDATED_SNAPSHOT_BYTES: u64 = 32 << 20;
 
 /// An operation that takes several requests.
 enum Cursor {
@@ -82,12 +79,7 @@ impl HistoryServer {
                 server.start_scan(Box::new(scan), timestamp).await
             }
             HistoryOperation::OpenSnapshot(timestamp) => {
-                let plan = host.plan_local_scan(partition, replica, timestamp, &Selection::All)?;
-                if count_part_bytes(&plan.parts) > MAX_CONSOLIDATED_SNAPSHOT_BYTES {
-                    let reader = Box::new(host.history.create_reader(plan.parts));
-                    return server.continue_snapshot(reader, plan.sign, Box::new(plan.scan), timestamp).await;
-                }
-                server.start_scan(Box::new(host.load_parts(plan).await?), timestamp).await
+                server.open_snapshot(&host, partition, replica, timestamp).await
             }
             HistoryOperation::ListIntervals => {
                 Ok(HistoryReply::Intervals(host.history.get_files(partition).list_intervals()))
@@ -153,6 +145,27 @@ impl HistoryServer {
         let upper = files.find_next_snapshot(since).map_or(interval.end, |timestamp| interval.end.min(timestamp + 1));
         let has_snapshot = files.find_contents(since).is_some_and(|parts| parts.len() == 1);
         Some(HistorySpan { since, upper, is_live: false, has_snapshot, process_nonce: self.process_nonce })
+    }
+
+    /// Consolidates the snapshot if the `ReadLimits` allow it. Otherwise it is streamed, and has the size of its files.
+    async fn open_snapshot(
+        &self,
+        host: &HostState,
+        partition: PartitionId,
+        replica: Option<&Replica>,
+        timestamp: Timestamp,
+    ) -> HistoryResponse {
+        let create_plan = || host.plan_local_scan(partition, replica, timestamp, &Selection::All);
+        let mut plan = create_plan()?;
+        let is_snapshot_file = matches!(&plan.parts[..], [(file, _)] if file.extent.is_snapshot());
+        if !is_snapshot_file {
+            match host.load_parts(plan).await {
+                Err(Refusal::Failed(error)) if error.state == SqlState::OUT_OF_MEMORY => plan = create_plan()?,
+                result => return self.start_scan(Box::new(result?), timestamp).await,
+            }
+        }
+        let reader = Box::new(host.history.create_reader(plan.parts));
+        self.continue_snapshot(reader, plan.sign, Box::new(plan.scan), timestamp).await
     }
 
     async fn continue_snapshot(
@@ -233,7 +246,7 @@ impl HistoryServer {
         let describe_error = |error| {
             Refusal::Failed(SqlError::new(SqlState::DISK_FULL, format!("cannot write a history file: {error}")))
         };
-        let writer = host.history.write_batches(writer, batches).await.map_err(describe_error)?;
+        let writer = host.history.write_copied_batches(writer, batches).await.map_err(describe_error)?;
         match extent {
             Some(extent) => {
                 host.history.finish_file(writer, archive, extent).await.map(|()| None).map_err(describe_error)

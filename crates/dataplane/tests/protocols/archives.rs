@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, CatalogOp, RestoreStep};
 use tidemark_client::{HistoryClient, HistorySource, StreamClient, StreamError};
-use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, upload_file};
+use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, HostConfig, upload_file};
+use tidemark_protocol::history::Extent;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
-use tidemark_repr::NodeId;
+use tidemark_repr::{Datum, Diff, NodeId, Row, Timestamp, UpdateBatch};
 use tidemark_store::Changes;
 
 use crate::fixture::*;
@@ -64,6 +65,65 @@ async fn no_file_is_uploaded_after_a_restore_has_finished() {
     let file = Arc::new(HistoryFile::load_description(path).unwrap().unwrap());
     let error = upload_file(&client, HistorySource::new(NodeId(2), view), file).await.unwrap_err();
     assert!(format!("{error:#}").contains("has finished the restore"), "{error:#}");
+}
+
+#[tokio::test]
+async fn another_source_adds_a_snapshot_only_if_its_contents_differ() {
+    let deployment = Deployment::start().await;
+    let _archiver = deployment.start_worker(2).await;
+    let view = deployment.create_view("totals", &[1]);
+    deployment.retain_history(view, &[2], AS_OF);
+    let directory = tempfile::tempdir().unwrap();
+    let files = HistoryDirectory::open(directory.path().into(), false, u64::MAX).unwrap();
+    for (upper, row_count, expected_count) in [(110, 5, 1), (120, 5, 1), (130, 6, 2), (140, 6, 2)] {
+        let worker = deployment.start_worker(1).await;
+        let hosted = worker.host.create_partition(view, vec![0], AS_OF);
+        (AS_OF..upper).for_each(|timestamp| rewrite_rows(&hosted, timestamp, row_count));
+        let mut copier = ArchiveCopier::new(HistoryClient::new(deployment.client_view.clone()), files.clone(), view);
+        copier.copy_missing_times(AS_OF..upper).await.unwrap();
+        assert_eq!((copier.get_upper(), count_snapshots(directory.path())), (upper, expected_count));
+    }
+}
+
+/// Returns a batch with `diff` times a row of 1 MB for each of `keys`.
+fn build_wide_batch(timestamp: Timestamp, keys: std::ops::Range<i64>, diff: Diff) -> UpdateBatch {
+    let text = "x".repeat(1_000_000);
+    UpdateBatch::new(timestamp, keys.map(|key| (Row::pack([Datum::Int(key), Datum::Text(&text)]), diff)).collect())
+}
+
+#[tokio::test]
+async fn a_copied_snapshot_omits_the_expired_changes() {
+    let deployment = Deployment::start().await;
+    let _archiver = deployment.start_worker(2).await;
+    let view = deployment.create_view("totals", &[]);
+    deployment.retain_history(view, &[2], 150);
+    let (client, target) = (HistoryClient::new(deployment.client_view.clone()), HistorySource::new(NodeId(2), view));
+    let snapshot = vec![build_wide_batch(110, 0..14, 1)];
+    client.write_file(target, None, snapshot, Some(Extent::new_snapshot(110))).await.unwrap();
+    let cursor = client.write_file(target, None, vec![build_wide_batch(120, 0..12, -1)], None).await.unwrap();
+    let extent = Some(Extent { lower: 111, upper: 160 });
+    client.write_file(target, cursor, vec![build_wide_batch(122, 20..32, 1)], extent).await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let files = HistoryDirectory::open(directory.path().into(), false, u64::MAX).unwrap();
+    ArchiveCopier::new(client, files, view).copy_missing_times(150..160).await.unwrap();
+    let byte_count: u64 = list_files(directory.path()).map(|path| path.metadata().unwrap().len()).sum();
+    assert_eq!(byte_count / 1_000_000, 14);
+}
+
+#[tokio::test]
+async fn an_unconsolidated_snapshot_may_take_the_whole_quota() {
+    let deployment = Deployment::start().await;
+    let config = HostConfig { history_quota_bytes: Some(9_000_000), ..HostConfig::default() };
+    let _archiver = deployment.start_worker_with_config(2, config).await;
+    let view = deployment.create_view("totals", &[]);
+    deployment.retain_history(view, &[2], 150);
+    let (client, target) = (HistoryClient::new(deployment.client_view.clone()), HistorySource::new(NodeId(2), view));
+    let mut cursor = None;
+    for (keys, diff) in [(0..3, 1), (0..2, -1), (3..5, 1)] {
+        cursor = client.write_file(target, cursor, vec![build_wide_batch(150, keys, diff)], None).await.unwrap();
+    }
+    client.write_file(target, cursor, vec![build_wide_batch(150, 5..8, 1)], None).await.unwrap_err();
+    client.write_file(target, None, vec![build_wide_batch(150, 0..5, 1)], None).await.unwrap_err();
 }
 
 #[tokio::test]
