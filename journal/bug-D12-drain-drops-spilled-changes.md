@@ -41,4 +41,4 @@ ones with a time, and the metadata cannot tell a member that never joined from a
 Cost: times that only two drained, dead workers have are given up. A copy with a gap, or of a stopped view, waits until one of two dead members returns or
 both are drained. Still open: with `--log-replicas=1`, a retiring worker that dies for good before its history is copied blocks the replacement.
 
-Test: `a_replacement_ends_although_two_retiring_members_are_dead` (fencing).
+Tests: `a_replacement_ends_although_two_retiring_members_are_dead` and `a_copy_without_a_gap_is_complete_although_two_lost_members_were_not_drained` (fencing).

@@ -9,6 +9,15 @@ async fn require_tool(deployment: &Deployment, arguments: &[&str]) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// Starts a spare that no leader reaches, so it never joins a log. The result reserves the target of its proxy.
+async fn start_unreachable_worker(deployment: &mut Deployment, name: &str) -> tokio::net::TcpSocket {
+    deployment.start_process(name, &[]).await;
+    deployment.wait_until_ready(name).await;
+    let (closed_address, socket) = reserve_address();
+    deployment.get_proxy(name).set_target(&closed_address);
+    socket
+}
+
 #[tokio::test]
 async fn an_excluded_worker_that_was_removed_does_not_register_again() {
     let mut deployment = Deployment::start(1, 3).await;
@@ -34,11 +43,7 @@ async fn a_replacement_ends_although_two_retiring_members_are_dead() {
     let mut deployment = Deployment::start(1, 3).await;
     let client = deployment.connect("frontend-0").await;
     query_rows(&client, "ALTER TABLE items SET (RETAIN HISTORY FOR '1h')").await;
-    // No leader reaches the first replacement, so it never joins.
-    deployment.start_process("ingest-3", &[]).await;
-    deployment.wait_until_ready("ingest-3").await;
-    let (closed_address, _socket) = reserve_address();
-    deployment.get_proxy("ingest-3").set_target(&closed_address);
+    let _socket = start_unreachable_worker(&mut deployment, "ingest-3").await;
     deployment.kill_processes("ingest-0").await;
     deployment.run_tool("frontend-0", &["drain", "ingest-0", "--timeout=1ms"]).await;
     deployment.wait_for_log_line("ingest-3", "started a log replica").await;
@@ -50,4 +55,22 @@ async fn a_replacement_ends_although_two_retiring_members_are_dead() {
     }
     deployment.wait_until_all_ready().await;
     insert_and_check_items(&client, 21).await;
+}
+
+#[tokio::test]
+async fn a_copy_without_a_gap_is_complete_although_two_lost_members_were_not_drained() {
+    let mut deployment = Deployment::start(1, 3).await;
+    deployment.kill_processes("coordinator-0").await;
+    deployment.start_process("coordinator-0", &["--node-timeout=5s"]).await;
+    let client = deployment.connect("frontend-0").await;
+    insert_and_check_items(&client, 21).await;
+    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY) WITH (RETAIN HISTORY FOR '1h')").await;
+    let _socket = start_unreachable_worker(&mut deployment, "ingest-3").await;
+    deployment.kill_processes("ingest-0").await;
+    deployment.wait_for_log_line("ingest-3", "started a log replica").await;
+    deployment.kill_processes("ingest-3").await;
+    deployment.start_process("ingest-4", &[]).await;
+    deployment.wait_for_log_line("ingest-4", "started a log replica").await;
+    deployment.wait_until_all_ready().await;
+    insert_and_check_items(&client, 22).await;
 }
