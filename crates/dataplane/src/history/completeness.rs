@@ -31,7 +31,8 @@ impl Peers {
             down_nodes.iter().partition(|node| replicas.contains(node));
         // Drained members that are down count as one. Otherwise no command could end the wait for several of them.
         let is_undrained = |node: &&NodeId| metadata.get_node(**node).is_some_and(|node| !node.is_draining);
-        let retiring_count = down_retiring.iter().filter(is_undrained).count().max(down_retiring.len().min(1));
+        let undrained_count = down_retiring.iter().filter(is_undrained).count();
+        let retiring_count = undrained_count + usize::from(undrained_count < down_retiring.len());
         Self {
             up_sources: up_nodes.into_iter().map(|node| HistorySource::new(node, partition)).collect(),
             is_majority_down: down_replicas.len() + retiring_count > replicas.len() / 2,
