@@ -9,6 +9,14 @@ async fn require_tool(deployment: &Deployment, arguments: &[&str]) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+async fn wait_until_removed(deployment: &Deployment, name: &str) {
+    wait_until(async || {
+        let text = require_tool(deployment, &["status"]).await;
+        (!text.contains(name)).then_some(()).ok_or(text)
+    })
+    .await;
+}
+
 /// Starts a spare that no leader reaches, so it never joins a log. The result reserves the target of its proxy.
 async fn start_unreachable_worker(deployment: &mut Deployment, name: &str) -> tokio::net::TcpSocket {
     deployment.start_process(name, &[]).await;
@@ -28,11 +36,7 @@ async fn an_excluded_worker_that_was_removed_does_not_register_again() {
     deployment.start_process("ingest-3", &[]).await;
     deployment.wait_until_ready("ingest-3").await;
     require_tool(&deployment, &["drain", "ingest-0"]).await;
-    wait_until(async || {
-        let text = require_tool(&deployment, &["status"]).await;
-        (!text.contains("ingest-0")).then_some(()).ok_or(text)
-    })
-    .await;
+    wait_until_removed(&deployment, "ingest-0").await;
     deployment.send_signal("ingest-0", libc::SIGCONT);
     deployment.wait_for_failure("ingest-0", "was removed from the deployment").await;
     assert!(!require_tool(&deployment, &["status"]).await.contains("ingest-0"));
@@ -50,9 +54,8 @@ async fn a_replacement_ends_although_two_retiring_members_are_dead() {
     deployment.kill_processes("ingest-3").await;
     deployment.start_process("ingest-4", &[]).await;
     deployment.wait_until_ready("ingest-4").await;
-    for node in ["ingest-3", "ingest-0"] {
-        require_tool(&deployment, &["drain", node, "--timeout=60s"]).await;
-    }
+    require_tool(&deployment, &["drain", "ingest-3", "--timeout=60s"]).await;
+    wait_until_removed(&deployment, "ingest-0").await;
     deployment.wait_until_all_ready().await;
     insert_and_check_items(&client, 21).await;
 }
