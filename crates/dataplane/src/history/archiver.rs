@@ -12,8 +12,8 @@ use tidemark_timeline::{Backoff, HoldKind};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::ArchiveCopier;
 use super::completeness::{Completeness, Peers};
+use super::{ArchiveCopier, HistoryDirectory};
 use crate::host::HostState;
 
 /// The inputs of a view keep their changes until they are copied. At half of the default history that costs nothing.
@@ -56,6 +56,7 @@ pub(super) async fn follow_archive(
         Archiver { host, archive, copier, slots, completeness, next_comparison_at: Instant::now(), outage: None };
     let mut interval = COPY_INTERVAL;
     loop {
+        let was_full = archiver.host.history.lacks_space(0);
         let is_comparison = archiver.copier.get_upper() == 0
             || Instant::now() >= archiver.next_comparison_at
             || !archiver.completeness.is_complete(&archiver.host, archive);
@@ -70,7 +71,21 @@ pub(super) async fn follow_archive(
         }
         let is_urgent = interval.get_delay() == COPY_INTERVAL.get_delay()
             && !archiver.completeness.is_complete(&archiver.host, archive);
-        tokio::time::sleep(if is_urgent { BACKGROUND_INTERVAL } else { interval.get_delay() }).await;
+        let delay = if is_urgent { BACKGROUND_INTERVAL } else { interval.get_delay() };
+        wait_for_next_copy(&archiver.host.history, delay, was_full).await;
+    }
+}
+
+/// Waits for `delay`. If the disk `was_full` before the last attempt, which then wrote nothing, the wait ends once it has
+/// space: until the next attempt, the history has one copy less.
+pub(super) async fn wait_for_next_copy(directory: &HistoryDirectory, delay: Duration, was_full: bool) {
+    let deadline = Instant::now() + delay;
+    loop {
+        let poll_time = if was_full { deadline.min(Instant::now() + BACKGROUND_INTERVAL) } else { deadline };
+        tokio::time::sleep_until(poll_time).await;
+        if poll_time == deadline || !directory.lacks_space(0) {
+            return;
+        }
     }
 }
 

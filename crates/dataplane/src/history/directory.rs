@@ -117,13 +117,18 @@ impl HistoryDirectory {
         .await
     }
 
+    /// Returns whether writing `added_bytes` would leave less than the free bytes that logs need.
+    pub(super) fn lacks_space(&self, added_bytes: u64) -> bool {
+        let required_bytes = self.reserve_bytes.load(Ordering::Relaxed) + added_bytes;
+        fs::measure_free_bytes(&self.path).is_some_and(|free_bytes| free_bytes < required_bytes)
+    }
+
     fn check_space(&self, file_bytes: u64, added_bytes: u64, is_unconsolidated: bool) -> io::Result<()> {
         let reserve_bytes = self.reserve_bytes.load(Ordering::Relaxed);
         // A larger snapshot would be written again whenever a few changes had followed it.
         let cause = if file_bytes > self.quota_bytes / if is_unconsolidated { 1 } else { 2 } {
             format!("one file exceeds half of --history-quota-bytes={}", self.quota_bytes)
-        } else if fs::measure_free_bytes(&self.path).is_some_and(|free_bytes| free_bytes < reserve_bytes + added_bytes)
-        {
+        } else if self.lacks_space(added_bytes) {
             format!("the disk of {} has less than the {reserve_bytes} free bytes that logs need", self.path.display())
         } else {
             return Ok(());

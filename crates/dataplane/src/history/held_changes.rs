@@ -11,7 +11,7 @@ use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tidemark_timeline::HoldKind;
 use tokio::sync::Semaphore;
 
-use super::archiver::{COPY_INTERVAL, record_copy_error};
+use super::archiver::{COPY_INTERVAL, record_copy_error, wait_for_next_copy};
 use super::completeness::{Completeness, Peers};
 use super::copier::fetch_file_changes;
 use crate::host::{HostState, Replica};
@@ -52,6 +52,7 @@ pub(super) async fn copy_held_changes(
     let mut interval = COPY_INTERVAL;
     loop {
         let (slot, peers) = (slots.acquire().await, Peers::list(&host, replica.id));
+        let was_full = host.history.lacks_space(0);
         let mut result = copy_changes_after(&host, &replica, &peers, get_held_since(&host, &replica)).await;
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Refusal::Compacted { .. }))) {
             let since = get_held_since(&host, &replica).saturating_add(EXPIRY_MARGIN_MS);
@@ -71,7 +72,12 @@ pub(super) async fn copy_held_changes(
             }
         }
         let has_disk_failed = interval.get_delay() > COPY_INTERVAL.get_delay();
-        tokio::time::sleep(if has_disk_failed { interval.get_delay() } else { BACKGROUND_INTERVAL }).await;
+        wait_for_next_copy(
+            &host.history,
+            if has_disk_failed { interval.get_delay() } else { BACKGROUND_INTERVAL },
+            was_full,
+        )
+        .await;
     }
 }
 

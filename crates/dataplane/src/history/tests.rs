@@ -68,3 +68,23 @@ async fn a_large_snapshot_is_served_without_the_memory_of_reads() {
     hosted.advance_upper(41);
     assert_eq!(read_snapshot(&host, 31).await, (Vec::from_iter((0..36).chain([51])), 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_after_a_failed_copy_ends_early_only_when_a_full_disk_gets_space() {
+    use std::time::Duration;
+    let path = tempfile::tempdir().unwrap();
+    let directory = HistoryDirectory::open(path.path().into(), false, u64::MAX).unwrap();
+    for (was_full, freed_after_ms, expected_seconds) in [(true, 2_500, 3), (true, 90_000, 80), (false, 0, 80)] {
+        directory.set_reserve_bytes(u64::MAX);
+        let started_at = tokio::time::Instant::now();
+        let wait = async {
+            archiver::wait_for_next_copy(&directory, Duration::from_secs(80), was_full).await;
+            started_at.elapsed().as_secs()
+        };
+        let free_space = async {
+            tokio::time::sleep(Duration::from_millis(freed_after_ms)).await;
+            directory.set_reserve_bytes(0);
+        };
+        assert_eq!(tokio::join!(wait, free_space).0, expected_seconds);
+    }
+}
