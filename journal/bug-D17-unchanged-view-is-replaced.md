@@ -33,3 +33,5 @@ comparison now ignores the zone of a scalar call or cast that has no `timestampt
 or a call on a `timestamptz` or a record that ignores the zone.
 
 **Tests.** New cases in the same module.
+
+**Test of what is open.** An expected failure in `tests/known_issues`: `replace_in_other_zone_loses_history.py`, for `generate_series` and `jsonb_agg`.

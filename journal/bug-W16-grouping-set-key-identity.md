@@ -19,3 +19,5 @@ All outputs of such a query, and all columns that its keys read, are nullable.
 **Cost.** Binding a query with grouping sets copies each subexpression once. A stored materialized view keeps its old plan.
 
 **Test.** `group_keys_match_whole_expressions_of_one_type` in `relational`.
+
+**Test of what is open.** An expected failure in `tests/known_issues`: `sql_answers_differ.py` with `grouping_keys`.

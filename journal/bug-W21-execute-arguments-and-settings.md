@@ -19,3 +19,5 @@ still reads the value from the start of the statement.
 **Cost.** An argument without an assignment cast, such as `text` for an integer, now gives 42804, as in PostgreSQL.
 
 **Test.** `execute_and_settings_convert_values_as_postgresql_does` in `relational`.
+
+**Test of what is open.** An expected failure in `tests/known_issues`: `sql_answers_differ.py` with `setting_in_where`.

@@ -19,3 +19,5 @@ computed column that the optimizer does not move, lies between it and the limit.
 
 **Tests.** `less_common_query_forms_give_the_rows_of_postgresql`, `group_keys_match_whole_expressions_of_one_type` and
 `a_materialized_view_cannot_depend_on_the_search_path` in `relational`.
+
+**Tests of what is open.** Expected failures in `tests/known_issues`: `sql_answers_differ.py` with `correlated_recursion` and `recursion_under_join`.

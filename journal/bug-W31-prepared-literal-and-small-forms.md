@@ -16,3 +16,5 @@
 materialized view never contains.
 
 **Tests.** `execute_and_settings_convert_values_as_postgresql_does` and `less_common_query_forms_give_the_rows_of_postgresql` in `relational`.
+
+**Test of what is open.** An expected failure in `tests/known_issues`: `sql_answers_differ.py` with `prepared_literal`.

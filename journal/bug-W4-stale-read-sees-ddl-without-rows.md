@@ -36,3 +36,6 @@ A refusal was worse: it made retained history unreadable, whereas a resume deliv
 transaction. A write that reads now gives 40001 in a stale transaction, and such a view counts as using every column of its inputs.
 
 **Tests.** `a_resume_across_an_added_column_delivers_every_change`, and new cases in the two tests above.
+
+**Tests of what is open.** Expected failures in `tests/known_issues`: `as_of_uses_current_catalog.py` with `added_column`, `system_relation`
+and `name_resolution`.
