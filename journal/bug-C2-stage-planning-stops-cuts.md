@@ -58,3 +58,7 @@ The optimizer itself cannot be interrupted, so a slow view delays the planning o
 - `sql`: `a_view_is_not_split_if_that_copies_too_much`
 - `coordinator/src/tests/generations.rs`: `retained_history_keeps_the_partitions_of_a_view_without_the_planner` and
   `more_partitions_replace_the_generation_of_an_archive_only_after_a_reset`
+
+## Test of what is open
+
+An expected failure in `tests/known_issues`: `late_stages_give_one_partition.py`. It checks the number of partitions, not the 53200.

@@ -42,3 +42,7 @@ Cost: times that only two drained, dead workers have are given up. A copy with a
 both are drained. Still open: with `--log-replicas=1`, a retiring worker that dies for good before its history is copied blocks the replacement.
 
 Tests: `a_replacement_ends_although_two_retiring_members_are_dead` and `a_copy_without_a_gap_is_complete_although_two_lost_members_were_not_drained` (fencing).
+
+## Test of what is open
+
+An expected failure in `tests/known_issues`: `dead_retiring_worker_blocks_drain.py`. Its view is stopped. With the view running, the replacement ended.

@@ -30,3 +30,7 @@ one snapshot at the memory limit for each.
 
 `the_output_of_a_replay_does_not_count_toward_the_memory_limit` and `only_the_times_above_the_memory_limit_are_missing_from_the_archive` in
 `tidemark/tests/history/replays.rs`, and the tests of `compute/src/replay_plan.rs`. The retry after an input's 53200 has no Rust test, because that limit is at least 1 GiB.
+
+## Test of what is open
+
+An expected failure in `tests/known_issues`: `short_recovery_is_not_archived.py`.
