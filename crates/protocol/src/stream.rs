@@ -131,7 +131,7 @@ pub enum StreamResponse {
     LargeTimestamp {
         /// The stream, among those of the connection.
         id: u64,
-        /// Their size before the stream's transformation.
+        /// Their size. For changes on disk, it is that before the stream's transformation.
         byte_count: usize,
     },
 }

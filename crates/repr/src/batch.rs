@@ -56,6 +56,17 @@ impl RowBatch {
         RowBatchIter(&self.bytes)
     }
 
+    /// Removes and returns the first entries that reach `byte_size`, or all if there are fewer. Both parts share the buffer.
+    pub fn split_prefix(&mut self, byte_size: usize) -> RowBatch {
+        let (mut entries, mut entry_count) = (self.iter(), 0);
+        while self.bytes.len() - entries.0.len() < byte_size && entries.next().is_some() {
+            entry_count += 1;
+        }
+        let prefix_bytes = self.bytes.len() - entries.0.len();
+        self.entry_count -= entry_count;
+        Self { entry_count, bytes: self.bytes.split_to(prefix_bytes) }
+    }
+
     pub(crate) fn as_bytes(&self) -> &[u8] {
         &self.bytes
     }

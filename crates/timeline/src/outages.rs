@@ -25,17 +25,20 @@ struct StoppedUpper {
 #[derive(Debug, Default)]
 pub(crate) struct Outages {
     stopped_uppers: BTreeMap<CollectionId, StoppedUpper>,
-    /// The start of the resume history before the outage of each table, and the last time of the outage.
-    outages: BTreeMap<CollectionId, (Timestamp, Timestamp)>,
+    /// The last time of each outage, by its table and the start of the resume history before it. Each expires by itself, so
+    /// that recurring outages do not keep the since of the first.
+    outages: BTreeMap<(CollectionId, Timestamp), Timestamp>,
 }
 
 impl Outages {
     pub fn record_outage(&mut self, table: CollectionId, since: Timestamp, timestamp: Timestamp) {
-        self.outages.entry(table).or_insert((since, timestamp)).1 = timestamp;
+        self.outages.insert((table, since), timestamp);
     }
 
+    /// Returns the least since of each table that has an outage.
     pub fn list_sinces(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> + Clone {
-        self.outages.iter().map(|(table, (since, _))| (*table, *since))
+        let mut previous_table = None;
+        self.outages.keys().copied().filter(move |(table, _)| previous_table.replace(*table) != Some(*table))
     }
 
     /// Records the outages that `inputs` show, and forgets those that ended before `resume_since`.
@@ -46,10 +49,13 @@ impl Outages {
             let stopped = stopped.unwrap_or(StoppedUpper { upper, observed_at: published, resume_since });
             self.stopped_uppers.insert(table, stopped);
             if stopped.observed_at <= inputs.compute_since(MIN_OUTAGE_DURATION) {
-                self.record_outage(table, stopped.resume_since, published);
+                // An outage continues, also one that an earlier leader saw, if the upper has not passed its last time.
+                let mut recorded = self.outages.range((table, 0)..=(table, Timestamp::MAX));
+                let continued_since = recorded.find(|(_, ended_at)| upper <= **ended_at).map(|((_, since), _)| *since);
+                self.record_outage(table, continued_since.unwrap_or(stopped.resume_since), published);
             }
         }
-        self.outages.retain(|table, (_, ended_at)| *ended_at > resume_since && inputs.graph.has_collection(*table));
+        self.outages.retain(|(table, _), ended_at| *ended_at > resume_since && inputs.graph.has_collection(*table));
     }
 
     /// Returns the least since of the outages that each of `collections` depends on, if there are any.

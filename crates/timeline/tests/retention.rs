@@ -153,3 +153,18 @@ fn a_subscription_hold_stops_with_the_log_of_an_input_also_under_a_new_leader() 
     successor.policy.record_outages(&fixture.policy.list_outages().collect(), 301_000);
     assert_eq!([360_000, 362_000].map(|published| find_hold(&mut successor, published)), [40_000, 302_000]);
 }
+
+#[test]
+fn recurring_outages_of_a_log_do_not_keep_the_subscription_hold_of_the_first() {
+    let mut fixture = Fixture::new();
+    let mut hold = 0;
+    for start in (100_000..=400_000).step_by(30_000) {
+        fixture.summary.lagging_nodes.extend(INGEST_WORKERS.map(|node| (node, start - 100)));
+        for published in [start, start + 7_000] {
+            fixture.policy.record_subscriptions([VIEW], published);
+            hold = fixture.build_compaction(published).find_hold(HoldKind::Subscription, VIEW).unwrap();
+        }
+    }
+    // The outage from 340,000 has just expired, and that from 370,000 keeps the 60 s before it.
+    assert_eq!(hold, 310_000);
+}

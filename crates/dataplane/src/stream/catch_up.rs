@@ -7,7 +7,8 @@
 //! own pass.
 //!
 //! A message has whole timestamps, so a pass copies a large one for each of its streams. Such a timestamp gets a pass
-//! of its own, which a stream joins only once its consumer has admitted it and it has a permit for its copy.
+//! of its own, which keeps only the copies that their filters make small, and measures the others. A stream with a large
+//! copy joins a second pass once its consumer has admitted that size and it has a permit for it.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -39,12 +40,27 @@ pub(super) const COPY_BUDGET_BYTES: usize = 128 << 20;
 
 /// The batches of a stream from its frontier to an upper, and that upper.
 type Message = (SmallVec<[UpdateBatch; 1]>, Timestamp);
-type CatchUpResult = Result<Message, Refusal>;
+type CatchUpResult = Result<PassOutput, Refusal>;
+
+enum PassOutput {
+    Complete(Message),
+    /// The size of a copy that exceeds [`LARGE_TIMESTAMP_BYTES`] and was not admitted.
+    Measured(usize),
+}
+
+impl PassOutput {
+    fn into_message(self) -> Message {
+        let Self::Complete(message) = self else { panic!("a pass has discarded a copy without a limit") };
+        message
+    }
+}
 
 struct Request {
     /// It is below the partition's upper.
     frontier: Timestamp,
     mfp: Arc<Mfp>,
+    /// Whether a large copy is only measured.
+    is_limited: bool,
     reply: oneshot::Sender<CatchUpResult>,
 }
 
@@ -91,19 +107,27 @@ pub(super) async fn read_changes(
         Ok::<_, Refusal>((truncate_at_large_timestamp(&mut changes), changes))
     };
     let (stream, (large_bytes, changes)) = (&task.stream, read_prefix().await?);
-    let Some(byte_count) = large_bytes else {
-        return Ok((transform_changes(task, frontier, changes).await?, None));
+    let Some(mut byte_count) = large_bytes else {
+        return Ok((transform_changes(task, frontier, changes, false).await?.into_message(), None));
     };
     if changes.batches[0].timestamp > frontier {
         return Ok(((SmallVec::new(), changes.batches[0].timestamp), None));
     }
     // Changes from disk are a copy too.
-    drop(changes);
+    if stream.mfp.is_none() || frontier <= task.replica.store.get_since() {
+        drop(changes);
+    } else {
+        let measure_copy = Box::pin(transform_changes(task, frontier, changes, true));
+        match wait_with_reports(measure_copy, || send_heartbeat(task)).await? {
+            PassOutput::Complete(message) => return Ok((message, None)),
+            PassOutput::Measured(copy_bytes) => byte_count = copy_bytes,
+        }
+    }
     stream.sender.send(&StreamResponse::LargeTimestamp { id: stream.id, byte_count }).ok();
     stream.is_admitted.notified().await;
     let copy_timestamp = async {
         let permit = stream.copy_budget.acquire_many(byte_count.min(COPY_BUDGET_BYTES) as u32).await;
-        let message = transform_changes(task, frontier, read_prefix().await?.1).await?;
+        let message = transform_changes(task, frontier, read_prefix().await?.1, false).await?.into_message();
         Ok((message, Some(permit.expect("the semaphore is never closed"))))
     };
     // The other streams of the connection may all wait too, and a client leaves a silent worker.
@@ -115,12 +139,17 @@ fn send_heartbeat(task: &StreamTask) {
     drop(task.stream.sender.send(&StreamResponse::Advance { lower: 0, upper: 0, groups: SmallVec::new() }));
 }
 
-async fn transform_changes(task: &StreamTask, frontier: Timestamp, changes: Changes) -> CatchUpResult {
+async fn transform_changes(
+    task: &StreamTask,
+    frontier: Timestamp,
+    changes: Changes,
+    is_limited: bool,
+) -> CatchUpResult {
     let Some(mfp) = task.stream.mfp.clone().filter(|_| !changes.batches.is_empty()) else {
-        return Ok((changes.batches.into(), changes.upper));
+        return Ok(PassOutput::Complete((changes.batches.into(), changes.upper)));
     };
     let (reply, result) = oneshot::channel();
-    let request = Request { frontier, mfp, reply };
+    let request = Request { frontier, mfp, is_limited, reply };
     // Changes from disk are not read a second time, and do not delay the streams that read from memory.
     if has_builtin(&request.mfp) || frontier <= task.replica.store.get_since() {
         // A client that left a silent worker would start this pass again on each replica, and none would complete it.
@@ -154,7 +183,12 @@ async fn run_pass(mut changes: Changes, requests: &mut Vec<Request>) {
         transformation: Transformation::new(requests[first_index..].iter().map(|request| Some(&*request.mfp))),
         inputs: changes.batches.into_iter(),
         last_input_timestamp: None,
+        max_step_bytes: None,
     });
+    for (index, _) in requests[first_index..].iter().enumerate().filter(|(_, request)| request.is_limited) {
+        pass.transformation.limit_outputs(index, LARGE_TIMESTAMP_BYTES);
+        pass.max_step_bytes = Some(CHUNK_BYTES);
+    }
     while !pass.is_complete() {
         pass = pool::run_slice(Priority::Background, pass, |pass| pass.run_step()).await;
     }
@@ -162,9 +196,11 @@ async fn run_pass(mut changes: Changes, requests: &mut Vec<Request>) {
     // A refusal ends the pass after the timestamp that caused it, so every request that is answered needs that time.
     let end = pass.last_input_timestamp.filter(|_| !pass.transformation.has_room()).map_or(upper, |time| time + 1);
     while let Some(request) = requests.pop_if(|request| request.frontier < end) {
-        let result = pass.transformation.take_outputs(requests.len() - first_index).map(|mut batches| {
+        let index = requests.len() - first_index;
+        let discarded_bytes = pass.transformation.find_discarded_bytes(index);
+        let result = pass.transformation.take_outputs(index).map(|mut batches| {
             batches.retain(|batch| batch.timestamp >= request.frontier);
-            (batches, upper)
+            discarded_bytes.map_or(PassOutput::Complete((batches, upper)), PassOutput::Measured)
         });
         request.reply.send(result).ok();
     }
@@ -175,6 +211,8 @@ struct Pass {
     inputs: std::vec::IntoIter<UpdateBatch>,
     transformation: Transformation,
     last_input_timestamp: Option<Timestamp>,
+    /// A step builds the outputs of all streams before it discards any, so a pass with limits takes a batch in parts.
+    max_step_bytes: Option<usize>,
 }
 
 impl Pass {
@@ -186,7 +224,12 @@ impl Pass {
 
     /// Transforms one batch, and returns whether the pass continues.
     fn run_step(&mut self) -> bool {
-        if let Some(input) = self.inputs.next() {
+        let next_part =
+            self.inputs.as_mut_slice().first_mut().zip(self.max_step_bytes).and_then(|(input, max_bytes)| {
+                let is_large = input.rows.get_byte_size() > max_bytes;
+                is_large.then(|| UpdateBatch::new(input.timestamp, input.rows.split_prefix(max_bytes)))
+            });
+        if let Some(input) = next_part.or_else(|| self.inputs.next()) {
             self.last_input_timestamp = Some(input.timestamp);
             self.transformation.push_input(&input);
         }

@@ -37,9 +37,15 @@ struct PendingMessage {
     byte_count: usize,
     /// Once it is set, further batches are discarded.
     refusal: Option<Refusal>,
+    /// Above this size, the batches are only counted.
+    max_kept_bytes: Option<usize>,
 }
 
 impl PendingMessage {
+    fn find_discarded_bytes(&self) -> Option<usize> {
+        (self.refusal.is_none() && self.byte_count > self.max_kept_bytes?).then_some(self.byte_count)
+    }
+
     fn push_output(&mut self, output: Result<UpdateBatch, LimitExceeded>) {
         if self.refusal.is_some() {
             return;
@@ -49,6 +55,9 @@ impl PendingMessage {
                 charge_batch(&batch);
                 self.byte_count += batch.get_byte_size();
                 self.batches.push(batch);
+                if self.find_discarded_bytes().is_some() {
+                    self.batches.clear();
+                }
                 check_message_size(self.byte_count, MAX_MESSAGE_BYTES).err()
             }
             Err(LimitExceeded) => Some(build_limit_refusal(format!(
@@ -79,6 +88,16 @@ impl Transformation {
             transformed_indexes,
             unchanged_indexes,
         }
+    }
+
+    /// Makes the stream at `index` discard all its outputs once they exceed `max_bytes`.
+    pub fn limit_outputs(&mut self, index: usize, max_bytes: usize) {
+        self.messages[index].max_kept_bytes = Some(max_bytes);
+    }
+
+    /// Returns the size of the outputs of the stream at `index`, if it has discarded them.
+    pub fn find_discarded_bytes(&self, index: usize) -> Option<usize> {
+        self.messages[index].find_discarded_bytes()
     }
 
     /// Returns whether every stream takes more input before its message is sent.

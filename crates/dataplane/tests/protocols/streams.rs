@@ -352,3 +352,44 @@ async fn run_random_faults(seed: u64) {
 async fn streams_are_exact_under_random_faults() {
     futures::future::join_all((0..8).map(run_random_faults)).await;
 }
+
+#[tokio::test]
+async fn a_large_timestamp_is_admitted_by_its_size_after_the_filter() {
+    use tidemark_protocol::stream::{StreamRequest, StreamResponse};
+    const ROW_COUNT: i64 = 600_000;
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, 0);
+    rewrite_rows(&hosted, AS_OF + 1, ROW_COUNT);
+    let view = &deployment.client_view;
+    let address = view.get_metadata().get_node(NodeId(1)).unwrap().address.clone();
+    let connection = view.network.connect::<StreamRequest, StreamResponse>(&address, tidemark_runtime::Service::Stream);
+    let (sender, mut receiver) = connection.await.unwrap();
+    for (id, row_count, expected_announcement) in [(0, 1_000, false), (1, ROW_COUNT / 2, true)] {
+        let first_key = ScalarExpr::new_literal(Datum::Int(ROW_COUNT - row_count));
+        let filter = ScalarExpr::new_comparison(Comparison::GtEq, ScalarExpr::Column(0), first_key);
+        let source = StreamSource { partition, mfp: Some(Arc::new(Mfp::new(2).filter([filter]))) };
+        let (start, credit_bytes, max_message_bytes) = (StreamStart::After { time: AS_OF }, 1 << 20, usize::MAX);
+        sender.send(&StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes }).unwrap();
+        let mut announced_bytes = None;
+        let batches = loop {
+            match run_with_timeout(receiver.receive()).await.unwrap() {
+                StreamResponse::LargeTimestamp { byte_count, .. } => {
+                    announced_bytes = Some(byte_count);
+                    sender.send(&StreamRequest::Admit { id }).unwrap();
+                }
+                StreamResponse::Advance { groups, .. } => {
+                    if let Some(group) = groups.into_iter().find(|group| !group.batches.is_empty()) {
+                        break group.batches;
+                    }
+                }
+                _ => panic!("the stream has ended"),
+            }
+        };
+        assert_eq!(batches.iter().map(|batch| batch.rows.len() as i64).sum::<i64>(), row_count);
+        let received_bytes: usize = batches.iter().map(|batch| batch.get_byte_size()).sum();
+        assert_eq!(announced_bytes.is_some(), expected_announcement);
+        assert!(announced_bytes.is_none_or(|byte_count| byte_count.abs_diff(received_bytes) < received_bytes / 10));
+    }
+}
