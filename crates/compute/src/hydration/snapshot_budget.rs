@@ -2,7 +2,7 @@
 //!
 //! The size of a snapshot is unknown until it has arrived, and one that stopped receiving would stop the others of its
 //! scan. So all start at once and share a budget. One that does not fit is discarded, and starts again with one of a few
-//! slots, which have no limit.
+//! slots, which have no limit, or within the budget beside fewer others.
 //!
 //! # Invariant
 //!
@@ -21,6 +21,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const BUDGET_BYTES: usize = 256 << 20;
 /// One snapshot arrives while another is computed.
 const SLOT_COUNT: usize = 2;
+/// How many discarded snapshots try the budget together, by attempt. The first numbers let snapshots of a few MB share
+/// their scans. With the last, endless views in all slots block only the largest ones.
+const RETRY_CONCURRENCIES: [u32; 4] = [64, 16, 4, 1];
 
 /// A snapshot in memory.
 pub(crate) struct ReceivedSnapshot {
@@ -38,15 +41,15 @@ pub(crate) struct SnapshotBudget {
     /// One permit per byte.
     bytes: Arc<Semaphore>,
     slots: Arc<Semaphore>,
-    /// Lets one discarded snapshot at a time try the budget again, so that endless views in all slots block only
-    /// the largest ones.
-    retry_slot: Arc<Semaphore>,
+    /// Enforces [`RETRY_CONCURRENCIES`].
+    retry_permits: Arc<Semaphore>,
 }
 
 impl SnapshotBudget {
     pub fn new(client: StreamClient) -> Self {
-        let [bytes, slots, retry_slot] = [BUDGET_BYTES, SLOT_COUNT, 1].map(|count| Arc::new(Semaphore::new(count)));
-        Self { client, bytes, slots, retry_slot }
+        let counts = [BUDGET_BYTES, SLOT_COUNT, RETRY_CONCURRENCIES[0] as usize];
+        let [bytes, slots, retry_permits] = counts.map(|count| Arc::new(Semaphore::new(count)));
+        Self { client, bytes, slots, retry_permits }
     }
 
     /// Opens `sources`, and waits until their contents at `as_of` are in memory.
@@ -58,16 +61,16 @@ impl SnapshotBudget {
         if let Some(result) = self.try_within_budget(&sources, as_of).await {
             return result;
         }
-        let mut may_retry = true;
+        let mut retry_count = 0;
         loop {
             self.wait_until_readable(&sources, as_of).await;
             let slot = tokio::select! {
                 biased;
                 slot = self.slots.clone().acquire_owned() => slot.expect("the semaphore is never closed"),
-                _retry_slot = self.wait_for_retry(), if may_retry => {
+                _retry_permit = self.wait_for_retry(retry_count), if retry_count < RETRY_CONCURRENCIES.len() => {
                     match self.try_within_budget(&sources, as_of).await {
                         Some(result) => return result,
-                        None => may_retry = false,
+                        None => retry_count += 1,
                     }
                     continue;
                 }
@@ -97,13 +100,13 @@ impl SnapshotBudget {
         }
     }
 
-    /// Waits for the retry slot, and then until half of the budget is free.
-    async fn wait_for_retry(&self) -> impl Send {
-        let retry_slot = self.retry_slot.acquire().await;
+    /// Waits for a turn after `retry_count` retries, and then until half of the budget is free.
+    async fn wait_for_retry(&self, retry_count: usize) -> impl Send {
+        let permit = self.retry_permits.acquire_many(RETRY_CONCURRENCIES[0] / RETRY_CONCURRENCIES[retry_count]).await;
         while self.bytes.available_permits() < BUDGET_BYTES / 2 {
             tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         }
-        retry_slot
+        permit
     }
 
     /// Waits until every source has passed `as_of`. It also returns after an error, which the snapshot's stream gets too.
