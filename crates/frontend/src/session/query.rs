@@ -226,7 +226,6 @@ impl Session {
             (Err(error), _) if error.state == SqlState::QUERY_CANCELED => return Err(error),
             // The client has been told of the result columns that `*` has now. A later one has its default until it is added.
             (Err(_), _) => {}
-            (Ok(_), Action::Subscribe(plan)) if plan.with_snapshot => {}
             (Ok(_), Action::Subscribe(_)) => {
                 check_no_added_column(source, earlier.list_column_counts(source.definitions.keys().copied()), current)?;
             }

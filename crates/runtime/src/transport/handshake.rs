@@ -196,5 +196,6 @@ mod tests {
         assert!(admit(Some(2), Service::Raft).unwrap_err().contains("0000000000000001, not 0000000000000002"));
         assert_eq!(admit(Some(2), Service::Identity), Ok(2));
         assert_eq!([admit(Some(1), Service::Raft), admit(None, Service::Identity)], [Ok(2), Ok(2)]);
+        assert!(admit(None, Service::Control).is_err());
     }
 }

@@ -62,6 +62,8 @@ async fn as_of_refuses_only_the_queries_that_name_a_later_column() {
         assert_eq!(query_rows(&client, &format!("{sql} AS OF {before}")).await, [expected_before], "{sql}");
         assert_eq!(query_rows(&client, &format!("{sql} AS OF {after}")).await, [expected_after], "{sql}");
     }
+    let snapshot = format!("SUBSCRIBE (SELECT * FROM documents) AS OF {before} UP TO {}", before + 1);
+    assert_eq!(query_error(&client, &snapshot).await.0, "72000");
     assert_eq!(
         query_rows(&client, &format!("SELECT parcels.id, plain.* FROM parcels, plain AS OF {before}")).await,
         ["1|1"]
