@@ -31,3 +31,21 @@ later, because the bound counts its size before the filter. A large timestamp ta
 
 **Tests.** `memory::views::a_restart_holds_the_snapshots_of_a_few_views_at_a_time` and
 `a_bulk_write_is_copied_for_a_few_views_at_a_time` in `resource_limits`.
+
+## Regressions that a tester of the fix found
+
+The "Cost" above had no figures, and both parts were outages for the main workload of hundreds of filtered views.
+
+| Case | 0efc66b | First fix | Now |
+|---|---|---|---|
+| A read after one `INSERT` of 100 MB under 450 filtered views | 1.15 s | 56 s, or 72000 after 60 s | 0.44 s |
+| A start with 450 views of 4 MB each of a table of 1.8 GB | 6 s | over 130 s | 15 s |
+
+These are single runs of debug builds on a shared machine.
+
+- A large timestamp was charged before the filter, so the views took turns, each with its own pass over all rows. A first shared pass now
+  sends the copies of up to 1 MiB and only measures the others, which are then admitted by that size. It takes the input in parts of 256 KiB,
+  because one step builds the outputs of all streams. Changes on disk are still charged before the filter.
+  Test: `a_large_timestamp_is_admitted_by_its_size_after_the_filter` (dataplane).
+- Discarded snapshots retried one at a time, so none shared a scan. They now retry 64, then 16, 4 and 1 at a time. Only the tester's script
+  shows this: whether retries share a scan depends on timing, and the table must be large.

@@ -31,3 +31,9 @@ In `tidemark/tests/history`: `the_leader_has_the_hold_before_a_subscriber_has_a_
 `a_subscription_from_before_a_repartitioning_resumes_after_the_old_generation_has_left` and `a_subscriber_does_not_wait_for_the_replay_of_earlier_times`.
 In `timeline/tests/retention.rs`: `a_subscription_is_acknowledged_only_if_it_is_stored_and_was_reported_recently`,
 `a_subscription_within_the_default_history_extends_to_the_inputs` and `a_subscription_hold_stops_with_the_log_of_an_input_also_under_a_new_leader`.
+
+## A regression that a tester of the fix found
+
+Stalls of a log that were less than `--resume-history` apart merged into one outage, so the hold stayed at the first for good. Each outage now
+expires by itself. One continues only while the upper has not passed its last time, which also covers a change of leader.
+Test: `recurring_outages_of_a_log_do_not_keep_the_subscription_hold_of_the_first` (timeline).

@@ -17,4 +17,4 @@ and copies as soon as there is some. The copy of held changes does the same.
 **Cost.** One `statvfs` per attempt, and one per second and archive while the disk is full.
 
 **Test.** `the_wait_after_a_failed_copy_ends_early_only_when_a_full_disk_gets_space` (dataplane).
-With only this change on f6c05a3, seed 153 wipes the same disks and passes.
+With only this change on f6c05a3, seed 153 wipes the same disks, at slightly other times, and passes.

@@ -39,3 +39,10 @@ transaction. A write that reads now gives 40001 in a stale transaction, and such
 
 **Tests of what is open.** Expected failures in `tests/known_issues`: `as_of_uses_current_catalog.py` with `added_column`, `system_relation`
 and `name_resolution`.
+
+## A second tester
+
+`SELECT ... AS OF` ran in the earlier shape, and the snapshot of `SUBSCRIBE` at the same time in the current one, so the two disagreed. That
+snapshot now gives 72000 if the column changes its rows, as a resume does. Still open: `SELECT *` of a `NATURAL JOIN` runs in the current shape and
+joins on the later column, so it disagrees with `count(*)` of the same join. The release gave both the same wrong answer. A column name in a
+subquery that the earlier shape lacks binds to the outer query, as it did at that time, instead of giving 72000.
