@@ -49,3 +49,5 @@ These are single runs of debug builds on a shared machine.
   Test: `a_large_timestamp_is_admitted_by_its_size_after_the_filter` (dataplane).
 - Discarded snapshots retried one at a time, so none shared a scan. They now retry 64, then 16, 4 and 1 at a time. Only the tester's script
   shows this: whether retries share a scan depends on timing, and the table must be large.
+- With 16 lagging views in the budget, a cheap view of another table waited 5.9 s for a bulk write. The tester's script passes since the first
+  change. I expected it to remain for views without a selective filter, but two such variants of the script did not show it.
