@@ -27,7 +27,11 @@ fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &Relati
     plan.visit(&mut |operator| {
         scalars.extend(operator.list_scalars());
         match operator {
-            RelationExpr::Get { collection, arity, .. } => drop(arities.insert(*collection, *arity)),
+            RelationExpr::Get { collection, arity, .. } => {
+                // An inlined plain view can be older than an added column. The view's own reference is the newest.
+                let max_arity = arities.entry(*collection).or_insert(0);
+                *max_arity = (*arity).max(*max_arity);
+            }
             RelationExpr::System { name, .. } => drop(system_names.insert(name.as_str())),
             _ => {}
         }
