@@ -1,12 +1,31 @@
 # K9: a materialized view fails on a row that no result needs
 
-**Open. Found by** the comparison with PostgreSQL (journal/guarded-errors.md).
+**Found by** the comparison with PostgreSQL (journal/guarded-errors.md).
 
-**How it shows.** A view fails on a row or subquery that its one-shot query and PostgreSQL skip. `WHERE 1 = 0 AND 1/0 > id` fails too.
+**How it showed.** (1) A view failed in a subquery although its outer query had no rows, or although a `CASE` skipped the subquery and the error
+was an overflow. (2) The one-shot `WHERE 1 = 0 AND 1/0 > id` failed.
 
-**Cause,** by reading. A dataflow evaluates every input of a join, and an error does not travel with its row.
+**Cause.** (1) A dataflow evaluates both inputs of a join. A one-shot query runs again with gates after an error, but a view had a gate only under a
+`CASE` and for a partial function, because a gate stored its whole input. (2) I had expected a missing fold. But the literal template makes
+`1 = 0` a comparison of parameters, and the bound of the index range was evaluated before it. `$1 <> 0 AND id = 10 / $1` failed likewise, and in a join
+such a condition reached only the first input.
 
-**Tried.** No code yet. journal/guarded-errors.md has the earlier attempts, and journal/bug-W14-errors-after-own-writes.md the same
-difference from the other side.
+**Fix.** (1) The binder gates each subquery of a view or a subscription that can fail. `optimizer/gates.rs` then lets the rows that raise no error
+bypass the gate, so it stores only the failing ones. (2) A fetch ignores the error of a key or a bound if a condition without columns is not true.
+Every input of an inner join gets such conditions if a predicate can fail.
 
-**Test.** An expected failure in `tests/known_issues`: `k9_unneeded_errors.py`.
+| Rejected | Reason |
+|---|---|
+| Hold the errors of the right input in the join operator | A partition sees only its own left rows, so the errors would depend on the partitioning. |
+| Add gates in the optimizer, which would also repair stored views | Stored stages would have other errors than new ones, and a stream can change between the two. |
+| Narrow the gates of one-shot plans too | A union drops the restriction that turns a scan into lookups. |
+
+**What stays.** A stored view keeps its plan until it is created again. A subquery that is a plain left join on a key gets no gate, and a condition that can only
+overflow, or that is inside a plain view, can see rows that the correlation removes. PostgreSQL's manual (4.2.14) leaves the order of conditions undefined:
+`1 / (id - 1) > 0 AND id > 1` succeeds there, and fails once `id > 1` is written with four casts.
+
+**Cost.** A gated expression is evaluated three times, and its filter no longer runs on the worker of the input. A partitioned view has further exchanges for a
+gate. Below a table function, a JSON object aggregate or a join condition that can fail, the gate stores all rows. A `WITH` query with a partial function that
+only subqueries read is maintained once for each of them, and so is such a subquery for each of the joins of `NOT IN`.
+
+**Tests.** `views_raise_no_error_in_subqueries_that_no_row_needs` and `a_subquery_has_the_same_errors_before_and_after_a_commit` in `relational`.

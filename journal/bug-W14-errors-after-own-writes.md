@@ -12,11 +12,15 @@ by the one-shot executor, which skips an input that a join does not need.
 **Fix.** (1) The worker's copy of a fallible predicate accepts the rows for which it fails. The frontend evaluates it again on the rows
 that remain. (2) After the evaluation, `check_input_views` looks for the errors of every view below that the statement has not read.
 
-**Still open.** Inside one definition the dataflow evaluates rows that the one-shot executor skips: a division in an `EXISTS` whose first
-row matches fails only after the commit. This is K9 from the other side, and there the dataflow is the one that differs from PostgreSQL.
-Running the dataflow over the affected rows would match it, but needs all rows of each input that the comparison does not reach, so a
-keyed read after a write would scan whole tables or give 53200. I did not build that.
+**Inside one definition** a division in an `EXISTS` whose first row matches still failed only after the commit. The executor stopped at the first match, and
+the dataflow evaluated every pair. Running the dataflow after an own write would have scanned whole tables. Instead both now have one rule that needs no
+row order, the rule of `OR`: a pair's error counts only while its outer row has no match. The test then showed a second case: the executor's nested loop
+skipped the keys after a match of `IN (SELECT 60 / pieces ...)`. For a definition it now evaluates all of them. K9 covers the subquery without an outer row.
 
-**Cost.** After an own write, a read of a stacked view probes the input views that it has not read, in one more round trip.
+**What stays.** After an own write, a row of a table that no key of a join looks up is not evaluated, whereas the dataflow evaluates a condition on it. In
+PostgreSQL too, that error depends on the plan.
 
-**Test.** `only_the_rows_that_a_transaction_sees_raise_errors` (view_consistency). The open part is an expected failure in `tests/known_issues`.
+**Cost.** After an own write, a read of a stacked view probes the input views that it has not read, in one more round trip. Once a pair of a semi or anti
+join has failed, a row that gains or loses its match evaluates its pairs again.
+
+**Tests.** `only_the_rows_that_a_transaction_sees_raise_errors` (view_consistency) and `a_subquery_has_the_same_errors_before_and_after_a_commit` (relational).

@@ -344,14 +344,15 @@ impl Compiler<'_> {
             Plan::CopyFrom(plan) => Action::CopyFrom(plan),
             Plan::CopyTo(plan) => Action::CopyTo { source: compile_source(plan.statement)?, options: plan.options },
             Plan::Subscribe(plan) => Action::Subscribe(SubscribePlan {
-                relation: tidemark_sql::optimizer::optimize(plan.relation, catalog),
+                relation: tidemark_sql::optimizer::optimize_dataflow(plan.relation, catalog),
                 ..plan
             }),
             Plan::Explain(ExplainPlan::Query(plan)) => {
                 Action::Explain(self.compile_select(plan)?.query.explain(catalog).join("\n"))
             }
             Plan::Explain(ExplainPlan::Dataflow(relation)) => Action::Explain(
-                tidemark_query::explain_plan(&tidemark_sql::optimizer::optimize(relation, catalog), catalog).join("\n"),
+                tidemark_query::explain_plan(&tidemark_sql::optimizer::optimize_dataflow(relation, catalog), catalog)
+                    .join("\n"),
             ),
             Plan::Explain(ExplainPlan::Timestamp(plan)) => Action::ExplainTimestamp(self.compile_select(plan)?),
             Plan::Ddl(plan) => {
@@ -378,7 +379,7 @@ fn check_maintainable(operation: &CatalogOp, catalog: &Catalog) -> SqlResult<()>
     if let CatalogOp::CreateItem { kind, .. } = operation
         && let ItemKind::MaterializedView(view) = kind.as_ref()
     {
-        tidemark_dataflow::Dataflow::new(&tidemark_sql::optimizer::optimize(view.plan.clone(), catalog))?;
+        tidemark_dataflow::Dataflow::new(&tidemark_sql::optimizer::optimize_dataflow(view.plan.clone(), catalog))?;
     }
     Ok(())
 }

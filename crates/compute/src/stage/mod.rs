@@ -27,7 +27,7 @@ impl View {
         }
         let definition = (self.item.as_materialized_view())
             .ok_or_else(|| SqlError::internal(format!("{} is not a materialized view", self.item.name)))?;
-        Ok(tidemark_sql::optimizer::optimize(definition.plan.clone(), &self.catalog))
+        Ok(tidemark_sql::optimizer::optimize_dataflow(definition.plan.clone(), &self.catalog))
     }
 
     /// Returns the primary key of the partition's store.

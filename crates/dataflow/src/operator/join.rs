@@ -7,6 +7,9 @@
 //! That freedom is used for skew. An update whose key has many rows on the other side is deferred
 //! to the end of the step. There, updates that cancel cost nothing, and insertions precede
 //! retractions, so replacing a row does not unmatch and rematch all its partners.
+//!
+//! `EXISTS` stops at its first match. So in a semi or anti join, a pair for which the residual fails
+//! is an error only while its left row has no match.
 
 use tidemark_expr::{JoinKey, JoinKind, Mfp, MfpEvaluator, ScalarExpr};
 use tidemark_repr::{
@@ -105,14 +108,45 @@ enum Phase {
     Flushing,
 }
 
+/// A filter on pairs.
+struct Residual {
+    evaluator: MfpEvaluator,
+    /// Whether it has ever failed for a pair. Until then a change of a row's match has no errors to visit.
+    has_failed: bool,
+}
+
+impl Residual {
+    /// Emits the errors of the pairs of `diff` copies of `left_row` with `right_rows`.
+    fn emit_pair_errors(
+        &mut self,
+        left_row: &RowRef,
+        diff: Diff,
+        right_rows: &mut RowMultiset,
+        packer: &mut RowPacker,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        if !self.has_failed {
+            return Ok(());
+        }
+        right_rows.visit_rows(|partner| {
+            let pair = pack_pair(packer, LEFT, left_row, &partner.row);
+            charge_row(pair);
+            match self.evaluator.evaluate(pair) {
+                Ok(_) => Ok(()),
+                Err(error) => output.emit_error(error, multiply_diffs(diff, partner.multiplicity)?),
+            }
+        })
+    }
+}
+
 /// A join of two inputs. Port 0 is the left input.
 pub(crate) struct Join {
     key_evaluators: [KeyEvaluator; 2],
     /// For each part of the key, whether its NULL matches NULL.
     nulls_equal: Vec<bool>,
-    /// A filter on pairs. Without one, a row is matched if its key has any row on the other side;
+    /// Without one, a row is matched if its key has any row on the other side;
     /// with one, if its own `match_count` is not zero.
-    residual: Option<MfpEvaluator>,
+    residual: Option<Residual>,
     emitter: Emitter,
     phase: Phase,
     deferred: [RowBatchBuilder; 2],
@@ -127,7 +161,8 @@ impl Join {
                 KeyEvaluator::new(keys.iter().map(|key| key.right.clone()).collect()),
             ],
             nulls_equal: keys.iter().map(|key| key.nulls_equal).collect(),
-            residual: (!residual.is_empty()).then(|| MfpEvaluator::new(residual_mfp)),
+            residual: (!residual.is_empty())
+                .then(|| Residual { evaluator: MfpEvaluator::new(residual_mfp), has_failed: false }),
             emitter: Emitter {
                 kind,
                 padding: arities.map(|arity| Row::pack(std::iter::repeat_n(Datum::Null, arity))),
@@ -201,7 +236,7 @@ impl KeyedOperator for Join {
         }
         let emitter = &mut self.emitter;
         let match_count = match &mut self.residual {
-            Some(residual) => join_with_residual(update, partners, residual, emitter, output)?,
+            Some(residual) => join_with_residual(update, own_rows, partners, residual, emitter, output)?,
             None => join_by_key(update, partners, emitter, output)?,
         };
         emitter.emit_single_row(side, row, match_count != 0, diff, output)?;
@@ -233,10 +268,16 @@ impl KeyedOperator for Join {
         Ok(())
     }
 
+    fn merge_shard(&mut self, shard: Self) {
+        if let Some((residual, other)) = self.residual.as_mut().zip(shard.residual) {
+            residual.has_failed |= other.has_failed;
+        }
+    }
+
     fn list_working_set(&self, working_set: &mut WorkingSet) {
         self.key_evaluators.iter().for_each(|evaluator| evaluator.list_working_set(working_set));
         working_set.add_buffer(&self.nulls_equal);
-        self.residual.iter().for_each(|residual| residual.list_working_set(working_set));
+        self.residual.iter().for_each(|residual| residual.evaluator.list_working_set(working_set));
         self.emitter.packer.list_working_set(working_set);
     }
 }
@@ -259,34 +300,46 @@ fn join_by_key(
 }
 
 /// Emits the pairs that pass `residual` and updates the match counts of those partners. Returns
-/// their total multiplicity.
+/// their total multiplicity. `own_rows` are the rows of the update's side before it.
 fn join_with_residual(
     Update { port: side, row, diff }: Update,
+    own_rows: &mut RowMultiset,
     partners: &mut RowMultiset,
-    residual: &mut MfpEvaluator,
+    residual: &mut Residual,
     emitter: &mut Emitter,
     output: &mut Output,
 ) -> SqlResult<Diff> {
-    let mut match_count = 0;
+    let (mut match_count, has_pairs) = (0, emitter.kind.has_right_columns());
     partners.visit_rows(|partner| {
         let pair = pack_pair(&mut emitter.packer, side, row, &partner.row);
         charge_row(pair);
         let pair_diff = multiply_diffs(diff, partner.multiplicity)?;
-        match residual.evaluate(pair) {
+        let was_matched = partner.match_count != 0;
+        match residual.evaluator.evaluate(pair) {
             Ok(Some(_)) => match_count += partner.multiplicity,
             Ok(None) => return Ok(()),
-            Err(error) => return output.emit_error(error, pair_diff),
+            Err(error) => {
+                residual.has_failed = true;
+                let is_raised = has_pairs || (side == RIGHT && !was_matched);
+                return if is_raised { output.emit_error(error, pair_diff) } else { Ok(()) };
+            }
         }
-        if emitter.kind.has_right_columns() {
+        if has_pairs {
             output.emit_row(pair, pair_diff)?;
         }
-        let was_matched = partner.match_count != 0;
         partner.match_count += diff;
         if was_matched == (partner.match_count != 0) {
             return Ok(());
         }
         let (row, multiplicity) = (&partner.row, partner.multiplicity);
+        if !has_pairs && side == RIGHT {
+            let error_diff = if was_matched { multiplicity } else { -multiplicity };
+            residual.emit_pair_errors(row, error_diff, own_rows, &mut emitter.packer, output)?;
+        }
         emitter.emit_match_change(1 - side, row, !was_matched, multiplicity, output)
     })?;
+    if !has_pairs && side == LEFT && match_count == 0 {
+        residual.emit_pair_errors(row, diff, partners, &mut emitter.packer, output)?;
+    }
     Ok(match_count)
 }

@@ -209,14 +209,21 @@ impl Oracle<'_> {
         let mut result = Vec::new();
         for (left, _) in &inputs[0] {
             let left_key = self.evaluate_scalars(keys.iter().map(|key| &key.left), left)?;
-            let mut pairs = Vec::new();
+            let (mut pairs, mut first_error) = (Vec::new(), None);
             for (index, (right, _)) in inputs[1].iter().enumerate() {
                 let are_keys_equal = (left_key.iter().zip(right_keys[index].iter()).zip(keys))
                     .all(|((left, right), key)| left == right && (key.nulls_equal || !left.is_null()));
-                if are_keys_equal && self.test_predicates(residual, &concatenate_rows(left, right))? {
-                    is_right_matched[index] = true;
-                    pairs.push(concatenate_rows(left, right));
+                match self.test_predicates(residual, &concatenate_rows(left, right)) {
+                    Ok(true) if are_keys_equal => {
+                        is_right_matched[index] = true;
+                        pairs.push(concatenate_rows(left, right));
+                    }
+                    Err(error) if are_keys_equal => first_error = first_error.or(Some(error)),
+                    _ => {}
                 }
+            }
+            if let Some(error) = first_error.filter(|_| kind.has_right_columns() || pairs.is_empty()) {
+                return Err(error);
             }
             match (kind, pairs.is_empty()) {
                 (JoinKind::Semi, false) | (JoinKind::Anti, true) => result.push(left.clone()),

@@ -11,7 +11,7 @@ use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_expr::{MfpEvaluator, RelationExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::{CollectionId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp, UpdateBatch};
-use tidemark_sql::optimizer::{can_plan_fail, optimize};
+use tidemark_sql::optimizer::{can_plan_fail, optimize_dataflow};
 use tidemark_store::Selection;
 
 use crate::executor::run_dataflow_on_pool;
@@ -32,7 +32,7 @@ pub(super) enum ErrorCheck {
 
 impl ErrorCheck {
     pub(super) fn new(definition: &RelationExpr, catalog: &Catalog) -> Self {
-        let plan = optimize(definition.clone(), catalog);
+        let plan = optimize_dataflow(definition.clone(), catalog);
         if can_plan_fail(&plan, catalog) || Dataflow::new(&plan).is_err() {
             return Self::Evaluation(Arc::new(plan));
         }

@@ -56,6 +56,13 @@ impl KeyList {
     }
 
     fn from_branches(branches: &[ScalarExpr], input_arity: usize) -> Option<Self> {
+        // The list evaluates every key, also one that a constant condition of its branch guards.
+        let is_guarded = |branch: &ScalarExpr| {
+            branch.can_fail() && list_conjuncts(branch).iter().any(|conjunct| conjunct.list_columns().is_empty())
+        };
+        if branches.iter().any(is_guarded) {
+            return None;
+        }
         let find_equality = |conjunct: ScalarExpr| match find_constraint(&conjunct, input_arity)? {
             (column, Constraint::Compare(Comparison::Eq, value)) => Some((column, value)),
             _ => None,

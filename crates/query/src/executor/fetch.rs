@@ -43,6 +43,8 @@ pub(crate) struct Fetch {
     pub(super) limit: Option<RowLimit>,
     /// A filter on stored rows that every row passes that affects the result.
     pub(super) read_filter: Mfp,
+    /// The predicates that read no column.
+    pub(super) constant_predicates: Vec<ScalarExpr>,
     pub(super) output: Slot,
 }
 
@@ -97,7 +99,17 @@ impl Fetch {
             peeks.push(Peek { partition, unchanged_since: None, selection, plan: None, max_bytes });
             return Ok(());
         }
-        self.build_general_peeks(parameters, slots, max_bytes, peeks)
+        match self.build_general_peeks(parameters, slots, max_bytes, peeks) {
+            // As in a scan, `$1 <> 0` suppresses the error of the key in `id = 10 / $1`.
+            Err(_) if self.rejects_all_rows(parameters) => Ok(()),
+            result => result,
+        }
+    }
+
+    fn rejects_all_rows(&self, parameters: &[Datum<'_>]) -> bool {
+        self.constant_predicates.iter().any(|predicate| {
+            predicate.evaluate_with_parameters(&[], parameters, &Arena::new()).is_ok_and(|value| !value.is_true())
+        })
     }
 
     fn build_general_peeks(

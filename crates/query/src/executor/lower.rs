@@ -271,6 +271,9 @@ impl Lowering<'_> {
                 if is_volatile {
                     right = self.restart_stream(right.split_copies_if(true));
                 }
+                if self.mode.is_deterministic() && !kind.has_right_columns() {
+                    right = self.evaluate_right_keys(right, keys);
+                }
                 stream.split_copies_if(is_volatile).join(*kind, right, keys, residual)
             }
             RelationExpr::Let { id, value, body } => {
@@ -302,6 +305,18 @@ impl Lowering<'_> {
         // A join evaluates its keys before the filters that it takes over.
         let allows_filter = is_small && !keys.iter().any(|key| key.right.can_fail());
         Ok(if stream.is_joinable(allows_filter) { stream } else { self.restart_stream(stream) })
+    }
+
+    /// Makes every row of `right` raise the errors of its `keys`, as in a dataflow. A nested loop stops at the first match.
+    fn evaluate_right_keys(&mut self, right: Stream, keys: &[JoinKey]) -> Stream {
+        let evaluate_key =
+            |key: &JoinKey| ScalarExpr::new_not(ScalarExpr::new_is_null(ScalarExpr::new_is_null(key.right.clone())));
+        let predicates: Vec<_> = keys.iter().filter(|key| key.right.can_fail()).map(evaluate_key).collect();
+        if predicates.is_empty() {
+            return right;
+        }
+        let checked = self.restart_stream(right).filter(&predicates);
+        self.restart_stream(checked)
     }
 
     /// Lowers a full join to a left join and the right rows that have no match.

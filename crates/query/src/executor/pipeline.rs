@@ -275,14 +275,21 @@ impl<'a> Scope<'a> {
         diff: Diff,
         sink: &mut Sink<'_>,
     ) -> SqlResult<()> {
-        let mut has_match = false;
+        // As in a dataflow, a match of a semi or anti join suppresses the errors of the other candidates.
+        let (mut has_match, mut deferred_error) = (false, None);
         for (row, right_diff) in candidates {
             charge_rows(1);
             self.arena.start_row();
             join.right.decode_row(row, registers);
-            if !self.matches_keys(&join.keys, registers)?
-                || !self.passes_predicates(&join.residual, registers, &mut sink.predicate_arena)?
-            {
+            let is_match = self.matches_keys(&join.keys, registers)?
+                && match self.passes_predicates(&join.residual, registers, &mut sink.predicate_arena) {
+                    Err(error) if !join.kind.has_right_columns() => {
+                        deferred_error.get_or_insert(error);
+                        false
+                    }
+                    outcome => outcome?,
+                };
+            if !is_match {
                 sink.memory.check_room(self.arena.get_allocated_bytes())?;
                 continue;
             }
@@ -292,6 +299,9 @@ impl<'a> Scope<'a> {
             }
             let product = diff.checked_mul(right_diff).ok_or_else(report_multiplicity_overflow)?;
             self.run_stages(stage_index + 1, registers, product, sink)?;
+        }
+        if let Some(error) = deferred_error.filter(|_| !has_match) {
+            return Err(error);
         }
         match (join.kind, has_match) {
             (JoinKind::Semi, true) | (JoinKind::Anti, false) => {}

@@ -306,6 +306,12 @@ impl<'a> Lowering<'a> {
             plan_has_parameters: false,
             limit: None,
             read_filter: if item.as_table().is_some() { extract_filter(mfp).project([]) } else { Mfp::default() },
+            constant_predicates: mfp
+                .predicates
+                .iter()
+                .filter(|predicate| reads_only(predicate, &(0..0)))
+                .cloned()
+                .collect(),
             output: 0,
         })
     }

@@ -15,6 +15,7 @@ use super::statement::to_result_columns;
 use super::table::check_columns;
 use crate::BindContext;
 use crate::ast::{Alias, CreateView, ObjectName, ViewOptions};
+use crate::logical::gate::gate_maintained_subqueries;
 use crate::optimizer::optimize;
 
 impl Binder<'_> {
@@ -87,7 +88,10 @@ impl Binder<'_> {
             rename_columns(&mut bound.columns, &alias)?;
             let environment =
                 Some(ViewEnvironment { time_zone: environment.time_zone, inputs: binder.list_view_inputs()? });
-            let view = View { environment, ..binder.finish_view(bound, definition.is_materialized)? };
+            let mut view = View { environment, ..binder.finish_view(bound, definition.is_materialized)? };
+            if definition.is_materialized {
+                view.plan = gate_maintained_subqueries(view.plan);
+            }
             Ok((view, std::mem::take(&mut binder.dependencies)))
         })
     }

@@ -321,7 +321,7 @@ impl Lowering {
         let mut joined = left.join(kind, right, shared, on)?;
         if needs_gate && kind == JoinKind::Left {
             let ids = [self.allocate_local_id(), self.allocate_local_id()];
-            super::gate::add_gate(&mut joined.plan, ids, ScalarExpr::can_reject_row);
+            super::gate::add_gate(&mut joined.plan, ids, ScalarExpr::can_reject_row, None);
         }
         Ok(joined)
     }

@@ -47,12 +47,7 @@ pub(super) fn find_correlated_inputs(plan: &RelationExpr) -> HashSet<LocalId> {
     let mut ids = HashSet::new();
     plan.visit(&mut |operator| {
         if let RelationExpr::Let { id, body, .. } = operator
-            && let RelationExpr::Let { id: domain_id, value: domain, body: join } = &**body
-            && let RelationExpr::BinaryJoin { kind, left, right, keys, .. } = &**join
-            && matches!(**domain, RelationExpr::Distinct { .. })
-            && matches!(**left, RelationExpr::LocalGet { id: left_id, .. } if left_id == *id)
-            && *kind != JoinKind::Full
-            && (keys.first().is_some_and(|key| key.nulls_equal) || is_gate(*domain_id, right))
+            && is_correlated_input(*id, body)
         {
             ids.insert(*id);
         }
@@ -60,12 +55,37 @@ pub(super) fn find_correlated_inputs(plan: &RelationExpr) -> HashSet<LocalId> {
     ids
 }
 
+/// Returns whether the binding `id` with `body` is one of [`find_correlated_inputs`].
+pub(crate) fn is_correlated_input(id: LocalId, body: &RelationExpr) -> bool {
+    find_domain_join(id, body).is_some()
+}
+
+/// Returns the join of the binding `id` with an input that is computed for the domain that `body` binds.
+fn find_domain_join(id: LocalId, body: &RelationExpr) -> Option<&RelationExpr> {
+    let RelationExpr::Let { id: domain_id, value: domain, body } = body else { return None };
+    let (left, join) = match &**body {
+        RelationExpr::BinaryJoin { left, .. } => (left, &**body),
+        // A further gate binds the left input a second time.
+        RelationExpr::Let { id: inner_id, value, body } => (value, find_domain_join(*inner_id, body)?),
+        _ => return None,
+    };
+    let RelationExpr::BinaryJoin { kind, right, keys, .. } = join else { return None };
+    let is_domain_join = matches!(**domain, RelationExpr::Distinct { .. })
+        && matches!(**left, RelationExpr::LocalGet { id: left_id, .. } if left_id == id)
+        && *kind != JoinKind::Full
+        && (keys.first().is_some_and(|key| key.nulls_equal) || is_gate(*domain_id, right));
+    is_domain_join.then_some(join)
+}
+
 /// Removes the bindings that are unused, used once, or, unless `kept`, no more expensive than a reference.
 ///
-/// A value that is higher than [`MAX_PLAN_DEPTH`] stays, because the heights in a chain of bindings add up.
-pub(super) fn inline_bindings(plan: &mut RelationExpr, kept: &HashSet<LocalId>) {
+/// A value that is higher than [`MAX_PLAN_DEPTH`] stays, because the heights in a chain of bindings add up. So does
+/// each of `gates` that is used.
+pub(super) fn inline_bindings(plan: &mut RelationExpr, kept: &HashSet<LocalId>, gates: &HashSet<LocalId>) {
     let mut reference_counts = HashMap::new();
     count_references(plan, &mut reference_counts);
+    // A gate is never trivial, so it stays if it counts as shared.
+    reference_counts.iter_mut().filter(|(id, _)| gates.contains(id)).for_each(|(_, count)| *count *= 2);
     if !reference_counts.is_empty() {
         inline_in_scope(plan, &reference_counts, kept, &mut HashMap::new());
     }

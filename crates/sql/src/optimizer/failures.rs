@@ -2,6 +2,8 @@
 //!
 //! The analysis is conservative, with one assumption: no group has 2^32 rows or more.
 
+use std::collections::HashMap;
+
 use tidemark_catalog::Catalog;
 use tidemark_expr::{AggregateExpr, AggregateKind, RelationExpr, ScalarExpr, TableFunction, WindowExpr};
 use tidemark_repr::ScalarType;
@@ -62,9 +64,16 @@ fn find_stored_type(plan: &RelationExpr, column: usize, catalog: &Catalog) -> Op
 }
 
 /// Returns whether every value of `column`, NULL included, is a copy from one column of a collection.
-pub fn copies_stored_column(plan: &RelationExpr, column: usize) -> bool {
-    match trace_column(plan, column) {
-        Some(origin) => !origin.is_padded && copies_stored_column(origin.input, origin.column),
-        None => matches!(plan, RelationExpr::Get { .. }),
+pub fn copies_stored_column(mut plan: &RelationExpr, mut column: usize) -> bool {
+    let mut bindings = HashMap::new();
+    loop {
+        if let RelationExpr::Let { id, value, .. } = plan {
+            bindings.insert(*id, &**value);
+        }
+        (plan, column) = match (plan, trace_column(plan, column)) {
+            (_, Some(origin)) if !origin.is_padded => (origin.input, origin.column),
+            (RelationExpr::LocalGet { id, .. }, _) if let Some(value) = bindings.remove(id) => (value, column),
+            _ => return matches!(plan, RelationExpr::Get { .. }),
+        };
     }
 }

@@ -10,8 +10,8 @@ use tidemark_expr::{Comparison, Function, JoinKey, JoinKind, RelationExpr, Scala
 use super::join_order::JoinGraph;
 use super::predicates::Pushdown;
 use super::scalar::{
-    Constraint, as_join_equality, is_temporal, normalize_conjuncts, propagates_null, reads_only, rejects_null,
-    remap_columns,
+    Constraint, as_join_equality, is_constant, is_temporal, normalize_conjuncts, propagates_null, reads_only,
+    rejects_null, remap_columns,
 };
 
 /// The leaves of a tree of inner joins, and its predicates over their concatenated columns.
@@ -118,6 +118,7 @@ impl Pushdown<'_> {
                 None => graph.add_predicate(predicate),
             }
         }
+        self.copy_constant_guards(&mut local_predicates);
         for (subject, constraint) in local_predicates.iter().flatten().filter_map(Constraint::from_predicate) {
             graph.add_facts(subject, vec![constraint]);
         }
@@ -136,6 +137,17 @@ impl Pushdown<'_> {
             self.collect_facts(input, range, &mut graph);
         }
         graph.build_tree(inputs, &self.analyzer).filter(deferred).project(positions)
+    }
+
+    /// Gives every input the predicates without columns, which the first one has, so that `$1 <> 0` guards `a / $1 > 0`.
+    fn copy_constant_guards(&self, local_predicates: &mut [Vec<ScalarExpr>]) {
+        let can_fail = local_predicates.iter().flatten().any(ScalarExpr::can_fail);
+        let Some((first, others)) = local_predicates.split_first_mut().filter(|_| can_fail) else { return };
+        for guard in first.iter().filter(|predicate| is_constant(predicate)) {
+            for predicates in &mut *others {
+                predicates.extend(self.budget.charge_expressions([guard]).map(|()| guard.clone()));
+            }
+        }
     }
 
     /// Turns `a IS NOT DISTINCT FROM b` into `a = b` if one side is never NULL, so that it joins a class.

@@ -11,6 +11,7 @@ mod aggregates;
 mod barrier;
 mod bindings;
 mod failures;
+mod gates;
 mod growth;
 mod join_order;
 mod joins;
@@ -25,6 +26,7 @@ mod stages;
 use tidemark_catalog::Catalog;
 use tidemark_expr::{RelationExpr, ScalarExpr};
 
+pub(crate) use bindings::is_correlated_input;
 pub use failures::can_operator_fail;
 pub use failures::{can_plan_fail, copies_stored_column};
 pub use joins::swap_key;
@@ -41,19 +43,24 @@ pub fn find_unique_key(plan: &RelationExpr, catalog: &Catalog) -> Option<Vec<usi
 ///
 /// `plan` must come from the binder, with at most further operators above it. It must not be optimized already.
 pub fn optimize(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
-    run_passes(plan, catalog, |pushdown, plan| pushdown.push_predicates(plan, Vec::new()))
+    run_passes(plan, catalog, false, |pushdown, plan| pushdown.push_predicates(plan, Vec::new()))
+}
+
+/// Like [`optimize`], for a plan that is maintained. Its gates store only the rows that fail.
+pub fn optimize_dataflow(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    run_passes(plan, catalog, true, |pushdown, plan| pushdown.push_predicates(plan, Vec::new()))
 }
 
 /// Optimizes the rows of a view's `definition` that pass `comparisons` of its columns with constants. They are exactly
 /// rows of the whole view, and raise no error that it lacks.
 pub fn optimize_subset(definition: RelationExpr, comparisons: Vec<ScalarExpr>, catalog: &Catalog) -> RelationExpr {
-    run_passes(definition, catalog, |pushdown, plan| pushdown.push_comparisons(plan, comparisons))
+    run_passes(definition, catalog, false, |pushdown, plan| pushdown.push_comparisons(plan, comparisons))
 }
 
 /// Like [`optimize`], but keeps each `Barrier` below the comparisons with `mz_now()` that were above it. The input of such
 /// a comparison then has no hidden row.
 pub fn optimize_with_barriers(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
-    run_passes(plan, catalog, |pushdown, plan| {
+    run_passes(plan, catalog, false, |pushdown, plan| {
         pushdown.keeps_barriers = true;
         pushdown.push_predicates(plan, Vec::new())
     })
@@ -62,18 +69,23 @@ pub fn optimize_with_barriers(plan: RelationExpr, catalog: &Catalog) -> Relation
 fn run_passes(
     mut plan: RelationExpr,
     catalog: &Catalog,
+    narrows_gates: bool,
     push: impl FnOnce(&mut predicates::Pushdown<'_>, RelationExpr) -> RelationExpr,
 ) -> RelationExpr {
     bindings::rename_bindings(&mut plan);
     let correlated_inputs = bindings::find_correlated_inputs(&plan);
-    bindings::inline_bindings(&mut plan, &correlated_inputs);
+    let gates = if narrows_gates { gates::find_gates(&plan) } else { Default::default() };
+    bindings::inline_bindings(&mut plan, &correlated_inputs, &gates);
     plan.visit_mut(&mut simplify::fold_scalars);
     plan.visit_mut(&mut aggregates::align_collecting_aggregates);
     plan.visit_mut(&mut maps::postpone_partial_maps);
     let plan = push(&mut predicates::Pushdown::new(catalog, &correlated_inputs), plan);
     let mut plan = projections::prune_columns(plan);
     plan.visit_mut(&mut simplify::simplify_operator);
-    bindings::inline_bindings(&mut plan, &correlated_inputs);
+    if !gates.is_empty() {
+        gates::narrow_gates(&mut plan, &gates);
+    }
+    bindings::inline_bindings(&mut plan, &correlated_inputs, &gates);
     plan.visit_mut(&mut simplify::simplify_operator);
     plan
 }

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod gated_views;
 mod template_comparison;
 
 use std::path::Path;
@@ -50,6 +51,11 @@ async fn insert_follows_the_order_of_its_query() {
 #[tokio::test]
 async fn subqueries_raise_no_error_for_rows_that_skip_them() {
     compare_script("guards.sql").await;
+}
+
+#[tokio::test]
+async fn views_raise_no_error_in_subqueries_that_no_row_needs() {
+    compare_script("unneeded_subqueries.sql").await;
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ use tidemark_expr::{LocalId, RelationExpr, RouteId, ScalarExpr};
 use tidemark_repr::{CollectionId, planted};
 
 use super::growth::{CopyBudget, measure_plan_height};
-use super::{can_operator_fail, optimize};
+use super::{can_operator_fail, optimize_dataflow};
 use crate::limits::MAX_PLAN_DEPTH;
 
 /// Each exchange costs every cut a hop, and a message for each pair of partitions. A plan with more is not split.
@@ -100,7 +100,7 @@ struct Planner<'a> {
 
 /// Returns the stages of the materialized view `item`, or `None` if it must stay on one worker.
 pub fn plan_stages(catalog: &Catalog, item: &Item, hot_keys: &HotKeys) -> Option<PhysicalPlan> {
-    let plan = optimize(item.as_materialized_view()?.plan.clone(), catalog);
+    let plan = optimize_dataflow(item.as_materialized_view()?.plan.clone(), catalog);
     let is_partitioned = |id| catalog.get_item(id).is_some_and(|input| input.get_partition_count() > 1);
     let mut planner = Planner {
         catalog,

@@ -1,0 +1,58 @@
+//! The errors of subqueries in partitioned and temporal views, and after a transaction's own writes.
+
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, format_rows, query_rows};
+
+const SETUP: &str = "CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2;
+    CREATE TABLE crates (id int PRIMARY KEY, trip int, pieces int) PARTITION BY HASH (id) PARTITIONS 2;
+    INSERT INTO crates VALUES (1, 5, 0), (2, 5, 12)";
+/// Each query, and whether it needs the crate without pieces while the other crate exists.
+const QUERIES: [(&str, bool); 4] = [
+    ("SELECT id FROM trips WHERE id IN (SELECT 60 / pieces FROM crates)", true),
+    ("SELECT id FROM trips WHERE id = (SELECT max(60 / pieces) FROM crates)", true),
+    ("SELECT id FROM trips WHERE id IN (SELECT trip FROM crates WHERE mz_now() > 60 / pieces)", true),
+    ("SELECT id FROM trips t WHERE EXISTS (SELECT FROM crates WHERE trip = t.id AND 60 / pieces > 1)", false),
+];
+
+/// Returns the rows or the SQLSTATE of each view.
+async fn read_views(client: &Client, is_in_transaction: bool) -> Vec<String> {
+    let mut results = Vec::new();
+    for index in 0..QUERIES.len() {
+        results.push(match client.simple_query(&format!("TABLE gated_{index}")).await {
+            Ok(messages) => format_rows(&messages).concat(),
+            Err(error) => error.code().unwrap().code().to_owned(),
+        });
+        if is_in_transaction {
+            query_rows(client, "ROLLBACK TO after_write").await;
+        }
+    }
+    results
+}
+
+#[tokio::test]
+async fn a_subquery_has_the_same_errors_before_and_after_a_commit() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    for partition_count in [1, 3] {
+        query_rows(&client, SETUP).await;
+        for (index, (query, _)) in QUERIES.iter().enumerate() {
+            let sql =
+                format!("CREATE MATERIALIZED VIEW gated_{index} WITH (PARTITIONS = {partition_count}) AS {query}");
+            query_rows(&client, &sql).await;
+        }
+        for (write, expected) in [
+            ("INSERT INTO trips VALUES (5)", QUERIES.map(|(_, is_needed)| if is_needed { "22012" } else { "5" })),
+            ("DELETE FROM crates WHERE id = 2", ["22012"; 4]),
+            ("DELETE FROM trips", [""; 4]),
+            ("INSERT INTO crates VALUES (3, 5, 0)", [""; 4]),
+            ("UPDATE crates SET pieces = 12; INSERT INTO trips VALUES (5), (6)", ["5"; 4]),
+        ] {
+            query_rows(&client, &format!("BEGIN; {write}; SAVEPOINT after_write")).await;
+            assert_eq!(read_views(&client, true).await, expected, "before the commit of {write}");
+            query_rows(&client, "COMMIT").await;
+            assert_eq!(read_views(&client, false).await, expected, "{partition_count} partitions after {write}");
+        }
+        query_rows(&client, "DROP TABLE trips, crates CASCADE").await;
+    }
+}
