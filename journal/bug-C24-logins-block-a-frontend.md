@@ -1,12 +1,21 @@
 # C24: failed web logins and silent sockets block a frontend
 
-**Open. Found by** the independent tester of guards.
+**Found by** the independent tester of guards.
 
 **How it shows.** Failed web logins stall the frontend's sessions. Sockets that send nothing block logins and `/readyz`.
 
-**Cause,** by reading. The web page hashes passwords on a network thread. Both listeners count a socket against their limit before it has
+**Cause.** The web page hashes passwords on a network thread. Both listeners count a socket against their limit before it has
 sent a byte.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** Web logins hash on blocking threads, one at a time. Verifiers with more than the server's 4,096 iterations have a queue of their own, so
+a role cannot slow the logins of others. Refusing such verifiers would break roles that are copied from PostgreSQL.
 
-**Test.** An expected failure in `tests/known_issues`: `web_login_blocks_frontend.py`, `silent_sockets_block_logins.py`.
+A listener that waits for a permit evicts overdue connections. For SQL the grace period applies to each wait for the client, not to the whole
+handshake: in a reconnect storm, or without coordinators, handshakes are slow because of the server, and closing them would only add work. The
+HTTP port closes any connection of 0.5 s, so that queued logins cannot fill it either.
+
+**Cost.** Below the limits, none. At the HTTP limit, a request that takes over 0.5 s can be cut off. A peer that opens thousands of connections per
+second still delays others.
+
+**Tests.** `expensive_web_logins_block_neither_sessions_nor_other_roles`, `silent_sockets_are_evicted_for_a_login`,
+`incomplete_requests_are_evicted_for_a_readiness_probe`.

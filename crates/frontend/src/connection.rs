@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tidemark_protocol::sessions::Signal;
 use tidemark_repr::work::{self, Interrupt};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
@@ -26,6 +27,9 @@ const OUTPUT_BYTE_WORK: u64 = 4;
 /// A statement keeps waiting this long after its client closes the stream, because a client may
 /// close right after it has sent a write.
 const DISCONNECT_DELAY: Duration = Duration::from_secs(1);
+/// How often a statement that waits with a full input buffer asks the kernel for a hang-up, which wakes no task.
+const HANG_UP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const STATEMENT_TIMEOUT_MESSAGE: &str = "canceling statement due to statement timeout";
 
 /// The connection of an authenticated client.
 pub struct Connection {
@@ -42,6 +46,8 @@ pub struct Connection {
     deadline: Option<Instant>,
     /// The end of the statement's time, once it has found the stream closed. It spans all its waits and attempts.
     disconnect_deadline: Option<Instant>,
+    /// The earliest time of the next check for a hang-up. It spans waits, because each can be shorter than the interval.
+    next_hang_up_check: Instant,
     /// Whether the last error ends the session.
     is_fatal: bool,
     /// Whether a send was abandoned, possibly in the middle of a message.
@@ -62,6 +68,7 @@ impl Connection {
             statement_timeout: None,
             deadline: None,
             disconnect_deadline: None,
+            next_hang_up_check: Instant::now(),
             is_fatal: false,
             is_desynchronized: false,
             is_on_session_thread: false,
@@ -134,6 +141,11 @@ impl Connection {
         let result =
             wait_for_client(&self.registration, self.idle_timeout, self.is_drainable, self.socket.peek_sync()).await;
         result.inspect_err(|_| self.is_fatal = true)
+    }
+
+    /// Returns the result of [`Self::is_sync_next`] if that needs no wait.
+    pub fn try_is_sync_next(&mut self) -> SqlResult<Option<bool>> {
+        self.socket.peek_sync().now_or_never().transpose().inspect_err(|_| self.is_fatal = true)
     }
 
     /// Sends the pending output.
@@ -215,6 +227,7 @@ impl Connection {
         let mut future = pin!(future);
         let mut statement_timer = pin!(self.deadline.map(sleep_until));
         let mut disconnect_timer = pin!(None);
+        let mut hang_up_timer = pin!(None);
         poll_fn(|context| {
             let poll = self.run_interruptibly(|| future.as_mut().poll(context));
             let poll = poll.inspect_err(|error| self.is_fatal |= error.state == SqlState::ADMIN_SHUTDOWN)?;
@@ -226,7 +239,7 @@ impl Connection {
             if has_elapsed(statement_timer.as_mut(), context) {
                 return Poll::Ready(Err(build_timeout_error()));
             }
-            if disconnect_timer.is_none() && self.socket.poll_closed(context).is_ready() {
+            if disconnect_timer.is_none() && self.poll_disconnect(hang_up_timer.as_mut(), context).is_ready() {
                 let deadline = self.disconnect_deadline.get_or_insert(Instant::now() + DISCONNECT_DELAY);
                 disconnect_timer.set(Some(sleep_until(*deadline)));
             }
@@ -236,6 +249,25 @@ impl Connection {
             Poll::Pending
         })
         .await
+    }
+
+    /// Is ready once the client has closed the stream. While the input buffer is full, `timer` schedules the checks.
+    fn poll_disconnect(&mut self, mut timer: Pin<&mut Option<Sleep>>, context: &mut Context<'_>) -> Poll<()> {
+        let poll = self.socket.poll_closed(context);
+        if poll.is_ready() || !self.socket.is_input_full() {
+            return poll;
+        }
+        if timer.is_none() {
+            timer.set(Some(sleep_until(self.next_hang_up_check)));
+        }
+        while has_elapsed(timer.as_mut(), context) {
+            if self.socket.has_hung_up() {
+                return Poll::Ready(());
+            }
+            self.next_hang_up_check = Instant::now() + HANG_UP_CHECK_INTERVAL;
+            timer.set(Some(sleep_until(self.next_hang_up_check)));
+        }
+        Poll::Pending
     }
 }
 
@@ -301,5 +333,10 @@ fn check_termination(handle: &SessionHandle, is_drainable: bool) -> SqlResult<()
 }
 
 fn build_timeout_error() -> SqlError {
-    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")
+    SqlError::new(SqlState::QUERY_CANCELED, STATEMENT_TIMEOUT_MESSAGE)
+}
+
+/// Returns whether `statement_timeout` has caused `error`. A cancel request has the same SQLSTATE.
+pub fn is_statement_timeout(error: &SqlError) -> bool {
+    error.state == SqlState::QUERY_CANCELED && error.message.starts_with(STATEMENT_TIMEOUT_MESSAGE)
 }

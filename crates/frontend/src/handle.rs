@@ -26,11 +26,15 @@ impl FrontendHandle {
         self.frontend.security.find_verifier(&metadata.catalog, user).is_some()
     }
 
-    /// Returns the role `user` if it may log in and has `password`. Hashing takes about a millisecond of CPU time.
-    pub fn verify_password(&self, user: &str, password: &str) -> Option<RoleIdentity> {
-        let catalog = &self.frontend.node.control.get_metadata().catalog;
-        let verifier = self.frontend.security.find_verifier(catalog, user)?;
-        let is_accepted = verifier.accepts_password(password) && catalog.get_role(user)?.can_login;
+    /// Returns the role `user` if it may log in and has `password`.
+    pub async fn verify_password(&self, user: &str, password: &str) -> Option<RoleIdentity> {
+        let (security, control) = (&self.frontend.security, &self.frontend.node.control);
+        let verifier = security.find_verifier(&control.get_metadata().catalog, user)?;
+        let is_match = security.check_password(verifier.clone(), password.to_owned()).await;
+        // The role can change while the request waits for its turn.
+        let catalog = &control.get_metadata().catalog;
+        let is_accepted =
+            is_match && security.find_verifier(catalog, user)? == verifier && catalog.get_role(user)?.can_login;
         catalog.identify_role(user).filter(|_| is_accepted)
     }
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
@@ -23,6 +24,10 @@ use crate::threads::SessionThread;
 const RESERVED_CONNECTION_COUNT: usize = 8;
 /// The prefix of protocol extensions among the startup parameters.
 const EXTENSION_PREFIX: &str = "_pq_.";
+/// A listener at its limit closes a connection whose first message takes longer. Clients send it as soon as they connect.
+const FIRST_MESSAGE_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// The same for each later step, for which a busy client may first have to hash the passwords of a whole pool.
+const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 /// Performs the handshake. Returns `None` after a cancel request or a refusal.
 pub async fn open_session(
@@ -72,21 +77,34 @@ async fn negotiate_encryption(
     frontend: &Frontend,
     mut socket: Socket,
 ) -> SqlResult<(Socket, bool, SqlResult<StartupRequest>)> {
-    let mut request = socket.read_startup().await;
+    let mut request = wait_for_client(frontend, FIRST_MESSAGE_GRACE_PERIOD, socket.read_startup()).await;
     for _ in 0..2 {
         match (&request, &frontend.security.tls_acceptor) {
             (Ok(StartupRequest::Tls), Some(acceptor)) => {
                 socket.send(b"S").await?;
-                let mut socket = socket.accept_tls(acceptor).await?;
-                let request = socket.read_startup().await;
+                let mut socket =
+                    wait_for_client(frontend, RESPONSE_GRACE_PERIOD, Box::pin(socket.accept_tls(acceptor))).await?;
+                let request = wait_for_client(frontend, RESPONSE_GRACE_PERIOD, socket.read_startup()).await;
                 return Ok((socket, true, request));
             }
             (Ok(StartupRequest::Tls | StartupRequest::Gss), _) => socket.send(b"N").await?,
             _ => break,
         }
-        request = socket.read_startup().await;
+        request = wait_for_client(frontend, RESPONSE_GRACE_PERIOD, socket.read_startup()).await;
     }
     Ok((socket, false, request))
+}
+
+/// Waits for the client's part of `step`. After `grace_period` it fails if the listener needs the connection's permit.
+async fn wait_for_client<T>(
+    frontend: &Frontend,
+    grace_period: Duration,
+    step: impl Future<Output = SqlResult<T>>,
+) -> SqlResult<T> {
+    frontend.eviction.run_evictable(grace_period, step).await.unwrap_or_else(|| {
+        let message = format!("the handshake stalled for {grace_period:?} while the listener was at its limit");
+        Err(SqlError::new(SqlState::CONNECTION_FAILURE, message))
+    })
 }
 
 struct Handshake<'a> {
@@ -160,7 +178,7 @@ impl Handshake<'_> {
         self.output.write_authentication(step, payload);
         self.socket.send(self.output.as_bytes()).await?;
         self.output.clear();
-        let frame = self.socket.read_frame().await?;
+        let frame = wait_for_client(self.frontend, RESPONSE_GRACE_PERIOD, self.socket.read_frame()).await?;
         match frame.tag {
             b'p' => Ok(frame.body),
             tag => Err(build_violation(format!("expected a SASL response, got message type {tag}"))),

@@ -13,6 +13,7 @@ mod config;
 mod connection;
 mod copy;
 mod descriptors;
+mod eviction;
 mod handle;
 mod handshake;
 mod introspection;
@@ -29,6 +30,7 @@ mod template;
 mod threads;
 
 pub use config::Config;
+pub use eviction::Eviction;
 pub use handle::FrontendHandle;
 pub use security::tls::load_acceptor;
 pub use server::start;

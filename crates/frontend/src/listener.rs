@@ -74,8 +74,8 @@ pub async fn accept_clients(
     let socket_permits = Arc::new(Semaphore::new(max_socket_count.min(Semaphore::MAX_PERMITS)));
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     let fast_permits = Arc::new(Semaphore::new(MAX_FAST_HANDSHAKE_COUNT));
-    while let Ok(socket_permit) = socket_permits.clone().acquire_owned().await
-        && let Ok(permit) = handshake_permits.clone().acquire_owned().await
+    while let Ok(socket_permit) = frontend.eviction.acquire_permit(&socket_permits).await
+        && let Ok(permit) = frontend.eviction.acquire_permit(&handshake_permits).await
         && let Ok(fast_permit) = fast_permits.clone().acquire_owned().await
     {
         let (stream, peer) = match listener.accept().await {

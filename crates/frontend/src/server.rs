@@ -22,7 +22,7 @@ use crate::security::Security;
 use crate::statement_cache::StatementCache;
 use crate::subscribe::EncodingCache;
 use crate::threads::{Destination, OwnedRuntime, SessionThread};
-use crate::{Config, FrontendHandle};
+use crate::{Config, Eviction, FrontendHandle};
 
 /// A worker gathers the changes for subscribers for at most this long.
 const SUBSCRIPTION_WRITE_DELAY: Duration = Duration::from_millis(4);
@@ -37,6 +37,8 @@ pub struct Frontend {
     pub cache: PartitionCache,
     _read_runtime: OwnedRuntime,
     pub security: Security,
+    /// Ends stalled handshakes when the SQL listener is at its limit.
+    pub eviction: Eviction,
     pub sessions: Arc<SessionRegistry>,
     pub statements: StatementCache,
     pub encodings: EncodingCache,
@@ -83,6 +85,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         foreground: Destination::new_pool(Priority::Foreground),
         background: Destination::new_pool(Priority::Background),
         security,
+        eviction: Eviction::default(),
         sessions: SessionRegistry::start(&node),
         statements: StatementCache::default(),
         encodings: EncodingCache::default(),

@@ -1,7 +1,7 @@
 //! A client's byte stream, split into frames.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -32,6 +32,23 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {
 
     /// Applies [`set_tcp_user_timeout`] to the socket below any encryption.
     fn set_user_timeout(&self, timeout: Option<Duration>) -> io::Result<()>;
+
+    /// Returns whether the kernel knows that the client has closed or reset the stream, even behind unread input.
+    fn has_hung_up(&self) -> bool;
+}
+
+#[cfg(target_os = "linux")]
+fn has_peer_hung_up(socket: BorrowedFd<'_>) -> bool {
+    let mut request =
+        libc::pollfd { fd: std::os::fd::AsRawFd::as_raw_fd(&socket), events: libc::POLLRDHUP, revents: 0 };
+    // SAFETY: `request` is one valid entry. Besides its events, `poll` reports only hang-ups and errors of the socket.
+    unsafe { libc::poll(&mut request, 1, 0) > 0 }
+}
+
+/// Only Linux reports a hang-up behind unread input.
+#[cfg(not(target_os = "linux"))]
+fn has_peer_hung_up(_socket: BorrowedFd<'_>) -> bool {
+    false
 }
 
 /// Makes the kernel close `socket` once sent data has been pending for `timeout`. Only Linux supports this.
@@ -50,6 +67,10 @@ impl Stream for TcpStream {
     fn set_user_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
         self.get_descriptor().map_or(Ok(()), |descriptor| set_tcp_user_timeout(&descriptor, timeout))
     }
+
+    fn has_hung_up(&self) -> bool {
+        self.get_descriptor().is_some_and(has_peer_hung_up)
+    }
 }
 
 impl Stream for TlsStream<Box<dyn Stream>> {
@@ -59,6 +80,10 @@ impl Stream for TlsStream<Box<dyn Stream>> {
 
     fn set_user_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
         self.get_ref().0.set_user_timeout(timeout)
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.get_ref().0.has_hung_up()
     }
 }
 
@@ -162,16 +187,26 @@ impl Socket {
                 _ => false,
             };
             // The size bounds the input that is buffered and scanned for one statement.
-            if !is_undecided || has_flush || self.input.len() >= INPUT_BUFFER_BYTES {
+            if !is_undecided || has_flush || self.is_input_full() {
                 return Ok(false);
             }
             self.receive(0).await?;
         }
     }
 
+    /// Returns whether [`Self::poll_closed`] has stopped reading. Only [`Self::has_hung_up`] then detects a disconnect.
+    pub fn is_input_full(&self) -> bool {
+        self.input.len() >= INPUT_BUFFER_BYTES
+    }
+
+    /// Applies [`Stream::has_hung_up`] to the stream.
+    pub fn has_hung_up(&self) -> bool {
+        self.stream.has_hung_up()
+    }
+
     /// Buffers input until the client closes the stream. Stays pending once the buffer is full.
     pub fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        while self.input.len() < INPUT_BUFFER_BYTES {
+        while !self.is_input_full() {
             let receive = std::pin::pin!(self.receive(0));
             if std::task::ready!(receive.poll(context)).is_err() {
                 return Poll::Ready(());
@@ -277,6 +312,10 @@ mod tests {
 
         fn set_user_timeout(&self, _timeout: Option<Duration>) -> io::Result<()> {
             Err(io::ErrorKind::Unsupported.into())
+        }
+
+        fn has_hung_up(&self) -> bool {
+            false
         }
     }
 

@@ -10,11 +10,14 @@ mod saslprep;
 pub mod scram;
 pub mod tls;
 
+use std::sync::Arc;
+
 use anyhow::{Context, ensure};
 use scram::Verifier;
 use tidemark_catalog::{Catalog, CatalogOp, DEFAULT_ROLE};
 use tidemark_repr::{SqlError, SqlResult};
 use tidemark_runtime::DeploymentIdentity;
+use tokio::sync::Mutex;
 use tokio_rustls::TlsAcceptor;
 
 use crate::Config;
@@ -29,6 +32,8 @@ pub struct Security {
     superuser_verifier: Option<Verifier>,
     /// Like the salt of a real role, that of a decoy must be the same on every frontend and after a restart.
     decoy_secret: [u8; 8],
+    /// Clear-text passwords are hashed one at a time. Expensive verifiers use the second lock, so they delay no other role.
+    hashing_locks: [Arc<Mutex<()>>; 2],
 }
 
 impl Security {
@@ -49,7 +54,25 @@ impl Security {
             "--sql-listen {address} is not a loopback address, so it requires --sql-tls-certificate, \
              --sql-tls-key and --superuser-password-file"
         );
-        Ok(Self { tls_acceptor, requires_tls, superuser_verifier, decoy_secret: deployment.0.to_be_bytes() })
+        Ok(Self {
+            tls_acceptor,
+            requires_tls,
+            superuser_verifier,
+            decoy_secret: deployment.0.to_be_bytes(),
+            hashing_locks: Default::default(),
+        })
+    }
+
+    /// Returns whether `verifier` accepts the clear-text `password`. It hashes on a thread that serves no connection.
+    pub async fn check_password(&self, verifier: Verifier, password: String) -> bool {
+        let guard = self.hashing_locks[usize::from(verifier.is_expensive())].clone().lock_owned().await;
+        let hashing = tidemark_runtime::task::spawn_blocking(move || {
+            // The hashing continues if its caller disconnects.
+            let _guard = guard;
+            verifier.accepts_password(&password)
+        });
+        // The task is cancelled only when the runtime stops.
+        hashing.await.unwrap_or(false)
     }
 
     /// Returns the verifier that `user` must satisfy, or `None` if it needs no password.

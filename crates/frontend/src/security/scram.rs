@@ -62,6 +62,11 @@ impl Verifier {
         })
     }
 
+    /// Returns whether [`Self::accepts_password`] takes longer than for a verifier that the server has derived.
+    pub fn is_expensive(&self) -> bool {
+        self.iteration_count > ITERATION_COUNT
+    }
+
     /// Returns whether the verifier was derived from `password`.
     pub fn accepts_password(&self, password: &str) -> bool {
         Self::derive(password, &self.salt, self.iteration_count).stored_key.ct_eq(&self.stored_key).into()

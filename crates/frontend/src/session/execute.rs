@@ -33,7 +33,15 @@ impl Session {
         match position {
             Position::InsideQuery => Ok(false),
             Position::EndOfQuery | Position::WholeQuery => Ok(true),
-            Position::Extended => self.connection.is_sync_next().await,
+            Position::Extended => {
+                if let Some(is_sync_next) = self.connection.try_is_sync_next()? {
+                    return Ok(is_sync_next);
+                }
+                // The client can stall for any time, and its next input outdates the answer anyway.
+                self.timeline.discard_oracle_answer();
+                self.update_idle_timeout();
+                self.connection.is_sync_next().await
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod context;
 mod ddl;
 mod execute;
 mod extended;
+mod leading_reads;
 mod look_ahead;
 mod lost_snapshot;
 mod modes;

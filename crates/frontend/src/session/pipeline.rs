@@ -4,17 +4,21 @@
 //! Any message whose effect could be observed runs the recorded queries first. They read one
 //! snapshot and change nothing, so their order is irrelevant. After the first one that fails, all
 //! later output is discarded, so the client receives exactly the messages of serial execution.
+//!
+//! Each query has its own timeout and memory. If a batch exceeds either, its queries run again one at a time.
 
 use std::sync::Arc;
 
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{Row, SqlError, SqlResult};
+use tidemark_repr::{Row, SqlError, SqlResult, SqlState};
 use tokio::time::Instant;
 
 use super::Session;
+use super::leading_reads::has_lagging_input;
 use super::portal::{Portal, PortalState};
 use super::prepare::Prepared;
 use super::query::{QueryRequest, ReadScope};
+use crate::connection::is_statement_timeout;
 use crate::protocol::{CommandTag, Formats, RowEncoding};
 use crate::statement::Compiled;
 
@@ -32,6 +36,16 @@ pub struct PendingRead {
     output_offset: usize,
     /// The unnamed statement at that point. If the query fails, a later `Parse` must not have replaced it.
     unnamed_statement: Option<Arc<Prepared>>,
+}
+
+/// The outcome of queries that ran concurrently.
+struct BatchResults {
+    /// The results in order, up to the first error.
+    results: Vec<SqlResult<Vec<Row>>>,
+    /// The error of the query after those that ran, if it has no plan for `catalog`.
+    planning_error: Option<SqlError>,
+    catalog: Arc<tidemark_catalog::Catalog>,
+    _memory: MemoryReservation,
 }
 
 impl PendingRead {
@@ -88,14 +102,43 @@ impl Session {
 
     /// Runs `reads`, and counts in `sent_count` those whose results it has written.
     async fn run_reads(&mut self, reads: &mut [PendingRead], is_final: bool, sent_count: &mut usize) -> SqlResult<()> {
-        let start = Instant::now();
-        self.mark_active(&reads[0].prepared.compiled);
         let base_offset = reads[0].output_offset;
         let later_output = self.connection.output.split_off(base_offset);
+        let mut batch_size = reads.len();
+        while *sent_count < reads.len() {
+            let end = *sent_count + batch_size;
+            let is_final = is_final && end == reads.len();
+            self.connection.restart_timeout(self.settings.statement_timeout);
+            let Some(batch) = self.run_batch(&mut reads[*sent_count..end], is_final).await? else {
+                if let Some(snapshot) = &mut self.transaction.snapshot {
+                    // The range holds to which the batch may have narrowed this hold are no longer renewed.
+                    snapshot.hold = self.frontend.reads.hold_snapshot(snapshot.timestamp);
+                }
+                batch_size = 1;
+                continue;
+            };
+            for result in batch.results {
+                let read = &reads[*sent_count];
+                let rows = result.map_err(|error| self.redact_error(error, read.get_plan(), &batch.catalog))?;
+                self.send_result(read, rows).await?;
+                *sent_count += 1;
+                let end = reads.get(*sent_count).map_or(later_output.len(), |next| next.output_offset - base_offset);
+                self.connection.output.write_encoded(&later_output[read.output_offset - base_offset..end]);
+                self.connection.restart_timeout(self.settings.statement_timeout);
+            }
+            batch.planning_error.map_or(Ok(()), Err)?;
+        }
+        Ok(())
+    }
+
+    /// Runs `reads` concurrently. Returns `None` if they are several, and have exceeded a limit that each has for itself.
+    async fn run_batch(&mut self, reads: &mut [PendingRead], is_final: bool) -> SqlResult<Option<BatchResults>> {
+        let start = Instant::now();
+        self.mark_active(&reads[0].prepared.compiled);
         let scope = if is_final { ReadScope::FinalStatements } else { ReadScope::Transaction };
         self.send_prefetch(reads.iter().map(PendingRead::as_request), is_final);
         let mut retries = self.count_snapshot_retries();
-        let (results, failure, catalog) = loop {
+        let (results, failure, snapshot) = loop {
             let snapshot = self.select_read_snapshot(reads.iter().map(PendingRead::get_plan), is_final).await?;
             let failure = self.run_computation(|session| session.recompile_reads(reads, &snapshot.catalog)).await?;
             let valid_reads = &reads[..failure.as_ref().map_or(reads.len(), |(index, _)| *index)];
@@ -111,24 +154,26 @@ impl Session {
             let requests = valid_reads.iter().map(PendingRead::as_request);
             let results = self.run_queries(requests, &snapshot, &system_rows, scope).await;
             if !self.discard_lost_snapshot(&mut retries, results.iter().find_map(|result| result.as_ref().err())) {
-                break (results, failure, snapshot.catalog);
+                break (results, failure, snapshot);
             }
         };
         self.frontend.read_seconds.record(start.elapsed());
-        let _memory = MemoryReservation::reserve_rows(results.iter().flatten().flatten())?;
-
-        let mut copied_size = 0;
-        for (read, result) in reads.iter().zip(results) {
-            let end = read.output_offset - base_offset;
-            self.connection.output.write_encoded(&later_output[copied_size..end]);
-            copied_size = end;
-            let rows = result.map_err(|error| self.redact_error(error, read.get_plan(), &catalog))?;
-            self.send_result(read, rows).await?;
-            *sent_count += 1;
+        let is_shared = reads.len() > 1;
+        if is_shared && let Some(Err(error)) = results.last() {
+            let query = &reads[results.len() - 1].get_plan().as_select()?.query;
+            // A query whose own input still lags has waited for the whole timeout.
+            let is_shared_timeout =
+                is_statement_timeout(error) && !has_lagging_input(&self.frontend.node.control, query, &snapshot);
+            if is_shared_timeout || error.state == SqlState::OUT_OF_MEMORY {
+                return Ok(None);
+            }
         }
-        let end = failure.as_ref().map_or(later_output.len(), |(index, _)| reads[*index].output_offset - base_offset);
-        self.connection.output.write_encoded(&later_output[copied_size..end]);
-        failure.map_or(Ok(()), |(_, error)| Err(error))
+        let _memory = match MemoryReservation::reserve_rows(results.iter().flatten().flatten()) {
+            Err(_) if is_shared => return Ok(None),
+            memory => memory?,
+        };
+        let planning_error = failure.map(|(_, error)| error);
+        Ok(Some(BatchResults { results, planning_error, catalog: snapshot.catalog, _memory }))
     }
 
     /// Makes every plan valid for `catalog`. It stops at the first that fails, and returns its index and error.

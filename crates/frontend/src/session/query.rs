@@ -15,6 +15,7 @@ use tidemark_timeline::Isolation;
 use super::Session;
 use super::computation::try_polls;
 use super::context::{SessionContext, borrow_context};
+use super::leading_reads::LeadingResults;
 use super::parked_reads::narrow_holds;
 use super::portal::RowSource;
 use super::prepare::Prepared;
@@ -56,7 +57,7 @@ pub enum ReadScope {
 
 impl Session {
     /// Runs queries concurrently and returns their results in order, up to the first error.
-    /// An interruption is the error of the first.
+    /// An interruption is the error of the first query without a result.
     pub(super) async fn run_queries<'a>(
         &mut self,
         requests: impl Iterator<Item = QueryRequest<'a>>,
@@ -90,7 +91,9 @@ impl Session {
         let is_last_use = scope == ReadScope::FinalStatements && self.transaction.work.is_none();
         let inputs = queries.iter().flatten().flat_map(|(query, _)| query.get_collections()).copied();
         let holds = narrow_holds(&self.frontend, self.transaction.snapshot.as_mut(), &mut self.timeline, inputs);
+        let mut leading = LeadingResults::default();
         let execution = async {
+            let early_failure = leading.wait_for_failure(&self.frontend, work, &queries, snapshot, &context);
             let attempts = async {
                 loop {
                     let results = try_polls(pin!(work.execute_queries(&queries, &context, source))).await;
@@ -103,11 +106,13 @@ impl Session {
             tokio::select! {
                 biased;
                 results = attempts => results,
+                results = early_failure, if queries.len() > 1 => results,
                 never = holds, if is_last_use => match never {},
             }
         };
         let outcome = self.connection.wait_for(execution).await;
-        let results = outcome.unwrap_or_else(|error| vec![Err(add_wait_cause(error, &report))]);
+        let results = outcome
+            .unwrap_or_else(|error| leading.results.into_iter().chain([Err(add_wait_cause(error, &report))]).collect());
         let row_count: usize = results.iter().flatten().map(Vec::len).sum();
         if row_count * TYPICAL_ROW_BYTES > MAX_SESSION_THREAD_WORK_BYTES {
             move_task(&self.frontend.background).await;

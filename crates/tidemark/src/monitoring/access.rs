@@ -54,13 +54,13 @@ impl AccessPolicy {
     }
 
     /// Returns the role as which a request with `headers` may read the web page.
-    pub fn authenticate_user(&self, frontend: &FrontendHandle, headers: &HeaderMap) -> Option<RoleIdentity> {
+    pub async fn authenticate_user(&self, frontend: &FrontendHandle, headers: &HeaderMap) -> Option<RoleIdentity> {
         if self.tls_acceptor.is_none() && has_loopback_host(headers) && !frontend.requires_password(DEFAULT_ROLE) {
             return Some(RoleIdentity::new_superuser());
         }
         let credentials = String::from_utf8(BASE64_STANDARD.decode(find_credentials(headers, "Basic")?).ok()?).ok()?;
         let (user, password) = credentials.split_once(':')?;
-        frontend.verify_password(user, password)
+        frontend.verify_password(user, password).await
     }
 }
 

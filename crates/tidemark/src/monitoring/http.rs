@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
@@ -11,6 +12,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tidemark_catalog::metadata::Role;
+use tidemark_frontend::Eviction;
 use tidemark_runtime::net::{TcpListener, TcpStream};
 use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, RETRY_INTERVAL};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -22,6 +24,9 @@ use super::{Monitor, gauges, overview};
 const MAX_CONNECTION_COUNT: usize = 256;
 /// A connection is closed after this time, so that a client that stops reading releases its permit.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
+/// At [`MAX_CONNECTION_COUNT`], a connection of this age is closed, after as long again if it has a request in progress.
+/// Both together are within a load balancer's usual timeout for `/readyz`.
+const EVICTION_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
@@ -43,10 +48,11 @@ type Response = hyper::Response<Full<Bytes>>;
 /// Serves `listener` until the runtime stops.
 pub async fn accept_connections(monitor: Arc<Monitor>, listener: TcpListener) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
+    let eviction = Eviction::default();
+    while let Ok(permit) = eviction.acquire_permit(&permits).await {
         match listener.accept().await {
             Ok((stream, peer)) => {
-                let connection = serve_connection(monitor.clone(), stream);
+                let connection = serve_connection(monitor.clone(), eviction.clone(), stream);
                 tidemark_runtime::spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%peer, "an HTTP connection failed: {error:#}");
@@ -62,16 +68,27 @@ pub async fn accept_connections(monitor: Arc<Monitor>, listener: TcpListener) {
     }
 }
 
-async fn serve_connection(monitor: Arc<Monitor>, stream: TcpStream) -> anyhow::Result<()> {
+async fn serve_connection(monitor: Arc<Monitor>, eviction: Eviction, stream: TcpStream) -> anyhow::Result<()> {
     match &monitor.access.tls_acceptor {
         Some(acceptor) => {
-            serve_requests(&monitor, tokio::time::timeout(LONG_CALL_TIMEOUT, acceptor.accept(stream)).await??).await
+            serve_requests(&monitor, &eviction, wait_for_client(&eviction, acceptor.accept(stream)).await??).await
         }
-        None => serve_requests(&monitor, stream).await,
+        None => serve_requests(&monitor, &eviction, stream).await,
     }
 }
 
-async fn serve_requests(monitor: &Monitor, stream: impl AsyncRead + AsyncWrite + Unpin) -> anyhow::Result<()> {
+/// Waits for `operation` until a timeout, which is short if the listener is at its limit.
+async fn wait_for_client<F: Future>(eviction: &Eviction, operation: F) -> anyhow::Result<F::Output> {
+    let output =
+        tokio::time::timeout(LONG_CALL_TIMEOUT, eviction.run_evictable(EVICTION_GRACE_PERIOD, operation)).await?;
+    output.with_context(|| format!("evicted at the limit of {MAX_CONNECTION_COUNT} connections"))
+}
+
+async fn serve_requests(
+    monitor: &Monitor,
+    eviction: &Eviction,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+) -> anyhow::Result<()> {
     let service =
         hyper::service::service_fn(
             |request| async move { Ok::<_, Infallible>(route_request(monitor, &request).await) },
@@ -79,11 +96,12 @@ async fn serve_requests(monitor: &Monitor, stream: impl AsyncRead + AsyncWrite +
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(LONG_CALL_TIMEOUT).max_buf_size(MAX_REQUEST_BYTES);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-    if let Ok(result) = tokio::time::timeout(MAX_CONNECTION_AGE, connection.as_mut()).await {
+    let requests = eviction.run_evictable(EVICTION_GRACE_PERIOD, connection.as_mut());
+    if let Ok(Some(result)) = tokio::time::timeout(MAX_CONNECTION_AGE, requests).await {
         return Ok(result?);
     }
     connection.as_mut().graceful_shutdown();
-    Ok(tokio::time::timeout(LONG_CALL_TIMEOUT, connection).await??)
+    Ok(wait_for_client(eviction, connection).await??)
 }
 
 async fn route_request(monitor: &Monitor, request: &Request<Incoming>) -> Response {
@@ -110,7 +128,7 @@ async fn serve_page(monitor: &Monitor, request: &Request<Incoming>) -> Response 
     let (Some(frontend), Some(control)) = (monitor.frontend.get(), monitor.control.get()) else {
         return build_text(StatusCode::SERVICE_UNAVAILABLE, "this frontend is waiting for the coordinators");
     };
-    let Some(user) = monitor.access.authenticate_user(frontend, request.headers()) else {
+    let Some(user) = monitor.access.authenticate_user(frontend, request.headers()).await else {
         return build_challenge("Basic realm=\"Tidemark\", charset=\"UTF-8\"", "log in with a SQL role's password");
     };
     if request.uri().path() == OVERVIEW_PATH {

@@ -1,5 +1,7 @@
 //! Authentication, and the end of a connection.
 
+mod stalled_clients;
+
 use std::process::Command;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

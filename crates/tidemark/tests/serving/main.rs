@@ -1,5 +1,6 @@
 //! The read path: prefetches, serving copies and keyed subscriptions.
 
+mod batches;
 #[path = "../common/mod.rs"]
 mod common;
 mod copies;
