@@ -14,10 +14,10 @@ All outputs of such a query, and all columns that its keys read, are nullable.
 
 **Rejected.** Comparing syntax would tell `a + 1` from `t.a + 1`. A marker around each vanished cast would not fix `IS NOT NULL`.
 
-**Not covered.** Two keys that differ only in a vanished cast inside them and have one type, as `n > 1` and `n::bigint > 1`, are still one key.
+**Inner casts.** `n > 1` and `n::bigint > 1` have one type, and were still one key. In a query with several sets, a cast to a wider integer now leaves a
+conditional that lowering folds. PostgreSQL treats an explicit cast as equal to an implicit one, so implicit casts get the mark too, except under the operators
+that it has for every pair of integer types. The old match ignores the marks, so stored views stay valid.
 
 **Cost.** Binding a query with grouping sets copies each subexpression once. A stored materialized view keeps its old plan.
 
 **Test.** `group_keys_match_whole_expressions_of_one_type` in `relational`.
-
-**Test of what is open.** An expected failure in `tests/known_issues`: `sql_answers_differ.py` with `grouping_keys`.

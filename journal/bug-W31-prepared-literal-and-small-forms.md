@@ -10,11 +10,12 @@
 | `USING (c) AS j` gave 42601. | It was not parsed. | The alias names the merged columns. |
 | `unnest(a, b)` in `FROM` gave 42883. | It was not bound. | It is one `unnest` for each array, in lockstep. |
 
-**Not covered.** PostgreSQL reads the literals of a prepared statement again after DDL on its tables, in the zone of that time. Here they never change.
+**After DDL** on its tables or a change of `search_path`, PostgreSQL reads the literals again in the zone of that time, and now Tidemark does too. My first
+version did so whenever the plan was invalid. But a plan is also invalid for the older catalog of a stale read, so a `DELETE` could have changed its meaning
+without any DDL. Now only a new column, index or relation behind one of the names counts. PostgreSQL also parses again at any other invalidation of its cache, such as
+by `GRANT` or by the `ANALYZE` of autovacuum, so no application can rely on the exact moment.
 
 **Cost.** A prepared statement that runs in another zone allocates a bind context for each execution. The plan type has a new variant, which the plan of a
 materialized view never contains.
 
 **Tests.** `execute_and_settings_convert_values_as_postgresql_does` and `less_common_query_forms_give_the_rows_of_postgresql` in `relational`.
-
-**Test of what is open.** An expected failure in `tests/known_issues`: `sql_answers_differ.py` with `prepared_literal`.

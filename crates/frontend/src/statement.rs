@@ -151,10 +151,23 @@ impl Compiled {
     }
 
     /// Returns the context in which a session with `current` binds this prepared statement again. The literals of a
-    /// query or a write keep their zone.
-    pub fn derive_context<'a>(&self, current: &'a Arc<BindContext>) -> Cow<'a, Arc<BindContext>> {
-        let prepared_zone = self.context.time_zone;
-        if prepared_zone == current.time_zone || !matches!(self.action, Action::Select(_) | Action::Mutate { .. }) {
+    /// query or a write keep their zone. As in PostgreSQL, they lose it when `search_path` changes, or when `catalog` has
+    /// DDL on the statement's relations that is later than both this plan and the `original` one.
+    pub fn derive_context<'a>(
+        &self,
+        original: &Self,
+        catalog: &Catalog,
+        current: &'a Arc<BindContext>,
+    ) -> Cow<'a, Arc<BindContext>> {
+        let is_outdated = |plan: &Self| {
+            plan.footprint.as_ref().is_some_and(|footprint| footprint.has_later_definition(catalog, &plan.context))
+        };
+        let prepared_zone = self.context.literal_time_zone.unwrap_or(self.context.time_zone);
+        if prepared_zone == current.time_zone
+            || !matches!(self.action, Action::Select(_) | Action::Mutate { .. })
+            || self.context.search_path != current.search_path
+            || (is_outdated(self) && is_outdated(original))
+        {
             return Cow::Borrowed(current);
         }
         Cow::Owned(Arc::new(BindContext { literal_time_zone: Some(prepared_zone), ..BindContext::clone(current) }))

@@ -13,10 +13,6 @@ use crate::clock_plan::ClockPlan;
 use crate::executor::{LoweringMode, PrefixJoin, Program, is_produced_in_order, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
 
-/// The input rows of a [`PrefixJoin`] for each result row. The first attempt suffices if most rows have a match, and
-/// the second if a few percent do. Both together cost little beside the whole join, which follows them.
-const PREFIX_FACTORS: [i64; 2] = [2, 64];
-
 /// An optimized and lowered query. It is valid while the collections that it reads and their indexes do not change.
 #[derive(Debug)]
 pub struct PreparedQuery {
@@ -87,18 +83,20 @@ impl PreparedQuery {
         let Some(join) = PrefixJoin::new(&self.plan, &self.finishing) else { return Ok(self) };
         let row_count = Analyzer::new(catalog).estimate_rows(&self.plan);
         let is_keyed = self.program.list_fetches().all(|(_, fetch)| fetch.access.is_keyed());
-        if row_count <= 1.0 || (is_keyed && join.is_reordered) {
+        if !join.is_recursive() && (row_count <= 1.0 || (is_keyed && join.is_reordered)) {
             return Ok(self);
         }
-        let [first_plan, second_plan] = PREFIX_FACTORS.map(|factor| join.build_plan(factor));
-        let first = Self::from_optimized(first_plan, self.finishing.clone(), catalog)?;
+        let mut plans = join.build_attempts();
+        let first = Self::from_optimized(plans.remove(0), self.finishing.clone(), catalog)?;
         // Without an index each attempt is a scan, which pays only if the whole join would transfer many rows.
         let is_indexed = first.program.list_fetches().any(|(_, fetch)| fetch.access.is_ordered());
-        if !is_indexed && row_count < COLLECTION_ROW_COUNT / 100.0 {
+        if !join.is_recursive() && !is_indexed && row_count < COLLECTION_ROW_COUNT / 100.0 {
             return Ok(self);
         }
-        let last = Arc::new(FallbackPlan::new(self.plan, &self.finishing, None));
-        Ok(Self { next_attempt: Some(Arc::new(FallbackPlan::new(second_plan, &self.finishing, Some(last)))), ..first })
+        let later_plans = plans.into_iter().chain([self.plan]);
+        let next_attempt =
+            later_plans.rfold(None, |next, plan| Some(Arc::new(FallbackPlan::new(plan, &self.finishing, next))));
+        Ok(Self { next_attempt, ..first })
     }
 
     /// Lowers the optimized `plan`, followed by `finishing`, whose result columns must come first.

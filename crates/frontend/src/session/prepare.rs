@@ -218,10 +218,11 @@ impl Session {
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Option<Arc<Compiled>>> {
         let original = &prepared.compiled;
-        let context = &*original.derive_context(&self.settings.bind_context);
         let Some(parsed) = &prepared.parsed else { return Ok(None) };
         let mut replacement = prepared.replacement.lock();
-        if replacement.as_ref().unwrap_or(original).is_valid(catalog, context) {
+        let latest = replacement.as_ref().unwrap_or(original);
+        let context = &*latest.derive_context(original, catalog, &self.settings.bind_context);
+        if latest.is_valid(catalog, context) {
             return Ok(replacement.clone());
         }
         // A literal takes its type from the column that it is compared with, whereas a parameter keeps its first type.

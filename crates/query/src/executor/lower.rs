@@ -18,6 +18,7 @@ use super::access::JoinedColumn;
 use super::fetch::Fetch;
 use super::finishing::RowLimit;
 use super::order::{contains_negation, is_produced_in_order};
+use super::prefix_join::find_prefix_length;
 use super::program::{Operation, Program, Recursion, Round, Slot, Step};
 use super::stream::Stream;
 
@@ -154,7 +155,7 @@ fn has_volatile_scalar(plan: &RelationExpr) -> bool {
 }
 
 /// If `plan` only selects columns of a recursion, returns both.
-fn find_projected_recursion(plan: &RelationExpr) -> Option<(&RelationExpr, Vec<usize>)> {
+pub(super) fn find_projected_recursion(plan: &RelationExpr) -> Option<(&RelationExpr, Vec<usize>)> {
     match plan {
         RelationExpr::Recursive { .. } => Some((plan, (0..plan.get_arity()).collect())),
         RelationExpr::Project { input, columns } if matches!(**input, RelationExpr::Recursive { .. }) => {
@@ -427,7 +428,10 @@ impl Lowering<'_> {
         let &RelationExpr::Recursive { id, ref initial, ref step, is_distinct, with_ordinality } = plan else {
             return Err(SqlError::internal("the plan is not a recursion"));
         };
-        let limit = hints.limit.clone();
+        let limit = match find_prefix_length(plan, &limit_filter) {
+            Some(length) => Some(RowLimit { order: Vec::new(), limit: Some(length.clone()), offset: None }),
+            None => hints.limit.clone(),
+        };
         let initial = self.lower_to_slot(initial, &Hints::default())?;
         let working = self.allocate_slot(&[initial], 0);
         self.bindings.insert(id, working);

@@ -3,6 +3,8 @@
 //! If all sort columns come from one collection, the first result rows come from a prefix of it in that order. How long
 //! the prefix must be depends on the data. So the plan joins a prefix of some multiple of the limit, and fails with
 //! [`PREFIX_TOO_SHORT`] if that gives too few rows and the collection has more.
+//!
+//! A `LIMIT` without `ORDER BY` over a join with a recursion works likewise, and so ends an endless recursion.
 
 use tidemark_expr::{
     AggregateExpr, AggregateKind, ColumnOrder, Comparison, Finishing, Function, JoinKind, LocalId, RelationExpr,
@@ -12,14 +14,21 @@ use tidemark_repr::{ScalarType, SqlError, SqlState, TimeZone};
 use tidemark_sql::optimizer::scalar::remap_columns;
 use tidemark_sql::optimizer::swap_key;
 
+use super::lower::find_projected_recursion;
+use super::order::is_produced_in_order;
 use super::pushdown::extract_mfp;
 
 /// No client sees it, because the last attempt of a query reads no prefix.
 pub(crate) const PREFIX_TOO_SHORT: SqlState = SqlState(*b"XXP01");
 /// More rows than any collection has, and far from an overflow.
 const MAX_ROW_COUNT: i64 = 1 << 40;
+/// The input rows for each result row. The first attempt suffices if most rows have a match, and the second if a few
+/// percent do. Both together cost little beside the whole join, which follows them.
+const PREFIX_FACTORS: [i64; 2] = [2, 64];
+/// The same for a recursion, whose whole join may never end. A longer prefix would approach a query's memory limit.
+const RECURSION_FACTORS: [i64; 4] = [2, 64, 4096, 262_144];
 
-/// An optimized plan whose first input supplies the sort columns.
+/// An optimized plan whose first input supplies the sort columns, or that joins a recursion.
 #[derive(Clone, Debug)]
 pub(crate) struct PrefixJoin {
     /// It reads the binding `prefix_id` instead of `input`.
@@ -36,22 +45,25 @@ pub(crate) struct PrefixJoin {
 impl PrefixJoin {
     /// Returns `None` unless the optimized `plan` and `finishing` have that form.
     pub fn new(plan: &RelationExpr, finishing: &Finishing) -> Option<Self> {
-        let (limit, first_item) = (finishing.limit.as_ref()?, finishing.order.first()?);
-        let (mut next_id, mut has_join) = (0, false);
+        let limit = finishing.limit.as_ref()?;
+        let (mut next_id, mut has_join, mut has_recursion) = (0, false, false);
         let mut is_volatile = finishing.offset.iter().chain([limit]).any(ScalarExpr::is_volatile);
         plan.visit(&mut |operator| {
             is_volatile |= operator.list_scalars().into_iter().any(ScalarExpr::is_volatile);
             has_join |= matches!(operator, RelationExpr::BinaryJoin { .. });
+            has_recursion |= matches!(operator, RelationExpr::Recursive { .. });
             if let RelationExpr::Let { id, .. } | RelationExpr::Recursive { id, .. } = operator {
                 next_id = next_id.max(id.0 + 1);
             }
         });
-        if is_volatile || !has_join {
+        if is_volatile || !has_join || (finishing.order.is_empty() && !has_recursion) {
             return None;
         }
         let (mut join, mut order, prefix_id) = (plan.clone(), finishing.order.clone(), LocalId(next_id));
-        let is_reordered = move_source_first(&mut join, first_item.column);
-        let leaf = find_sorted_input(&mut join, &mut order, false)?;
+        let (is_reordered, leaf) = match finishing.order.first() {
+            Some(item) => (move_source_first(&mut join, item.column), find_sorted_input(&mut join, &mut order, false)?),
+            None => (false, find_joined_recursion(&mut join, false)?),
+        };
         let input = std::mem::replace(leaf, RelationExpr::LocalGet { id: prefix_id, arity: leaf.get_arity() });
         // `least` and `greatest` ignore NULL, which is no limit or no offset.
         let limit = call_with_constant(Function::Least, limit.clone(), MAX_ROW_COUNT);
@@ -62,8 +74,18 @@ impl PrefixJoin {
         Some(Self { join, prefix_id, input, order, row_count, is_reordered })
     }
 
+    pub fn is_recursive(&self) -> bool {
+        matches!(self.input, RelationExpr::Recursive { .. })
+    }
+
+    /// Returns the optimized plans to try before the whole join, in order.
+    pub fn build_attempts(&self) -> Vec<RelationExpr> {
+        let factors = if self.is_recursive() { &RECURSION_FACTORS[..] } else { &PREFIX_FACTORS };
+        factors.iter().map(|factor| self.build_plan(*factor)).collect()
+    }
+
     /// Returns the optimized plan that joins `factor` times as many input rows as the result needs.
-    pub fn build_plan(&self, factor: i64) -> RelationExpr {
+    fn build_plan(&self, factor: i64) -> RelationExpr {
         let Self { join, prefix_id, input, order, mut row_count, .. } = self.clone();
         let mut prefix_length = call_with_constant(resolve_integer_operator("*"), row_count.clone(), factor);
         [&mut row_count, &mut prefix_length].into_iter().for_each(ScalarExpr::fold);
@@ -84,14 +106,57 @@ impl PrefixJoin {
         let check = counts.filter(vec![ScalarExpr::new_if(is_too_short, error, ScalarExpr::new_literal(false))]);
         let body = Box::new(RelationExpr::Union { inputs: vec![result, check.project(vec![0; arity])] });
         let body = Box::new(RelationExpr::Let { id: result_id, value: Box::new(join), body });
-        let prefix = RelationExpr::TopK {
+        RelationExpr::Let { id: prefix_id, value: Box::new(build_prefix(input, order, prefix_length)), body }
+    }
+}
+
+fn build_prefix(mut input: RelationExpr, order: Vec<ColumnOrder>, length: ScalarExpr) -> RelationExpr {
+    let arity = input.get_arity();
+    let RelationExpr::Recursive { with_ordinality, .. } = &mut input else {
+        return RelationExpr::TopK {
             input: Box::new(input),
             group_key: Vec::new(),
             order,
-            limit: Some(prefix_length),
+            limit: Some(length),
             offset: None,
         };
-        RelationExpr::Let { id: prefix_id, value: Box::new(prefix), body }
+    };
+    // Unlike a `TopK`, a filter keeps the rows in the order of their production.
+    *with_ordinality = true;
+    let ordinal = ScalarExpr::Column(input.get_arity() - 1);
+    input.filter(vec![ScalarExpr::new_comparison(Comparison::Lt, ordinal, length)]).project((0..arity).collect())
+}
+
+/// Returns the number of rows of `recursion` that `filter` keeps, if it is the filter of a prefix.
+pub(super) fn find_prefix_length<'a>(recursion: &RelationExpr, filter: &'a ScalarExpr) -> Option<&'a ScalarExpr> {
+    let (RelationExpr::Recursive { with_ordinality: true, .. }, ScalarExpr::And(predicates)) = (recursion, filter)
+    else {
+        return None;
+    };
+    let (Comparison::Lt, ordinal, length) = predicates.first()?.as_comparison()? else { return None };
+    (ordinal.as_column() == Some(recursion.get_arity() - 1) && length.list_columns().is_empty()).then_some(length)
+}
+
+/// Returns a recursion in `plan` whose rows a join can remove, and whose further rows can only add to the result.
+fn find_joined_recursion(plan: &mut RelationExpr, loses_rows: bool) -> Option<&mut RelationExpr> {
+    match plan {
+        RelationExpr::Recursive { .. } => loses_rows.then_some(plan),
+        RelationExpr::BinaryJoin { kind: JoinKind::Inner, left, right, .. } => {
+            find_joined_recursion(left, true).or_else(|| find_joined_recursion(right, true))
+        }
+        RelationExpr::BinaryJoin { kind, left, .. } if *kind != JoinKind::Full => {
+            find_joined_recursion(left, loses_rows || *kind != JoinKind::Left)
+        }
+        RelationExpr::Filter { input, .. } => {
+            // The recursion itself counts the rows that pass a filter directly above it.
+            let is_above_join = find_projected_recursion(input).is_none();
+            find_joined_recursion(input, loses_rows || is_above_join)
+        }
+        RelationExpr::Let { body: input, .. }
+        | RelationExpr::Map { input, .. }
+        | RelationExpr::FlatMap { input, .. }
+        | RelationExpr::Project { input, .. } => find_joined_recursion(input, loses_rows),
+        _ => None,
     }
 }
 
@@ -146,14 +211,15 @@ fn move_source_first(plan: &mut RelationExpr, column: usize) -> bool {
     }
 }
 
-/// Returns the first input of `plan` if it is one collection, has all columns of `order` and can lose rows on its way
-/// to the result. It rewrites `order` to the columns of that input.
+/// Returns the first input of `plan` if it is one collection or recursion, has all columns of `order` and can lose rows
+/// on its way to the result. It rewrites `order` to the columns of that input.
 fn find_sorted_input<'a>(
     plan: &'a mut RelationExpr,
     order: &mut [ColumnOrder],
     loses_rows: bool,
 ) -> Option<&'a mut RelationExpr> {
-    if extract_mfp(plan).is_some() {
+    let is_ordered_recursion = matches!(plan, RelationExpr::Recursive { .. }) && is_produced_in_order(plan, order);
+    if is_ordered_recursion || extract_mfp(plan).is_some() {
         return loses_rows.then_some(plan);
     }
     let (input, removes_rows) = match plan {

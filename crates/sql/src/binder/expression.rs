@@ -110,7 +110,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply_operator(&mut self, operator: &str, operands: Vec<Typed>) -> SqlResult<Typed> {
-        let (operator, operands) = self.apply_name_collation(operator, operands)?;
+        let (operator, mut operands) = self.apply_name_collation(operator, operands)?;
         let types = list_types(&operands);
         self.record_types.check_operands(&types)?;
         let resolution =
@@ -120,10 +120,25 @@ impl Binder<'_> {
                 ),
                 _ => error,
             })?;
+        // PostgreSQL has these for every pair of integer types, so it adds no cast that could be part of a grouping key.
+        if matches!(operator, "=" | "<>" | "<" | "<=" | ">" | ">=" | "+" | "-" | "*" | "/")
+            && types
+                .iter()
+                .chain(&resolution.argument_types)
+                .all(|scalar_type| matches!(scalar_type, ScalarType::Int2 | ScalarType::Int4 | ScalarType::Int8))
+        {
+            operands
+                .iter_mut()
+                .zip(&resolution.argument_types)
+                .for_each(|(operand, target)| operand.scalar_type = *target);
+        }
         self.apply_resolution(resolution, operands)
     }
 
-    pub(super) fn apply_resolution(&mut self, resolution: Resolution, arguments: Vec<Typed>) -> SqlResult<Typed> {
+    pub(super) fn apply_resolution(&mut self, resolution: Resolution, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
+        for (argument, target) in arguments.iter_mut().zip(&resolution.argument_types) {
+            self.mark_integer_cast(argument, *target);
+        }
         let ignores_lower_bound = match &resolution.function {
             Function::Builtin(builtin) => {
                 builtin.get_name() == "array_slice" || resolution.result_type.get_element_type().is_none()
@@ -141,10 +156,11 @@ impl Binder<'_> {
     pub(super) fn unify_types(
         &mut self,
         construct: &str,
-        values: Vec<Typed>,
+        mut values: Vec<Typed>,
     ) -> SqlResult<(Vec<ScalarExpr>, ScalarType)> {
         self.record_types.check_operands(&list_types(&values))?;
         let common = find_common_type(construct, &list_types(&values))?;
+        values.iter_mut().for_each(|value| self.mark_integer_cast(value, common));
         let targets = vec![common; values.len()];
         Ok((self.coerce_all(values, &targets)?, common))
     }
@@ -279,7 +295,8 @@ impl Binder<'_> {
         self.cast_value(value, target)
     }
 
-    fn cast_value(&mut self, value: Typed, target: ScalarType) -> SqlResult<Typed> {
+    fn cast_value(&mut self, mut value: Typed, target: ScalarType) -> SqlResult<Typed> {
+        self.mark_integer_cast(&mut value, target);
         Ok(Typed::new(self.coerce_value(value, target, CastContext::Explicit)?, target))
     }
 

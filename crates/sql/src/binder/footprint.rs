@@ -203,6 +203,14 @@ impl Footprint {
         catalog.contains_role(&context.user)
             && self.0.iter().all(|(name, resolution)| *resolution == Resolution::new(catalog, context, name))
     }
+
+    /// Returns whether a name has gained an item, such as an index, or a column in `catalog`. Unlike the negation of
+    /// [`Self::is_unchanged`], it is false for an earlier catalog and for another copy of the same one.
+    pub fn has_later_definition(&self, catalog: &Catalog, context: &BindContext) -> bool {
+        self.0
+            .iter()
+            .any(|(name, resolution)| Resolution::new(catalog, context, name).get_version() > resolution.get_version())
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -219,6 +227,13 @@ enum Resolution {
 }
 
 impl Resolution {
+    /// Returns the identifier of the newest item, and the number of columns of all items.
+    fn get_version(&self) -> (Option<CollectionId>, usize) {
+        let Self::Item { definitions, .. } = self else { return (None, 0) };
+        let items = definitions.iter().map(|definition| &definition.0);
+        (items.clone().map(|item| item.id).max(), items.map(|item| item.get_columns().len()).sum())
+    }
+
     fn new(catalog: &Catalog, context: &BindContext, name: &ObjectName) -> Self {
         match CatalogReader::new(catalog, context).search_relation(name) {
             None => Self::Undefined,

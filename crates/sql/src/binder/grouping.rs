@@ -41,7 +41,37 @@ fn find_equal_keys<'k>(value: &Typed, keys: &'k [SetKey]) -> impl Iterator<Item 
     keys.iter().filter(move |key| key.value == expanded)
 }
 
+/// Returns whether `left` and `right` differ at most in the marks of [`Binder::mark_integer_cast`].
+pub(super) fn are_equal_without_marks(left: &ScalarExpr, right: &ScalarExpr) -> bool {
+    let remove_marks = |expression: &ScalarExpr| {
+        let mut unmarked = expression.clone();
+        unmarked.visit_mut(&mut |node| match node {
+            ScalarExpr::If { condition, then, .. } if **condition == ScalarExpr::new_literal(true) => {
+                *node = then.take()
+            }
+            _ => {}
+        });
+        unmarked
+    };
+    left == right || remove_marks(left) == remove_marks(right)
+}
+
 impl Binder<'_> {
+    /// A cast to a wider integer changes no datum and so has no node, but it makes another key of grouping sets. In such
+    /// a query, this marks the operand `value` with a conditional that lowering folds.
+    pub(super) fn mark_integer_cast(&self, value: &mut Typed, target: ScalarType) {
+        use ScalarType::{Int2, Int4, Int8};
+        if matches!((value.scalar_type, target), (Int2, Int4 | Int8) | (Int4, Int8))
+            && self.frames.last().is_some_and(|frame| {
+                frame.has_grouping_sets && (frame.clause.allows_aggregates || frame.set_keys.is_empty())
+            })
+            && !value.expression.list_columns().is_empty()
+        {
+            let target_oid = ScalarExpr::new_literal(i64::from(target.get_oid()));
+            value.expression = ScalarExpr::new_if(ScalarExpr::new_literal(true), value.expression.take(), target_oid);
+        }
+    }
+
     /// If `value` is evaluated after a grouping with several sets and equals one of their keys, returns that key.
     ///
     /// A key is NULL where its set is absent, so it matters which key an expression reads. That is decided for each
@@ -161,7 +191,7 @@ fn compute_grouping_mask(
     let mut mask = 0i64;
     for argument in arguments {
         let key = keys.iter().find(|(id, _)| argument.as_column() == Some(*id));
-        let Some((id, _)) = key.or_else(|| keys.iter().find(|(_, key)| key == argument)) else {
+        let Some((id, _)) = key.or_else(|| keys.iter().find(|(_, key)| are_equal_without_marks(key, argument))) else {
             return Err(build_grouping_error(
                 "arguments to GROUPING must be grouping expressions of the associated query level",
             ));
@@ -201,7 +231,9 @@ impl Grouping<'_> {
             return Ok(());
         }
         let expanded = self.has_sets().then(|| expand_keys(expression, self.set_keys));
-        if let Some((id, _)) = self.keys.iter().find(|(_, key)| key == expanded.as_ref().unwrap_or(expression)) {
+        let is_equal =
+            |key| expanded.as_ref().map_or(key == &*expression, |expanded| are_equal_without_marks(key, expanded));
+        if let Some((id, _)) = self.keys.iter().find(|(_, key)| is_equal(key)) {
             *expression = ScalarExpr::Column(*id);
             return Ok(());
         }

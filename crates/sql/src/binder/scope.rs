@@ -196,6 +196,8 @@ pub(super) struct Frame {
     pub grouping_calls: Vec<(ColumnId, Vec<ScalarExpr>)>,
     /// With several grouping sets, the keys in the order of `GROUP BY`.
     pub set_keys: Vec<SetKey>,
+    /// Whether there are several grouping sets. It is set before their keys are bound.
+    pub has_grouping_sets: bool,
     pub named_windows: Vec<(String, WindowSpec)>,
 }
 
@@ -211,6 +213,7 @@ impl Frame {
             aggregates: Vec::new(),
             grouping_calls: Vec::new(),
             set_keys: Vec::new(),
+            has_grouping_sets: false,
             named_windows: Vec::new(),
         }
     }

@@ -6,7 +6,7 @@ use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::expression::derive_column_name;
-use super::grouping::{Grouping, SetKey};
+use super::grouping::{Grouping, SetKey, are_equal_without_marks};
 use super::order::convert_to_positions;
 use super::query::BoundQuery;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, find_column};
@@ -98,6 +98,7 @@ impl Binder<'_> {
     fn bind_select_list(&mut self, mut node: Node, select: &Select, order_by: &[OrderItem]) -> SqlResult<BoundQuery> {
         let targets = self.expand_targets(&select.items)?;
         let group_by = select.group_by.as_ref();
+        self.get_frame().has_grouping_sets = group_by.is_some_and(|group_by| group_by.sets.len() > 1);
         let keys = group_by.map_or(Ok(Vec::new()), |group_by| self.bind_group_keys(group_by, &targets, &node))?;
         let to_ids = |set: &Vec<usize>| set.iter().map(|index| keys[*index].id).collect();
         let sets =
@@ -314,7 +315,7 @@ impl Binder<'_> {
             id: computed.id,
             scalar_type: computed.value.scalar_type,
         });
-        let columns = columns.collect();
+        let (columns, has_sets) = (columns.collect(), self.get_frame().has_grouping_sets);
         let mut find_sort_column = |expression: &'e Expr, clause: &str| {
             let source = Source::Syntax(expression);
             let index = find_target(targets, expression, clause)?;
@@ -322,8 +323,13 @@ impl Binder<'_> {
                 return Ok(computed[index].id);
             }
             let added = self.compute_column(source, keys)?;
-            let id =
-                computed.iter().find(|existing| existing.value == added.value).map_or(added.id, |existing| existing.id);
+            let is_equal = |existing: &&Computed<'_>| {
+                existing.value == added.value
+                    || (has_sets
+                        && existing.value.scalar_type == added.value.scalar_type
+                        && are_equal_without_marks(&existing.value.expression, &added.value.expression))
+            };
+            let id = computed.iter().find(is_equal).map_or(added.id, |existing| existing.id);
             computed.extend((id == added.id).then_some(added));
             check_column_count(computed.len()).map(|()| id)
         };

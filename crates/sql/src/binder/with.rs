@@ -146,11 +146,6 @@ impl Binder<'_> {
                 let requirement = "must not appear within an aggregate, a subquery, an outer join, INTERSECT or EXCEPT";
                 return Err(build_recursion_error(&alias.name, requirement));
             }
-            if terms.iter().any(|(term, _)| term.is_correlated()) {
-                return Err(SqlError::unsupported(
-                    "DISTINCT, LIMIT, UNION or a window function in the recursive term of a correlated WITH query",
-                ));
-            }
         }
         let columns = self.allocate_scope_columns(&columns);
         terms.iter().for_each(|(_, sources)| self.derived_names.copy_collations(sources, &list_ids(&columns)));

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_expr::{
-    AggregateKind, ColumnOrder, Comparison, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr,
+    AggregateKind, ColumnOrder, Comparison, Function, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr,
     resolve_function,
 };
 use tidemark_repr::{SqlError, SqlResult, TimeZone};
@@ -246,7 +246,7 @@ impl Lowering {
     }
 
     fn lower_recursive(&mut self, recursive: Recursive, domain: Option<&Domain>) -> SqlResult<Lowered> {
-        let Recursive { terms: [initial, step], working_columns, columns, is_distinct, working_table } = recursive;
+        let Recursive { terms: [initial, mut step], working_columns, columns, is_distinct, working_table } = recursive;
         let initial = self.lower_node(initial.0, domain)?.project(&prepend_domain(domain, &initial.1))?;
         let id = working_table.unwrap_or_else(|| self.allocate_local_id());
         let working = Lowered::new(
@@ -254,7 +254,10 @@ impl Lowering {
             &prepend_domain(domain, &working_columns),
         );
         let rows = match working_table {
-            Some(_) => self.lower_node(step.0, None)?,
+            Some(_) => {
+                domain.into_iter().for_each(|domain| self.correlate_working_table(&mut step.0, id, domain));
+                self.lower_node(step.0, domain)?
+            }
             None => self.lower_join(JoinKind::Inner, working, step.0, Vec::new())?,
         };
         let step = rows.project(&prepend_domain(domain, &step.1))?;
@@ -267,6 +270,27 @@ impl Lowering {
             with_ordinality,
         };
         Ok(Lowered::new(plan, &prepend_domain(domain, &columns)))
+    }
+
+    /// The working table `id` holds the rows of all of `domain`. Makes `node` read only those of its own domain row.
+    fn correlate_working_table(&mut self, node: &mut Node, id: LocalId, domain: &Domain) {
+        node.list_inputs_mut().into_iter().for_each(|input| self.correlate_working_table(input, id, domain));
+        let Node::Leaf { plan, columns, .. } = node else { return };
+        if !matches!(**plan, RelationExpr::LocalGet { id: other, .. } if other == id) {
+            return;
+        }
+        let (mut all_columns, mut predicates) = (Vec::new(), Vec::new());
+        for domain_column in &domain.columns {
+            let column = FIRST_ROW_ID_COLUMN - 1 - self.allocate_local_id().0 as usize;
+            all_columns.push(column);
+            predicates.push(ScalarExpr::new_call(
+                Function::IsNotDistinct,
+                [column, *domain_column].map(ScalarExpr::Column).into(),
+            ));
+        }
+        all_columns.append(columns);
+        let plan = RelationExpr::LocalGet { id, arity: all_columns.len() };
+        *node = Node::new_leaf(plan, all_columns, None).filter(predicates);
     }
 
     fn lower_union(

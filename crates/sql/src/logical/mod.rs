@@ -57,7 +57,6 @@ pub(crate) struct Recursive {
     pub columns: Vec<ColumnId>,
     pub is_distinct: bool,
     /// If the second term instead reads all rows of the previous iteration at once, the binding that holds them.
-    /// The query then has no free column.
     pub working_table: Option<LocalId>,
 }
 

@@ -17,4 +17,7 @@ SELECT size::bigint NOT IN (SELECT id FROM bins) FROM bins GROUP BY ROLLUP (size
 SELECT size - 4 FROM bins GROUP BY ROLLUP (size - 4) HAVING size - 4 IN (SELECT id FROM bins);
 SELECT count(*) FROM bins GROUP BY size > 5 AND id > 1 HAVING size > 5 AND id > 1;
 SELECT aisle, aisle + 1, count(*) FROM bins a FULL JOIN bins b USING (aisle) GROUP BY a.aisle, b.aisle;
+SELECT aisle = 2, aisle::int = 2, aisle::int8 = 2, grouping(aisle::bigint = 2) FROM bins GROUP BY GROUPING SETS ((aisle = 2), (aisle::int = 2), (aisle::bigint = 2));
+SELECT size::bigint::text, size::text, size::bigint < 6, size < 6 FROM bins GROUP BY GROUPING SETS ((size::text, size < 6), (size));
+SELECT coalesce(aisle, size), aisle % size, sum(size::bigint) FROM bins GROUP BY GROUPING SETS ((coalesce(aisle::int, size), aisle::int % size), (aisle, size));
 INSERT INTO bins VALUES (5, 3, 'z', 6);

@@ -21,3 +21,14 @@ PREPARE early AS SELECT id, seen_at::date, timestamptz '2024-06-01 12:00' FROM e
 SET TimeZone = 'America/Denver';
 EXECUTE early;
 SELECT id, seen_at::date, timestamptz '2024-06-01 12:00' FROM events WHERE seen_at < '2024-06-01 12:00';
+CREATE TABLE unrelated (id int);
+EXECUTE early;
+CREATE INDEX ON events (seen_at);
+EXECUTE early;
+SET TimeZone = 'Asia/Tokyo';
+EXECUTE early;
+ALTER TABLE events ADD COLUMN remark text;
+EXECUTE early;
+SET TimeZone = 'America/Denver';
+SET search_path = pg_catalog, public;
+EXECUTE early;
