@@ -29,9 +29,17 @@ kept that of a dropped schema. A materialized view with such a literal is now ke
 **An incomplete fix** (`replace_in_other_zone_drops_view.py`). Every call records its zone, so nearly all plans of two zones differed. The
 comparison now ignores the zone of a scalar call or cast that has no `timestamptz` and no record among its types.
 
-**Still open.** In another zone, a materialized view is replaced although its rows are the same if it has `generate_series`, a JSON aggregate,
-or a call on a `timestamptz` or a record that ignores the zone.
-
 **Tests.** New cases in the same module.
 
-**Test of what is open.** An expected failure in `tests/known_issues`: `replace_in_other_zone_loses_history.py`, for `generate_series` and `jsonb_agg`.
+## The remaining zones
+
+In another zone, a view was still replaced if it had `generate_series`, a JSON aggregate, or a call on a `timestamptz` or a record that ignores
+the zone. That included the usual temporal filter, `mz_now() < at + INTERVAL '15 minutes'`.
+
+The comparison now also ignores the zone of a series or a JSON aggregate without a `timestamptz`, of arithmetic with a constant interval without
+days or months, of `extract(epoch ...)`, and of a list of functions such as `AT TIME ZONE` and `date_bin`. The binder records whether any row
+constructor has a `timestamptz`. The list names the functions that ignore the zone, so a new function can only cause a replacement, never stale rows.
+
+**Limit.** The test is by call, not by result: `at::date IS NULL` counts as depending on the zone.
+
+**Cost.** None. **Test.** `another_zone_replaces_only_the_materialized_views_whose_rows_depend_on_it`.

@@ -25,11 +25,16 @@ would not repair what 0efc66b has already overwritten.
 
 Each new leader looks through the plans of the materialized views once, on a blocking thread. No change of format.
 
-## Still open
+## Views with `current_schema()`
 
-- A view whose query uses `current_schema()` stays failed, because only the lost plan had that value.
-- A dataflow never changes, so a compute worker that already runs the failed plan keeps it until it restarts.
+Only earlier releases accept them, and they stored no search path. Such a view is now bound with every candidate path. It is repaired if all
+paths that reproduce the surviving constants give one plan.
 
-## Test
+Otherwise no repair is possible. `upper(name || current_schema())` under the paths `a` and `b` leaves the same text, environment and plan once the call
+of `upper` is replaced, and the two views had different rows. The view keeps its error, which is never a wrong answer.
 
-`sql`: `a_plan_returns_with_the_function_or_operator_that_was_missing`
+A dataflow never changes, so a compute worker that already runs the failed plan keeps it until it restarts, as it does for the new build anyway.
+
+## Tests
+
+`sql`: `a_plan_returns_with_the_function_or_operator_that_was_missing`, `a_lost_call_returns_only_if_the_remaining_plan_determines_the_search_path`

@@ -1,6 +1,6 @@
 # W6: the upgrade from format 1 changes the rows of right views
 
-**Partly open. Found by** the independent tester of operators' procedures.
+**Found by** the independent tester of operators' procedures.
 
 **How it shows.** After the upgrade or a restore, views lose a column that was added to their table, join on other columns, or read a table
 of the same name in another schema. `current_schema()` in them can change too.
@@ -13,8 +13,18 @@ It was overlooked when the bugs were divided by their shared causes, and noticed
 **Fix.** The greatest arity counts, because the view's own reference was bound last. Plain views are bound again by each reader, so they are
 right at once. A materialized view that 0efc66b has upgraded keeps its wrong plan, and must be created again.
 
-**Still open.** The equal names and `current_schema()`; no code yet. For the names, bind each candidate and keep the one whose plan reads the
-same collections in the same order.
+**Equal names.** If the text has every input of one name with its schema, and that name alone too, each candidate is bound. The one wins whose plan
+is nearest to the stored one, by the number of reads of each relation and of occurrences of each constant. The order of reads, my first idea, depends on
+how a build arranges operators, and does not separate two plain views of one table.
 
-**Test.** `upgrade_rebinds_views_wrongly.py` in `tests/known_issues` asserts the rows of the eight views with an added column, and is an expected
-failure for the two with equal names.
+**`current_schema()`.** The upgrade took the first schema whose name was any constant of the plan. It now binds a materialized view with each existing
+schema, each constant that the text lacks and each array of names as the search path, in a catalog that has those schemas, and keeps the nearest plan.
+A plain view evaluates the call for each reader, as in PostgreSQL.
+
+**What the stored data do not allow.** After `DROP SCHEMA`, a constant such as `md5(current_schema())` is the only trace of the name. The view then gets
+its own schema.
+
+**Cost.** One more binding for each candidate, only for such views.
+
+**Tests.** `view_inputs::restored_views_of_format_1_keep_their_rows` in `disk_format`, on the tester's backup. In `statements`,
+`an_upgrade_keeps_the_search_path_of_a_materialized_view` and two cases of `the_environment_is_recovered_from_the_stored_plan`.

@@ -11,7 +11,10 @@ stale read starts after it. A later restore inherits the intervals, because its 
 
 **Rejected.** Moving `created_at` to the end of the restore changes what the workers hold, and is overwritten by the next restore.
 
-**Still open.** A deployment that an earlier release restored has no interval once that step has left the coordinators' log.
+**No fix is possible for restores by earlier releases,** once their last step has left the coordinators' log. The catalog has the start of such a restore, as
+`created_at`, but not its end, and history keeps its load as ordinary inserts. A restore of 200 rows in two transactions, and a restore of 100 rows
+followed by a user's insert of the others, leave the same catalog and history. The time between the two is wrong in one and right in the other. Refusing
+all times up to the upgrade would destroy the retained history of every restored deployment. The times expire with the retention.
 
 **Cost.** A new field in the stored catalog and in the protocol.
 

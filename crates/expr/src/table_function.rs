@@ -17,6 +17,7 @@ use crate::builtin::{Call, build_array, report_invalid_parameter};
 use crate::cost::charge_call;
 use crate::overload::{Signature, select_overload};
 use crate::resolve::report_function_mismatch;
+use crate::time_zone::is_instant_type;
 
 /// A function that returns a set of rows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -122,7 +123,9 @@ pub fn resolve_table_function(name: &str, arguments: &[ScalarType], zone: TimeZo
     let names = signature.results.iter().map(|(column, _)| if column.is_empty() { name } else { column });
     Ok(TableResolution {
         function: match function {
-            TableFunction::GenerateSeries(_) => TableFunction::GenerateSeries(zone),
+            TableFunction::GenerateSeries(_) if instance.argument_types.iter().copied().any(is_instant_type) => {
+                TableFunction::GenerateSeries(zone)
+            }
             other => other.clone(),
         },
         argument_types: instance.argument_types,

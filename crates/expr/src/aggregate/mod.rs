@@ -176,6 +176,8 @@ pub fn resolve_aggregate(
     let mut result_type = instance.result_types[0];
     let select = |statistic| AggregateKind::OrderedSet { statistic, is_descending: false };
     let json_type = if result_type == ScalarType::Json { JsonType::Json } else { JsonType::Jsonb };
+    // The argument of this function is a row that has already been converted to JSON.
+    let zone = if name == "json_agg_rows" { TimeZone::UTC } else { zone };
     let collect_json =
         |key_type, value_type| AggregateKind::Json(JsonAggregate { json_type, key_type, value_type, zone });
     let kind = match name {

@@ -108,7 +108,7 @@ pub fn list_signatures() -> impl Iterator<Item = &'static str> {
 pub struct Builtin {
     definition: &'static Definition,
     /// Empty unless the signature is polymorphic.
-    argument_types: Box<[ScalarType]>,
+    pub(crate) argument_types: Box<[ScalarType]>,
     pub(crate) zone: TimeZone,
 }
 
@@ -128,12 +128,6 @@ impl Builtin {
 
     pub(crate) fn get_declaration(&self) -> &'static str {
         self.definition.declaration
-    }
-
-    /// Returns whether the result can depend on the zone.
-    pub(crate) fn uses_time_zone(&self) -> bool {
-        ["timestamptz", "record"].iter().any(|name| self.definition.declaration.contains(name))
-            || self.argument_types.iter().copied().any(crate::time_zone::may_contain_instant)
     }
 
     pub(crate) fn is_strict(&self) -> bool {

@@ -58,6 +58,8 @@ impl Binder<'_> {
             self.record_types.record_fields(&fields);
         }
         for field in fields {
+            let element_type = field.scalar_type.get_element_type().unwrap_or(field.scalar_type);
+            self.stored.has_instant_field |= element_type == ScalarType::TimestampTz;
             values.push(match field.scalar_type {
                 ScalarType::Char(_) => self.coerce_value(field, ScalarType::Char(None), CastContext::Implicit)?,
                 other if other.get_printable_type() != other => self.annotate_object_name(field)?,

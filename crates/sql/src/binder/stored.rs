@@ -6,18 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::{
-    Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, UsedDefinitions, View, ViewEnvironment, ViewInput,
+    Catalog, Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, UsedDefinitions, View, ViewEnvironment,
+    ViewInput,
 };
 use tidemark_expr::{RelationExpr, ScalarExpr};
-use tidemark_repr::{CollectionId, SqlError, SqlResult, TimeZone};
+use tidemark_repr::{CollectionId, ScalarType, SqlError, SqlResult, TimeZone};
 
 use super::Binder;
-use super::footprint::Relation;
+use super::footprint::{CatalogReader, Relation};
 use super::scope::{Scope, ScopeColumn, ScopeRelation, build_undefined_column_error};
-use super::upgrade::collect_literals;
 use crate::BindContext;
 use crate::ast::{Alias, Expr, ObjectName};
-use crate::definition::{find_literal_time_zone, has_local_time, list_candidate_zones, list_distant_zones};
+use crate::definition::{find_literal_time_zone, has_local_time, list_distant_zones, select_nearest_zone};
 use crate::logical::ColumnId;
 use crate::parser::{Mentions, parse_expression, parse_query};
 
@@ -43,6 +43,8 @@ pub(super) struct StoredState {
     pub used_definitions: UsedDefinitions,
     /// Whether the plan has the object identifier of a schema as a constant. No dependency records that schema.
     pub has_schema_oid: bool,
+    /// Whether a record can have a field of type `timestamptz`, or of its array.
+    pub has_instant_field: bool,
 }
 
 impl StoredState {
@@ -62,6 +64,9 @@ impl StoredState {
     /// Records that the statement reads `item`, whose stored columns are `columns`.
     pub fn record_item_use(&mut self, item: &Item, columns: &[ScopeColumn]) {
         self.record_definition(item.id, 0);
+        // The fields of stored records are unknown.
+        self.has_instant_field |= item.is_collection()
+            && columns.iter().any(|column| column.scalar_type.get_element_type() == Some(ScalarType::Record));
         let is_dated =
             |index: &usize| item.as_table().is_some_and(|table| table.find_column_timestamp(*index).is_some());
         let dated_indexes = (0..columns.len()).rev().take_while(is_dated);
@@ -92,6 +97,7 @@ impl Binder<'_> {
         self.has_parameters |= nested.has_parameters;
         self.reads_search_path |= nested.reads_search_path;
         self.stored.has_schema_oid |= nested.stored.has_schema_oid;
+        self.stored.has_instant_field |= nested.stored.has_instant_field;
         self.stored.views = nested.stored.views;
         self.stored.widened_inputs.extend(nested.stored.widened_inputs);
         for (id, column_count) in nested.stored.used_definitions {
@@ -311,15 +317,24 @@ impl Binder<'_> {
         if !has_local_time(&Mentions::scan(text).strings) {
             return likely_zone;
         }
-        let stored_literals = collect_literals(stored);
-        let gives_stored_literals = |time_zone: &TimeZone| {
-            let context = BindContext { time_zone: *time_zone, ..self.context.clone() };
-            let plan = bind_plan(&mut Binder::new(self.catalog.create_nested(&context, &[]), &context, ""), &context);
-            plan.is_ok_and(|plan| stored_literals.is_subset(&collect_literals(&plan)))
+        let bind_in_zone = |time_zone| {
+            let context = BindContext { time_zone, ..self.context.clone() };
+            bind_plan(&mut Binder::new(self.catalog.create_nested(&context, &[]), &context, ""), &context)
         };
-        let mut zones = [self.context.time_zone, likely_zone].into_iter().chain(list_candidate_zones());
-        zones.find(gives_stored_literals).unwrap_or(likely_zone)
+        select_nearest_zone([self.context.time_zone, likely_zone], stored, bind_in_zone).unwrap_or(likely_zone)
     }
+}
+
+/// Returns the plan that the query of `view` has in `environment`, for a superuser in the zone of its literals.
+pub(crate) fn bind_in_environment(
+    catalog: &Catalog,
+    view: &Item,
+    environment: &ViewEnvironment,
+) -> SqlResult<RelationExpr> {
+    let (text, ..) = view.get_view_parts().ok_or_else(|| SqlError::internal(format!("{} is not a view", view.name)))?;
+    let context = BindContext { time_zone: environment.time_zone, ..BindContext::default() };
+    let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
+    Ok(binder.bind_stored_query(view, text, &context, environment)?.plan)
 }
 
 /// Binds the syntax of one default or `CHECK`.

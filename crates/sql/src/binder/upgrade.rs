@@ -4,19 +4,17 @@
 //! A view keeps its identifier, columns, grants, indexes and dependents. Its rows and its retained history are derived
 //! from its inputs, so both follow the new plan.
 
-use std::collections::HashSet;
-
 use tidemark_catalog::{
     Catalog, CatalogOp, Item, ItemKind, MaterializedView, ViewEnvironment, build_failing_plan, has_load_error,
 };
-use tidemark_expr::{RelationExpr, ScalarExpr};
-use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState};
+use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::footprint::CatalogReader;
+use super::search_path::{enable_path, list_candidate_paths};
 use super::view::check_maintainable;
 use crate::BindContext;
-use crate::definition::{find_view_source, list_candidate_zones, list_distant_zones};
+use crate::definition::{PlanFeatures, find_view_source, list_distant_zones, select_nearest_zone};
 
 /// Returns the operations that give each materialized view of format 1 the plan of this build, and also each one
 /// whose plan has a load error and whose query this build can bind.
@@ -64,10 +62,19 @@ fn repair_definition(
     if !has_load_error(&stored.plan) || catalog.check_no_restore().is_err() {
         return None;
     }
-    // The lost part can be the only record of what `current_schema()` was.
     let rebind = |search_path| rebind_with_search_path(catalog, item, stored, environment.clone(), search_path).ok();
-    let view = rebind(vec![item.name.schema.clone()])?;
-    let is_determined = rebind(Vec::new())?.plan == view.plan && !has_load_error(&view.plan);
+    let (mut view, reads_search_path) = rebind(vec![item.name.schema.clone()])?;
+    let mut is_determined = !has_load_error(&view.plan);
+    if reads_search_path {
+        // The lost part can be the only record of the path, so all paths that fit the rest must give one plan.
+        let features = PlanFeatures::new(&stored.plan);
+        let paths = list_candidate_paths(catalog, item, stored).into_iter();
+        let paths = paths.flat_map(|path| [[&path[..], &["tidemark".to_owned()]].concat(), path]);
+        let views = paths.filter_map(rebind).map(|(view, _)| view);
+        let mut views = views.filter(|view| features.count_missing_from(&PlanFeatures::new(&view.plan)) == 0);
+        view = views.next()?;
+        is_determined &= views.all(|other| other.plan == view.plan);
+    }
     // Readers and dependent views rely on the stored key.
     is_determined.then(|| MaterializedView { key_columns: stored.key_columns.clone(), ..view })
 }
@@ -82,31 +89,13 @@ fn rebind_in_matching_zone(
 ) -> SqlResult<MaterializedView> {
     let rebind_in_zone =
         |time_zone| rebind_definition(catalog, item, stored, ViewEnvironment { time_zone, ..environment.clone() });
-    let view = rebind_in_zone(environment.time_zone)?;
-    let stored_literals = collect_literals(&stored.plan);
-    let has_stored_literals = |view: &MaterializedView| stored_literals.is_subset(&collect_literals(&view.plan));
-    if stored.plan.find_time_zone().is_some() || has_stored_literals(&view) {
-        return Ok(view);
+    let bind_plan = |zone| rebind_in_zone(zone).map(|view| view.plan);
+    let [west, east] = list_distant_zones();
+    if stored.plan.find_time_zone().is_some() || bind_plan(west) == bind_plan(east) {
+        return rebind_in_zone(environment.time_zone);
     }
-    let [west, east] = list_distant_zones().map(|zone| rebind_in_zone(zone).map(|view| view.plan));
-    if west == east {
-        return Ok(view);
-    }
-    Ok(list_candidate_zones().flat_map(rebind_in_zone).find(has_stored_literals).unwrap_or(view))
-}
-
-pub(super) fn collect_literals(plan: &RelationExpr) -> HashSet<Row> {
-    let mut literals = HashSet::new();
-    plan.visit(&mut |operator| {
-        for scalar in operator.list_scalars() {
-            scalar.visit(&mut |operand| {
-                if let ScalarExpr::Literal(row) = operand {
-                    literals.insert(row.clone());
-                }
-            });
-        }
-    });
-    literals
+    let zone = select_nearest_zone([environment.time_zone], &stored.plan, bind_plan);
+    rebind_in_zone(zone.unwrap_or(environment.time_zone))
 }
 
 fn rebind_definition(
@@ -115,28 +104,37 @@ fn rebind_definition(
     stored: &MaterializedView,
     environment: ViewEnvironment,
 ) -> SqlResult<MaterializedView> {
-    // Only a constant of the stored plan says what `current_schema()` was.
-    let stored_literals = collect_literals(&stored.plan);
-    let mut schemas = std::iter::once(item.name.schema.as_str()).chain(catalog.list_schemas().map(|(name, _)| name));
-    let schema = schemas.find(|name| stored_literals.contains(&Row::pack([Datum::Text(name)])));
-    let search_path = schema.map_or_else(|| BindContext::default().search_path, |schema| vec![schema.to_owned()]);
-    rebind_with_search_path(catalog, item, stored, environment, search_path)
+    let rebind = |search_path| rebind_with_search_path(catalog, item, stored, environment.clone(), search_path);
+    let (view, reads_search_path) = rebind(vec![item.name.schema.clone()])?;
+    if !reads_search_path {
+        return Ok(view);
+    }
+    // Only the constants of the stored plan say what `current_schema()` was.
+    let features = PlanFeatures::new(&stored.plan);
+    let views = list_candidate_paths(catalog, item, stored).into_iter().flat_map(rebind).map(|(view, _)| view);
+    Ok(views.min_by_key(|view| features.measure_distance(&view.plan)).unwrap_or(view))
 }
 
+/// Also returns whether the plan depends on `search_path`.
 fn rebind_with_search_path(
     catalog: &Catalog,
     item: &Item,
     stored: &MaterializedView,
     environment: ViewEnvironment,
     search_path: Vec<String>,
-) -> SqlResult<MaterializedView> {
+) -> SqlResult<(MaterializedView, bool)> {
+    let catalog = &*enable_path(catalog, &item.owner, &search_path);
     let user = catalog.identify_role(&item.owner).expect("the owner of an item cannot be dropped");
     let context = BindContext { user, time_zone: environment.time_zone, search_path, ..BindContext::default() };
     let view = MaterializedView { environment: Some(environment), ..stored.clone() };
     let item = Item { kind: ItemKind::MaterializedView(view.clone()), ..item.clone() };
-    let bound = Binder::new(CatalogReader::new(catalog, &context), &context, "").rebind_view_query(&item)?;
+    let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
+    let bound = binder.rebind_view_query(&item)?;
     let is_temporal = check_maintainable(&bound.plan, "a materialized view")?;
-    Ok(MaterializedView { key_columns: bound.key_columns, plan: bound.plan, is_temporal, ..view })
+    Ok((
+        MaterializedView { key_columns: bound.key_columns, plan: bound.plan, is_temporal, ..view },
+        binder.reads_search_path,
+    ))
 }
 
 /// This build refuses what the earlier one answered wrongly, so the stored plan is no fallback.

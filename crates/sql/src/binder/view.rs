@@ -140,8 +140,8 @@ impl Binder<'_> {
         let context = BindContext { time_zone, ..context.clone() };
         let mut binder = Binder::new(self.catalog.create_nested(&context, &[]), &context, "");
         let (mut old, _) = binder.bind_view_query(definition, &context, &environment)?;
-        old.plan.reset_unused_time_zones();
-        new.plan.reset_unused_time_zones();
+        old.plan.reset_unused_time_zones(binder.stored.has_instant_field);
+        new.plan.reset_unused_time_zones(self.stored.has_instant_field);
         // The optimizer removes an added column that only the `*` of a subquery includes.
         let catalog = self.catalog.read_all();
         Ok(old.order == new.order

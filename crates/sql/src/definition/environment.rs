@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::{Catalog, Item, QualifiedName, StoredExpr, ViewEnvironment, ViewInput};
 use tidemark_expr::{RelationExpr, ScalarExpr};
-use tidemark_repr::{Arena, Datum, ScalarType, TimeZone, parse_text};
+use tidemark_repr::{Arena, Datum, ScalarType, SqlResult, TimeZone, parse_text};
 
+use super::PlanFeatures;
 use crate::ast::ObjectName;
+use crate::binder::bind_in_environment;
 use crate::parser::Mentions;
 
 /// Each line has a system relation and its columns in the last build that stored views without an environment.
@@ -58,7 +60,40 @@ fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &Relati
     // Of several relations with one name, all but one must appear with their schema.
     inputs.sort_by_key(|input| (mentions.names.contains(&ObjectName::from(&input.name)), !input.is_read));
     let time_zone = plan.find_time_zone().unwrap_or_else(|| search_time_zone(&mentions.strings, &scalars));
-    ViewEnvironment { time_zone, inputs }
+    resolve_ambiguous_names(catalog, view, plan, &mentions, ViewEnvironment { time_zone, inputs })
+}
+
+/// If all inputs of one name appear with their schema, the text does not say which of them the unqualified name is.
+/// Moves the one to the front with which the text gives the nearest plan to the `stored` one.
+fn resolve_ambiguous_names(
+    catalog: &Catalog,
+    view: &Item,
+    stored: &RelationExpr,
+    mentions: &Mentions,
+    mut environment: ViewEnvironment,
+) -> ViewEnvironment {
+    let names = BTreeSet::from_iter(environment.inputs.iter().map(|input| input.name.item.clone()));
+    for name in names {
+        let inputs = &environment.inputs;
+        let indexes = Vec::from_iter((0..inputs.len()).filter(|index| inputs[*index].name.item == name));
+        let is_qualified = |index: &usize| mentions.names.contains(&ObjectName::from(&inputs[*index].name));
+        if indexes.len() < 2
+            || !indexes.iter().all(is_qualified)
+            || !mentions.names.contains(&ObjectName { schema: None, name })
+        {
+            continue;
+        }
+        let candidates = indexes.iter().filter_map(|index| {
+            let mut candidate = environment.clone();
+            candidate.inputs.swap(indexes[0], *index);
+            let plan = bind_in_environment(catalog, view, &candidate).ok()?;
+            Some((PlanFeatures::new(stored).measure_distance(&plan), candidate))
+        });
+        if let Some((_, nearest)) = candidates.min_by_key(|(distance, _)| *distance) {
+            environment = nearest;
+        }
+    }
+    environment
 }
 
 /// Returns the zone of the literals in the text of `stored`.
@@ -79,10 +114,27 @@ pub(crate) fn list_distant_zones() -> [TimeZone; 2] {
 }
 
 /// Lists the zones in which a definition can have been created, the simplest first.
-pub(crate) fn list_candidate_zones() -> impl Iterator<Item = TimeZone> {
+fn list_candidate_zones() -> impl Iterator<Item = TimeZone> {
     // Every offset in use today is a multiple of 15 minutes, of less than 16 hours.
     let fixed_zones = (-63..=63).map(|quarter_hours| TimeZone::from_offset(quarter_hours * 900));
     std::iter::once(TimeZone::UTC).chain(fixed_zones).chain(TimeZone::list_named())
+}
+
+/// Returns the first zone in which `bind_plan` gives the most of the constants of `stored`, unless it fails in all.
+pub(crate) fn select_nearest_zone(
+    preferred_zones: impl IntoIterator<Item = TimeZone>,
+    stored: &RelationExpr,
+    bind_plan: impl Fn(TimeZone) -> SqlResult<RelationExpr>,
+) -> Option<TimeZone> {
+    let (features, mut nearest_zone, mut min_missing_count) = (PlanFeatures::new(stored), None, usize::MAX);
+    for zone in preferred_zones.into_iter().chain(list_candidate_zones()) {
+        match bind_plan(zone).map(|plan| features.count_missing_from(&PlanFeatures::new(&plan))) {
+            Ok(0) => return Some(zone),
+            Ok(count) if count < min_missing_count => (nearest_zone, min_missing_count) = (Some(zone), count),
+            _ => {}
+        }
+    }
+    nearest_zone
 }
 
 /// Returns the first zone in which `strings` give the most of the constants that they were folded to in `scalars`.

@@ -36,6 +36,8 @@ fn bind_later(definition: &str, time_zone: &str, has_environment: bool, statemen
 fn the_environment_is_recovered_from_the_stored_plan() {
     let queries = [
         "SELECT *, id AS unambiguous FROM t, b.t AS other (other_at)",
+        "SELECT x.at FROM t x, a.t y, b.t z",
+        "SELECT at FROM b.t EXCEPT ALL SELECT at FROM t UNION ALL SELECT a.t.at FROM a.t",
         "SELECT name FROM clusters",
         "SELECT to_jsonb(t) FROM t WHERE at >= '2024-10-01'",
         "SELECT id FROM t WHERE at >= '2024-10-01 00:00' AND at <> '2024-10-01 00:00Z' AND at < DATE '2024-10-02'",

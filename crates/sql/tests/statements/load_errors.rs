@@ -6,7 +6,7 @@ use tidemark_sql::list_upgrade_operations;
 use crate::Session;
 
 /// Returns `catalog` as decoded after `old_text` in its encoding has become `new_text`, which has the same length.
-fn replace_text(catalog: &Catalog, old_text: &str, new_text: &str) -> Catalog {
+pub fn replace_text(catalog: &Catalog, old_text: &str, new_text: &str) -> Catalog {
     let mut bytes = rmp_serde::to_vec_named(catalog).unwrap();
     for offset in 0..bytes.len() {
         if bytes[offset..].starts_with(old_text.as_bytes()) {
@@ -16,7 +16,7 @@ fn replace_text(catalog: &Catalog, old_text: &str, new_text: &str) -> Catalog {
     decode_with_definitions(&bytes).unwrap().0
 }
 
-fn upgrade_catalog(mut catalog: Catalog) -> Catalog {
+pub fn upgrade_catalog(mut catalog: Catalog) -> Catalog {
     catalog.apply_all(&list_upgrade_operations(&catalog), 5000).unwrap();
     assert_eq!(list_upgrade_operations(&catalog), []);
     catalog

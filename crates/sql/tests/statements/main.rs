@@ -10,6 +10,7 @@ mod load_errors;
 mod optimizer_growth;
 mod plans;
 mod privileges;
+mod search_paths;
 
 use tidemark_catalog::{Catalog, Item};
 use tidemark_repr::{SqlError, SqlResult};

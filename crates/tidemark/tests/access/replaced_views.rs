@@ -61,3 +61,40 @@ async fn other_options_alter_a_materialized_view_in_place() {
         assert_eq!(query_integer(&client, sql).await, retention_ms);
     }
 }
+
+#[tokio::test]
+async fn another_zone_replaces_only_the_materialized_views_whose_rows_depend_on_it() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE trips (id int, at timestamptz, due timestamptz); CREATE TABLE fares (id int)")
+        .await;
+    for (query, is_kept) in [
+        ("SELECT g FROM trips, generate_series(0, id, 2) g", true),
+        ("SELECT g FROM trips, generate_series(at, at + '2 hours', '1 hour') g", true),
+        ("SELECT g FROM trips, generate_series(at, at + '99 hours', '1 day') g", false),
+        ("SELECT jsonb_object_agg(id, id) FROM trips", true),
+        ("SELECT jsonb_agg(id) OVER (PARTITION BY at) FROM trips", true),
+        ("SELECT json_agg(f)::text FROM fares f", true),
+        ("SELECT json_agg(t)::text FROM trips t", false),
+        ("SELECT jsonb_agg(due) FROM trips", false),
+        ("SELECT due::date FROM trips", false),
+        ("SELECT jsonb_object_agg(at, id) FROM trips", false),
+        ("SELECT jsonb_agg((id, id)), max(at) FROM trips", true),
+        ("SELECT jsonb_agg((id, ARRAY[at])) FROM trips", false),
+        ("SELECT (id, (id, due))::text FROM trips", false),
+        ("SELECT id FROM trips WHERE mz_now() < at + INTERVAL '15 minutes'", true),
+        ("SELECT id FROM trips WHERE mz_now() < at + INTERVAL '1 month'", false),
+        ("SELECT extract(epoch FROM at), at AT TIME ZONE 'UTC', at - due AS error FROM trips", true),
+        ("SELECT extract(hour FROM at) FROM trips", false),
+        (
+            "SELECT date_bin('1 hour', at, '2020-01-01Z'), date_trunc('day', at, 'UTC'), to_timestamp(id) FROM trips",
+            true,
+        ),
+        ("SELECT (array_agg(at ORDER BY id))[1] FROM trips", true),
+    ] {
+        let define = |zone| format!("SET TimeZone = '{zone}'; CREATE OR REPLACE MATERIALIZED VIEW v AS {query}");
+        let created_at = run_and_get_creation_time(&client, &define("Europe/Paris")).await;
+        let later_created_at = run_and_get_creation_time(&client, &define("America/Denver")).await;
+        assert_eq!(later_created_at == created_at, is_kept, "{query}");
+    }
+}

@@ -11,6 +11,7 @@ mod permissions;
 mod recovery;
 mod restore;
 mod upgrade;
+mod view_inputs;
 
 use std::path::{Path, PathBuf};
 
