@@ -82,6 +82,29 @@ impl Catalog {
         hidden.map(|table| table.id).collect()
     }
 
+    /// Returns whether `user` may read the rows of `id`, and so know their number.
+    pub fn may_read_rows(&self, user: &RoleIdentity, id: CollectionId) -> bool {
+        self.contains_role(user)
+            && self
+                .get_item(id)
+                .is_some_and(|item| self.check_item_privilege(&user.name, item, Privilege::Select).is_ok())
+    }
+
+    /// Returns whether `user` may also read all tables below `id`. A view's state and work depend on the rows that it hides.
+    pub fn may_read_inputs(&self, user: &RoleIdentity, id: CollectionId) -> bool {
+        self.may_read_rows(user, id) && self.list_hidden_tables(&user.name, id).is_empty()
+    }
+
+    /// Returns whether `user` may read all past, present and future tables, and so the totals of a node.
+    pub fn may_read_all_data(&self, user: &RoleIdentity) -> bool {
+        self.contains_role(user) && self.has_ownership(&user.name, READ_ALL_ROLE)
+    }
+
+    /// Returns whether `user` may know the partitions and memory accounts of `id`. A view is split by its size and its work.
+    pub fn may_inspect_collection(&self, user: &RoleIdentity, id: CollectionId) -> bool {
+        self.may_read_all_data(user) || self.may_read_inputs(user, id)
+    }
+
     /// Fails with 42501 if the owner of `root`, or of a view below it, may not select from an input of that view.
     fn check_view_owners(&self, root: &Item) -> SqlResult<()> {
         let mut pending = BTreeSet::from([root.id]);

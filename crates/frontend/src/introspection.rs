@@ -2,12 +2,14 @@
 //!
 //! None waits for a view, and a node that does not answer is left out or estimated, so they answer
 //! while views lag or workers are down.
+//!
+//! No value that depends on rows is shown to a role that may not read them in the latest catalog.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
 
 use tidemark_catalog::metadata::Metadata;
-use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, Privilege, RoleIdentity};
+use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, RoleIdentity};
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::history::ArchiveStatus;
@@ -73,7 +75,7 @@ pub async fn build_runtime_rows(
         "tidemark.memory" => builder.push_memory_usage().await,
         "pg_catalog.pg_stat_activity" => {
             for session in frontend.sessions.list_sessions().await {
-                builder.push_session(&session, user);
+                builder.push_session(&session);
             }
         }
         "pg_catalog.pg_settings" => {
@@ -108,16 +110,27 @@ impl RelationBuilder<'_> {
         self.rows.push(self.columns.iter().map(find_value).collect());
     }
 
-    /// Returns whether the role may now read the rows of `id`, and so know their number and size.
     fn may_read_rows(&self, id: CollectionId) -> bool {
-        let privileges = [(id, Privilege::Select)].into_iter().collect();
-        let catalog = &self.metadata.catalog;
-        catalog.get_item(id).is_some() && catalog.check_required_privileges(self.user, &privileges).is_ok()
+        self.metadata.catalog.may_read_rows(self.user, id)
     }
 
-    /// Returns whether the role may also read all tables below `id`. A view's state and work depend on the rows that it hides.
     fn may_read_inputs(&self, id: CollectionId) -> bool {
-        self.may_read_rows(id) && self.metadata.catalog.list_hidden_tables(&self.user.name, id).is_empty()
+        self.metadata.catalog.may_read_inputs(self.user, id)
+    }
+
+    fn may_read_all_data(&self) -> bool {
+        self.metadata.catalog.may_read_all_data(self.user)
+    }
+
+    fn may_inspect_collection(&self, id: CollectionId) -> bool {
+        self.metadata.catalog.may_inspect_collection(self.user, id)
+    }
+
+    /// Returns whether the role may know what `session` does.
+    fn may_inspect_session(&self, session: &SessionDescription) -> bool {
+        let (catalog, user) = (&self.metadata.catalog, self.user);
+        let is_member = catalog.contains_role(&session.user) && catalog.has_ownership(&user.name, &session.user.name);
+        catalog.contains_role(user) && (is_member || catalog.is_superuser(&user.name))
     }
 
     async fn describe_cluster(&self) -> SqlResult<ClusterDescription> {
@@ -135,13 +148,14 @@ impl RelationBuilder<'_> {
         for node in self.metadata.nodes.values() {
             let report = description.nodes.iter().find(|report| report.id == node.id);
             let led_log_count = report.map_or(0, |report| report.led_logs.len());
+            let memory_bytes = report.filter(|_| self.may_read_all_data()).map(|report| report.memory_bytes);
             self.push_row(&[
                 ("name", Datum::Text(&node.name)),
                 ("role", Datum::Text(&node.role.to_string())),
                 ("cluster", convert_text(node.cluster.as_deref())),
                 ("status", Datum::Text(node.get_status_name())),
                 ("is_leader", Datum::Bool(node.id == description.leader || led_log_count > 0)),
-                ("memory_bytes", convert_integer(report.map(|report| report.memory_bytes))),
+                ("memory_bytes", convert_integer(memory_bytes)),
                 ("address", Datum::Text(&node.address)),
             ]);
         }
@@ -206,7 +220,8 @@ impl RelationBuilder<'_> {
 
     async fn push_archives(&mut self) -> SqlResult<()> {
         for (archive, node, status) in self.fetch_archives().await? {
-            let Some(item) = self.catalog.get_item(archive.collection) else { continue };
+            let item = self.catalog.get_item(archive.collection);
+            let Some(item) = item.filter(|item| self.may_inspect_collection(item.id)) else { continue };
             self.push_row(&[
                 ("name", Datum::Text(&item.name.item)),
                 ("schema", Datum::Text(&item.name.schema)),
@@ -215,7 +230,7 @@ impl RelationBuilder<'_> {
                 ("since", convert_integer(Some(status.since))),
                 ("upper", convert_integer(Some(status.upper))),
                 ("gap_count", convert_integer(Some(status.gap_count))),
-                ("file_bytes", convert_integer(self.may_read_inputs(item.id).then_some(status.byte_count))),
+                ("file_bytes", convert_integer(Some(status.byte_count))),
                 ("is_truncated", Datum::Bool(status.is_truncated)),
             ]);
         }
@@ -225,8 +240,8 @@ impl RelationBuilder<'_> {
     async fn push_placements(&mut self) {
         let (replicas, summary) = (self.fetch_replicas().await, self.frontend.node.control.get_summary());
         let (catalog, metadata) = (self.catalog, self.metadata);
-        let partitions =
-            catalog.list_collections().flat_map(|item| metadata.list_partitions(item.id).map(move |id| (item, id)));
+        let items = Vec::from_iter(catalog.list_collections().filter(|item| self.may_inspect_collection(item.id)));
+        let partitions = items.into_iter().flat_map(|item| metadata.list_partitions(item.id).map(move |id| (item, id)));
         for (item, partition) in partitions {
             for (replica, &node) in self.metadata.get_replicas(partition).iter().enumerate() {
                 let has_snapshot = replicas.get(&(partition, node)).is_some_and(|status| status.since < status.upper);
@@ -246,13 +261,15 @@ impl RelationBuilder<'_> {
         for (node_name, usages) in self.frontend.workers.fetch_memory_usage().await {
             for usage in usages {
                 let name = usage.collection.and_then(|id| self.catalog.get_item(id)).map(|item| &item.name);
-                let is_visible = usage.collection.filter(|_| name.is_some()).is_none_or(|id| self.may_read_inputs(id));
+                if !usage.collection.map_or(self.may_read_all_data(), |id| self.may_inspect_collection(id)) {
+                    continue;
+                }
                 self.push_row(&[
                     ("node", Datum::Text(&node_name)),
                     ("kind", Datum::Text(usage.kind.get_name())),
                     ("name", convert_text(name.map(|name| name.item.as_str()))),
                     ("schema", convert_text(name.map(|name| name.schema.as_str()))),
-                    ("bytes", convert_integer(is_visible.then_some(usage.byte_count))),
+                    ("bytes", convert_integer(Some(usage.byte_count))),
                 ]);
             }
         }
@@ -273,11 +290,13 @@ impl RelationBuilder<'_> {
                 true => error,
                 false => "the view fails; its error can quote a table that this role may not read",
             });
+            let partition_count =
+                self.may_inspect_collection(id).then(|| layout.get_current().get_range_count().into());
             let convert_statistic = |value| convert_integer(may_read_inputs.then_some(value));
             self.push_row(&[
                 ("name", Datum::Text(&item.name.item)),
                 ("schema", Datum::Text(&item.name.schema)),
-                ("partitions", Datum::Int(layout.get_current().get_range_count().into())),
+                ("partitions", convert_integer(partition_count)),
                 ("row_count", convert_integer(row_count)),
                 ("state_bytes", convert_statistic(statistics.state_bytes)),
                 ("cpu_seconds", may_read_inputs.then_some(Datum::Float(statistics.cpu_us as f64 / 1e6)).into()),
@@ -293,15 +312,21 @@ impl RelationBuilder<'_> {
     async fn push_holds(&mut self) -> SqlResult<()> {
         let (description, sessions) = tokio::join!(self.describe_cluster(), self.frontend.sessions.list_sessions());
         let description = description?;
+        let may_read_all_data = self.may_read_all_data();
         let mut session_holds = std::collections::HashSet::new();
         for session in &sessions {
-            if let Some(timestamp) = session.activity.held_timestamp {
+            if let Some(timestamp) = session.activity.held_timestamp
+                && (may_read_all_data || self.may_inspect_session(session))
+            {
                 let owner = format!("session {} of {} on {}", session.process_id, session.user.name, session.frontend);
                 self.push_hold(&owner, "snapshot", None, timestamp, Some(session.process_id));
                 session_holds.insert((session.frontend.as_str(), timestamp));
             }
         }
         for hold in &description.holds {
+            if !may_read_all_data && !hold.collection.is_some_and(|id| self.may_read_rows(id)) {
+                continue;
+            }
             if hold.kind != "snapshot" || !session_holds.contains(&(hold.owner.as_str(), hold.timestamp)) {
                 self.push_hold(&hold.owner, &hold.kind, hold.collection, hold.timestamp, None);
             }
@@ -328,12 +353,10 @@ impl RelationBuilder<'_> {
         ]);
     }
 
-    /// Appends `session` as `user` may see it. Sessions are current, so the roles are those of the latest catalog.
-    fn push_session(&mut self, session: &SessionDescription, user: &RoleIdentity) {
+    /// Appends `session` as the role may see it. Sessions are current, so the roles are those of the latest catalog.
+    fn push_session(&mut self, session: &SessionDescription) {
         let catalog = &self.metadata.catalog;
         let role_name = catalog.contains_role(&session.user).then_some(session.user.name.as_str());
-        let is_member = role_name.is_some_and(|name| catalog.has_ownership(&user.name, name));
-        let is_visible = catalog.contains_role(user) && (is_member || catalog.is_superuser(&user.name));
         let activity = &session.activity;
         let state = match activity.state {
             SessionState::Idle => "idle",
@@ -348,7 +371,7 @@ impl RelationBuilder<'_> {
             ("usename", convert_text(role_name)),
             ("application_name", Datum::Text(&activity.application_name)),
         ];
-        if !is_visible {
+        if !self.may_inspect_session(session) {
             return self
                 .push_row(&[&public_values[..], &[("query", Datum::Text("<insufficient privilege>"))]].concat());
         }

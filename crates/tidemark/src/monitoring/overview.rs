@@ -1,4 +1,4 @@
-//! The document that the web page polls. It shows what any role can read in the `tidemark` schema.
+//! The document that the web page polls. It shows what its role can read in the `tidemark` schema.
 //!
 //! A part that needs an unreachable node is left empty, and the rest is still returned.
 
@@ -22,6 +22,8 @@ use crate::lag::{self, Lag, LagCause};
 
 /// The limit is per kind, because every subscribed collection has an older hold than most transactions.
 const MAX_LISTED_HOLDS_PER_KIND: usize = 5;
+
+const HIDDEN_CAUSE: &str = "the cause is shown to roles that may read its tables";
 
 type Record = Map<String, Value>;
 
@@ -47,10 +49,9 @@ pub async fn build_overview(
     );
     let frontiers: HashMap<CollectionId, &Record> =
         frontiers.iter().filter_map(|record| Some((find_collection(&metadata, record)?, record))).collect();
-    let collections = metadata
-        .catalog
-        .list_collections()
-        .filter_map(|item| Some(describe_collection(&metadata, item, frontiers.get(&item.id)?, lags.get(&item.id))));
+    let collections = metadata.catalog.list_collections().filter_map(|item| {
+        Some(describe_collection(&metadata, user, item, frontiers.get(&item.id)?, lags.get(&item.id)))
+    });
     let nodes = metadata.nodes.values().zip(healths);
     let hold_count = holds.len();
     holds.sort_by_key(|hold| hold.get("timestamp").and_then(Value::as_u64));
@@ -66,7 +67,7 @@ pub async fn build_overview(
         "has_leader": description.is_some(),
         "bucket_bounds_seconds": BUCKET_BOUNDS_SECONDS,
         "collections": collections.collect::<Value>(),
-        "nodes": nodes.map(|(node, health)| describe_node(&metadata, node, description.as_ref(), health)).collect::<Value>(),
+        "nodes": nodes.map(|(node, health)| describe_node(&metadata, user, node, description.as_ref(), health)).collect::<Value>(),
         "hold_count": hold_count,
         "holds": holds,
     })
@@ -96,9 +97,17 @@ fn find_collection(metadata: &Metadata, frontier: &Record) -> Option<CollectionI
     Some(metadata.catalog.find_item(schema, name)?.id)
 }
 
-fn describe_collection(metadata: &Metadata, item: &Item, frontier: &Record, lag: Option<&Lag>) -> Value {
+fn describe_collection(
+    metadata: &Metadata,
+    user: &RoleIdentity,
+    item: &Item,
+    frontier: &Record,
+    lag: Option<&Lag>,
+) -> Value {
     let cluster = item.as_materialized_view().and_then(|view| metadata.catalog.get_cluster(view.cluster));
+    let may_inspect = metadata.catalog.may_inspect_collection(user, item.id);
     let mut nodes: Vec<&str> = (metadata.list_partitions(item.id).flat_map(|id| metadata.get_replicas(id)))
+        .filter(|_| may_inspect)
         .filter_map(|node| Some(metadata.get_node(*node)?.name.as_str()))
         .collect();
     nodes.sort_unstable();
@@ -114,7 +123,7 @@ fn describe_collection(metadata: &Metadata, item: &Item, frontier: &Record, lag:
         "history_bytes": frontier.get("history_bytes"),
         "lag": lag.map(|lag| json!({
             "lag_ms": lag.lag_ms,
-            "cause": lag.cause.format_description(metadata),
+            "cause": if may_inspect { lag.cause.format_description(metadata) } else { HIDDEN_CAUSE.into() },
             "input": if let LagCause::Input(input) = lag.cause { Some(input) } else { None },
         })),
     })
@@ -130,12 +139,17 @@ async fn fetch_health(monitor: &Monitor, node: &NodeDescriptor) -> Option<(NodeH
 
 fn describe_node(
     metadata: &Metadata,
+    user: &RoleIdentity,
     node: &NodeDescriptor,
     description: Option<&ClusterDescription>,
     health: Option<(NodeHealth, f64)>,
 ) -> Value {
     let report = description.and_then(|description| description.nodes.iter().find(|report| report.id == node.id));
-    let (health, round_trip_ms) = health.unzip();
+    let (mut health, round_trip_ms) = health.unzip();
+    let may_read_totals = metadata.catalog.may_read_all_data(user);
+    if let Some(health) = health.as_mut().filter(|_| !may_read_totals) {
+        health.histograms.clear();
+    }
     json!({
         "name": node.name,
         "role": node.role.to_string(),
@@ -143,8 +157,8 @@ fn describe_node(
         "status": node.get_status_name(),
         "is_coordinator_leader": description.is_some_and(|description| description.leader == node.id),
         "led_logs": report.map(|report| &report.led_logs),
-        "memory_bytes": report.map(|report| report.memory_bytes),
-        "replica_count": metadata.count_replicas(node.id),
+        "memory_bytes": report.filter(|_| may_read_totals).map(|report| report.memory_bytes),
+        "replica_count": may_read_totals.then(|| metadata.count_replicas(node.id)),
         "round_trip_ms": round_trip_ms,
         "health": health,
     })

@@ -1,5 +1,6 @@
 //! Who may read what, and how a session's settings affect stored definitions and other sessions.
 
+mod catalog_versions;
 #[path = "../common/mod.rs"]
 mod common;
 mod concurrent_ddl;
@@ -11,6 +12,7 @@ mod replaced_views;
 mod revocation;
 mod roles;
 mod settings;
+mod statistics;
 mod stored_definitions;
 mod view_privileges;
 

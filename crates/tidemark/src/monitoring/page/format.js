@@ -55,7 +55,7 @@ export function describeCollection(collection, timestamp) {
     `since ${formatOffset(collection.since)}`,
     `upper ${formatOffset(collection.upper)}`,
     ...(collection.history_bytes === null ? [] : [`history ${formatBytes(collection.history_bytes)}`]),
-    `on ${collection.nodes.join(", ") || "no worker"}`,
+    `on ${collection.nodes.join(", ") || "no visible worker"}`,
   ];
   return [...parts, ...(collection.lag ? [collection.lag.cause] : [])].join(" · ");
 }
