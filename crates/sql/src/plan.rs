@@ -130,6 +130,8 @@ pub struct SelectPlan {
 pub enum Effect {
     /// `set_config(name, value, is_local)`.
     SetConfig,
+    /// `current_setting(name [, missing_ok])` after a `SetConfig`.
+    GetSetting,
     /// `pg_cancel_backend(pid)`.
     CancelBackend,
     /// `pg_terminate_backend(pid)`.

@@ -167,8 +167,8 @@ impl Session {
             .await;
         let result = results.into_iter().next().ok_or_else(|| SqlError::internal("a query has no result"))?;
         let mut rows = result.map_err(|error| self.redact_error(error, compiled, &snapshot.catalog))?;
-        for (column, effect) in &select.effects {
-            for row in &mut rows {
+        for row in rows.iter_mut().take_while(|_| !select.effects.is_empty()) {
+            for (column, effect) in &select.effects {
                 *row = self.apply_effect(effect, row, *column).await?;
             }
         }
@@ -316,6 +316,16 @@ impl Session {
             }
             (Effect::SetConfig, _) => {
                 return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "set_config requires a parameter name"));
+            }
+            (Effect::GetSetting, _) => {
+                let name = arguments[0].as_text().unwrap_or_default().to_owned();
+                let value = match arguments.get(1).map_or(Some(false), Datum::as_bool) {
+                    Some(missing_ok) => tidemark_expr::Context::get_value(&borrow_context!(self, 0), &tidemark_expr::ContextValue::Setting { name, missing_ok })?,
+                    None => Row::pack([Datum::Null]),
+                };
+                let mut datums = row.unpack();
+                datums[column] = value.get_datum(0);
+                return Ok(Row::pack(datums));
             }
             (Effect::CancelBackend, _) => Signal::Cancel,
             (Effect::TerminateBackend, _) => Signal::Terminate,

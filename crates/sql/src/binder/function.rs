@@ -146,7 +146,7 @@ impl Binder<'_> {
         let missing_ok = self.coerce_argument(missing_ok, ScalarType::Bool, "current_setting")?;
         let mut value = self.bind_initial_setting(name.clone(), missing_ok)?;
         // Only the session knows the canonical form of a value of a built-in setting, whose name has no dot.
-        let error = SqlError::unsupported("current_setting of a built-in setting after set_config in one select list");
+        let error = SqlError::unsupported("current_setting of a built-in setting inside an expression after set_config");
         let body = "CASE WHEN lower($1) = lower($2) THEN CASE WHEN strpos($1, '.') > 0 THEN coalesce($3, '') ELSE $4 END \
                     ELSE $5 END";
         for [assigned_name, assigned_value] in self.assigned_settings.clone() {
@@ -160,16 +160,18 @@ impl Binder<'_> {
 
     /// Returns the value that the setting `name` has at the start of the statement.
     fn bind_initial_setting(&mut self, name: ScalarExpr, missing_ok: ScalarExpr) -> SqlResult<Typed> {
-        let error =
-            ScalarExpr::Error(SqlError::new(SqlState::UNDEFINED_OBJECT, "unrecognized configuration parameter"));
+        let build_error = |message: String| ScalarExpr::Error(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         if let (Some(Datum::Text(name)), Some(Datum::Bool(missing_ok))) = (name.as_literal(), missing_ok.as_literal()) {
             let read =
                 |missing_ok| ScalarExpr::Context(ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok });
-            // A context value raises its error even if it is not needed, as after a `set_config` of a new setting.
-            let defers_error = !missing_ok && !self.assigned_settings.is_empty();
+            // A context value raises its error even if it is not needed: under a guard, or after a `set_config` of it.
+            let is_guarded = self.frames.iter().any(|frame| frame.is_guarded);
+            let defers_error = !missing_ok && (is_guarded || !self.assigned_settings.is_empty());
+            let error = build_error(format!("unrecognized configuration parameter \"{name}\""));
             let value = if defers_error { ScalarExpr::Coalesce(vec![read(true), error]) } else { read(missing_ok) };
             return Ok(Typed::new(value, ScalarType::Text));
         }
+        let error = build_error("unrecognized configuration parameter".to_owned());
         let arguments =
             vec![Typed::new(name, ScalarType::Text), Typed::new_bool(missing_ok), Typed::new(error, ScalarType::Text)];
         let body = "coalesce((SELECT setting FROM pg_catalog.pg_settings WHERE lower(name) = lower($1)), \

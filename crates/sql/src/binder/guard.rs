@@ -176,7 +176,10 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
         let first_step = self.get_frame().steps.len();
+        let was_guarded = self.get_frame().is_guarded;
+        self.get_frame().is_guarded |= !precondition.operands.is_empty();
         let bound = bind(self)?;
+        self.get_frame().is_guarded = was_guarded;
         if self.get_frame().steps.len() > first_step {
             self.protect_steps(first_step, precondition.list_conjuncts())?;
         }

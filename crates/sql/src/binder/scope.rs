@@ -198,6 +198,8 @@ pub(super) struct Frame {
     pub set_keys: Vec<SetKey>,
     /// Whether there are several grouping sets. It is set before their keys are bound.
     pub has_grouping_sets: bool,
+    /// Whether an earlier operand of `CASE`, `COALESCE`, `AND` or `OR` can skip the expression that is being bound.
+    pub is_guarded: bool,
     pub named_windows: Vec<(String, WindowSpec)>,
 }
 
@@ -214,6 +216,7 @@ impl Frame {
             grouping_calls: Vec::new(),
             set_keys: Vec::new(),
             has_grouping_sets: false,
+ is_guarded: false,
             named_windows: Vec::new(),
         }
     }

@@ -23,8 +23,10 @@ use crate::{Statement, parse};
 pub(super) type Described = (Plan, Option<Vec<Column>>);
 
 /// The functions with an effect on a session, and their parameter types.
-const EFFECTS: [(&str, Effect, &[ScalarType]); 3] = [
+const EFFECTS: [(&str, Effect, &[ScalarType]); 5] = [
     ("set_config", Effect::SetConfig, &[ScalarType::Text, ScalarType::Text, ScalarType::Bool]),
+    ("current_setting", Effect::GetSetting, &[ScalarType::Text]),
+    ("current_setting", Effect::GetSetting, &[ScalarType::Text, ScalarType::Bool]),
     ("pg_cancel_backend", Effect::CancelBackend, &[ScalarType::Int4]),
     ("pg_terminate_backend", Effect::TerminateBackend, &[ScalarType::Int4]),
 ];
@@ -66,7 +68,7 @@ fn extract_effects(query: &Query) -> Option<(Query, Vec<(usize, Effect)>)> {
         _ => None,
     };
     let QueryBody::Select(select) = &query.body else { return None };
-    let is_effect = |expression: &Expr| matches!(expression, Expr::Function(call) if EFFECTS.iter().any(|effect| effect.0 == call.name));
+    let is_effect = |expression: &Expr| matches!(expression, Expr::Function(call) if EFFECTS.iter().any(|effect| effect.0 == call.name && effect.1 != Effect::GetSetting));
     let has_wildcard = select.items.iter().any(|item| matches!(item.expression, Expr::Wildcard(_)));
     if has_wildcard || !select.items.iter().any(|item| is_effect(&item.expression)) {
         return None;
@@ -76,6 +78,11 @@ fn extract_effects(query: &Query) -> Option<(Query, Vec<(usize, Effect)>)> {
         let (Some((_, effect, types)), Expr::Function(call)) = (find_effect(&item.expression), &item.expression) else {
             continue;
         };
+        // Only the session knows the canonical value of a built-in setting, whose name has no dot.
+        if *effect == Effect::GetSetting && !(matches!(&call.arguments[0], Expr::String(name) if !name.contains('.'))
+            && effects.iter().any(|(_, earlier)| *earlier == Effect::SetConfig)) {
+            continue;
+        }
         let arguments = call.arguments.iter().zip(*types);
         let build_cast = |operand, target| Expr::Cast { operand: Box::new(operand), target };
         let casts = arguments.map(|(argument, target)| match build_cast(argument.clone(), *target) {
@@ -158,7 +165,7 @@ impl Binder<'_> {
         let effects = effects.unwrap_or_default();
         for (index, effect) in &effects {
             columns[*index].scalar_type =
-                if *effect == Effect::SetConfig { ScalarType::Text } else { ScalarType::Bool };
+                if matches!(effect, Effect::SetConfig | Effect::GetSetting) { ScalarType::Text } else { ScalarType::Bool };
         }
         if columns.iter().any(|column| column.scalar_type.has_object_names()) {
             bound = self.convert_object_names(bound)?;
