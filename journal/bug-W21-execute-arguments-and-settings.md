@@ -13,11 +13,14 @@ whose default unit is the second. The session applies `set_config` after the que
 
 **Rejected.** Running the query again after each `set_config` fails for a setting that does not exist yet.
 
-**Not covered.** For a built-in setting, whose canonical form only the session knows, that `current_setting` gives 0A000. One in `WHERE` or inside a view
-still reads the value from the start of the statement.
+**A built-in setting** has a canonical form that only the session knows. Its `current_setting`, as a whole item after a `set_config`, is now also applied by
+the session, row by row. Inside a larger expression it still gives 0A000.
+
+**`current_setting` in `WHERE` or in a view** reads the value from the start of the statement. That stays, because PostgreSQL has no single answer: the function is
+`STABLE`, so a plan may evaluate it once. For two rows with the name `old`, PostgreSQL 15 returns one row of
+`SELECT set_config('application_name', 'new', false) FROM clients WHERE name = current_setting('application_name')` with a sequential scan, and both, as Tidemark
+does, with an index scan.
 
 **Cost.** An argument without an assignment cast, such as `text` for an integer, now gives 42804, as in PostgreSQL.
 
 **Test.** `execute_and_settings_convert_values_as_postgresql_does` in `relational`.
-
-**Test of what is open.** An expected failure in `tests/known_issues`: `sql_answers_differ.py` with `setting_in_where`.

@@ -236,7 +236,8 @@ impl Compiled {
             Action::Execute { .. } => ignores_catalog,
             Action::Select(select) => {
                 // The authority to signal a session depends on the catalog.
-                let has_signal = select.effects.iter().any(|(_, effect)| !matches!(effect, Effect::SetConfig | Effect::GetSetting));
+                let has_signal =
+                    select.effects.iter().any(|(_, effect)| !matches!(effect, Effect::SetConfig | Effect::GetSetting));
                 ignores_catalog
                     && !has_signal
                     && !self.needs_timestamp()

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, Item};
+use tidemark_expr::{Context, ContextValue};
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
@@ -320,7 +321,9 @@ impl Session {
             (Effect::GetSetting, _) => {
                 let name = arguments[0].as_text().unwrap_or_default().to_owned();
                 let value = match arguments.get(1).map_or(Some(false), Datum::as_bool) {
-                    Some(missing_ok) => tidemark_expr::Context::get_value(&borrow_context!(self, 0), &tidemark_expr::ContextValue::Setting { name, missing_ok })?,
+                    Some(missing_ok) => {
+                        borrow_context!(self, 0).get_value(&ContextValue::Setting { name, missing_ok })?
+                    }
                     None => Row::pack([Datum::Null]),
                 };
                 let mut datums = row.unpack();

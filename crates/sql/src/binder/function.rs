@@ -146,7 +146,8 @@ impl Binder<'_> {
         let missing_ok = self.coerce_argument(missing_ok, ScalarType::Bool, "current_setting")?;
         let mut value = self.bind_initial_setting(name.clone(), missing_ok)?;
         // Only the session knows the canonical form of a value of a built-in setting, whose name has no dot.
-        let error = SqlError::unsupported("current_setting of a built-in setting inside an expression after set_config");
+        let error =
+            SqlError::unsupported("current_setting of a built-in setting inside an expression after set_config");
         let body = "CASE WHEN lower($1) = lower($2) THEN CASE WHEN strpos($1, '.') > 0 THEN coalesce($3, '') ELSE $4 END \
                     ELSE $5 END";
         for [assigned_name, assigned_value] in self.assigned_settings.clone() {

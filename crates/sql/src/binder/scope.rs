@@ -216,7 +216,7 @@ impl Frame {
             grouping_calls: Vec::new(),
             set_keys: Vec::new(),
             has_grouping_sets: false,
- is_guarded: false,
+            is_guarded: false,
             named_windows: Vec::new(),
         }
     }

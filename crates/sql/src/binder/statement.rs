@@ -79,8 +79,10 @@ fn extract_effects(query: &Query) -> Option<(Query, Vec<(usize, Effect)>)> {
             continue;
         };
         // Only the session knows the canonical value of a built-in setting, whose name has no dot.
-        if *effect == Effect::GetSetting && !(matches!(&call.arguments[0], Expr::String(name) if !name.contains('.'))
-            && effects.iter().any(|(_, earlier)| *earlier == Effect::SetConfig)) {
+        if *effect == Effect::GetSetting
+            && !(matches!(&call.arguments[0], Expr::String(name) if !name.contains('.'))
+                && effects.iter().any(|(_, earlier)| *earlier == Effect::SetConfig))
+        {
             continue;
         }
         let arguments = call.arguments.iter().zip(*types);
@@ -164,8 +166,11 @@ impl Binder<'_> {
         let mut columns = to_result_columns(&bound.columns);
         let effects = effects.unwrap_or_default();
         for (index, effect) in &effects {
-            columns[*index].scalar_type =
-                if matches!(effect, Effect::SetConfig | Effect::GetSetting) { ScalarType::Text } else { ScalarType::Bool };
+            columns[*index].scalar_type = if matches!(effect, Effect::SetConfig | Effect::GetSetting) {
+                ScalarType::Text
+            } else {
+                ScalarType::Bool
+            };
         }
         if columns.iter().any(|column| column.scalar_type.has_object_names()) {
             bound = self.convert_object_names(bound)?;
