@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use tidemark_expr::{
-    Accumulator, AggregateExpr, AggregateFunction, ColumnOrder, FrameBound, ScalarExpr, SortDirection, WindowExpr,
-    WindowFrame,
+    Accumulator, AggregateExpr, AggregateFunction, AggregateKind, ColumnOrder, FloatSequence, FrameBound, ScalarExpr,
+    SortDirection, WindowExpr, WindowFrame,
 };
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, Diff, Row, RowPacker, SqlResult};
@@ -120,6 +120,8 @@ struct SlidingAggregate<'a> {
     /// For each row: its arguments, nothing if the filter rejects it, or its error.
     arguments: Vec<SqlResult<Option<Vec<Datum<'a>>>>>,
     accumulator: Accumulator,
+    /// Replaces `accumulator` for a sequential aggregate. As in PostgreSQL, it restarts when the frame's start moves.
+    sequence: Option<FloatSequence>,
     frame: Range<usize>,
     /// The result for `frame`, as a row of one column.
     result: Option<SqlResult<Row>>,
@@ -141,6 +143,10 @@ impl<'a> SlidingAggregate<'a> {
         Ok(Self {
             arguments: arguments.collect::<SqlResult<_>>()?,
             accumulator: Accumulator::new(&function, aggregate.is_distinct),
+            sequence: match function.kind {
+                AggregateKind::Sequential(statistic) => Some(FloatSequence::new(statistic)),
+                _ => None,
+            },
             function,
             frame: 0..0,
             result: None,
@@ -150,7 +156,10 @@ impl<'a> SlidingAggregate<'a> {
     fn update_rows(&mut self, indexes: Range<usize>, diff: Diff) {
         for arguments in self.arguments[indexes].iter().flatten().flatten() {
             charge_rows(1);
-            self.accumulator.update(arguments, diff);
+            match &mut self.sequence {
+                Some(sequence) => sequence.push_value(arguments[0]),
+                None => self.accumulator.update(arguments, diff),
+            }
             self.result = None;
         }
     }
@@ -158,11 +167,18 @@ impl<'a> SlidingAggregate<'a> {
     /// A row whose arguments fail reports that error itself, and is missing from every frame.
     fn evaluate_row(&mut self, index: usize, frame: Range<usize>, arena: &Arena) -> SqlResult<Datum<'_>> {
         self.arguments[index].as_ref().map_err(Clone::clone)?;
+        if let Some(sequence) = self.sequence.as_mut().filter(|_| frame.start != self.frame.start) {
+            sequence.clear_values();
+            (self.frame, self.result) = (frame.start..frame.start, None);
+        }
         self.update_rows(self.frame.end..frame.end, 1);
         self.update_rows(self.frame.start..frame.start, -1);
         self.frame = frame;
         let result = self.result.get_or_insert_with(|| {
-            let datum = self.accumulator.finish(&self.function, arena)?;
+            let datum = match &self.sequence {
+                Some(sequence) => sequence.compute_result()?,
+                None => self.accumulator.finish(&self.function, arena)?,
+            };
             Ok(Row::pack([datum]))
         });
         Ok(result.as_ref().map_err(Clone::clone)?.get_datum(0))

@@ -4,7 +4,7 @@ use tidemark_repr::work::{charge_rows, charge_sort};
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::multiset::{Multiset, SortedRow};
-use super::{AggregateFunction, AggregateKind, OrderStatistic, SortDirection};
+use super::{AggregateFunction, AggregateKind, FloatSequence, OrderStatistic, SortDirection};
 use crate::builtin::check_value_size;
 use crate::builtin::json_conversion::{JsonAggregate, JsonType};
 use crate::cost::charge_bytes;
@@ -64,6 +64,11 @@ fn concatenate_rows<'a>(rows: &[&RowRef], kind: AggregateKind, arena: &'a Arena)
     match kind {
         _ if rows.is_empty() => Ok(Datum::Null),
         AggregateKind::StringAgg => Ok(join_strings(rows).map(|text| arena.store_text(&text)).into()),
+        AggregateKind::Sequential(statistic) => {
+            let mut sequence = FloatSequence::new(statistic);
+            values.for_each(|value| sequence.push_value(value));
+            sequence.compute_result()
+        }
         AggregateKind::Json(aggregate) => aggregate.collect_rows(rows, arena),
         AggregateKind::JsonbAgg(value_type, zone) => collect_jsonb(None, value_type, zone),
         AggregateKind::JsonbObjectAgg(value_type, zone) => collect_jsonb(Some(ScalarType::Unknown), value_type, zone),

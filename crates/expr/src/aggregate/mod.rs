@@ -4,6 +4,7 @@ mod accumulator;
 mod collect;
 mod extremes;
 mod multiset;
+mod sequence;
 mod sum;
 mod word;
 
@@ -14,6 +15,7 @@ use tidemark_repr::{ScalarType, SqlResult, TimeZone};
 
 pub use accumulator::Accumulator;
 pub use extremes::ExtremeMultiset;
+pub use sequence::{FloatSequence, FloatStatistic};
 
 use crate::Resolution;
 use crate::builtin::json_conversion::{JsonAggregate, JsonType};
@@ -67,6 +69,8 @@ pub enum AggregateKind {
         /// Whether the values are sorted in descending order.
         is_descending: bool,
     },
+    /// A float aggregate with `ORDER BY`, or over an ordered window.
+    Sequential(FloatStatistic),
 }
 
 impl AggregateKind {
@@ -77,7 +81,15 @@ impl AggregateKind {
 
     /// Returns whether the result depends on the order of the inputs.
     pub fn is_order_sensitive(self) -> bool {
-        matches!(self, Self::StringAgg | Self::ArrayAgg | Self::Json(_) | Self::JsonbAgg(..) | Self::JsonbObjectAgg(..))
+        matches!(
+            self,
+            Self::Sequential(_)
+                | Self::StringAgg
+                | Self::ArrayAgg
+                | Self::Json(_)
+                | Self::JsonbAgg(..)
+                | Self::JsonbObjectAgg(..)
+        )
     }
 }
 

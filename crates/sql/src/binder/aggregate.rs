@@ -80,6 +80,9 @@ impl Binder<'_> {
         if let AggregateKind::OrderedSet { is_descending, .. } = &mut resolution.function.kind {
             *is_descending = call.within_group.as_ref().is_some_and(|item| item.descending);
         }
+        if !call.order_by.is_empty() {
+            resolution.function.kind = resolution.function.kind.to_sequential();
+        }
         let is_ordered = resolution.function.kind.is_order_sensitive();
         for item in &call.order_by {
             let key = self.bind_expression(&item.expression)?.expression;

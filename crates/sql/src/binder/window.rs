@@ -59,9 +59,14 @@ impl Binder<'_> {
         let inner_clause = Clause { allows_aggregates: true, ..Clause::new("a window function call") };
         // A window reads all rows, so no `CASE` around the call guards the subqueries of its arguments.
         let outer_steps = self.take_steps();
-        let (mut window, (function, scalar_type)) = self.bind_in_clause(inner_clause, |binder| {
+        let (mut window, (mut function, scalar_type)) = self.bind_in_clause(inner_clause, |binder| {
             Ok((binder.bind_window(&spec)?, binder.bind_window_call(call, spec.frame.unwrap_or(DEFAULT_FRAME))?))
         })?;
+        if let WindowExpr::Aggregate(aggregate, _) = &mut function
+            && !window.order.is_empty()
+        {
+            aggregate.function.kind = aggregate.function.kind.to_sequential();
+        }
         let function = self.bind_frame_offsets(function, &spec)?;
         let id = self.allocate_column(true);
         let frame = self.get_frame();

@@ -59,6 +59,11 @@ async fn views_raise_no_error_in_subqueries_that_no_row_needs() {
 }
 
 #[tokio::test]
+async fn ordered_float_aggregates_round_after_each_row() {
+    compare_script("ordered_floats.sql").await;
+}
+
+#[tokio::test]
 async fn alias_of_a_scalar_function_is_its_value() {
     compare_script("function_aliases.sql").await;
 }
