@@ -30,4 +30,4 @@ become visible before the commit.
 ## Cost
 
 `DELETE ... WHERE mz_now() > expires_at` cannot commit while rows expire more often than once per commit latency. It is not serializable
-then either. The error points to `now()`.
+then either. The error points to `now()`. An autocommit statement now [schedules its commit](bug-K26-statements-never-commit.md) instead.

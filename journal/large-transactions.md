@@ -35,3 +35,4 @@ aborted instead, and its client retries it.
 
 Only autocommit statements reserve, because a block would hold its reservation while its client thinks. Statements of a few keys do not either:
 reserving adds a round trip during which nobody writes the row. The throughput of many clients on one row is therefore unchanged.
+Blocks that their clients retry [reserve too](bug-K26-statements-never-commit.md) by now.

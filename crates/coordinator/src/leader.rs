@@ -14,7 +14,7 @@ use tidemark_protocol::control::{
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{
     Compaction, Cut, CutBuilder, CutClock, CutSchedule, CutTime, FrontierMerger, FrontierSummary, LogAdvance,
-    OracleValue, Pacer, PublishedTimestamp,
+    OracleValue, Pacer, PublishedTimestamp, get_cut_upper,
 };
 
 use crate::config::{Config, to_millis};
@@ -208,9 +208,13 @@ impl Leader {
         // A stall of the leader does not count as the nodes' silence.
         let stall_timeout_ms = self.pacer.get_pace(now_ms).get_stall_timeout_ms();
         self.active_ms += (now_ms - std::mem::replace(&mut self.last_cut_ms, now_ms)).min(stall_timeout_ms);
-        self.last_cut =
+        let proposed =
             self.clock.choose_timestamp(state.last_cut, wall_clock_ms.max(self.config.min_timestamp), now_ms);
         let interval_ms = to_millis(self.config.tick.max(self.config.idle_tick));
+        // Scheduled commits must not keep the timeline behind the clock.
+        let min_timestamp = proposed.saturating_sub(interval_ms + stall_timeout_ms);
+        let min_timestamp = min_timestamp.max(get_cut_upper(state.last_cut)).max(self.config.min_timestamp);
+        self.last_cut = self.cut_builder.align_timestamp(min_timestamp, proposed);
         let time = CutTime::new(state.last_cut, self.last_cut, interval_ms, is_serving(&state.metadata));
         self.schedule.record_cut(time.timestamp, now_ms);
         let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, Exclusion, LogId, LogPosition, NodeId, Timestamp};
 
-use crate::{LogAdvance, LogHead, TransactionId};
+use crate::{LogAdvance, LogHead, TransactionId, get_closed_timestamp};
 
 /// Further decisions are ignored, and so expire.
 const MAX_PENDING_DECISIONS: usize = 1 << 16;
@@ -19,6 +19,8 @@ const MAX_PENDING_DECISIONS: usize = 1 << 16;
 pub struct CommitDecision<Dependencies> {
     /// The transaction.
     pub id: TransactionId,
+    /// Whether only a cut exactly at the deadline of `id` may commit it.
+    pub is_scheduled: bool,
     /// The committed prepare of each log. The decision waits until [`LogHead`]s cover them.
     pub prepares: Vec<(LogId, LogPosition)>,
     /// The tables that it writes.
@@ -75,6 +77,19 @@ impl<Dependencies> CutBuilder<Dependencies> {
         }
     }
 
+    /// Returns the timestamp of the next cut. That is `proposed`, unless that cut would close a scheduled time that is at
+    /// least `min_timestamp`, the earliest choice.
+    pub fn align_timestamp(&self, min_timestamp: Timestamp, proposed: Timestamp) -> Timestamp {
+        let closed =
+            self.decisions.values().take_while(|decision| decision.id.deadline <= get_closed_timestamp(proposed));
+        let mut scheduled = closed.filter(|decision| decision.is_scheduled).map(|decision| decision.id.deadline);
+        match scheduled.find(|timestamp| *timestamp >= min_timestamp) {
+            // An earlier cut leaves that time open, and does not run ahead of the clock.
+            Some(timestamp) if timestamp > proposed && proposed > min_timestamp => proposed - 1,
+            timestamp => timestamp.unwrap_or(proposed),
+        }
+    }
+
     /// Returns the log advances of the cut at `timestamp`, which must commit before the next is built.
     /// The cut commits exactly the decisions that `try_commit` accepts, in the order of the calls. It must refuse one
     /// that already has an outcome, or whose dependencies do not hold.
@@ -101,7 +116,10 @@ impl<Dependencies> CutBuilder<Dependencies> {
                 .get(log)
                 .is_some_and(|cut| cut.index >= prepare.index && !Exclusion::separates_entries(*prepare, *cut))
         };
-        for (id, decision) in self.decisions.extract_if(.., |_, decision| decision.prepares.iter().all(is_covered)) {
+        let ready_decisions = self.decisions.extract_if(.., |id, decision| {
+            (!decision.is_scheduled || timestamp == id.deadline) && decision.prepares.iter().all(is_covered)
+        });
+        for (id, decision) in ready_decisions {
             let is_committed = try_commit(&decision);
             if !is_committed {
                 continue;
@@ -128,6 +146,26 @@ impl<Dependencies> CutBuilder<Dependencies> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_scheduled_decision_commits_only_at_its_deadline() {
+        for (proposals, expected) in [
+            ([(82, 90), (92, 107), (102, 110)], [(90, false), (100, true), (110, false)]),
+            ([(82, 99), (100, 100), (102, 110)], [(98, false), (100, true), (110, false)]),
+            ([(82, 97), (99, 99), (102, 110)], [(97, false), (100, true), (110, false)]),
+            ([(82, 90), (700, 900), (902, 910)], [(90, false), (900, false), (910, false)]),
+        ] {
+            let (mut builder, id) = (CutBuilder::new([]), TransactionId { deadline: 100, nonce: 0 });
+            let (prepares, tables) = Default::default();
+            builder.record_decision(CommitDecision { id, is_scheduled: true, prepares, tables, dependencies: () });
+            let cuts = proposals.map(|(min_timestamp, proposed)| {
+                let (timestamp, mut is_committed) = (builder.align_timestamp(min_timestamp, proposed), false);
+                builder.build_advances(timestamp, 0, |_| !std::mem::replace(&mut is_committed, true));
+                (timestamp, is_committed)
+            });
+            assert_eq!(cuts, expected);
+        }
+    }
 
     const REPORTER: NodeId = NodeId(7);
 
@@ -158,7 +196,13 @@ mod tests {
         for (term, expected_count) in [(2, 1), (1 + Exclusion::TERM_GAP, 0)] {
             let (mut builder, id) = (CutBuilder::new([]), TransactionId { deadline: 20, nonce: 1 });
             let prepares = vec![(LogId(0), build_position(1))];
-            builder.record_decision(CommitDecision { id, prepares, tables: Vec::new(), dependencies: () });
+            builder.record_decision(CommitDecision {
+                id,
+                is_scheduled: false,
+                prepares,
+                tables: Vec::new(),
+                dependencies: (),
+            });
             let position = LogPosition { term, ..build_position(2) };
             builder.record_head(REPORTER, LogHead { position, ..build_head(0, 2) });
             assert_eq!(builder.build_advances(10, 0, |_| true)[0].commits.len(), expected_count);
@@ -170,7 +214,13 @@ mod tests {
         for (deadline, is_allowed, is_committed) in [(20, true, true), (19, true, false), (20, false, false)] {
             let (mut builder, id) = (CutBuilder::new([]), TransactionId { deadline, nonce: 1 });
             let prepares = vec![(LogId(0), build_position(1)), (LogId(1), build_position(1))];
-            builder.record_decision(CommitDecision { id, prepares, tables: Vec::new(), dependencies: is_allowed });
+            builder.record_decision(CommitDecision {
+                id,
+                is_scheduled: false,
+                prepares,
+                tables: Vec::new(),
+                dependencies: is_allowed,
+            });
             let mut commits = Vec::new();
             for (timestamp, log) in [(10, 0), (20, 1), (30, 2)] {
                 builder.record_head(REPORTER, build_head(log, 1));

@@ -42,6 +42,14 @@ struct Part {
     request: Arc<CommitRequest>,
 }
 
+/// What all parts and attempts of a transaction have in common.
+#[derive(Clone, Copy)]
+struct CommitOptions {
+    is_blind: bool,
+    deadline: Timestamp,
+    is_scheduled: bool,
+}
+
 /// Why one attempt did not commit.
 enum AttemptError {
     /// The identifier expired unused, so the transaction can be submitted under a new one.
@@ -78,10 +86,15 @@ impl WriteClient {
     pub async fn commit(&self, mut request: CommitRequest) -> Result<Timestamp, CommitError> {
         request.writes.retain(|writes| !writes.changes.is_empty());
         if request.writes.is_empty() && request.dependencies.operations.is_empty() {
-            return Ok(request.read_timestamp);
+            // The result of a scheduled transaction holds only at its deadline.
+            return if request.is_scheduled { Err(CommitError::Conflict) } else { Ok(request.read_timestamp) };
         }
         let memory = MemoryReservation::reserve_bytes(request.get_byte_size()).map_err(CommitError::Refused)?;
-        let (is_blind, deadline) = (request.reads.is_empty(), request.deadline.unwrap_or(Timestamp::MAX));
+        let options = CommitOptions {
+            is_blind: request.reads.is_empty(),
+            deadline: request.deadline.unwrap_or(Timestamp::MAX),
+            is_scheduled: request.is_scheduled,
+        };
         let dependencies = std::mem::take(&mut request.dependencies);
         let metadata = self.wait_and_check_dependencies(&dependencies).await?;
         let mut parts = split_request(request, &dependencies, &metadata.catalog).map_err(CommitError::Refused)?;
@@ -93,14 +106,14 @@ impl WriteClient {
             Box::pin(self.request_missing_logs(last_log, &metadata)).await?;
         }
         let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();
-        if parts.len() == 1 && !has_ddl {
-            return self.commit_parts(&parts, &dependencies, is_blind, deadline, || false).await;
+        if parts.len() == 1 && !has_ddl && !options.is_scheduled {
+            return self.commit_parts(&parts, &dependencies, options, || false).await;
         }
         // A task of its own finishes or aborts the prepares of the current attempt even if the caller is cancelled.
         let (client, (sender, receiver)) = (self.clone(), oneshot::channel());
         tidemark_runtime::spawn(async move {
             let _memory = memory;
-            let result = client.commit_parts(&parts, &dependencies, is_blind, deadline, || sender.is_closed()).await;
+            let result = client.commit_parts(&parts, &dependencies, options, || sender.is_closed()).await;
             sender.send(result).ok();
         });
         receiver.await.unwrap_or_else(|_| Err(CommitError::Unknown("the task of the commit has ended".into())))
@@ -144,23 +157,22 @@ impl WriteClient {
         &self,
         parts: &[Part],
         dependencies: &CatalogDependencies,
-        is_blind: bool,
-        deadline: Timestamp,
+        options @ CommitOptions { deadline, is_scheduled, .. }: CommitOptions,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<Timestamp, CommitError> {
         let control = &self.workers.control;
         let byte_size: usize = parts.iter().map(|part| part.request.get_byte_size()).sum();
         let allowance_ms = (byte_size / BYTES_PER_MS) as u64;
         let expiry = Instant::now() + OPERATION_TIMEOUT + Duration::from_millis(allowance_ms);
-        let mut needs_coordinator = parts.len() > 1 || !dependencies.operations.is_empty();
+        let mut needs_coordinator = parts.len() > 1 || !dependencies.operations.is_empty() || is_scheduled;
         let mut lifetime_ms = if needs_coordinator { CROSS_LOG_LIFETIME_MS } else { SINGLE_LOG_LIFETIME_MS };
         while Instant::now() < expiry && !is_cancelled() {
             let published = control.get_published().timestamp;
-            let id =
-                TransactionId { deadline: deadline.min(published + lifetime_ms + allowance_ms), nonce: rand::random() };
+            let max_deadline = if is_scheduled { deadline } else { published + lifetime_ms + allowance_ms };
+            let id = TransactionId { deadline: deadline.min(max_deadline), nonce: rand::random() };
             let result = match parts {
                 [part] if !needs_coordinator => commit_in_one_log(part, id, expiry).await,
-                _ => self.commit_across_logs(parts, dependencies, id, is_blind, expiry).await,
+                _ => self.commit_across_logs(parts, dependencies, id, options, expiry).await,
             };
             match result {
                 Ok(timestamp) => return Ok(timestamp),
@@ -189,7 +201,7 @@ impl WriteClient {
         parts: &[Part],
         dependencies: &CatalogDependencies,
         id: TransactionId,
-        is_blind: bool,
+        CommitOptions { is_blind, is_scheduled, .. }: CommitOptions,
         expiry: Instant,
     ) -> Result<Timestamp, AttemptError> {
         let prepares = try_join_all(parts.iter().map(|part| prepare_part(part, id, is_blind, expiry))).await;
@@ -199,7 +211,7 @@ impl WriteClient {
         let mut tables: Vec<_> = writes.map(|writes| writes.partition.collection).collect();
         tables.sort_unstable();
         tables.dedup();
-        let decision = CommitDecision { id, prepares, tables, dependencies: dependencies.clone() };
+        let decision = CommitDecision { id, is_scheduled, prepares, tables, dependencies: dependencies.clone() };
         match self.workers.control.commit_transaction(decision).await {
             CommitOutcome::Committed(timestamp) => Ok(timestamp),
             CommitOutcome::Expired => Err(AttemptError::Expired),

@@ -65,13 +65,18 @@ impl ReadReservation {
         });
         timestamps.max().unwrap_or(0)
     }
-}
 
-impl Drop for ReadReservation {
-    fn drop(&mut self) {
+    /// Releases what is reserved, in the background. A later reservation has the same priority.
+    pub fn release_reads(&mut self) {
         for route in std::mem::take(&mut self.routes).into_values() {
             let (submission, expiry) = (self.build_submission(Vec::new(), 0), Instant::now() + CALL_TIMEOUT);
             tidemark_runtime::spawn(async move { route.deliver_submission(&submission, expiry).await });
         }
+    }
+}
+
+impl Drop for ReadReservation {
+    fn drop(&mut self) {
+        self.release_reads();
     }
 }

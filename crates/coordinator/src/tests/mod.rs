@@ -313,6 +313,7 @@ fn a_decision_waits_for_its_prepares_commits_once_and_expires_at_its_deadline() 
     let (mut harness, [a, ..]) = start_with_log();
     let deadline = harness.state.last_cut + 100;
     let [covered, uncovered] = [4, 50].map(|index| CommitDecision {
+        is_scheduled: false,
         dependencies: Default::default(),
         id: TransactionId { deadline, nonce: index.into() },
         prepares: vec![(LogId(0), build_position(index))],

@@ -72,6 +72,7 @@ fn a_refused_transaction_is_decided_at_once_and_never_commits() {
     let ChangeRequest::ExecuteDdl(operations) = harness.bind_ddl("CREATE SCHEMA staging") else { unreachable!() };
     harness.execute_ddl("CREATE SCHEMA staging");
     let decision = CommitDecision {
+        is_scheduled: false,
         id: TransactionId { deadline: harness.state.last_cut + 2000, nonce: 1 },
         prepares: vec![(LogId(0), build_position(1))],
         tables: Vec::new(),

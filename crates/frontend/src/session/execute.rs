@@ -55,6 +55,9 @@ impl Session {
         let compiled = &portal.prepared.compiled;
         let command = compiled.as_session_command();
         self.check_transaction_usable(command)?;
+        if self.conflicted_block.is_some() {
+            Box::pin(self.resume_conflicted_block(compiled)).await?;
+        }
         if command.is_none() && matches!(portal.state, PortalState::Unstarted) && self.needs_revocation_check() {
             Box::pin(self.wait_and_fail_if_revoked(&portal.prepared)).await?;
         }

@@ -5,6 +5,7 @@
 
 mod commands;
 mod computation;
+mod contention;
 mod context;
 mod ddl;
 mod execute;
@@ -20,6 +21,7 @@ mod portal;
 mod prepare;
 mod privileges;
 mod query;
+mod scheduled_write;
 mod simple;
 mod snapshot;
 mod transaction;
@@ -31,6 +33,7 @@ use std::sync::Arc;
 use tidemark_protocol::sessions::SessionState;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
+use self::contention::ConflictedBlock;
 use self::pipeline::PendingRead;
 use self::portal::Portals;
 use self::prepare::PreparedStatements;
@@ -51,6 +54,8 @@ pub struct Session {
     settings: Settings,
     timeline: SessionTimeline,
     transaction: TransactionState,
+    /// The previous transaction, if its client may retry it after a conflict.
+    conflicted_block: Option<Box<ConflictedBlock>>,
     statements: PreparedStatements,
     portals: Portals,
     prefetch: tidemark_query::SessionPrefetch,
@@ -78,6 +83,7 @@ impl Session {
             timeline: SessionTimeline::new(read_timestamp, values.min_timestamp),
             settings: Settings::new(values),
             transaction: TransactionState::default(),
+            conflicted_block: None,
             statements: PreparedStatements::default(),
             portals: Portals::default(),
             prefetch: Default::default(),

@@ -13,6 +13,7 @@ use tidemark_sql::plan::SessionCommand;
 use tokio::time::Instant;
 
 use super::Session;
+use super::contention::ConflictedBlock;
 use super::pending_ddl::PendingDdl;
 use crate::settings::SettingsSnapshot;
 use crate::threads::move_task;
@@ -60,6 +61,8 @@ pub struct TransactionState {
     /// Whether a statement that writes rows has run.
     pub has_written: bool,
     pub pending_ddl: Option<PendingDdl>,
+    /// The earlier attempts of this transaction. Dropping it releases the reservation.
+    pub(super) retried_block: Option<Box<ConflictedBlock>>,
     savepoints: Vec<Savepoint>,
 }
 
@@ -150,7 +153,7 @@ impl Session {
     /// Commits the transaction. It ends even if that fails.
     pub(super) async fn commit_transaction(&mut self) -> SqlResult<()> {
         let has_changes = self.transaction.has_written || self.transaction.pending_ddl.is_some();
-        let result = if has_changes { Box::pin(self.commit_changes()).await } else { Ok(()) };
+        let result = if has_changes { Box::pin(self.commit_block()).await } else { Ok(()) };
         self.reset_transaction(result.is_ok());
         result
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use tidemark_protocol::write::{CommitError, CommitRequest};
 use tidemark_query::MutationResult;
-use tidemark_repr::{Row, SqlResult, SqlState, planted};
+use tidemark_repr::{Row, SqlError, SqlResult, SqlState, planted};
 
 use super::Session;
 use super::prepare::Prepared;
@@ -41,13 +41,19 @@ impl Session {
         metrics::counter!("tidemark_sql_unconfirmed_writes_total").increment(1);
         match self.buffer_write_at_snapshot(prepared, parameters, copy_data).await {
             Ok(result) if result.row_count > 0 => Ok(Some(result)),
-            Err(error) if error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal() => Err(error),
-            _ => {
-                (self.transaction.snapshot, self.transaction.work) = (None, None);
-                (self.transaction.is_snapshot_unconfirmed, self.transaction.has_written) = (false, false);
-                Ok(None)
-            }
+            result => self.discard_speculative_write(result.err()).map(|()| None),
         }
+    }
+
+    /// Makes the transaction fresh after an attempt whose result no commit validates. It fails if `error` is an interruption.
+    pub(super) fn discard_speculative_write(&mut self, error: Option<SqlError>) -> SqlResult<()> {
+        if let Some(error) = error.filter(|error| error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal())
+        {
+            return Err(error);
+        }
+        (self.transaction.snapshot, self.transaction.work) = (None, None);
+        (self.transaction.is_snapshot_unconfirmed, self.transaction.has_written) = (false, false);
+        Ok(())
     }
 
     /// Makes the commit of an unconfirmed write depend on its plan, or waits until the oracle confirms that. Fails with

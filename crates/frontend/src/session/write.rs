@@ -6,8 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_client::ReadReservation;
-use tidemark_protocol::write::PartitionReads;
 use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
@@ -16,6 +14,7 @@ use tidemark_timeline::{Backoff, Isolation};
 use tokio::time::{Instant, timeout};
 
 use super::Session;
+use super::contention::Contention;
 use super::context::borrow_context;
 use super::execute::Position;
 use super::portal::RowSource;
@@ -32,14 +31,6 @@ pub(super) const MAX_RETRY_TIME: Duration = Duration::from_secs(60);
 /// After this wait for the oracle, a `COPY` starts with the plan that it has, which can miss acknowledged DDL.
 /// That is far above a round trip, and its commit needs no oracle.
 const COPY_ORACLE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A statement that has conflicted for this long reserves its reads for each further attempt.
-const RESERVATION_DELAY: Duration = Duration::from_millis(500);
-/// A reservation lasts this long, plus twice the execution time of the last attempt. It ends earlier with its statement.
-const MIN_RESERVATION_LIFETIME: Duration = Duration::from_secs(1);
-/// A statement that needs more reserves nothing, because the delayed writes would come near their timeout.
-const MAX_RESERVATION_LIFETIME: Duration = Duration::from_secs(8);
-/// Statements with so few keys take equally long, so each wins often enough without a reservation.
-const MAX_UNRESERVED_KEY_COUNT: usize = 16;
 /// The bound of the random pause between attempts. It spreads the sessions that contend for one row.
 const CONFLICT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(32));
 
@@ -155,17 +146,19 @@ impl Session {
         if !is_autocommit {
             return self.buffer_write(prepared, parameters, copy_data).await;
         }
-        let start = Instant::now();
-        let (retry_deadline, mut attempt_start, mut reservation) = (start + MAX_RETRY_TIME, start, None);
-        let mut backoff = CONFLICT_BACKOFF;
-        let mut unconfirmed = self.buffer_unconfirmed_write(prepared, parameters, copy_data).await?;
+        // The statement is no retry of a block, and would wait for that block's reservation.
+        self.transaction.retried_block = None;
+        let (retry_deadline, mut contention) = (Instant::now() + MAX_RETRY_TIME, Contention::new());
+        let (mut backoff, mut has_missed_deadline) = (CONFLICT_BACKOFF, false);
+        let mut speculative = self.buffer_unconfirmed_write(prepared, parameters, copy_data).await?;
         loop {
-            let result = match unconfirmed.take() {
+            let result = match speculative.take() {
                 Some(result) => result,
                 None => self.buffer_write(prepared, parameters, copy_data).await?,
             };
             let read_timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
-            let next_reservation = reservation.as_ref().and_then(|held| self.attach_reservation(held, attempt_start));
+            let clock_deadline = self.transaction.work.as_ref().and_then(|work| work.get_deadline());
+            self.attach_reservation(&mut contention);
             match self.commit_changes().await {
                 // After a drop, the next attempt binds the name to its replacement or fails.
                 Err(error)
@@ -174,33 +167,18 @@ impl Session {
                 outcome => return outcome.map(|()| result),
             }
             metrics::counter!("tidemark_sql_commit_retries_total").increment(1);
+            let attempt_time = contention.measure_attempt();
+            contention.record_conflict(read_timestamp);
             let pause_ms = rand::random_range(0..backoff.record_failure().as_millis() as u64);
             self.connection.wait_for(tokio::time::sleep(Duration::from_millis(pause_ms))).await?;
-            let mut next_timestamp = read_timestamp + 1;
-            if let Some((held, (reads, lifetime))) = reservation.as_mut().zip(next_reservation) {
-                let reserving = Box::pin(ReadReservation::reserve_reads(held, &self.frontend.writes, reads, lifetime));
-                next_timestamp = next_timestamp.max(self.connection.wait_for(reserving).await?);
-            } else if start.elapsed() >= RESERVATION_DELAY {
-                reservation = Some(ReadReservation::new(read_timestamp));
+            self.start_retry(&mut contention, read_timestamp + 1).await?;
+            let published = self.frontend.node.control.get_published().timestamp;
+            has_missed_deadline |= clock_deadline.is_some_and(|deadline| deadline <= published);
+            if contention.is_starving() && has_missed_deadline {
+                speculative =
+                    Box::pin(self.buffer_scheduled_write(prepared, parameters, copy_data, attempt_time)).await?;
             }
-            self.wait_until_published(next_timestamp).await?;
-            attempt_start = Instant::now();
         }
-    }
-
-    /// Lets the buffered attempt pass `reservation`. Returns what to reserve if it conflicts, and for how long.
-    fn attach_reservation(
-        &mut self,
-        reservation: &ReadReservation,
-        attempt_start: Instant,
-    ) -> Option<(Vec<PartitionReads>, Duration)> {
-        let (work, snapshot) = self.transaction.work.as_deref_mut().zip(self.transaction.snapshot.as_ref())?;
-        work.set_reservation(reservation.get_id());
-        let reads = work.list_reads(&snapshot.catalog);
-        let is_large = reads.iter().any(|reads| reads.is_whole || !reads.filters.is_empty())
-            || reads.iter().map(|reads| reads.keys.len()).sum::<usize>() > MAX_UNRESERVED_KEY_COUNT;
-        let lifetime = MIN_RESERVATION_LIFETIME + 2 * attempt_start.elapsed();
-        (is_large && lifetime <= MAX_RESERVATION_LIFETIME).then_some((reads, lifetime))
     }
 
     /// Runs a write in the transaction.
@@ -241,10 +219,9 @@ impl Session {
             }
             _ => Vec::new(),
         };
-        self.ensure_work();
+        let clock = self.ensure_work().get_scheduled_clock().unwrap_or(snapshot.timestamp);
         self.transaction.has_written = true;
-        let (values, parameters, report) =
-            (borrow_context!(self, snapshot.timestamp), parameters.unpack(), WaitReport::default());
+        let (values, parameters, report) = (borrow_context!(self, clock), parameters.unpack(), WaitReport::default());
         let context = build_statement_context(&self.frontend, &snapshot, &parameters, &values, &system_rows, &report);
         let (work, source) = (self.transaction.work.as_deref_mut(), &self.frontend.source);
         let outcome = match (&compiled.action, work) {

@@ -112,14 +112,20 @@ impl PendingIndex {
         !filters.is_empty() && writes.any(|writes| has_filter_conflict(&filters, writes, tables))
     }
 
-    /// Returns whether `writes` may change a read set that a prepared transaction protects.
-    pub fn has_conflicting_read(&self, writes: &PartitionWrites, tables: &impl TableReader) -> bool {
+    /// Returns whether `writes` may change a read set that a prepared transaction protects for which `is_relevant` holds.
+    pub fn has_conflicting_read(
+        &self,
+        writes: &PartitionWrites,
+        tables: &impl TableReader,
+        is_relevant: impl Fn(TransactionId) -> bool,
+    ) -> bool {
         let pending = self.partitions.get(&writes.partition);
         let Some(pending) = pending.filter(|pending| !pending.protected_reads.is_empty()) else {
             return false;
         };
         let keys: Vec<Key> = extract_keys(writes).collect();
-        let mut protected_reads = pending.protected_reads.values().flatten();
+        let mut protected_reads =
+            pending.protected_reads.iter().filter(|(id, _)| is_relevant(**id)).flat_map(|(_, reads)| reads);
         protected_reads.any(|reads| reads.is_changed_by(writes, &keys, tables))
     }
 }

@@ -6,13 +6,15 @@
 //! except for prepares that their client has aborted. The caller must append the batches in the
 //! order in which they are taken, and only in the term for which the sequencer was created.
 //!
-//! Only blind transactions wait for a protected read set, and they protect nothing, so waiting
-//! cannot deadlock. Only single-log transactions that are not in `pending` wait for a reservation.
+//! A write can wait for a protected read set. Blind and single-log transactions protect nothing meanwhile, and any other
+//! waits only for readers of lower priority, so waiting cannot deadlock. A new leader does not know the priority of inherited
+//! prepares; a cycle through one ends at its deadline. Only single-log transactions that are not in `pending` wait for a
+//! reservation.
 
 use std::collections::VecDeque;
 
 use smallvec::{SmallVec, smallvec};
-use tidemark_protocol::write::{PartitionWrites, Submission, SubmissionKind, WriteResponse};
+use tidemark_protocol::write::{PartitionWrites, ReservationId, Submission, SubmissionKind, WriteResponse};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{LogPosition, SqlError, SqlState, planted};
 use tidemark_timeline::TransactionId;
@@ -64,6 +66,8 @@ enum Phase {
 struct Transaction<Responder> {
     phase: Phase,
     is_prepare: bool,
+    /// Its priority.
+    reservation: Option<ReservationId>,
     byte_size: usize,
     responders: SmallVec<[Responder; 1]>,
 }
@@ -141,6 +145,7 @@ impl<Responder> Sequencer<Responder> {
         let transaction = Transaction {
             phase: if is_prepare { Phase::Prepared(last_position) } else { Phase::Appended },
             is_prepare,
+            reservation: None,
             byte_size: 0,
             responders: SmallVec::new(),
         };
@@ -167,6 +172,7 @@ impl<Responder> Sequencer<Responder> {
         let transaction = Transaction {
             phase: Phase::Queued,
             is_prepare: submission.kind != SubmissionKind::Commit,
+            reservation: submission.request.reservation,
             byte_size: submission.request.get_byte_size() + TRANSACTION_OVERHEAD_BYTES,
             responders: smallvec![responder],
         };
@@ -262,6 +268,10 @@ impl<Responder> Sequencer<Responder> {
                 Verdict::Reject(WriteResponse::Aborted)
             };
         }
+        if !request.reads.is_empty() {
+            // The writes that it has registered for a wait are no conflict with its own reads.
+            self.pending.remove_transaction(submission.id);
+        }
         let is_stale = request.reads.iter().any(|reads| {
             has_applied_conflict(reads, request.read_timestamp, tables)
                 || self.pending.has_conflicting_write(reads, tables)
@@ -270,15 +280,26 @@ impl<Responder> Sequencer<Responder> {
             return Verdict::Reject(WriteResponse::Conflict);
         }
         let mut writes = request.writes.iter();
-        if !writes.any(|writes| self.pending.has_conflicting_read(writes, tables)) {
+        if !writes.any(|writes| self.pending.has_conflicting_read(writes, tables, |_| true)) {
             Verdict::Append
-        } else if submission.is_blind() {
+        } else if self.may_wait_for_readers(submission, tables) {
             // Later readers now conflict with these writes, so they cannot prolong the wait.
-            self.register_submission(submission);
+            self.pending.insert_transaction(submission.id, &[], &request.writes);
             Verdict::Wait
         } else {
             Verdict::Reject(WriteResponse::Conflict)
         }
+    }
+
+    /// Returns whether `submission` can wait for the prepares that have read its rows, without a risk of deadlock.
+    fn may_wait_for_readers(&self, submission: &Submission, tables: &impl TableReader) -> bool {
+        if submission.is_blind() || submission.kind == SubmissionKind::Commit {
+            return true;
+        }
+        let Some(own) = submission.request.reservation else { return false };
+        let has_priority =
+            |id| self.transactions.get(&id).and_then(|reader| reader.reservation).is_some_and(|other| other <= own);
+        !submission.request.writes.iter().any(|writes| self.pending.has_conflicting_read(writes, tables, has_priority))
     }
 
     /// A detached partition cannot be validated. Writes wait too, because a replica applies one bulk write at a time and

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::write::{
-    CommitRequest, PartitionReads, PartitionWrites, Submission, SubmissionKind, UPSERT, WriteResponse,
+    CommitRequest, PartitionReads, PartitionWrites, ReservationId, Submission, SubmissionKind, UPSERT, WriteResponse,
 };
 use tidemark_repr::{CollectionId, Datum, Key, LogPosition, PartitionId, Row, SqlState};
 use tidemark_timeline::TransactionId;
@@ -29,6 +29,8 @@ struct Leader {
     tables: Tables,
     sequencer: Sequencer<u128>,
     uncut_records: Vec<Record>,
+    /// The priority of the next submission.
+    reservation: Option<ReservationId>,
 }
 
 impl Leader {
@@ -37,7 +39,7 @@ impl Leader {
         let sequencer = Sequencer::new(LIMITS, &state, &[], LogPosition::default());
         let mut tables = Tables::default();
         tables.ensure_table(PARTITION, &[0]);
-        Self { state, tables, sequencer, uncut_records: Vec::new() }
+        Self { state, tables, sequencer, uncut_records: Vec::new(), reservation: None }
     }
 
     fn submit(&mut self, number: u128, kind: SubmissionKind, read_key: Option<i64>, written_key: i64) {
@@ -48,6 +50,7 @@ impl Leader {
             vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() }];
         let request = CommitRequest {
             read_timestamp: 11,
+            reservation: self.reservation.take(),
             reads: read_key.map(read_set).into_iter().collect(),
             writes,
             ..CommitRequest::default()
@@ -96,6 +99,43 @@ fn a_blind_write_waits_for_a_protected_read_and_later_readers_conflict_with_it()
     leader.apply_cut(DEADLINE + 2);
     leader.append_batch();
     assert_eq!(leader.take_responses(), [(3, WriteResponse::Committed(DEADLINE)), (2, WriteResponse::Aborted)]);
+}
+
+#[test]
+fn a_write_with_reads_waits_for_a_protected_read_unless_that_can_deadlock() {
+    let build_priority = |created_at| Some(ReservationId { created_at, nonce: 0 });
+    for (kind, priority, may_wait) in [
+        (SubmissionKind::Commit, None, true),
+        (PREPARE, build_priority(4), true),
+        (PREPARE, build_priority(6), false),
+        (PREPARE, None, false),
+    ] {
+        let mut leader = Leader { reservation: build_priority(5), ..Leader::new() };
+        leader.submit(1, PREPARE, Some(7), 8);
+        leader.append_batch();
+        leader.sequencer.record_commit(&[build_id(1)], LogPosition::default());
+        leader.take_responses();
+        leader.reservation = priority;
+        leader.submit(2, kind, Some(7), 7);
+        leader.submit(3, PREPARE, Some(7), 9);
+        assert_eq!(leader.append_batch().is_empty(), may_wait);
+        assert_eq!(leader.take_responses(), [(if may_wait { 3 } else { 2 }, WriteResponse::Conflict)]);
+        leader.sequencer.abort_prepare(build_id(1), 1);
+        assert_eq!(leader.append_batch().contains(&2), may_wait);
+    }
+}
+
+#[test]
+fn a_write_that_has_waited_is_validated_again() {
+    let mut leader = Leader::new();
+    leader.submit(1, PREPARE, Some(7), 8);
+    leader.append_batch();
+    leader.start_new_term();
+    leader.submit(2, SubmissionKind::Commit, Some(6), 7);
+    leader.submit(3, SubmissionKind::Commit, None, 6);
+    assert_eq!((leader.append_batch(), leader.take_responses()), (vec![3], Vec::new()));
+    leader.sequencer.abort_prepare(build_id(1), 1);
+    assert_eq!((leader.append_batch(), leader.take_responses()), (vec![1], vec![(2, WriteResponse::Conflict)]));
 }
 
 #[test]

@@ -21,6 +21,9 @@ pub struct CommitRequest {
     /// the logs as part of the transaction's identifier.
     #[serde(skip)]
     pub deadline: Option<Timestamp>,
+    /// Whether it may commit only exactly at `deadline`. The coordinator then decides it.
+    #[serde(skip)]
+    pub is_scheduled: bool,
     /// What must hold in the catalog. It reaches the logs as `catalog_version`.
     #[serde(skip)]
     pub dependencies: CatalogDependencies,

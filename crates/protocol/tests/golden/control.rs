@@ -209,8 +209,13 @@ fn control_messages_keep_their_bytes() {
         column_counts: vec![(COLLECTION, 8)],
         operations: vec![CatalogOp::CreateRole { name: "r".into(), options: Default::default() }.with_reserved_id(9)],
     };
-    let decision =
-        CommitDecision { id: TRANSACTION, prepares: vec![(LogId(1), POSITION)], tables: Vec::new(), dependencies };
+    let decision = CommitDecision {
+        id: TRANSACTION,
+        is_scheduled: true,
+        prepares: vec![(LogId(1), POSITION)],
+        tables: Vec::new(),
+        dependencies,
+    };
     let request_id = RequestId { nonce: 9, created_at: 10, deadline: 11 };
     let requests = [
         ControlRequest::Register { request_id, registration },

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
 use tidemark_expr::clock::ClockComparison;
 use tidemark_expr::{ContextValue, ScalarExpr};
+use tidemark_protocol::write::CommitError;
 use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, Timestamp};
 
 use super::Transaction;
@@ -111,6 +112,15 @@ impl Transaction {
     ) -> SqlResult<()> {
         if error.is_some_and(|error| !is_data_error(error)) {
             return Ok(());
+        }
+        if self.scheduled_commit.is_some() {
+            // No time passes between the clock of its own comparisons and the commit, but a view has that of the snapshot.
+            let reads_temporal_view = plan.list_collections().into_iter().any(|id| context.catalog.is_temporal(id));
+            return if reads_temporal_view {
+                Err(CommitError::DeadlinePassed(context.timestamp).into())
+            } else {
+                Ok(())
+            };
         }
         let values = plan.context_values.iter().map(|value| context.values.get_value(value)).collect();
         let reads_created_item =

@@ -50,6 +50,8 @@ pub struct Transaction {
     /// Whether that DDL has changed or dropped a relation of `committed_catalog`.
     has_changed_relations: bool,
     reservation: Option<ReservationId>,
+    /// The only timestamp at which the transaction may commit.
+    scheduled_commit: Option<Timestamp>,
     /// The savepoints, oldest first, each with the length of `writes` at its creation.
     savepoints: Vec<(String, usize)>,
 }
@@ -234,19 +236,36 @@ impl Transaction {
         self.reservation = Some(reservation);
     }
 
+    /// Lets the transaction commit only at `timestamp`. Its statements must then get [`Self::get_scheduled_clock`] as
+    /// `mz_now()`, and the client must see no result before the commit.
+    pub fn schedule_commit(&mut self, timestamp: Timestamp) {
+        self.scheduled_commit = Some(timestamp);
+    }
+
+    /// Returns the last timestamp before the scheduled commit.
+    pub fn get_scheduled_clock(&self) -> Option<Timestamp> {
+        self.scheduled_commit.map(|timestamp| timestamp - 1)
+    }
+
+    /// Returns the last timestamp at which the transaction's comparisons with `mz_now()` let it commit.
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.scheduled_commit
+            .or(self.clock_reads.get_deadline().filter(|_| !planted::is_active("skipped-clock-deadline")))
+    }
+
     /// Returns what the logs must validate and write, or `None` if that is nothing. `catalog` is that of the snapshot,
     /// and `final_catalog` also has the transaction's DDL.
     pub fn into_commit_request(self, catalog: &Catalog, final_catalog: &Catalog) -> Option<CommitRequest> {
         if !self.needs_validation() {
             return None;
         }
+        let deadline = self.get_deadline();
         let (read_set, mut writes) = (self.reads.into_inner(), self.writes.into_partition_writes());
         let used_relations = writes.iter().map(|writes| writes.partition.collection).chain(read_set.list_relations());
         let mut relations: Vec<_> = used_relations.filter(|id| catalog.get_item(*id).is_some()).collect();
         relations.sort_unstable();
         relations.dedup();
         writes.retain(|writes| final_catalog.get_item(writes.partition.collection).is_some());
-        let deadline = self.clock_reads.get_deadline().filter(|_| !planted::is_active("skipped-clock-deadline"));
         if writes.is_empty() && relations.is_empty() && deadline.is_none() {
             return None;
         }
@@ -257,6 +276,7 @@ impl Transaction {
         Some(CommitRequest {
             read_timestamp,
             deadline,
+            is_scheduled: self.scheduled_commit.is_some(),
             dependencies,
             catalog_version: catalog.get_version(),
             reservation: self.reservation,

@@ -3,5 +3,6 @@
 mod clock_reads;
 #[path = "../common/mod.rs"]
 mod common;
+mod contention;
 mod retention;
 mod staleness;

@@ -46,6 +46,7 @@ async fn a_write_or_ddl_that_awaits_its_sync_has_no_hold() {
     }
     wait_until_rows(&observer, "SELECT count(*) FROM pg_stat_activity", &["3"]).await;
     // A frontend reports a hold only once it is older than the standing hold. A later transaction measures that age.
+    query_rows(&observer, "CREATE TABLE later_timestamp (id int)").await;
     let reader = cluster.connect(0).await;
     let process_id = &query_rows(&reader, "BEGIN; SELECT * FROM docks; SELECT pg_backend_pid()").await[0];
     wait_until_rows(&observer, &format!("{COUNT_HOLDS} AND pid = {process_id} AND age_ms > 4000"), &["1"]).await;
