@@ -32,6 +32,7 @@ mod term;
 #[cfg(test)]
 mod tests;
 mod view_placement;
+mod witnesses;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -43,7 +44,7 @@ use tidemark_client::{FeedHub, OracleClient};
 use tidemark_consensus::{
     GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, ReplicatedMachine,
 };
-use tidemark_protocol::control::{ControlRequest, ControlResponse};
+use tidemark_protocol::control::{ControlRequest, ControlResponse, FeedRequest};
 use tidemark_repr::NodeId;
 use tidemark_runtime::timing::RETRY_INTERVAL;
 use tidemark_runtime::{Network, Service, serve_requests};
@@ -120,10 +121,10 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
     });
     let current = CurrentTerm::default();
     let (for_reports, for_requests) = (current.clone(), current.clone());
-    tidemark_runtime::spawn(coordinator.hub.serve(network, move |reports| {
-        if let Some(term) = &*for_reports.read() {
-            term.record_reports(reports);
-        }
+    tidemark_runtime::spawn(coordinator.hub.serve(network, move |request| match (&*for_reports.read(), request) {
+        (Some(term), FeedRequest::Reports(reports)) => term.record_reports(reports),
+        (Some(term), FeedRequest::Witness(report)) => term.record_witness_report(&report),
+        _ => {}
     }));
     tidemark_runtime::spawn(serve_requests(network, Service::Control, move |(epoch, request): (Option<u64>, _)| {
         let is_refusal = matches!(request, ControlRequest::ReportLostCut { .. });

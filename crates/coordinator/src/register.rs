@@ -7,7 +7,7 @@ use tidemark_consensus::Incarnations;
 use tidemark_protocol::oracle::{OracleMessage, OracleReply};
 use tidemark_repr::NodeId;
 use tidemark_runtime::{Connection, Network, Service};
-use tidemark_timeline::{Register, RegisterDescription};
+use tidemark_timeline::{OracleValue, Register, RegisterDescription};
 use tokio::sync::watch;
 
 use crate::Coordinator;
@@ -30,20 +30,19 @@ impl Describer {
     }
 }
 
-/// Recovers the register from the latest committed cut, and then serves it.
+/// Finds the latest committed cut, and then serves the register.
 pub(crate) async fn serve_register(
     network: Network,
     coordinator: Arc<Coordinator>,
     describer: Describer,
 ) -> anyhow::Result<()> {
     coordinator.machine.wait_until_current().await?;
-    let mut register = Register::default();
-    register.recover(coordinator.state.read().get_oracle_value());
+    let committed = coordinator.state.read().get_oracle_value();
     tracing::info!("serving the oracle");
-    let register = Arc::new(Mutex::new(register));
+    let register = Arc::<Mutex<Register>>::default();
     let mut listener = network.listen(Service::Oracle);
     while let Some(connection) = listener.accept().await {
-        tidemark_runtime::spawn(serve_connection(connection, register.clone(), describer.clone()));
+        tidemark_runtime::spawn(serve_connection(connection, register.clone(), committed, describer.clone()));
     }
     Ok(())
 }
@@ -51,11 +50,17 @@ pub(crate) async fn serve_register(
 async fn serve_connection(
     (sender, mut receiver): Connection<OracleReply, OracleMessage>,
     register: Arc<Mutex<Register>>,
+    committed: OracleValue,
     mut describer: Describer,
 ) {
     describer.incarnations.mark_changed();
     while let Ok(OracleMessage { round, value }) = receiver.receive().await {
-        if let Some(value) = register.lock().advance(value) {
+        let mut register = register.lock();
+        // `committed` may still wait for its witnesses, and a request carries only what a leader has released.
+        if value >= committed {
+            register.recover(committed);
+        }
+        if let Some(value) = register.advance(value) {
             sender.send(&(OracleMessage { round, value }, describer.take_changed_description())).ok();
         }
     }

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_catalog::CatalogOp;
-use tidemark_catalog::metadata::Metadata;
+use tidemark_catalog::metadata::{Metadata, Role};
 use tidemark_consensus::Term;
 use tidemark_protocol::control::{
-    CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport, RequestId,
+    CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport, RequestId, WitnessReport,
 };
 use tidemark_repr::{NodeId, SqlError, SqlState, Timestamp};
+use tidemark_runtime::timing::WARNING_INTERVAL;
 use tidemark_timeline::{OracleValue, get_closed_timestamp};
 use tokio::sync::{Notify, watch};
 
@@ -20,6 +21,7 @@ use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
 use crate::stage_planning::{PlanRequest, list_ddl_requests};
 use crate::state::{Command, RequestStatus};
+use crate::witnesses::Witnesses;
 
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// DDL waits this long for the stages of its views, which usually take a millisecond. Later ones are a second generation.
@@ -32,6 +34,8 @@ pub(crate) struct LeaderTerm {
     term: Term,
     /// Locked before the replicated state, where both are needed.
     leader: Mutex<Leader>,
+    /// Locked last.
+    witnesses: Mutex<Witnesses>,
     /// The metadata that was broadcast last, which can trail the replicated state by one command.
     broadcast_metadata: Mutex<Arc<Metadata>>,
     has_earlier_cut_deadline: Notify,
@@ -48,10 +52,12 @@ impl LeaderTerm {
         let leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
+        let witnesses = Mutex::new(Witnesses::new(to_millis(coordinator.config.node_timeout)));
         Self {
             coordinator,
             term,
             leader: Mutex::new(leader),
+            witnesses,
             broadcast_metadata,
             has_earlier_cut_deadline: Notify::new(),
             has_pending_cut: Notify::new(),
@@ -72,6 +78,7 @@ impl LeaderTerm {
             result = self.commit_cuts() => result,
             result = self.publish_cuts() => result,
             result = self.resign_when_isolated() => result,
+            result = self.warn_of_awaited_witnesses() => result,
             result = self.plan_requested_views() => result,
         }
     }
@@ -90,8 +97,30 @@ impl LeaderTerm {
         if leader.get_cut_deadline_ms() < cut_deadline_ms {
             self.has_earlier_cut_deadline.notify_one();
         }
-        if let Some(value) = leader.release_cuts(now_ms) {
+        let value = self.witnesses.lock().release_cuts(leader.release_cuts(now_ms), now_ms);
+        if value > *self.released.borrow() {
+            self.coordinator.oracle.raise_requests(value);
             self.released.send_replace(value);
+        }
+    }
+
+    pub(crate) fn record_witness_report(&self, report: &WitnessReport) {
+        if report.epoch == self.get_epoch() {
+            self.update_leader(|_, now_ms| self.witnesses.lock().record_report(report, now_ms));
+        }
+    }
+
+    async fn warn_of_awaited_witnesses(&self) -> anyhow::Result<()> {
+        loop {
+            tokio::time::sleep(WARNING_INTERVAL).await;
+            let workers = self.witnesses.lock().list_awaited_names();
+            if !workers.is_empty() {
+                tracing::warn!(
+                    ?workers,
+                    "no frontend starts until half of the ingest workers with logs have checked the coordinators' cuts; \
+                     start these workers, with empty disks if theirs are lost"
+                );
+            }
         }
     }
 
@@ -146,6 +175,7 @@ impl LeaderTerm {
             metrics::counter!("tidemark_cuts_total").increment(1);
             self.update_leader(|leader, now_ms| {
                 let state = coordinator.state.read();
+                self.witnesses.lock().record_cut(&command.cut, &state.metadata, now_ms);
                 let mut events = leader.record_commit(command, &state, now_ms);
                 if is_first_cut {
                     events.insert(0, FeedEvent::Lineage(Arc::new(state.lineage.clone())));
@@ -253,6 +283,9 @@ impl LeaderTerm {
         let state = &self.coordinator.state;
         match request {
             ControlRequest::Register { request_id, registration } => {
+                if registration.role == Role::Frontend {
+                    self.wait_for_response(|_| self.witnesses.lock().is_confirmed().then_some(())).await?;
+                }
                 self.change_metadata(request_id, ChangeRequest::Register(registration)).await
             }
             ControlRequest::ExecuteDdl { request_id, operations } => {
@@ -289,14 +322,15 @@ impl LeaderTerm {
                 return Some(ControlResponse::Expired { last_cut: state.last_cut, is_forgotten: true });
             }
         }
+        // The publication would wait for the very worker that refuses this leader.
+        let needs_publication = !matches!(request, ChangeRequest::RecordLostCut { .. });
         self.update_leader(|leader, now_ms| leader.submit_request(request_id, request, now_ms));
         self.wait_for_response(|published| {
             let state = self.coordinator.state.read();
             match state.get_request_status(request_id) {
                 RequestStatus::Pending => None,
-                RequestStatus::Handled(value, result) => {
-                    (value <= published).then(|| ControlResponse::Changed(result.clone().map(|()| value)))
-                }
+                RequestStatus::Handled(value, result) => (value <= published || !needs_publication)
+                    .then(|| ControlResponse::Changed(result.clone().map(|()| value))),
                 RequestStatus::Expired => {
                     Some(ControlResponse::Expired { last_cut: state.last_cut, is_forgotten: false })
                 }
@@ -325,10 +359,7 @@ impl LeaderTerm {
     }
 
     /// Calls `find_response` with the published value after every cut and publication, for at most 5 s.
-    async fn wait_for_response(
-        &self,
-        find_response: impl Fn(OracleValue) -> Option<ControlResponse>,
-    ) -> Option<ControlResponse> {
+    async fn wait_for_response<T>(&self, find_response: impl Fn(OracleValue) -> Option<T>) -> Option<T> {
         let mut progress = self.progress.subscribe();
         let response = async {
             loop {

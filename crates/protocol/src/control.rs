@@ -85,6 +85,19 @@ pub enum FeedRequest {
     Unsubscribe,
     /// Reports of the sender, and of the nodes that it relays.
     Reports(Vec<NodeReport>),
+    /// An ingest worker's evidence. It goes to the leader directly, also before the worker has registered.
+    Witness(WitnessReport),
+}
+
+/// States that an ingest worker has accepted a leader's lineage, and how much of it the worker's disk proves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessReport {
+    /// The worker's name.
+    pub name: String,
+    /// The epoch of that leader.
+    pub epoch: u64,
+    /// The last cut that this process has fsynced, or zero.
+    pub stored_cut: Timestamp,
 }
 
 /// A report with its origin.

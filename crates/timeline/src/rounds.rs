@@ -77,8 +77,13 @@ impl<Caller> OracleRounds<Caller> {
 
     /// Adds a caller whose answer is at least `committed`, which must name a committed cut.
     pub fn add_caller(&mut self, caller: Caller, committed: OracleValue) {
-        self.highest = self.highest.max(committed);
+        self.raise_requests(committed);
         self.waiting.push(caller);
+    }
+
+    /// Makes all later requests, resent ones included, carry at least `committed`, which must name a committed cut.
+    pub fn raise_requests(&mut self, committed: OracleValue) {
+        self.highest = self.highest.max(committed);
     }
 
     /// Notes that peeks wait for the next round.

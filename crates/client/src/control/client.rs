@@ -9,7 +9,7 @@ use tidemark_catalog::CatalogOp;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration,
-    Report, RequestId,
+    Report, RequestId, WitnessReport,
 };
 use tidemark_protocol::load::ViewStatistics;
 use tidemark_repr::{CollectionId, LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
@@ -230,6 +230,14 @@ impl ControlClient {
     /// Sends `report` unabbreviated.
     pub fn send_report(&self, report: Report) {
         self.state.link.send_report(report, false);
+    }
+
+    /// Tells the leader that the ingest worker `name` follows it, and has fsynced the lineage through `stored_cut`.
+    pub fn report_stored_cut(&self, name: &str, stored_cut: Timestamp) {
+        let epoch = self.get_feed().lineage.borrow().get_epoch();
+        if let Some(epoch) = epoch {
+            self.state.link.send_witness_report(WitnessReport { name: name.into(), epoch, stored_cut });
+        }
     }
 
     /// Returns the cuts of `log` after the cut at `after`, once the local metadata covers them.

@@ -21,7 +21,7 @@ pub(super) struct MetadataGap;
 
 pub(super) struct Feed {
     cursor: Mutex<FeedCursor>,
-    /// The cuts seen. Watchers are notified only of new epochs and of cuts that change something.
+    /// The cuts seen. Watchers are notified only of new epochs and of cuts that may change something.
     pub(super) lineage: watch::Sender<Lineage>,
     /// Once it is set, no message is applied.
     pub(super) lost_cuts: SetOnce<LostCuts>,
@@ -73,11 +73,13 @@ impl Feed {
         let Metadata { version, timestamp: changed_at, .. } = **self.metadata.borrow();
         let mut action = FeedAction::Discard;
         self.lineage.send_if_modified(|lineage| {
+            let last_seen = lineage.get_last_cut();
             action = cursor.record_message(message.get_origin(), message.event.as_item(), version, lineage);
             match &message.event {
                 FeedEvent::Lineage(_) => true,
                 FeedEvent::Cut(cut) => {
-                    action != FeedAction::Discard && (!cut.logs.is_empty() || cut.timestamp == changed_at)
+                    let has_gap = cut.previous > last_seen || action == FeedAction::Resubscribe;
+                    action != FeedAction::Discard && (has_gap || !cut.logs.is_empty() || cut.timestamp <= changed_at)
                 }
                 _ => false,
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_catalog::count_message_bytes;
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
-use tidemark_protocol::control::{FeedEvent, FeedMessage, FeedRequest, NodeReport};
+use tidemark_protocol::control::{FeedEvent, FeedMessage, FeedRequest};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Frame, Network, Sender, Service};
 
@@ -95,7 +95,7 @@ impl FeedHub {
     /// Registers the feed service at once and returns the future that serves it.
     pub fn serve<Handler>(&self, network: &Network, handle_reports: Handler) -> impl Future<Output = ()> + use<Handler>
     where
-        Handler: Fn(Vec<NodeReport>) + Clone + Send + 'static,
+        Handler: Fn(FeedRequest) + Clone + Send + 'static,
     {
         let (hub, mut listener) = (self.clone(), network.listen(Service::Feed));
         async move {
@@ -112,7 +112,7 @@ impl FeedHub {
         self,
         id: u64,
         (sender, mut receiver): Connection<FeedMessage, FeedRequest>,
-        handle_reports: impl Fn(Vec<NodeReport>),
+        handle_reports: impl Fn(FeedRequest),
     ) {
         let received_count = metrics::counter!("tidemark_feed_messages_received_total");
         while let Ok(request) = receiver.receive().await {
@@ -120,7 +120,7 @@ impl FeedHub {
             match request {
                 FeedRequest::Subscribe { metadata_version } => self.add_subscriber(id, &sender, metadata_version),
                 FeedRequest::Unsubscribe => drop(self.0.lock().subscribers.remove(&id)),
-                FeedRequest::Reports(reports) => handle_reports(reports),
+                FeedRequest::Reports(_) | FeedRequest::Witness(_) => handle_reports(request),
             }
         }
         self.0.lock().subscribers.remove(&id);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
-use tidemark_protocol::control::{FeedMessage, FeedRequest, NodeReport, Report};
+use tidemark_protocol::control::{FeedMessage, FeedRequest, NodeReport, Report, WitnessReport};
 use tidemark_repr::{LogId, NodeId};
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, HEARTBEAT_INTERVAL, RETRY_INTERVAL, STATUS_TIMEOUT};
 use tidemark_runtime::{Network, Sender, Service};
@@ -71,6 +71,7 @@ struct LinkState {
     identity: Option<(NodeId, u64)>,
     sequence: u64,
     latest_reports: BTreeMap<ReportKey, Report>,
+    witness_report: Option<WitnessReport>,
     leader: Option<(u64, NodeId)>,
     /// When the relay last delivered, while it is in use.
     relay_heard_at: Option<Instant>,
@@ -83,9 +84,19 @@ struct LinkState {
 }
 
 impl LinkState {
+    fn find_leader_sender(&self) -> Option<&Sender<FeedRequest>> {
+        self.leader.and_then(|(_, leader)| self.senders.get(&Source::Coordinator(leader)))
+    }
+
     fn send_to_leader(&self, reports: Vec<NodeReport>) {
-        if let Some(sender) = self.leader.and_then(|(_, leader)| self.senders.get(&Source::Coordinator(leader))) {
+        if let Some(sender) = self.find_leader_sender() {
             sender.send(&FeedRequest::Reports(reports)).ok();
+        }
+    }
+
+    fn send_witness_report(&self) {
+        if let Some((sender, report)) = self.find_leader_sender().zip(self.witness_report.clone()) {
+            sender.send(&FeedRequest::Witness(report)).ok();
         }
     }
 
@@ -158,7 +169,11 @@ impl FeedLink {
         tidemark_runtime::spawn(self.clone().send_heartbeats(node));
         if is_worker {
             let link = self.clone();
-            tidemark_runtime::spawn(self.feed.hub.serve(&self.network, move |reports| link.relay_reports(reports)));
+            tidemark_runtime::spawn(self.feed.hub.serve(&self.network, move |request| {
+                if let FeedRequest::Reports(reports) = request {
+                    link.relay_reports(reports);
+                }
+            }));
             tidemark_runtime::spawn(self.clone().flush_relay_batches());
             tidemark_runtime::spawn(self.clone().follow_relays(node));
         }
@@ -176,6 +191,12 @@ impl FeedLink {
         } else {
             state.send_to_leader(vec![report]);
         }
+    }
+
+    pub(super) fn send_witness_report(&self, report: WitnessReport) {
+        let mut state = self.state.lock();
+        state.witness_report = Some(report);
+        state.send_witness_report();
     }
 
     fn relay_reports(self: &Arc<Self>, reports: Vec<NodeReport>) {
@@ -339,6 +360,7 @@ impl FeedLink {
         let leader = *self.feed.leader.borrow();
         if leader != state.leader {
             state.leader = leader;
+            state.send_witness_report();
             state.resend_reports();
         }
         if source == Source::Relay && origin == state.leader && state.relay_heard_at.replace(Instant::now()).is_none() {

@@ -103,6 +103,11 @@ impl OracleClient {
         result.await.expect("the oracle state outlives its callers")
     }
 
+    /// Lets an overdue round continue with `committed`, for a recovering register that ignores its earlier value.
+    pub fn raise_requests(&self, committed: OracleValue) {
+        self.0.oracle.lock().rounds.raise_requests(committed);
+    }
+
     /// Queues the messages that `send_messages` sends, and writes them with the next round. The caller must then call
     /// [`OracleClient::advance`] or [`OracleClient::start_due_round`].
     pub fn queue_for_next_round(&self, send_messages: impl FnOnce()) {

@@ -1,7 +1,8 @@
 //! The file that records how much of the log is fsynced.
 //!
-//! Invariant: the mark never exceeds what is durable, because it is written after the fsync. It is not fsynced itself,
-//! so it costs no disk write per batch. It is exact after a crash of the process, and can be older after one of the host.
+//! Invariant: the mark never exceeds what is durable, because it is written after the fsync. A replica without
+//! peers fsyncs it before it acknowledges the batch. Any other recovers from its peers whether its tail is torn or corrupt,
+//! so it saves that fsync, and its mark can be older after a crash of the host.
 
 use std::io;
 use std::os::unix::fs::FileExt;

@@ -120,6 +120,9 @@ impl Writer {
         file.write_all_at(&self.buffer, self.length)?;
         file.sync_data()?;
         SyncMark { sequence: self.sequence, length: end }.write_to(&output.mark_file)?;
+        if !self.wal.config.has_peers {
+            output.mark_file.sync_data()?;
+        }
         metrics::histogram!("tidemark_wal_write_seconds").record(start_time.elapsed());
         metrics::counter!("tidemark_wal_written_bytes_total").increment(byte_count as u64);
         self.padded_length = self.padded_length.max(self.length + self.buffer.len() as u64);

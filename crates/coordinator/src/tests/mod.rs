@@ -6,6 +6,7 @@ mod copies;
 mod generations;
 mod log_membership;
 mod requests;
+mod witnesses;
 
 use std::collections::BTreeSet;
 

@@ -215,7 +215,7 @@ impl BoundNode {
             error = control.wait_for_lost_cuts() => Err(error.into()),
             error = lost_cuts::wait_for_report(&control), if role == Role::Frontend => Err(error),
             result = run_until_superseded => result,
-            never = lineage_file::store_changes(&data_dir, role, control.watch_lineage()) => match never {},
+            never = lineage_file::store_changes(&data_dir, role, &name, &control) => match never {},
         };
         if role == Role::Ingest
             && let Err(error) = &result

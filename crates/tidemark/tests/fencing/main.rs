@@ -7,6 +7,8 @@ mod connections;
 mod deployment;
 mod drains;
 mod duplicates;
+#[cfg(target_os = "linux")]
+mod durable_evidence;
 mod foreign_directories;
 mod old_directories;
 mod power_loss;

@@ -8,7 +8,7 @@ use crate::deployment::Deployment;
 
 const NOTE: &str = "the last acknowledged write";
 
-fn find_file(directory: &Path, extension: &str) -> Option<PathBuf> {
+pub fn find_file(directory: &Path, extension: &str) -> Option<PathBuf> {
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).max()
 }
