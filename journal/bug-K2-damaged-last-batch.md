@@ -1,13 +1,17 @@
 # K2: damage to the last fsynced batch passes for a torn tail
 
-**Open. Found by** the design of journal/torn-tails.md; a tester's script confirmed it.
+**Found by** the design of journal/torn-tails.md; a tester's script confirmed it.
 
-**How it shows.** After a power loss that also damages the last fsynced batch, a sole replica starts without acknowledged writes and reports
-nothing.
+**How it showed.** After a power loss that also damaged the last fsynced batch, a sole coordinator started without acknowledged writes and
+reported nothing.
 
-**Cause,** by reading. The proof that a batch was synced is written after its fsync and is not synced itself, so the power loss removes it.
+**Cause.** `wal.synced`, the proof that a batch was synced, was not synced itself, so the power loss removed it.
 
-**Tried.** No code yet. A second fsync before the acknowledgment would close it, at twice the commit's disk latency. Restricting that to
-groups of one, which have no peer to repair from, is the next thing to try.
+**Fix.** A replica without peers fsyncs it before the acknowledgment, and so refuses to start. One with peers gains nothing from that: it
+discards a torn and a corrupt tail alike, and rejoins. If the mark is destroyed too, the witnesses of K1 refuse the coordinator, and the cuts
+refuse a log.
 
-**Test.** An expected failure in `tests/known_issues`: `k2_damaged_last_batch.py`.
+**Cost.** Two fsyncs per batch in a group of one.
+
+**Test.** `a_sole_coordinator_refuses_a_destroyed_last_batch_after_a_power_loss`. The tester's script reverts the mark and `lineage.last`
+although both were fsynced. All disks then equal those of a power loss before the write, so no fix can pass it.

@@ -283,7 +283,8 @@ impl LeaderTerm {
         let state = &self.coordinator.state;
         match request {
             ControlRequest::Register { request_id, registration } => {
-                if registration.role == Role::Frontend {
+                // A command such as `backup` is a draining frontend, and must work with the last surviving worker.
+                if registration.role == Role::Frontend && !registration.is_draining {
                     self.wait_for_response(|_| self.witnesses.lock().is_confirmed().then_some(())).await?;
                 }
                 self.change_metadata(request_id, ChangeRequest::Register(registration)).await
