@@ -1,7 +1,6 @@
 """Helpers that the scripts of this directory share."""
 
 import atexit
-import glob
 import os
 import re
 import shutil
@@ -63,37 +62,6 @@ def fill_disk(directory, free_bytes):
         if byte_count > 0:
             os.posix_fallocate(file.fileno(), os.path.getsize(path), byte_count)
     return path
-
-
-def read_files(pattern):
-    """Returns the contents of the files that match `pattern`, by path."""
-    return {path: open(path, "rb").read() for path in glob.glob(pattern)}
-
-
-def write_files(contents_by_path):
-    for path, contents in contents_by_path.items():
-        with open(path, "wb") as file:
-            file.write(contents)
-
-
-def run_between_lineage_writes(cluster, run_attempt, max_attempt_count=12):
-    """Calls `run_attempt(index)` until no node writes its fsynced `lineage.json` meanwhile, and then kills all nodes.
-
-    Returns the number of attempts. The nodes are paused while the files are compared."""
-    pattern = f"{cluster.directory}/*/lineage.json"
-    for index in range(max_attempt_count):
-        # After an idle second, each node writes the file at the first change and then waits for a second.
-        time.sleep(1.5)
-        cluster.try_query(f"CREATE SCHEMA first_change_{index}")
-        time.sleep(0.3)
-        lineages = read_files(pattern)
-        run_attempt(index)
-        cluster.pause_nodes(*cluster.names)
-        if lineages == read_files(pattern):
-            cluster.kill_nodes(*cluster.names)
-            return index + 1
-        cluster.resume_nodes(*cluster.names)
-    raise RuntimeError(f"lineage.json changed in all of max_attempt_count={max_attempt_count} attempts")
 
 
 class SmallDiskCluster(Cluster):
